@@ -1,0 +1,2 @@
+// Package replication hosts the Raft groups of one coordinator process.
+package replication

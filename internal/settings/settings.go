@@ -1,0 +1,116 @@
+// Package settings defines the cluster-wide settings that operators change with
+// "nimbara admin set". The control group stores the values that differ from the
+// defaults.
+package settings
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Values is an immutable set of overrides. The zero value has every default.
+type Values struct {
+	texts  map[string]string
+	parsed map[string]any
+}
+
+// Setting is the typed handle of one setting.
+type Setting[T any] struct {
+	name         string
+	defaultValue T
+}
+
+// Definition describes a setting to operators.
+type Definition struct {
+	Name    string
+	Default string
+	// Development is the value that "nimbara dev up" sets, or empty for Default.
+	Development string
+	Help        string
+
+	parse func(text string) (any, error)
+}
+
+// definitions is written only during package initialization.
+var definitions = map[string]Definition{}
+
+func define[T any](definition Definition, parse func(text string) (T, error)) Setting[T] {
+	defaultValue, err := parse(definition.Default)
+	if err != nil {
+		panic(fmt.Sprintf("default of setting %s: %v", definition.Name, err))
+	}
+	definition.parse = func(text string) (any, error) { return parse(text) }
+	definitions[definition.Name] = definition
+	return Setting[T]{name: definition.Name, defaultValue: defaultValue}
+}
+
+// Get returns the setting's value in values.
+func (setting Setting[T]) Get(values Values) T {
+	if value, found := values.parsed[setting.name].(T); found {
+		return value
+	}
+	return setting.defaultValue
+}
+
+// GetName returns the name that operators use.
+func (setting Setting[T]) GetName() string { return setting.name }
+
+// ListDefinitions returns every setting, ordered by name.
+func ListDefinitions() []Definition {
+	return slices.SortedFunc(maps.Values(definitions), func(left, right Definition) int {
+		return strings.Compare(left.Name, right.Name)
+	})
+}
+
+// GetDevelopmentOverrides returns the overrides of a local development cluster.
+func GetDevelopmentOverrides() map[string]string {
+	overrides := map[string]string{}
+	for name, definition := range definitions {
+		if definition.Development != "" {
+			overrides[name] = definition.Development
+		}
+	}
+	return overrides
+}
+
+// GetOverrides returns a copy of the overrides as text, keyed by setting name.
+func (values Values) GetOverrides() map[string]string { return maps.Clone(values.texts) }
+
+// WithOverrides returns values with overrides added. It fails on an unknown name,
+// an invalid value or an inconsistent combination.
+func (values Values) WithOverrides(overrides map[string]string) (Values, error) {
+	result := Values{texts: map[string]string{}, parsed: map[string]any{}}
+	maps.Copy(result.texts, values.texts)
+	maps.Copy(result.parsed, values.parsed)
+	for _, name := range slices.Sorted(maps.Keys(overrides)) {
+		definition, found := definitions[name]
+		if !found {
+			return Values{}, fmt.Errorf("unknown setting %q: \"nimbara admin settings\" lists the names", name)
+		}
+		value, err := definition.parse(overrides[name])
+		if err != nil {
+			return Values{}, fmt.Errorf("setting %s=%q: %w", name, overrides[name], err)
+		}
+		result.texts[name], result.parsed[name] = overrides[name], value
+	}
+	if urgent, threshold := RepairUrgentThreshold.Get(result), RepairThreshold.Get(result); urgent > threshold {
+		return Values{}, fmt.Errorf("%s is %d, expected at most %s (%d)",
+			RepairUrgentThreshold.name, urgent, RepairThreshold.name, threshold)
+	}
+	return result, nil
+}
+
+// ParseAssignments converts KEY=VALUE arguments to overrides.
+func ParseAssignments(assignments []string) (map[string]string, error) {
+	overrides := make(map[string]string, len(assignments))
+	for _, assignment := range assignments {
+		name, value, found := strings.Cut(assignment, "=")
+		if !found {
+			return nil, fmt.Errorf("setting %q has no value, expected KEY=VALUE", assignment)
+		}
+		overrides[strings.ToLower(strings.TrimSpace(name))] = strings.TrimSpace(value)
+	}
+	return overrides, nil
+}
