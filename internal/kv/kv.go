@@ -24,7 +24,8 @@ type Iterator interface {
 	Close() error
 }
 
-// Transaction is a store under modification. Reads observe its own writes. Set
+// Transaction is a store under modification. Reads observe its own writes, but
+// an iterator may or may not observe writes made after its creation. Set
 // and Delete copy their arguments.
 type Transaction interface {
 	Reader
