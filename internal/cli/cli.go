@@ -1,0 +1,64 @@
+// Package cli holds what the commands of all programs share. Its subpackages
+// define the commands.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by the linker in release builds.
+var version string
+
+// GetVersion returns the release version, or the module version of a source build.
+func GetVersion() string {
+	if info, found := debug.ReadBuildInfo(); version == "" && found {
+		return info.Main.Version
+	}
+	return version
+}
+
+// Execute runs root and exits with status 1 on failure. SIGINT and SIGTERM cancel
+// the command's context; a second signal ends the process at once.
+func Execute(root *cobra.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	root.Version = GetVersion()
+	root.SilenceUsage, root.SilenceErrors = true, true
+	rejectUnknownSubcommands(root)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		os.Exit(1)
+	}
+}
+
+// rejectUnknownSubcommands makes a misspelled nested command an error. By default
+// cobra prints the help and exits with status 0.
+func rejectUnknownSubcommands(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		if command.HasSubCommands() && !command.Runnable() {
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		rejectUnknownSubcommands(command)
+	}
+}
+
+// NewLogger returns the logger of a long-running process. It writes to standard error.
+func NewLogger() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
+
+// WriteJSON writes value as one indented JSON document.
+func WriteJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

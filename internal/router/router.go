@@ -1,0 +1,167 @@
+// Package router sends each request to the coordinator that leads its group, and
+// retries it across leader changes and dead or frozen coordinators.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// MaxMessageSize bounds a gRPC message between the cluster's own processes.
+	MaxMessageSize = 64 << 20
+	// FlowControlWindow is fixed, because gRPC's bandwidth estimation sends a ping
+	// with nearly every response.
+	FlowControlWindow = 4 << 20
+	// KeepaliveInterval is the idle time after which a connection with calls in
+	// progress is pinged, and the time that the answer may take.
+	KeepaliveInterval = 10 * time.Second
+)
+
+// Config describes how to reach a cluster.
+type Config struct {
+	// Addresses lists at least one coordinator. The others are discovered.
+	Addresses []string
+	TLS       *tls.Config
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	seedAddresses []string
+	dialOptions   []grpc.DialOption
+
+	ctx             context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	refreshRequests chan struct{}
+
+	// mutex guards the fields below and the mutable fields of each endpoint.
+	mutex sync.RWMutex
+	// endpoints is keyed by address.
+	endpoints map[string]*endpoint
+	// members maps coordinator names to addresses.
+	members map[string]string
+	// leaders is indexed by group ID, and empty before the first answer.
+	leaders []*route
+	// anyRoute serves CallAny.
+	anyRoute *route
+	// updated is closed and replaced after each topology poll.
+	updated chan struct{}
+	// pollError is the last failure of a topology poll.
+	pollError error
+}
+
+// endpoint is the connection to one coordinator address.
+type endpoint struct {
+	address    string
+	connection *grpc.ClientConn
+	// rank orders the endpoints at random, which spreads CallAny across processes.
+	rank      uint64
+	isPolling bool
+	// isCurrent holds if the last poll succeeded and the coordinator was current.
+	isCurrent bool
+}
+
+// route is one choice of endpoint. Its context is canceled when the choice is
+// replaced, which moves the calls in progress to the new endpoint.
+type route struct {
+	endpoint *endpoint
+	term     uint64
+	ctx      context.Context
+	cancel   context.CancelFunc
+}
+
+// New returns a router. It connects on the first call.
+func New(config Config) (*Router, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("the coordinator address list is empty")
+	}
+	router := &Router{
+		seedAddresses:   config.Addresses,
+		dialOptions:     NewDialOptions(config.TLS),
+		refreshRequests: make(chan struct{}, 1),
+		endpoints:       map[string]*endpoint{},
+		updated:         make(chan struct{}),
+	}
+	router.ctx, router.cancel = context.WithCancel(context.Background())
+	for _, address := range config.Addresses {
+		if _, err := router.openEndpoint(address); err != nil {
+			return nil, errors.Join(err, router.Close())
+		}
+	}
+	router.goroutines.Go(router.runRefreshLoop)
+	return router, nil
+}
+
+// NewDialOptions returns the options of a connection to a coordinator.
+func NewDialOptions(config *tls.Config) []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithAuthority(config.ServerName),
+		grpc.WithNoProxy(),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: KeepaliveInterval, Timeout: KeepaliveInterval}),
+		grpc.WithStaticStreamWindowSize(FlowControlWindow),
+		grpc.WithStaticConnWindowSize(FlowControlWindow),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+	}
+}
+
+// Close ends the calls in progress and closes the connections.
+func (router *Router) Close() error {
+	router.mutex.Lock()
+	router.cancel()
+	router.mutex.Unlock()
+	router.goroutines.Wait()
+
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	var err error
+	for _, target := range router.endpoints {
+		err = errors.Join(err, target.connection.Close())
+	}
+	clear(router.endpoints)
+	return err
+}
+
+// openEndpoint requires mutex.
+func (router *Router) openEndpoint(address string) (*endpoint, error) {
+	if existing, found := router.endpoints[address]; found {
+		return existing, nil
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, router.dialOptions...)
+	if err != nil {
+		return nil, fmt.Errorf("coordinator address %q: %w", address, err)
+	}
+	router.endpoints[address] = &endpoint{address: address, connection: connection, rank: rand.Uint64()}
+	return router.endpoints[address], nil
+}
+
+// replaceRoute requires mutex. target may be nil.
+func (router *Router) replaceRoute(slot **route, target *endpoint, term uint64) {
+	if previous := *slot; previous != nil {
+		if previous.endpoint == target {
+			previous.term = term
+			return
+		}
+		previous.cancel()
+	}
+	*slot = nil
+	if target != nil {
+		ctx, cancel := context.WithCancel(router.ctx)
+		*slot = &route{endpoint: target, term: term, ctx: ctx, cancel: cancel}
+	}
+}
