@@ -1,0 +1,150 @@
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/settings"
+)
+
+// Request describes the nodes that one segment needs.
+type Request struct {
+	// Count is the number of nodes to select, at most ids.TotalPieces.
+	Count int
+	// Holders names the slots that are not lost. Healthy holders count toward their
+	// subnet and region. Alias 0 is ignored.
+	Holders []ids.NodeAlias
+	// Excluded nodes are not selected and count toward nothing: the holders of lost
+	// slots, and nodes that failed an earlier attempt.
+	Excluded []ids.NodeAlias
+}
+
+// Selector selects nodes from one fleet view. It is immutable and safe for
+// concurrent use.
+type Selector struct {
+	view  fleet.View
+	rules Rules
+	nodes []*fleet.Node
+	// unvettedShare is the expected fraction of unvetted nodes in a selection.
+	unvettedShare    float64
+	vetted, unvetted pool
+	// parent is the selector of the whole fleet if this one is a subset.
+	parent *Selector
+}
+
+// NewSelector returns a selector over all selectable nodes of view.
+func NewSelector(view fleet.View) *Selector {
+	nodes := make([]*fleet.Node, 0, view.Nodes.GetAliasLimit())
+	for node := range view.Nodes.AllNodes() {
+		if node.Facts.IsSelectable() {
+			nodes = append(nodes, node)
+		}
+	}
+	return buildSelector(view, NewRules(view), nodes)
+}
+
+func buildSelector(view fleet.View, rules Rules, nodes []*fleet.Node) *Selector {
+	var vetted, unvetted []*fleet.Node
+	for _, node := range nodes {
+		if node.Facts.HasAny(fleet.Unvetted) {
+			unvetted = append(unvetted, node)
+		} else {
+			vetted = append(vetted, node)
+		}
+	}
+	selector := &Selector{view: view, rules: rules, nodes: nodes, vetted: newPool(vetted, rules), unvetted: newPool(unvetted, rules)}
+	// The share is also limited to the unvetted fraction of the fleet. Otherwise a
+	// single new node would receive a piece of every segment.
+	unvettedCount := selector.unvetted.getGroupCount()
+	unvettedFraction := float64(unvettedCount) / float64(max(unvettedCount+selector.vetted.getGroupCount(), 1))
+	selector.unvettedShare = min(settings.PlacementUnvettedShare.Get(view.Settings), unvettedFraction)
+	return selector
+}
+
+// GetView returns the view that the selector was built from.
+func (selector *Selector) GetView() fleet.View { return selector.view }
+
+// GetRules returns the rules that every selection satisfies.
+func (selector *Selector) GetRules() Rules { return selector.rules }
+
+// GetNodeCount returns the number of selectable nodes, or the size of a subset.
+func (selector *Selector) GetNodeCount() int { return len(selector.nodes) }
+
+// SelectNodes returns request.Count nodes in random order, or fewer if no other
+// node of the fleet has room. The caller must not modify the nodes.
+func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fleet.Node {
+	occupancy := selector.rules.NewOccupancy()
+	for _, alias := range request.Holders {
+		occupancy.AddSlot(selector.view.Nodes, alias, false)
+	}
+	for _, alias := range request.Excluded {
+		occupancy.AddSlot(selector.view.Nodes, alias, true)
+	}
+	count := min(max(request.Count, 0), ids.TotalPieces)
+	// Randomized rounding keeps the share exact for small counts.
+	unvettedCount := min(int(float64(count)*selector.unvettedShare+random.Float64()), count)
+
+	selected := selector.unvetted.appendNodes(make([]*fleet.Node, 0, count), unvettedCount, &occupancy, random)
+	for source := selector; source != nil; source = source.parent {
+		selected = source.vetted.appendNodes(selected, count, &occupancy, random)
+	}
+	for source := selector; source != nil; source = source.parent {
+		selected = source.unvetted.appendNodes(selected, count, &occupancy, random)
+	}
+	random.Shuffle(len(selected), func(left, right int) { selected[left], selected[right] = selected[right], selected[left] })
+	return selected
+}
+
+// NewRandomSubset returns a selector that draws from size random nodes. It uses
+// the remaining nodes only for a segment that the subset cannot complete.
+func (selector *Selector) NewRandomSubset(size int, random *rand.Rand) *Selector {
+	if size >= len(selector.nodes) {
+		return selector
+	}
+	nodes := slices.Clone(selector.nodes)
+	for index := range size {
+		other := index + random.IntN(len(nodes)-index)
+		nodes[index], nodes[other] = nodes[other], nodes[index]
+	}
+	return selector.restrictTo(nodes[:max(size, 0)])
+}
+
+// NewRotatingSubset is like NewRandomSubset, but stable across views: seed places
+// the nodes on a ring, and the subset is the size nodes that follow phase, which is
+// measured in revolutions. Advancing phase by 0.01 exchanges 1% of the fleet.
+func (selector *Selector) NewRotatingSubset(size int, seed uint64, phase float64) *Selector {
+	if size >= len(selector.nodes) {
+		return selector
+	}
+	origin := uint64(int64((phase-float64(int64(phase)))*(1<<32))) << 32
+	type ringEntry struct {
+		distance uint64
+		node     *fleet.Node
+	}
+	ring := make([]ringEntry, len(selector.nodes))
+	for index, node := range selector.nodes {
+		ring[index] = ringEntry{mixBits(seed+uint64(node.Alias)*fibonacciMultiplier) - origin, node}
+	}
+	slices.SortFunc(ring, func(left, right ringEntry) int { return cmp.Compare(left.distance, right.distance) })
+	nodes := make([]*fleet.Node, max(size, 0))
+	for index := range nodes {
+		nodes[index] = ring[index].node
+	}
+	return selector.restrictTo(nodes)
+}
+
+func (selector *Selector) restrictTo(nodes []*fleet.Node) *Selector {
+	subset := buildSelector(selector.view, selector.rules, nodes)
+	subset.parent = selector
+	return subset
+}
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
