@@ -24,4 +24,8 @@ var (
 		Name: "repair.paused", Default: "false",
 		Help: "Stops handing out repair work. The queue is still maintained.",
 	})
+	CheckerCPUBudget = defineFloat(Definition{
+		Name: "checker.cpu_budget", Default: "0.5",
+		Help: "Cores that the periodic scans of all shards use together. Scans after a large loss of health ignore it.",
+	}, 0.001, 1024)
 )
