@@ -1,0 +1,160 @@
+package merkle
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/nimbara/nimbara/internal/ids"
+)
+
+// VerifyPiece checks a whole piece, its geometry and its path against root. On
+// success it appends the piece's leaf hashes, which AppendProof needs, to leaves.
+// It returns ErrInvalidGeometry or ErrInvalidProof, and accepts any input.
+func VerifyPiece(leaves []byte, root ids.Hash, geometry Geometry, number ids.PieceNumber, data, path []byte) ([]byte, error) {
+	if err := geometry.Validate(); err != nil {
+		return leaves, err
+	}
+	if err := validateInput(geometry, number, geometry.GetFullRange(), data, path); err != nil {
+		return leaves, err
+	}
+	extended := AppendLeaves(leaves, geometry, number, data)
+	if err := verifyPath(root, number, HashLeaves(geometry, number, extended[len(leaves):]), path); err != nil {
+		return leaves, err
+	}
+	return extended, nil
+}
+
+// VerifyRange checks data, the shares of stripes in piece number, and their proof
+// against root. It returns ErrInvalidGeometry or ErrInvalidProof, and accepts any
+// input.
+func VerifyRange(root ids.Hash, geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, proof []byte) error {
+	if err := validateInput(geometry, number, stripes, data, proof); err != nil {
+		return err
+	}
+	pathOffset := len(proof) - PathSize
+	return verifyPath(root, number, hashRange(geometry, number, stripes, data, proof[:pathOffset]), proof[pathOffset:])
+}
+
+// AppendProof appends the proof of stripes to proof. leaves is the result of
+// VerifyPiece; it is not read, and may be nil, if stripes is the whole piece.
+func AppendProof(proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte) ([]byte, error) {
+	if err := geometry.ValidateRange(stripes); err != nil {
+		return proof, err
+	}
+	if len(path) != PathSize {
+		return proof, fmt.Errorf("path has %d bytes, expected %d: %w", len(path), PathSize, ErrInvalidGeometry)
+	}
+	if stripes != geometry.GetFullRange() && len(leaves) != geometry.GetLeavesSize() {
+		return proof, fmt.Errorf("leaves have %d bytes, expected %d: %w", len(leaves), geometry.GetLeavesSize(), ErrInvalidGeometry)
+	}
+	visitOuterSubtrees(stripes, 0, geometry.GetStripeCount(), func(start, end int) {
+		hash := hashSubtree(leaves, start, end)
+		proof = append(proof, hash[:]...)
+	})
+	return append(proof, path...), nil
+}
+
+// GetProofSize returns the size of the proof of stripes in bytes.
+func (geometry Geometry) GetProofSize(stripes StripeRange) int {
+	size := PathSize
+	visitOuterSubtrees(stripes, 0, geometry.GetStripeCount(), func(int, int) { size += HashSize })
+	return size
+}
+
+// AppendLeaves appends the leaf hashes of the whole piece data to leaves.
+func AppendLeaves(leaves []byte, geometry Geometry, number ids.PieceNumber, data []byte) []byte {
+	for stripeIndex := range geometry.GetStripeCount() {
+		offset, length := geometry.GetByteRange(StripeRange{First: stripeIndex, Count: 1})
+		leaf := HashLeaf(number, stripeIndex, data[offset:offset+length])
+		leaves = append(leaves, leaf[:]...)
+	}
+	return leaves
+}
+
+// HashLeaves returns the piece root of a piece with the given leaf hashes.
+func HashLeaves(geometry Geometry, number ids.PieceNumber, leaves []byte) ids.Hash {
+	return bindPieceRoot(geometry, number, hashSubtree(leaves, 0, geometry.GetStripeCount()))
+}
+
+// HashPiece returns the piece root of data, which has geometry.PieceLength bytes.
+func HashPiece(geometry Geometry, number ids.PieceNumber, data []byte) ids.Hash {
+	return hashRange(geometry, number, geometry.GetFullRange(), data, nil)
+}
+
+func validateInput(geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, proof []byte) error {
+	if err := geometry.ValidateRange(stripes); err != nil {
+		return err
+	}
+	if number >= ids.TotalPieces {
+		return fmt.Errorf("piece number is %d, expected below %d: %w", number, ids.TotalPieces, ErrInvalidGeometry)
+	}
+	if _, length := geometry.GetByteRange(stripes); len(data) != length {
+		return fmt.Errorf("piece %d: shares have %d bytes, expected %d: %w", number, len(data), length, ErrInvalidProof)
+	}
+	if size := geometry.GetProofSize(stripes); len(proof) != size {
+		return fmt.Errorf("piece %d: proof has %d bytes, expected %d: %w", number, len(proof), size, ErrInvalidProof)
+	}
+	return nil
+}
+
+// splitSubtree returns the first leaf of the right child of the subtree over the
+// leaves [start, end). As in RFC 6962, the left child is the largest possible
+// perfect tree.
+func splitSubtree(start, end int) int { return start + 1<<(bits.Len(uint(end-start-1))-1) }
+
+func hashSubtree(leaves []byte, start, end int) ids.Hash {
+	if end-start == 1 {
+		return getHash(leaves, start)
+	}
+	middle := splitSubtree(start, end)
+	return hashChildren(domainPieceNode, hashSubtree(leaves, start, middle), hashSubtree(leaves, middle, end))
+}
+
+func (stripes StripeRange) overlaps(start, end int) bool {
+	return start < stripes.GetEnd() && stripes.First < end
+}
+
+// visitOuterSubtrees visits, from left to right, the maximal subtrees within the
+// leaves [start, end) that contain no stripe of stripes.
+func visitOuterSubtrees(stripes StripeRange, start, end int, visit func(start, end int)) {
+	switch {
+	case !stripes.overlaps(start, end):
+		visit(start, end)
+	case start < stripes.First || stripes.GetEnd() < end:
+		middle := splitSubtree(start, end)
+		visitOuterSubtrees(stripes, start, middle, visit)
+		visitOuterSubtrees(stripes, middle, end, visit)
+	}
+}
+
+// rangeHasher consumes the shares of a range and the hashes of its outer
+// subtrees, both from left to right.
+type rangeHasher struct {
+	shareSize   int
+	number      ids.PieceNumber
+	stripes     StripeRange
+	data        []byte
+	outerHashes []byte
+}
+
+func hashRange(geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, outerHashes []byte) ids.Hash {
+	hasher := rangeHasher{shareSize: geometry.ShareSize, number: number, stripes: stripes, data: data, outerHashes: outerHashes}
+	return bindPieceRoot(geometry, number, hasher.hashSubtree(0, geometry.GetStripeCount()))
+}
+
+func (hasher *rangeHasher) hashSubtree(start, end int) ids.Hash {
+	switch {
+	case !hasher.stripes.overlaps(start, end):
+		hash := getHash(hasher.outerHashes, 0)
+		hasher.outerHashes = hasher.outerHashes[HashSize:]
+		return hash
+	case end-start == 1:
+		share := hasher.data[:min(hasher.shareSize, len(hasher.data))]
+		hasher.data = hasher.data[len(share):]
+		return HashLeaf(hasher.number, start, share)
+	default:
+		middle := splitSubtree(start, end)
+		left := hasher.hashSubtree(start, middle)
+		return hashChildren(domainPieceNode, left, hasher.hashSubtree(middle, end))
+	}
+}

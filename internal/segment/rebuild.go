@@ -1,0 +1,161 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
+	"github.com/nimbara/nimbara/internal/erasure"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/merkle"
+)
+
+// ErrInconsistentUpload is returned when verified pieces rebuild a piece that
+// does not match the segment root. The uploader committed to pieces that are not
+// one codeword, and no node is at fault.
+var ErrInconsistentUpload = errors.New("the uploaded pieces are not one codeword")
+
+// Rebuilder recomputes pieces of a segment from 29 others, without the key. It
+// occupies about 10 KiB, is reusable through Reset, and is not safe for
+// concurrent use.
+//
+//	rebuilder.Reset(root, layout)
+//	err := rebuilder.AddPiece(piece) // until GetPieceCount returns 29
+//	pieces, err := rebuilder.Rebuild(numbers, buffer)
+type Rebuilder struct {
+	layout     Layout
+	tree       merkle.SegmentTree
+	inputs     Ranges
+	inputCount int
+}
+
+// Reset discards all inputs and starts on the segment with root and layout.
+func (rebuilder *Rebuilder) Reset(root ids.Hash, layout Layout) {
+	rebuilder.layout, rebuilder.inputs, rebuilder.inputCount = layout, Ranges{}, 0
+	rebuilder.tree.Reset(root)
+}
+
+// AddPiece verifies piece against the root, so the caller need not. It returns
+// merkle.ErrInvalidProof for a corrupt piece, which is ignored. The rebuilder
+// retains piece.Data until Reset.
+func (rebuilder *Rebuilder) AddPiece(piece Piece) error {
+	if err := rebuilder.tree.AddPiece(rebuilder.layout.Geometry, piece.Number, piece.Data, piece.Path); err != nil {
+		return err
+	}
+	if rebuilder.inputs[piece.Number] == nil {
+		rebuilder.inputCount++
+	}
+	rebuilder.inputs[piece.Number] = piece.Data
+	return nil
+}
+
+// GetPieceCount returns the number of distinct verified inputs.
+func (rebuilder *Rebuilder) GetPieceCount() int { return rebuilder.inputCount }
+
+// GetRebuildSize returns the buffer size that Rebuild needs for pieceCount pieces.
+func (layout Layout) GetRebuildSize(pieceCount int) int {
+	return pieceCount * (layout.PieceLength + merkle.PathSize)
+}
+
+// Rebuild returns the pieces with the given distinct numbers, in that order,
+// each checked against the root. Their data and paths are stored in buffer, or
+// in a new slice if its capacity is below GetRebuildSize. It returns
+// ErrTooFewPieces or ErrInconsistentUpload, and may be called repeatedly.
+//
+// A piece's path needs the roots of its neighbors in the segment tree. Those
+// that the inputs' paths do not contain are rebuilt too, and discarded.
+func (rebuilder *Rebuilder) Rebuild(numbers []ids.PieceNumber, buffer []byte) ([]Piece, error) {
+	layout := rebuilder.layout
+	sources, err := selectSources(&rebuilder.inputs, layout.PieceLength)
+	if err != nil {
+		return nil, fmt.Errorf("rebuild pieces %v: %w", numbers, err)
+	}
+	size := layout.GetRebuildSize(len(numbers))
+	unused := slices.Grow(buffer[:0], size)[:size]
+	pieces := make([]Piece, len(numbers))
+	var outputs Ranges
+	for index, number := range numbers {
+		if number >= ids.TotalPieces || outputs[number] != nil {
+			return nil, fmt.Errorf("rebuild pieces %v: number %d is a duplicate or not below %d: %w",
+				numbers, number, ids.TotalPieces, merkle.ErrInvalidGeometry)
+		}
+		outputs[number] = takePrefix(&unused, layout.PieceLength)
+		copy(outputs[number], rebuilder.inputs[number])
+		pieces[index] = Piece{Number: number, Data: outputs[number]}
+	}
+
+	var targetBuffer [ids.TotalPieces]ids.PieceNumber
+	targets := rebuilder.appendTargets(targetBuffer[:0], numbers)
+	var pieceRoots merkle.PieceRoots
+	rebuilder.computeTargets(&sources, targets, &outputs, &pieceRoots)
+	// AddGroup shrinks the groups that it verifies, so each is verified once.
+	var groupEnd ids.PieceNumber
+	for _, target := range targets {
+		if target < groupEnd {
+			continue
+		}
+		_, groupEnd = rebuilder.tree.GetGroup(target)
+		if err := rebuilder.tree.AddGroup(target, &pieceRoots); err != nil {
+			return nil, fmt.Errorf("rebuild piece %d from pieces %v: %w", target, sources, ErrInconsistentUpload)
+		}
+	}
+	for index, number := range numbers {
+		pieces[index].Path = rebuilder.tree.AppendPath(takePrefix(&unused, merkle.PathSize)[:0], number)
+	}
+	return pieces, nil
+}
+
+// appendTargets appends, in ascending order, the pieces that must be computed to
+// verify numbers. None of them is an input.
+func (rebuilder *Rebuilder) appendTargets(targets, numbers []ids.PieceNumber) []ids.PieceNumber {
+	var isTarget [ids.TotalPieces]bool
+	for _, number := range numbers {
+		if rebuilder.inputs[number] == nil {
+			for member, end := rebuilder.tree.GetGroup(number); member < end; member++ {
+				isTarget[member] = true
+			}
+		}
+	}
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		if isTarget[number] {
+			targets = append(targets, number)
+		}
+	}
+	return targets
+}
+
+// computeTargets sets the piece root of every target, and fills the entries of
+// outputs that are not nil. Other targets exist only one share at a time.
+func (rebuilder *Rebuilder) computeTargets(sources *erasure.Sources, targets []ids.PieceNumber, outputs *Ranges, pieceRoots *merkle.PieceRoots) {
+	layout := rebuilder.layout
+	leavesSize, maxShareLength := layout.GetLeavesSize(), min(layout.PieceLength, ShareSize)
+	scratch := bufferpool.Get(len(targets) * (maxShareLength + leavesSize))
+	defer scratch.Release()
+	leaves := scratch.Bytes[len(targets)*maxShareLength:]
+	var interpolator erasure.Interpolator
+	interpolator.Reset(sources, targets)
+
+	var inputs erasure.Inputs
+	var shares [ids.TotalPieces][]byte
+	for stripeIndex := range layout.GetStripeCount() {
+		offset, length := layout.GetByteRange(merkle.StripeRange{First: stripeIndex, Count: 1})
+		for index, number := range sources {
+			inputs[index] = rebuilder.inputs[number][offset:][:length]
+		}
+		for index, number := range targets {
+			shares[index] = scratch.Bytes[index*maxShareLength:][:length]
+			if outputs[number] != nil {
+				shares[index] = outputs[number][offset:][:length]
+			}
+		}
+		interpolator.Interpolate(&inputs, shares[:len(targets)])
+		for index, number := range targets {
+			leaf := merkle.HashLeaf(number, stripeIndex, shares[index])
+			copy(leaves[index*leavesSize+stripeIndex*merkle.HashSize:], leaf[:])
+		}
+	}
+	for index, number := range targets {
+		pieceRoots[number] = merkle.HashLeaves(layout.Geometry, number, leaves[index*leavesSize:][:leavesSize])
+	}
+}
