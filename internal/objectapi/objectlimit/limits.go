@@ -1,0 +1,43 @@
+// Package objectlimit defines the limits of the metadata service. Those that S3
+// also has take its values.
+package objectlimit
+
+const (
+	// MaxKeySize is the limit of a key, a prefix and a delimiter in bytes of UTF-8.
+	MaxKeySize = 1024
+	// MaxObjectSize is the limit of an object in bytes.
+	MaxObjectSize = 5 << 40
+	// MaxSegmentCount is the limit of an object's segments. It admits MaxObjectSize
+	// in MaxPartCount parts of full segments, each with one short last segment, and
+	// bounds the health check of a completion.
+	MaxSegmentCount = 100_000
+
+	// MaxPartCount is the largest part number.
+	MaxPartCount = 10_000
+	// MinPartSize applies to every part of a completed object except the last.
+	MinPartSize = 5 << 20
+	// MaxPartSize is the limit of a part in bytes.
+	MaxPartSize = 5 << 30
+
+	// MaxUserMetadataSize is the limit of the names plus values of user metadata in bytes.
+	MaxUserMetadataSize = 2 << 10
+	// MaxContentHeadersSize is the limit of the names plus values of content headers in bytes.
+	MaxContentHeadersSize = 8 << 10
+	// MaxTagCount is the limit of an object's tags.
+	MaxTagCount = 10
+	// MaxTagNameLength is the limit of a tag's name in characters.
+	MaxTagNameLength = 128
+	// MaxTagValueLength is the limit of a tag's value in characters.
+	MaxTagValueLength = 256
+	// MaxDigestSize is the limit of an ETag and of each field of a checksum in bytes.
+	MaxDigestSize = 128
+
+	// MaxListEntries is the limit of one page of objects, uploads or parts.
+	MaxListEntries = 1000
+	// MaxDeleteKeys is the limit of keys in one DeleteObjects call.
+	MaxDeleteKeys = 1000
+	// MaxResolveAliases is the limit of aliases in one ResolveNodes call.
+	MaxResolveAliases = 4096
+	// MaxExcludedAliases is the limit of failed nodes in one SelectMoreNodes call.
+	MaxExcludedAliases = 1024
+)
