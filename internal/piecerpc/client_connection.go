@@ -1,0 +1,217 @@
+package piecerpc
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// clientConnection is the pool's connection to one node, from the start of the
+// dial. Calls queue in its sender until the handshake ends.
+type clientConnection struct {
+	pool *Pool
+	node Node
+	// element is the position in Pool.recency, guarded by Pool.mutex.
+	element    *list.Element
+	cancelDial context.CancelFunc
+	// dialed is closed once isEstablished or closeError is set.
+	dialed        chan struct{}
+	isEstablished atomic.Bool
+	// lastProgress is the monotonic time of the last received frame, of the last
+	// accepted fragment, or at which calls became non-empty.
+	lastProgress atomic.Int64
+	sender       sender
+
+	mutex      sync.Mutex
+	socket     *socket
+	closeError error
+	lastCallID uint32
+	// calls has every request that the node has yet to answer. An abandoned one
+	// maps to nil, and activeCount counts the others.
+	calls       map[uint32]*Call
+	activeCount int
+}
+
+var errConnectionClosed = errors.New("connection closed")
+
+// enqueue adds call, whose mutex is held. The caller flushes the sender.
+func (connection *clientConnection) enqueue(call *Call) error {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	switch {
+	case connection.closeError != nil:
+		return errConnectionClosed
+	case len(connection.calls) >= MaxCallsPerConnection:
+		return fmt.Errorf("%d calls are unanswered: %w", len(connection.calls), ErrBusy)
+	case len(connection.calls) == 0:
+		connection.recordProgress(getMonotonicTime())
+	}
+	for isUsed := true; isUsed; {
+		connection.lastCallID++
+		_, isUsed = connection.calls[connection.lastCallID]
+	}
+	call.connection, call.request.header.callID = connection, connection.lastCallID
+	connection.calls[connection.lastCallID] = call
+	connection.activeCount++
+	connection.sender.enqueue(&call.request)
+	return nil
+}
+
+// abandon detaches call, whose mutex is held.
+func (connection *clientConnection) abandon(call *Call) {
+	callID := call.request.header.callID
+	connection.mutex.Lock()
+	withdrawn := connection.sender.withdraw(&call.request)
+	if connection.calls[callID] != call {
+		connection.mutex.Unlock()
+		return
+	}
+	connection.activeCount--
+	connection.calls[callID] = nil
+	switch withdrawn {
+	case withdrawnUnsent:
+		delete(connection.calls, callID)
+	case notQueued:
+		connection.sender.enqueueCancel(callID)
+	case withdrawnIncomplete:
+	}
+	connection.mutex.Unlock()
+	// The cancel frame of a small call travels with the next request.
+	if withdrawn == withdrawnIncomplete || !call.isSmall() {
+		connection.sender.flush()
+	}
+}
+
+func (connection *clientConnection) recordProgress(now time.Duration) {
+	connection.lastProgress.Store(int64(now))
+}
+
+// getActivity returns the number of calls with a waiting caller, whether any
+// request is unanswered, and the time since the last progress.
+func (connection *clientConnection) getActivity() (activeCount int, isWaiting bool, silence time.Duration) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return connection.activeCount, len(connection.calls) > 0, getMonotonicTime() - time.Duration(connection.lastProgress.Load())
+}
+
+func (connection *clientConnection) dial(ctx context.Context, sessions tls.ClientSessionCache) {
+	defer close(connection.dialed)
+	defer connection.cancelDial()
+	socket, stream, err := connection.pool.dialer.dial(ctx, connection.node, sessions)
+	if err != nil {
+		if ctx.Err() == nil {
+			connection.pool.recordDialFailure(connection.node, err)
+		}
+		connection.close(err)
+		return
+	}
+	connection.mutex.Lock()
+	isClosed := connection.closeError != nil
+	connection.socket = socket
+	connection.mutex.Unlock()
+	if isClosed {
+		_ = socket.Close()
+		return
+	}
+	connection.recordProgress(getMonotonicTime())
+	connection.isEstablished.Store(true)
+	connection.sender.start(socket, stream)
+	// A new goroutine does not keep the stack that the handshake has grown.
+	connection.pool.goroutines.Go(func() { connection.closeAfterIOError(connection.readResponses(socket, stream)) })
+}
+
+func (connection *clientConnection) readResponses(socket *socket, stream *tls.Conn) error {
+	receiver := receiver{
+		stream: stream, admit: connection.admitResponse, onFrame: connection.recordProgress,
+		deadline: &socket.readDeadline, idleTimeout: serverIdleTimeout,
+	}
+	defer receiver.close()
+	for {
+		message, err := receiver.readMessage()
+		if err != nil {
+			return err
+		}
+		if message.isAborted {
+			continue // A refusal follows.
+		}
+		call := connection.takeCall(message.header.callID)
+		switch {
+		case call == nil:
+			message.payload.release()
+		case message.payload == nil:
+			call.fail(ErrBusy)
+		default:
+			if err := call.succeed(message.payload); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (connection *clientConnection) admitResponse(header frameHeader) (*buffer, error) {
+	connection.mutex.Lock()
+	call, found := connection.calls[header.callID]
+	connection.mutex.Unlock()
+	switch {
+	case !found || (header.kind != frameResponse && header.kind != frameRefusal):
+		return nil, fmt.Errorf("unexpected frame of kind %d for call %d: %w", header.kind, header.callID, ErrProtocol)
+	case call == nil || header.kind == frameRefusal:
+		return nil, nil
+	case header.size > call.responseLimit:
+		return nil, fmt.Errorf("response has %d bytes, expected at most %d: %w", header.size, call.responseLimit, ErrProtocol)
+	}
+	return newBuffer(header.size), nil
+}
+
+func (connection *clientConnection) takeCall(callID uint32) *Call {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	call := connection.calls[callID]
+	delete(connection.calls, callID)
+	if call != nil {
+		connection.activeCount--
+	}
+	return call
+}
+
+func (connection *clientConnection) closeAfterIOError(err error) {
+	switch {
+	case errors.Is(err, ErrProtocol):
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = fmt.Errorf("%w: %w", ErrTimeout, err)
+	default:
+		err = fmt.Errorf("%w: %w", ErrConnectionLost, err)
+	}
+	connection.close(err)
+}
+
+// close fails the active calls with err, or retries them once if it is
+// ErrConnectionLost. The caller holds no mutex.
+func (connection *clientConnection) close(err error) {
+	connection.pool.remove(connection)
+	connection.mutex.Lock()
+	if connection.closeError != nil {
+		connection.mutex.Unlock()
+		return
+	}
+	calls, socket := connection.calls, connection.socket
+	connection.closeError, connection.calls, connection.activeCount = err, nil, 0
+	connection.sender.close()
+	connection.mutex.Unlock()
+
+	connection.cancelDial()
+	if socket != nil {
+		_ = socket.Close()
+	}
+	for _, call := range calls {
+		if call != nil {
+			connection.pool.retryOrFail(call, err)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package piecerpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/pki"
+)
+
+// dialSlotLease is the longest time for which a dial counts against
+// PoolConfig.MaxConcurrentDials. The limit protects the CPU from a burst of
+// handshakes; a dial that waits for a frozen node uses none, and must not keep
+// other dials waiting until its timeout.
+const dialSlotLease = 50 * time.Millisecond
+
+// DialFunc opens a TCP connection, like net.Dialer.DialContext.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+type dialer struct {
+	dialTCP DialFunc
+	timeout time.Duration
+	slots   chan struct{}
+}
+
+// dial returns a connection whose handshake has pinned node.ID. sessions may be nil.
+func (dialer *dialer) dial(ctx context.Context, node Node, sessions tls.ClientSessionCache) (*socket, *tls.Conn, error) {
+	select {
+	case dialer.slots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, nil, getContextError(ctx)
+	}
+	releaseSlot := sync.OnceFunc(func() { <-dialer.slots })
+	defer releaseSlot()
+	defer time.AfterFunc(dialSlotLease, releaseSlot).Stop()
+
+	ctx, cancel := context.WithTimeout(ctx, dialer.timeout)
+	defer cancel()
+	connection, err := dialer.dialTCP(ctx, "tcp", node.Address)
+	if err != nil {
+		return nil, nil, classifyDialError(err)
+	}
+	config := configureTLS(pki.NewNodeDialTLS(node.ID))
+	config.ClientSessionCache = sessions
+	socket := newSocket(connection)
+	stream := tls.Client(socket, config)
+	if err := stream.HandshakeContext(ctx); err != nil {
+		_ = connection.Close()
+		return nil, nil, classifyDialError(fmt.Errorf("TLS handshake: %w", err))
+	}
+	return socket, stream, nil
+}
+
+func classifyDialError(err error) error {
+	var networkError net.Error
+	switch {
+	case errors.Is(err, context.Canceled):
+		return err
+	case errors.As(err, &networkError) && networkError.Timeout():
+		return fmt.Errorf("%w: %w", ErrTimeout, err)
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.EADDRNOTAVAIL),
+		errors.Is(err, syscall.ENOBUFS), errors.Is(err, syscall.ENOMEM):
+		return fmt.Errorf("%w: %w", ErrLocal, err)
+	default:
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+}
+
+// sessionCache holds the latest TLS session of one node.
+type sessionCache struct {
+	session atomic.Pointer[tls.ClientSessionState]
+}
+
+func (cache *sessionCache) Get(string) (*tls.ClientSessionState, bool) {
+	session := cache.session.Load()
+	return session, session != nil
+}
+
+func (cache *sessionCache) Put(_ string, session *tls.ClientSessionState) {
+	cache.session.Store(session)
+}

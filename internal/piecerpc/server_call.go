@@ -1,0 +1,203 @@
+package piecerpc
+
+import "context"
+
+// serverCall is one request on a serverConnection. It implements Output.
+type serverCall struct {
+	connection *serverConnection
+	id         uint32
+	// cancel belongs to the reading goroutine. It is nil without a handler goroutine.
+	cancel context.CancelFunc
+	// request stays charged until the response is written, which bounds the
+	// responses that have no buffer of their own.
+	request  *buffer
+	response outgoingMessage
+	// results holds the buffers that response references.
+	results []*buffer
+
+	// These fields describe the get item in progress.
+	ctx       context.Context // nil on the reading goroutine, which must not wait
+	item      *GetItem
+	allocated *buffer
+	// reservedSize is the response size so far, plus a header for each remaining item.
+	reservedSize int
+	isStarved    bool
+
+	inlineItem   [1]GetItem
+	inlineParts  [1][]byte
+	inlineResult [1]*buffer
+}
+
+// failedGetResults holds the encoded result for each status other than StatusOK.
+var failedGetResults = func() (encoded [len(statusNames)][getResultHeaderSize]byte) {
+	for status := range encoded {
+		encodeGetResultHeader(encoded[status][:], Status(status), 0, 0)
+	}
+	return encoded
+}()
+
+// dispatch takes the ownership of message, and starts to serve it. It returns
+// the error of a malformed request.
+func (call *serverCall) dispatch(message incomingMessage) error {
+	priority := message.header.priority
+	call.request = message.payload
+	call.response = outgoingMessage{
+		header: frameHeader{kind: frameResponse, priority: priority, callID: call.id},
+		parts:  call.inlineParts[:0],
+		owner:  call,
+	}
+	call.results = call.inlineResult[:0]
+	if message.payload == nil {
+		call.refuse()
+		return nil
+	}
+	if message.header.kind == framePut {
+		items, err := parsePutItems(message.payload.bytes)
+		if err == nil {
+			call.startHandler(func(ctx context.Context) { call.servePuts(ctx, priority, items) })
+		}
+		return err
+	}
+	items, err := parseGetItems(call.inlineItem[:0], message.payload.bytes)
+	if err != nil {
+		return err
+	}
+	call.reservedSize = len(items) * getResultHeaderSize
+	if len(items) > 1 || !call.tryServeInline(&items[0]) {
+		call.startHandler(func(ctx context.Context) { call.serveGets(ctx, priority, items) })
+	}
+	return nil
+}
+
+func (call *serverCall) startHandler(serve func(ctx context.Context)) {
+	ctx, cancel := context.WithCancel(call.connection.ctx)
+	call.cancel = cancel
+	call.connection.goroutines.Go(func() {
+		defer cancel()
+		serve(ctx)
+		if ctx.Err() != nil {
+			call.refuse()
+			return
+		}
+		call.connection.sender.enqueue(&call.response)
+		call.connection.sender.flush()
+	})
+}
+
+func (call *serverCall) servePuts(ctx context.Context, priority Priority, items []PutItem) {
+	results := make([]PutResult, len(items))
+	call.connection.server.config.Handler.Put(ctx, priority, items, results)
+	output := newBuffer(len(results) * maxPutResultSize)
+	encoded := output.bytes[:0]
+	for index := range results {
+		encoded = appendPutResult(encoded, &results[index])
+	}
+	call.results = append(call.results, output)
+	call.appendPart(encoded)
+}
+
+func (call *serverCall) serveGets(ctx context.Context, priority Priority, items []GetItem) {
+	call.ctx, call.isStarved = ctx, false
+	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
+		call.item = &items[index]
+		call.appendGetResult(call.connection.server.config.Handler.Get(ctx, priority, call.item, call))
+	}
+}
+
+func (call *serverCall) tryServeInline(item *GetItem) bool {
+	handler := call.connection.server.inline
+	if handler == nil || !isSmallGet(item) {
+		return false
+	}
+	call.item = item
+	status, served := handler.TryGet(item, call)
+	if !served || call.isStarved {
+		call.discardAllocation()
+		return false
+	}
+	call.appendGetResult(status)
+	call.connection.sender.enqueue(&call.response)
+	call.connection.hasUnflushedResponse = true
+	return true
+}
+
+// Allocate implements Output.
+func (call *serverCall) Allocate(dataSize, proofSize int) (data, proof []byte, status Status) {
+	call.discardAllocation()
+	if int64(dataSize) > int64(call.item.Order.SizeLimit) || proofSize > MaxProofSize ||
+		call.reservedSize+dataSize+proofSize > MaxMessageSize {
+		return nil, nil, StatusTooLarge
+	}
+	size := getResultHeaderSize + dataSize + proofSize
+	if call.ctx == nil || call.isStarved {
+		call.allocated = call.connection.responseBudgets.tryAllocate(size, 0)
+	} else {
+		call.allocated = call.connection.responseBudgets.allocate(call.ctx, size, 0)
+	}
+	if call.allocated == nil {
+		call.isStarved = true
+		return nil, nil, StatusUnavailable
+	}
+	encodeGetResultHeader(call.allocated.bytes, StatusOK, dataSize, proofSize)
+	body := call.allocated.bytes[getResultHeaderSize:]
+	return body[:dataSize], body[dataSize:], StatusOK
+}
+
+func (call *serverCall) discardAllocation() {
+	call.allocated.release()
+	call.allocated = nil
+}
+
+func (call *serverCall) appendGetResult(status Status) {
+	if status == StatusOK && call.allocated != nil {
+		call.reservedSize += len(call.allocated.bytes) - getResultHeaderSize
+		call.appendPart(call.allocated.bytes)
+		call.results, call.allocated = append(call.results, call.allocated), nil
+		return
+	}
+	if status == StatusOK || !status.isValid() {
+		status = StatusInternal
+	}
+	call.discardAllocation()
+	call.appendPart(failedGetResults[status][:])
+}
+
+func (call *serverCall) appendPart(part []byte) {
+	call.response.parts = append(call.response.parts, part)
+	call.response.header.size += len(part)
+}
+
+// interrupt handles a cancel frame.
+func (call *serverCall) interrupt() {
+	if call.cancel == nil {
+		return
+	}
+	call.cancel()
+	if call.connection.sender.withdraw(&call.response) != notQueued {
+		call.refuse()
+	}
+}
+
+// refuse replaces the response, which is not queued, with a refusal.
+func (call *serverCall) refuse() {
+	call.releaseBuffers()
+	call.response.header, call.response.parts = frameHeader{kind: frameRefusal, callID: call.id}, nil
+	call.connection.sender.enqueue(&call.response)
+	call.connection.sender.flush()
+}
+
+func (call *serverCall) releaseBuffers() {
+	call.request.release()
+	for _, result := range call.results {
+		result.release()
+	}
+	call.request, call.results = nil, nil
+}
+
+// releaseMessage ends the call once the sender has taken or dropped its response.
+func (call *serverCall) releaseMessage() {
+	call.releaseBuffers()
+	call.connection.mutex.Lock()
+	defer call.connection.mutex.Unlock()
+	delete(call.connection.calls, call.id)
+}
