@@ -1,0 +1,34 @@
+# Erasure coding kernel
+
+## Problem
+
+Every repaired segment and nearly every download has its own erasure pattern. klauspost/reedsolomon
+handles a new pattern by inverting a 29x29 matrix, caches the inverses without a bound, and reaches its
+GFNI kernels at this shape only on the path that starts goroutines.
+
+## Options
+
+All compute the same code; a test checks the result against the library's encoder. One core of an AMD
+EPYC, single runs (`go test ./internal/erasure -bench . -cpu 1`).
+
+| Shares x outputs | Lagrange coefficients | Library, one row at a time (`GalMulSliceXor`) | Own GFNI kernel, 8 rows at a time |
+|---|---|---|---|
+| 1,088 B x 19 (a download) | 3.5 µs | 34 µs | 5.4 µs |
+| 1,088 B x 51 (an upload) | 8.0 µs (once per process) | 93 µs | 12 µs |
+| 4,096 B x 51 | | 291 µs | 47 µs (130 GB/s of multiply-adds) |
+
+Rejected by reading the code, not by measuring: one library encoder per pattern through
+`WithCustomMatrix`, because the constructor allocates a slice per row.
+
+## Decision
+
+One operation, Lagrange interpolation, serves encoding, decoding, repair and the audit's consistency
+check. It uses a 60-line assembly kernel on processors with AVX-512 and GFNI, and the library's
+single-row kernels elsewhere (`-tags purego` forces them). Coding is now under a tenth of the cost of
+an upload's encoding; SHA-256 is most of the rest.
+
+## Error location
+
+Berlekamp-Massey runs on one inconsistent byte column, the located shares are removed, and the rest are
+checked again by interpolation. Locating 25 wrong 256-byte shares of 80 takes 43 µs if they are wrong in
+a common column, and 340 µs in the worst case, where each is wrong in a different single byte.
