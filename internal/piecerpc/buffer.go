@@ -2,29 +2,19 @@ package piecerpc
 
 import (
 	"context"
-	"math/bits"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
 )
 
-const (
-	minBufferSizeLog = 9
-	// Four size classes per power of two waste at most a fifth of a buffer.
-	classesPerDoublingLog = 2
-	bufferClassCount      = (24-minBufferSizeLog)<<classesPerDoublingLog + 1
-
-	// budgetTimeout is how long a request waits for memory before it is refused.
-	budgetTimeout = 2 * time.Second
-)
-
-var bufferPools [bufferClassCount]sync.Pool
+// budgetTimeout is how long a request waits for memory before it is refused.
+const budgetTimeout = 2 * time.Second
 
 // buffer is pooled memory, optionally charged to budgets until its release.
 type buffer struct {
-	bytes   []byte
-	class   int
+	*bufferpool.Buffer
 	budgets budgets
 	charge  int64
 }
@@ -32,25 +22,8 @@ type buffer struct {
 // budgets are the byte limits that one buffer counts against. Unused entries are nil.
 type budgets [2]*semaphore.Weighted
 
-func getBufferClass(size int) (class, capacity int) {
-	if size <= 1<<minBufferSizeLog {
-		return 0, 1 << minBufferSizeLog
-	}
-	sizeLog := bits.Len(uint(size-1)) - 1
-	step := 1 << (sizeLog - classesPerDoublingLog)
-	stepCount := (size - 1<<sizeLog + step - 1) / step
-	return (sizeLog-minBufferSizeLog)<<classesPerDoublingLog + stepCount, 1<<sizeLog + stepCount*step
-}
-
-// newBuffer returns size uninitialized bytes. size is at most twice MaxMessageSize.
-func newBuffer(size int) *buffer {
-	class, capacity := getBufferClass(size)
-	if reused, found := bufferPools[class].Get().(*buffer); found {
-		reused.bytes = reused.bytes[:size]
-		return reused
-	}
-	return &buffer{bytes: make([]byte, size, capacity), class: class}
-}
+// newBuffer returns size uninitialized bytes that are charged to no budget.
+func newBuffer(size int) *buffer { return &buffer{Buffer: bufferpool.Get(size)} }
 
 // tryAllocate returns a buffer that is charged its capacity plus overhead, or nil
 // if that would have to wait.
@@ -71,8 +44,7 @@ func (limits budgets) allocate(ctx context.Context, size, overhead int) *buffer 
 }
 
 func (limits budgets) allocateWith(size, overhead int, acquire func(*semaphore.Weighted, int64) bool) *buffer {
-	_, capacity := getBufferClass(size)
-	charge := int64(capacity + overhead)
+	charge := int64(bufferpool.GetCapacity(size) + overhead)
 	var acquired budgets
 	for index, limit := range limits {
 		if limit != nil && !acquire(limit, charge) {
@@ -100,6 +72,5 @@ func (memory *buffer) release() {
 		return
 	}
 	memory.budgets.release(memory.charge)
-	memory.budgets = budgets{}
-	bufferPools[memory.class].Put(memory)
+	memory.Release()
 }

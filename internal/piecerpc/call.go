@@ -140,9 +140,9 @@ func (call *Call) succeed(response *buffer) (err error) {
 		return nil
 	}
 	if len(call.Gets) > 0 {
-		call.GetResults, err = parseGetResults(call.inlineGetResult[:0], response.bytes, call.Gets)
+		call.GetResults, err = parseGetResults(call.inlineGetResult[:0], response.Bytes, call.Gets)
 	} else {
-		call.PutResults, err = parsePutResults(call.inlinePutResult[:0], response.bytes, len(call.Puts))
+		call.PutResults, err = parsePutResults(call.inlinePutResult[:0], response.Bytes, len(call.Puts))
 	}
 	if err == nil && len(call.Gets) > 0 {
 		call.response = response

@@ -119,7 +119,7 @@ func (receiver *receiver) readPayload(payload *buffer, offset, size int) (err er
 	if payload == nil {
 		_, err = io.CopyN(io.Discard, receiver.stream, int64(size))
 	} else {
-		_, err = io.ReadFull(receiver.stream, payload.bytes[offset:offset+size])
+		_, err = io.ReadFull(receiver.stream, payload.Bytes[offset:offset+size])
 	}
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
 )
 
 const (
@@ -224,9 +226,9 @@ func (sender *sender) drainBacklog(err error) {
 // writeBatch sends one batch without blocking. It is called with mutex held, and
 // releases it during the write.
 func (sender *sender) writeBatch() (isFlushed bool, err error) {
-	batch := newBuffer(maxBatchSize)
-	defer batch.release()
-	frames := sender.appendFrames(batch.bytes[:0])
+	batch := bufferpool.Get(maxBatchSize)
+	defer batch.Release()
+	frames := sender.appendFrames(batch.Bytes[:0])
 	sender.mutex.Unlock()
 	defer sender.mutex.Lock()
 	if _, err := sender.stream.Write(frames); err != nil {

@@ -52,13 +52,13 @@ func (call *serverCall) dispatch(message incomingMessage) error {
 		return nil
 	}
 	if message.header.kind == framePut {
-		items, err := parsePutItems(message.payload.bytes)
+		items, err := parsePutItems(message.payload.Bytes)
 		if err == nil {
 			call.startHandler(func(ctx context.Context) { call.servePuts(ctx, priority, items) })
 		}
 		return err
 	}
-	items, err := parseGetItems(call.inlineItem[:0], message.payload.bytes)
+	items, err := parseGetItems(call.inlineItem[:0], message.payload.Bytes)
 	if err != nil {
 		return err
 	}
@@ -75,12 +75,16 @@ func (call *serverCall) startHandler(serve func(ctx context.Context)) {
 	call.connection.goroutines.Go(func() {
 		defer cancel()
 		serve(ctx)
-		if ctx.Err() != nil {
+		switch {
+		case call.connection.ctx.Err() != nil:
+			// A refusal would keep the client from retrying on a new connection.
+			call.releaseMessage()
+		case ctx.Err() != nil:
 			call.refuse()
-			return
+		default:
+			call.connection.sender.enqueue(&call.response)
+			call.connection.sender.flush()
 		}
-		call.connection.sender.enqueue(&call.response)
-		call.connection.sender.flush()
 	})
 }
 
@@ -88,7 +92,7 @@ func (call *serverCall) servePuts(ctx context.Context, priority Priority, items 
 	results := make([]PutResult, len(items))
 	call.connection.server.config.Handler.Put(ctx, priority, items, results)
 	output := newBuffer(len(results) * maxPutResultSize)
-	encoded := output.bytes[:0]
+	encoded := output.Bytes[:0]
 	for index := range results {
 		encoded = appendPutResult(encoded, &results[index])
 	}
@@ -138,8 +142,8 @@ func (call *serverCall) Allocate(dataSize, proofSize int) (data, proof []byte, s
 		call.isStarved = true
 		return nil, nil, StatusUnavailable
 	}
-	encodeGetResultHeader(call.allocated.bytes, StatusOK, dataSize, proofSize)
-	body := call.allocated.bytes[getResultHeaderSize:]
+	encodeGetResultHeader(call.allocated.Bytes, StatusOK, dataSize, proofSize)
+	body := call.allocated.Bytes[getResultHeaderSize:]
 	return body[:dataSize], body[dataSize:], StatusOK
 }
 
@@ -150,8 +154,8 @@ func (call *serverCall) discardAllocation() {
 
 func (call *serverCall) appendGetResult(status Status) {
 	if status == StatusOK && call.allocated != nil {
-		call.reservedSize += len(call.allocated.bytes) - getResultHeaderSize
-		call.appendPart(call.allocated.bytes)
+		call.reservedSize += len(call.allocated.Bytes) - getResultHeaderSize
+		call.appendPart(call.allocated.Bytes)
 		call.results, call.allocated = append(call.results, call.allocated), nil
 		return
 	}

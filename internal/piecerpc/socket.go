@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
 )
 
 const (
@@ -35,11 +37,11 @@ type socket struct {
 
 	mutex       sync.Mutex
 	isBuffering bool
-	pending     *buffer
+	pending     *bufferpool.Buffer
 
 	// unsent is the remainder of the batch in flushing. Both belong to the
 	// goroutine that drains the sender.
-	flushing *buffer
+	flushing *bufferpool.Buffer
 	unsent   []byte
 }
 
@@ -83,13 +85,13 @@ func (socket *socket) Write(record []byte) (int, error) {
 	}
 	defer socket.mutex.Unlock()
 	if socket.pending == nil {
-		socket.pending = newBuffer(maxPendingBytes)
-		socket.pending.bytes = socket.pending.bytes[:0]
+		socket.pending = bufferpool.Get(maxPendingBytes)
+		socket.pending.Bytes = socket.pending.Bytes[:0]
 	}
-	if len(socket.pending.bytes)+len(record) > maxPendingBytes {
+	if len(socket.pending.Bytes)+len(record) > maxPendingBytes {
 		return 0, fmt.Errorf("unsent TLS records exceed %d bytes: %w", maxPendingBytes, ErrProtocol)
 	}
-	socket.pending.bytes = append(socket.pending.bytes, record...)
+	socket.pending.Bytes = append(socket.pending.Bytes, record...)
 	return len(record), nil
 }
 
@@ -102,7 +104,7 @@ func (socket *socket) tryFlush() bool {
 	if socket.flushing == nil {
 		return true
 	}
-	socket.unsent = socket.flushing.bytes[socket.direct.write(socket.flushing.bytes):]
+	socket.unsent = socket.flushing.Bytes[socket.direct.write(socket.flushing.Bytes):]
 	if len(socket.unsent) > 0 {
 		return false
 	}
@@ -126,6 +128,6 @@ func (socket *socket) finishFlush() error {
 }
 
 func (socket *socket) releaseFlushing() {
-	socket.flushing.release()
+	socket.flushing.Release()
 	socket.flushing, socket.unsent = nil, nil
 }

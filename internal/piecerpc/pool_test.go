@@ -1,0 +1,147 @@
+package piecerpc
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestCallIsRetriedOnceAfterNodeAcceptedIt(t *testing.T) {
+	for name, newCall := range map[string]func(Node) *Call{
+		"get": newMissingGet,
+		"put": func(node Node) *Call { return &Call{Node: node, Puts: []PutItem{newPutItem(1, largestPieceSize)}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var remainingDrops atomic.Int64
+			var started atomic.Pointer[testNode]
+			node := startNode(t, ServerConfig{Handler: &memoryHandler{beforeServe: func() {
+				if remainingDrops.Add(-1) >= 0 {
+					started.Load().closeConnections()
+				}
+			}}})
+			started.Store(node)
+			pool := newTestPool(t, PoolConfig{})
+
+			remainingDrops.Store(1)
+			requireNoError(t, pool.Do(t.Context(), newCall(node.Node)))
+			remainingDrops.Store(2)
+			requireError(t, pool.Do(t.Context(), newCall(node.Node)), ErrConnectionLost)
+		})
+	}
+}
+
+func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T) {
+	first, second, third := startNode(t, ServerConfig{}), startNode(t, ServerConfig{}), startNode(t, ServerConfig{})
+	pool := newTestPool(t, PoolConfig{MaxConnections: 2})
+	for _, node := range []*testNode{first, second, first, third} {
+		requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+	}
+	if actual := [...]bool{pool.IsConnected(first.ID), pool.IsConnected(second.ID), pool.IsConnected(third.ID)}; actual != [...]bool{true, false, true} {
+		t.Fatalf("IsConnected returned %v, expected only the second node to be disconnected", actual)
+	}
+	waitUntil(t, "the evicted connection closes", func() bool { return second.server.GetConnectionCount() == 0 })
+
+	done := make(chan *Call, 2)
+	blocked := newBlockingGet(third.Node, 1)
+	pool.Start(t.Context(), newBlockingGet(first.Node, 1), done)
+	pool.Start(t.Context(), blocked, done)
+	requireError(t, pool.Do(t.Context(), newMissingGet(second.Node)), ErrLocal)
+
+	blocked.Cancel()
+	requireNoError(t, pool.Do(t.Context(), newMissingGet(second.Node)))
+	if resumedCount := second.resumedCount.Load(); resumedCount != 1 {
+		t.Errorf("%d sessions were resumed, expected 1", resumedCount)
+	}
+}
+
+func TestRefusedDialIsCachedPerAddress(t *testing.T) {
+	node := startNode(t, ServerConfig{})
+	const oldAddress = "old-address"
+	var refusedCount atomic.Int64
+	pool := newTestPool(t, PoolConfig{DialFailureTTL: time.Hour, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == oldAddress {
+			refusedCount.Add(1)
+			return nil, syscall.ECONNREFUSED
+		}
+		return (&net.Dialer{}).DialContext(ctx, network, address)
+	}})
+	for range 3 {
+		requireError(t, pool.Do(t.Context(), newMissingGet(Node{ID: node.ID, Address: oldAddress})), ErrRefused)
+	}
+	if refusedCount.Load() != 1 {
+		t.Errorf("dialed %d times, expected 1", refusedCount.Load())
+	}
+	requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+}
+
+func TestNodeWithAnotherKeyIsRefused(t *testing.T) {
+	node, pool := startNode(t, ServerConfig{}), newTestPool(t, PoolConfig{})
+	requireNoError(t, pool.Probe(t.Context(), node.Node))
+	other := node.Node
+	other.ID[0]++
+	requireError(t, pool.Probe(t.Context(), other), ErrRefused)
+	requireError(t, pool.Do(t.Context(), newMissingGet(other)), ErrRefused)
+}
+
+func TestFrozenNodesDoNotExhaustDialLimit(t *testing.T) {
+	node := startNode(t, ServerConfig{})
+	pool := newTestPool(t, PoolConfig{MaxConcurrentDials: 2, DialTimeout: time.Hour})
+	done := make(chan *Call, 8)
+	for range cap(done) {
+		_, frozen, _ := listenAsNode(t)
+		pool.Start(t.Context(), newMissingGet(frozen), done)
+	}
+	waitUntil(t, "a dial slot is in use", func() bool { return len(pool.dialer.slots) > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	requireNoError(t, pool.Do(ctx, newMissingGet(node.Node)))
+	pool.Close()
+	for range cap(done) {
+		requireError(t, (<-done).Err, ErrLocal)
+	}
+}
+
+func TestSilentNodeTimesOut(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	t.Run("handshake", func(t *testing.T) {
+		_, node, _ := listenAsNode(t)
+		requireError(t, newTestPool(t, PoolConfig{DialTimeout: timeout}).Do(t.Context(), newMissingGet(node)), ErrTimeout)
+	})
+	t.Run("stall", func(t *testing.T) {
+		node, pool := startScriptedNode(t, func(*tls.Conn) {}), newTestPool(t, PoolConfig{StallTimeout: timeout})
+		requireError(t, pool.Do(t.Context(), newMissingGet(node)), ErrTimeout)
+		if pool.IsConnected(node.ID) {
+			t.Error("the stalled connection remains in the pool")
+		}
+	})
+	t.Run("context", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		err := newTestPool(t, PoolConfig{}).Do(ctx, newMissingGet(startScriptedNode(t, func(*tls.Conn) {})))
+		requireError(t, err, ErrTimeout)
+		requireError(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestMalformedResponseIsProtocolError(t *testing.T) {
+	for name, response := range map[string][]byte{
+		"text":           []byte("HTTP/1.1 400 Bad Request\r\n"),
+		"unknown call":   frameHeader{kind: frameRefusal, callID: 7}.append(nil),
+		"oversized":      frameHeader{kind: frameResponse, callID: 1, size: MaxMessageSize}.append(nil),
+		"unknown status": append(frameHeader{kind: frameResponse, callID: 1, size: 9}.append(nil), 99, 0, 0, 0, 0, 0, 0, 0, 0),
+		"missing data":   append(frameHeader{kind: frameResponse, callID: 1, size: 9}.append(nil), 1, 0, 0, 0, 0, 0, 0, 0, 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startScriptedNode(t, func(stream *tls.Conn) {
+				_, _ = io.CopyN(io.Discard, stream, frameHeaderSize+getItemSize)
+				_, _ = stream.Write(response)
+			})
+			requireError(t, newTestPool(t, PoolConfig{}).Do(t.Context(), newMissingGet(node)), ErrProtocol)
+		})
+	}
+}
