@@ -18,8 +18,8 @@ type Challenge struct {
 	Piece      ids.PieceID
 	Generation uint32
 	Root       ids.Hash
-	// SegmentSize and ShareSize determine the length of each share.
-	SegmentSize uint32
+	// PieceSize and ShareSize are the geometry that Root commits to.
+	PieceSize   uint32
 	ShareSize   uint32
 	StripeIndex uint32
 	// Directed is set if a report chose the piece. Only randomly drawn challenges
@@ -71,8 +71,15 @@ type Attempt struct {
 	// Attributable is whether silence is the node's fault: the worker reached
 	// another node in the same round, and the brake is released.
 	Attributable bool
+	// Braked is whether the brake is engaged. A failure then marks the slot lost but
+	// remains a debt, and counts only if it recurs after the brake is released.
+	Braked bool
 	// PieceCount is the number of pieces that the node holds.
 	PieceCount int64
+}
+
+func (attempt Attempt) leavesDebt() bool {
+	return attempt.Outcome == OutcomeUnanswered || attempt.Braked && attempt.Outcome.IsFailure()
 }
 
 // Debt is a challenge that the node owes.
@@ -94,6 +101,8 @@ type Debt struct {
 	// Overdue is set by an attributable attempt that the node, while online, leaves
 	// unanswered at an Age of at least Policy.Overdue.
 	Overdue bool
+	// MarkedLost is set by a failure under the brake. A pass then clears the slot.
+	MarkedLost bool
 }
 
 // Failure is the evidence of one failed piece.

@@ -85,7 +85,7 @@ func NewPolicy(values settings.Values) *Policy {
 		Overdue:           settings.ContainmentOverdue.Get(values),
 		Deadline:          settings.ContainmentDeadline.Get(values),
 		DisqualifyDelay:   settings.ReputationDisqualifyDelay.Get(values),
-		AbsenceLimit:      settings.ReputationAbsenceLimit.Get(values),
+		AbsenceLimit:      settings.NodeOfflineDisqualifyAfter.Get(values),
 		VettingPasses:     uint64(settings.ReputationVettingPasses.Get(values)),
 		VettingPeriod:     settings.ReputationVettingPeriod.Get(values),
 	}

@@ -97,25 +97,23 @@ func (standing *Standing) RecordFirstAttempt(policy *Policy, challenge Challenge
 	if standing.Status == StatusDisqualified {
 		return
 	}
-	if attempt.Outcome != OutcomeUnanswered {
+	if !attempt.leavesDebt() {
 		standing.closeChallenge(policy, challenge, attempt)
 		return
 	}
 	standing.Debts = append(standing.Debts, Debt{
 		Challenge: challenge, OpenedAt: attempt.Time, LastAttemptAt: attempt.Time,
-		PassedAtLastAttempt: standing.Passed, Attributed: attempt.Attributable,
+		PassedAtLastAttempt: standing.Passed, Attributed: attempt.Attributable, MarkedLost: attempt.Outcome.IsFailure(),
 	})
 }
 
 // ClassifyRetry returns the outcome to record for an attempt at the debt id: an
 // unanswered attempt becomes a failure once the debt has expired. It is separate
-// from RecordRetry because a failure marks the slot lost first.
+// from RecordRepeat because a failure marks the slot lost first.
 func (standing *Standing) ClassifyRetry(policy *Policy, id ChallengeID, attempt Attempt) Outcome {
 	debt := standing.FindDebt(id)
 	switch {
-	case debt == nil:
-		return OutcomeVoid
-	case attempt.Outcome != OutcomeUnanswered || !attempt.Attributable || !attempt.NodeOnline:
+	case debt == nil || attempt.Outcome != OutcomeUnanswered || !attempt.Attributable || !attempt.NodeOnline:
 		return attempt.Outcome
 	case debt.OnlineAge >= policy.Deadline:
 		return OutcomeDeadlineExceeded
@@ -126,14 +124,18 @@ func (standing *Standing) ClassifyRetry(policy *Policy, id ChallengeID, attempt 
 	}
 }
 
-// RecordRetry records an attempt at the debt id, with the outcome from
-// ClassifyRetry. It has no effect if the debt is already closed.
-func (standing *Standing) RecordRetry(policy *Policy, id ChallengeID, attempt Attempt) {
-	debt := standing.FindDebt(id)
-	if debt == nil || attempt.Outcome == OutcomeVoid {
+// RecordRepeat records an attempt at the debt id, with the outcome from
+// ClassifyRetry, or the recheck of the failure id. It has no effect if id is neither.
+func (standing *Standing) RecordRepeat(policy *Policy, id ChallengeID, attempt Attempt) {
+	if attempt.Outcome == OutcomeVoid {
 		return
 	}
-	if attempt.Outcome == OutcomeUnanswered {
+	debt := standing.FindDebt(id)
+	if debt == nil {
+		standing.recordRecheck(policy, id, attempt)
+		return
+	}
+	if attempt.leavesDebt() {
 		standing.advanceDebt(policy, debt, attempt)
 		return
 	}
@@ -146,6 +148,7 @@ func (standing *Standing) advanceDebt(policy *Policy, debt *Debt, attempt Attemp
 	step := policy.limitClockStep(attempt.Time.Sub(debt.LastAttemptAt), attempt.NodeOnline)
 	passedOthers := standing.Passed > debt.PassedAtLastAttempt
 	debt.LastAttemptAt, debt.PassedAtLastAttempt = attempt.Time, standing.Passed
+	debt.MarkedLost = debt.MarkedLost || attempt.Outcome.IsFailure()
 	if !attempt.Attributable {
 		return
 	}

@@ -1,14 +1,10 @@
 package reputation
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 )
-
-// ErrDisqualified is returned for an operator's command on a disqualified node.
-var ErrDisqualified = errors.New("disqualification is final")
 
 // The pieces that a node may report as damaged in one FailureWindow: the larger of
 // minimumScrubAllowance and 1/scrubAllowanceDivisor of what it holds.
@@ -53,7 +49,7 @@ func (standing *Standing) setStatus(status Status, now clustertime.Time, reason 
 // ListDueRechecks returns the failed challenges that a suspended node is to be
 // asked once more.
 func (standing *Standing) ListDueRechecks(policy *Policy, now clustertime.Time) (due []Challenge) {
-	if standing.Status != StatusSuspended || now.Sub(standing.StatusChangedAt) < policy.DisqualifyDelay {
+	if !standing.isRecheckDue(policy, now) {
 		return nil
 	}
 	for index := range standing.Failures {
@@ -64,15 +60,18 @@ func (standing *Standing) ListDueRechecks(policy *Policy, now clustertime.Time) 
 	return due
 }
 
+func (standing *Standing) isRecheckDue(policy *Policy, now clustertime.Time) bool {
+	return standing.Status == StatusSuspended && now.Sub(standing.StatusChangedAt) >= policy.DisqualifyDelay
+}
+
 func (failure *Failure) needsRecheck() bool {
 	return !failure.Cleared && failure.RecheckAttempts < recheckAttemptLimit
 }
 
-// RecordRecheck records an attempt at the failed challenge id. The last recheck
-// reinstates or disqualifies the node. Only a pass counts when the attempt is not
-// attributable.
-func (standing *Standing) RecordRecheck(id ChallengeID, attempt Attempt) {
-	if standing.Status != StatusSuspended {
+// recordRecheck records an attempt at the failed challenge id. The last recheck
+// reinstates or disqualifies the node. An attempt that is not attributable is ignored.
+func (standing *Standing) recordRecheck(policy *Policy, id ChallengeID, attempt Attempt) {
+	if !attempt.Attributable || !standing.isRecheckDue(policy, attempt.Time) {
 		return
 	}
 	remainingCount := 0
@@ -104,7 +103,6 @@ func (standing *Standing) applyRecheck(failure *Failure, attempt Attempt) {
 		if !failure.Directed {
 			standing.Score = max(0, standing.Score-FailureWeight)
 		}
-	case !attempt.Attributable:
 	case attempt.Outcome.IsFailure():
 		failure.RecheckAttempts = recheckAttemptLimit
 	case attempt.Outcome == OutcomeUnanswered && attempt.NodeOnline:
@@ -121,30 +119,30 @@ func (standing *Standing) Disqualify(now clustertime.Time, reason string) {
 }
 
 // Suspend suspends the node until Reinstate. It also holds a suspension by verdict,
-// which then no longer leads to disqualification.
-func (standing *Standing) Suspend(now clustertime.Time, reason string) error {
-	if standing.Status == StatusDisqualified {
-		return ErrDisqualified
+// which then no longer leads to disqualification. It has no effect on a disqualified
+// node.
+func (standing *Standing) Suspend(now clustertime.Time, reason string) {
+	if standing.Status != StatusDisqualified {
+		standing.setStatus(StatusSuspendedByOperator, now, reason)
 	}
-	standing.setStatus(StatusSuspendedByOperator, now, reason)
-	return nil
+}
+
+// IsSuspended reports whether the node is suspended by a verdict or by an operator.
+func (standing *Standing) IsSuspended() bool {
+	return standing.Status == StatusSuspended || standing.Status == StatusSuspendedByOperator
 }
 
 // Reinstate ends a suspension and resets the score. Debts and evidence remain. It
 // has no effect on a node that is not suspended.
-func (standing *Standing) Reinstate(now clustertime.Time, reason string) error {
-	switch standing.Status {
-	case StatusGood:
-	case StatusDisqualified:
-		return ErrDisqualified
-	case StatusSuspended, StatusSuspendedByOperator:
-		standing.setStatus(StatusGood, now, reason)
-		standing.Score = 0
-		for index := range standing.Failures {
-			standing.Failures[index].Cleared = true
-		}
+func (standing *Standing) Reinstate(now clustertime.Time, reason string) {
+	if !standing.IsSuspended() {
+		return
 	}
-	return nil
+	standing.setStatus(StatusGood, now, reason)
+	standing.Score = 0
+	for index := range standing.Failures {
+		standing.Failures[index].Cleared = true
+	}
 }
 
 // AcceptScrubReports returns how many of reportCount pieces that the node reports

@@ -47,10 +47,6 @@ var (
 		Name: "reputation.disqualify_delay", Default: "24h", Development: "10s",
 		Help: "Time from suspension until the node is asked again for its failed pieces, and disqualified unless that clears it.",
 	}, 0)
-	ReputationAbsenceLimit = defineDuration(Definition{
-		Name: "reputation.absence_limit", Default: "30d", Development: "1h",
-		Help: "A node is disqualified after being offline, or owing one challenge, for this long.",
-	}, time.Second)
 	ReputationVettingPasses = defineInt(Definition{
 		Name: "reputation.vetting_passes", Default: "1000", Development: "3",
 		Help: "Number of passed challenges that a node needs to be vetted.",

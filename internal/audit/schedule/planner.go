@@ -143,6 +143,9 @@ func (planner *Planner) addDraw(round *Round, node *Node, now clustertime.Time) 
 }
 
 func (planner *Planner) repeatIfDue(round *Round, policy *reputation.Policy, node *Node, timer *nodeTimer, now clustertime.Time) {
+	if node.IsRepeating {
+		return
+	}
 	online := node.IsOnline()
 	returned := online && !timer.wasOnline
 	timer.wasOnline = online

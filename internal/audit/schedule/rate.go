@@ -50,6 +50,8 @@ type Node struct {
 	Standing *reputation.Standing
 	// IssuedCount is the number of its challenges that await a first attempt.
 	IssuedCount int
+	// IsRepeating is set while a worker has its retries or rechecks.
+	IsRepeating bool
 	// PieceCount is the number of pieces that can be sampled.
 	PieceCount int64
 }
