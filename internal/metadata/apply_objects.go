@@ -1,0 +1,127 @@
+package metadata
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// checkConditions evaluates conditions on current, which is nil for an absent object.
+func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Object) error {
+	ifMatch, ifNoneMatch, ifVersion := conditions.GetIfMatch(), conditions.GetIfNoneMatch(), conditions.GetIfVersion()
+	if current == nil {
+		if ifMatch != "" || len(ifVersion) > 0 {
+			return reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "the conditions require an existing object")
+		}
+		return nil
+	}
+	matchesETag := func(pattern string) bool { return pattern == "*" || pattern == current.GetEtag() }
+	switch {
+	case ifMatch != "" && !matchesETag(ifMatch):
+		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "ETag is %q, expected %q", current.GetEtag(), ifMatch)
+	case ifNoneMatch != "" && matchesETag(ifNoneMatch):
+		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "ETag %q matches if_none_match %q", current.GetEtag(), ifNoneMatch)
+	case len(ifVersion) > 0 && !bytes.Equal(ifVersion, current.GetVersion()):
+		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "version is %x, expected %x", current.GetVersion(), ifVersion)
+	}
+	return nil
+}
+
+// readObjectIf returns the row with rowKey, or nil, provided that conditions hold.
+func (apply *applier) readObjectIf(rowKey []byte, conditions *metadatapb.Conditions) (*shardpb.ObjectRow, error) {
+	row, err := readRow[shardpb.ObjectRow](apply.store, rowKey)
+	if err != nil {
+		return nil, err
+	}
+	return row, checkConditions(conditions, row.GetObject())
+}
+
+// writeObject stores row and returns its summary, which takes row's object.
+func (apply *applier) writeObject(rowKey []byte, row *shardpb.ObjectRow) (*shardpb.Result, error) {
+	if err := writeRow(apply.store, rowKey, row); err != nil {
+		return nil, err
+	}
+	row.Object.Attributes = nil
+	return &shardpb.Result{Object: row.GetObject()}, nil
+}
+
+func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.CommitObject) (*shardpb.Result, error) {
+	rowKey := makeObjectKey(getBucket(mutation), mutation.GetKey())
+	previous, err := apply.readObjectIf(rowKey, commit.GetConditions())
+	if err != nil {
+		return nil, err
+	}
+	content, err := apply.createContent(mutation, commit.GetContent())
+	if err != nil {
+		return nil, err
+	}
+	if err := apply.deleteContent(previous.GetContent()); err != nil {
+		return nil, err
+	}
+	result, err := apply.writeObject(rowKey, &shardpb.ObjectRow{Content: content.reference, Object: &metadatapb.Object{
+		Version:           mutation.GetId(),
+		Size:              content.size,
+		Etag:              commit.GetEtag(),
+		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
+		Checksum:          commit.GetChecksum(),
+		Attributes:        commit.GetAttributes(),
+	}})
+	if err != nil {
+		return nil, err
+	}
+	result.PieceCount = content.pieceCount
+	return result, nil
+}
+
+func (apply *applier) deleteObjects(mutation *shardpb.Mutation, command *shardpb.DeleteObjects) (*shardpb.Result, error) {
+	outcomes := make([]byte, len(command.GetTargets()))
+	for index, target := range command.GetTargets() {
+		outcome, err := apply.deleteObject(makeObjectKey(getBucket(mutation), target.GetKey()), target.GetConditions())
+		if err != nil {
+			return nil, err
+		}
+		outcomes[index] = byte(outcome)
+	}
+	return &shardpb.Result{Outcomes: outcomes}, nil
+}
+
+func (apply *applier) deleteObject(rowKey []byte, conditions *metadatapb.Conditions) (metadatapb.DeleteOutcome, error) {
+	row, err := readRow[shardpb.ObjectRow](apply.store, rowKey)
+	if err != nil || row == nil {
+		return metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND, err
+	}
+	if isRejected := checkConditions(conditions, row.GetObject()) != nil; isRejected {
+		return metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED, nil
+	}
+	apply.store.Delete(rowKey)
+	return metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED, apply.deleteContent(row.GetContent())
+}
+
+func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.UpdateObject) (*shardpb.Result, error) {
+	rowKey := makeObjectKey(getBucket(mutation), mutation.GetKey())
+	row, err := apply.readObjectIf(rowKey, update.GetConditions())
+	if err != nil {
+		return nil, err
+	}
+	if row == nil {
+		return nil, reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "no object to update")
+	}
+	attributes := &metadatapb.Attributes{}
+	proto.Merge(attributes, row.GetObject().GetAttributes())
+	if update.GetReplaceMetadata() {
+		attributes.ContentHeaders = update.GetAttributes().GetContentHeaders()
+		attributes.UserMetadata = update.GetAttributes().GetUserMetadata()
+		row.Object.ModifiedUnixNanos = mutation.GetWallUnixNanos()
+	}
+	if update.GetReplaceTags() {
+		attributes.Tags = update.GetAttributes().GetTags()
+	}
+	if update.GetChecksum() != nil {
+		row.Object.Checksum = update.GetChecksum()
+	}
+	row.Object.Attributes = attributes
+	return apply.writeObject(rowKey, row)
+}

@@ -1,0 +1,19 @@
+package settings
+
+import "time"
+
+// Settings of uploads and of their expiry.
+var (
+	UploadCommitTimeout = defineDuration(Definition{
+		Name: "upload.commit_timeout", Default: "5m", Development: "1m",
+		Help: "Lifetime of a write's ticket. It grows with the segment, to four times this value at 64 MiB.",
+	}, time.Second)
+	UploadStreamTimeout = defineDuration(Definition{
+		Name: "upload.stream_timeout", Default: "1d",
+		Help: "The segments of an unfinished object or part are deleted after this long without another segment.",
+	}, time.Second)
+	UploadMultipartTimeout = defineDuration(Definition{
+		Name: "upload.multipart_timeout", Default: "7d",
+		Help: "A multipart upload is aborted after this long without another part.",
+	}, time.Second)
+)
