@@ -20,6 +20,7 @@ const (
 	identityFileName   = "identity.key"
 	sessionFileName    = "session.json"
 	snapshotFileName   = "status.json"
+	scrubFileName      = "scrub.json"
 	pieceDirectoryName = "pieces"
 )
 

@@ -1,0 +1,23 @@
+// Package piecestore keeps a storage node's pieces in append-only log files.
+//
+// The logs are the only source of truth. Records are ordered by log number and
+// offset, and the last record of a piece supersedes the earlier ones. An index in
+// memory maps each piece to its record. Two kinds of files are derived, and either
+// may be lost or damaged without losing a piece:
+//
+//   - An index file lists the pieces of one sealed log, so that Open need not
+//     read that log.
+//   - A trash file lists the trashed and the purged records of one shard. Without
+//     it those pieces are live until a later filter trashes them again.
+//
+// Invariants:
+//
+//   - The index names only records that have been synced.
+//   - Only the log with the highest number is appended to, and it is never
+//     removed, so no location is used twice for a synced record.
+//   - A log is removed only after every record that the index names in it has a
+//     synced copy in a later log.
+//
+// The store does not verify Merkle trees; its caller does. docs/node.md specifies
+// the file formats, and journal/piece-store.md has the measured alternatives.
+package piecestore

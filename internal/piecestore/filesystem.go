@@ -1,0 +1,131 @@
+package piecestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// directory is all the file access of a Store. Tests substitute one that loses
+// unsynced writes.
+type directory interface {
+	// OpenFile opens name for reading and writing. If create is set, the file is
+	// created or emptied.
+	OpenFile(name string, create bool) (file, error)
+	Remove(name string) error
+	// ListFiles returns the size of each file by name.
+	ListFiles() (map[string]int64, error)
+	Rename(oldName, newName string) error
+	// Sync makes earlier creations, renames and removals durable.
+	Sync() error
+	GetAvailableBytes() (int64, error)
+	Close() error
+}
+
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// TryReadAt reports whether it filled buffer without waiting for the disk.
+	TryReadAt(buffer []byte, offset int64) bool
+	Truncate(size int64) error
+	// SyncData makes the content and the size durable.
+	SyncData() error
+}
+
+const (
+	// lockTimeout outlasts an IsLocked call and the exit of a killed process.
+	lockTimeout       = 2 * time.Second
+	lockRetryInterval = 20 * time.Millisecond
+)
+
+// osDirectory holds an exclusive lock on its directory until Close.
+type osDirectory struct {
+	path   string
+	handle *os.File
+}
+
+func lockDirectory(path string) (*osDirectory, error) {
+	handle, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		err = unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			return &osDirectory{path: path, handle: handle}, nil
+		}
+		if !errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, errors.Join(fmt.Errorf("lock directory: %w", err), handle.Close())
+		}
+		if time.Now().After(deadline) {
+			return nil, errors.Join(ErrLocked, handle.Close())
+		}
+	}
+}
+
+// IsLocked reports whether a process has the store at path open.
+func IsLocked(path string) (bool, error) {
+	handle, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer handle.Close()
+	err = unix.Flock(int(handle.Fd()), unix.LOCK_SH|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return true, nil
+	}
+	return false, err
+}
+
+func (d *osDirectory) OpenFile(name string, create bool) (file, error) {
+	flags := os.O_RDWR
+	if create {
+		flags |= os.O_CREATE | os.O_TRUNC
+	}
+	handle, err := os.OpenFile(filepath.Join(d.path, name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{handle}, nil
+}
+
+func (d *osDirectory) ListFiles() (map[string]int64, error) {
+	entries, err := os.ReadDir(d.path)
+	if err != nil {
+		return nil, err
+	}
+	sizes := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		// Stat follows a symbolic link, as OpenFile does.
+		info, err := os.Stat(filepath.Join(d.path, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		sizes[entry.Name()] = info.Size()
+	}
+	return sizes, nil
+}
+
+func (d *osDirectory) Rename(oldName, newName string) error {
+	return os.Rename(filepath.Join(d.path, oldName), filepath.Join(d.path, newName))
+}
+
+func (d *osDirectory) GetAvailableBytes() (int64, error) {
+	var statistics unix.Statfs_t
+	if err := unix.Fstatfs(int(d.handle.Fd()), &statistics); err != nil {
+		return 0, fmt.Errorf("read free space of %s: %w", d.path, err)
+	}
+	return int64(uint64(statistics.Bsize) * statistics.Bavail), nil
+}
+
+func (d *osDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+func (d *osDirectory) Sync() error              { return d.handle.Sync() }
+func (d *osDirectory) Close() error             { return d.handle.Close() }
+
+type osFile struct{ *os.File }

@@ -1,0 +1,125 @@
+package piecestore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+const (
+	logSuffix   = ".log"
+	indexSuffix = ".index"
+	// maxCachedFiles bounds the descriptors of logs that nobody is using.
+	maxCachedFiles = 64
+)
+
+// errLogRemoved means that compaction moved the record: look the piece up again.
+var errLogRemoved = errors.New("log was removed by compaction")
+
+// logFile is one log. Its number and salt are its file name.
+type logFile struct {
+	number logNumber
+	salt   uint32
+	// hasUnreadablePages is set by recovery. The error may be transient, so the log is
+	// not appended to, indexed or compacted, and the next start reads it again.
+	hasUnreadablePages bool
+
+	// These fields are guarded by Store.mutex, and the first two are written only
+	// by the holder of the commit token.
+	size          int64 // The end of the last synced record.
+	fileSize      int64 // size plus preallocated space.
+	liveBytes     int64 // The records that the index names.
+	indexFileSize int64 // 0 if the log has no valid index file.
+
+	// These fields are guarded by fileCache.mutex.
+	handle    file
+	userCount int
+	removed   bool
+}
+
+func (log *logFile) getFileName(suffix string) string {
+	return fmt.Sprintf("%010d-%08x%s", log.number, log.salt, suffix)
+}
+
+// parseLogName returns the log whose file with suffix has name, or nil.
+func parseLogName(name, suffix string) *logFile {
+	log := new(logFile)
+	if _, err := fmt.Sscanf(name, "%10d-%8x", &log.number, &log.salt); err != nil || log.getFileName(suffix) != name {
+		return nil
+	}
+	return log
+}
+
+// fileCache opens logs on demand, and closes the earliest opened ones.
+type fileCache struct {
+	directory directory
+	mutex     sync.Mutex
+	openLogs  []*logFile
+}
+
+// acquireFile returns the log's file, which stays open until releaseFile. Unless
+// mayBlock is set it returns ErrWouldBlock for a log that is not open.
+func (cache *fileCache) acquireFile(log *logFile, mayBlock bool) (file, error) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if log.handle == nil {
+		if !mayBlock {
+			return nil, ErrWouldBlock
+		}
+		cache.mutex.Unlock()
+		handle, err := cache.directory.OpenFile(log.getFileName(logSuffix), false)
+		cache.mutex.Lock()
+		switch {
+		case err != nil && log.removed:
+			return nil, errLogRemoved
+		case err != nil:
+			return nil, err
+		case log.handle != nil:
+			_ = handle.Close() // Another caller opened the log meanwhile.
+		default:
+			cache.evictFiles(maxCachedFiles - 1)
+			log.handle = handle
+			cache.openLogs = append(cache.openLogs, log)
+		}
+	}
+	log.userCount++
+	return log.handle, nil
+}
+
+func (cache *fileCache) releaseFile(log *logFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if log.userCount--; log.removed {
+		cache.evictFiles(maxCachedFiles)
+	}
+}
+
+// markRemoved must precede the removal of the log's file.
+func (cache *fileCache) markRemoved(log *logFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	log.removed = true
+	cache.evictFiles(maxCachedFiles)
+}
+
+func (cache *fileCache) closeUnusedFiles() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.evictFiles(0)
+}
+
+// evictFiles closes unused logs that are removed or exceed limit. The caller holds
+// mutex.
+func (cache *fileCache) evictFiles(limit int) {
+	excessCount := len(cache.openLogs) - limit
+	cache.openLogs = slices.DeleteFunc(cache.openLogs, func(log *logFile) bool {
+		if log.userCount > 0 || (excessCount <= 0 && !log.removed) {
+			return false
+		}
+		_ = log.handle.Close() // Every write that was acknowledged has been synced.
+		log.handle = nil
+		excessCount--
+		return true
+	})
+}

@@ -1,0 +1,155 @@
+package storagenode
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/jointoken"
+	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+// connectionBufferSize replaces two 32 KiB buffers; most messages are heartbeats.
+const connectionBufferSize = 4 << 10
+
+// member is the content of a data directory that every command needs.
+type member struct {
+	dataDirectory string
+	config        Config
+	token         jointoken.Token
+	id            ids.NodeID
+	certificate   tls.Certificate
+	clientTLS     *tls.Config
+}
+
+func loadMember(dataDirectory string) (*member, error) {
+	key, err := loadIdentityKey(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &member{dataDirectory: dataDirectory, id: ids.NodeID(key.Public().(ed25519.PublicKey))}
+	if loaded.config, err = LoadConfig(dataDirectory); err != nil {
+		return nil, err
+	}
+	if err := loaded.config.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", loaded.getPath(configFileName), err)
+	}
+	if loaded.token, err = jointoken.Parse(loaded.config.JoinToken); err != nil {
+		return nil, err
+	}
+	if loaded.certificate, err = pki.NewNodeCertificate(key); err != nil {
+		return nil, err
+	}
+	loaded.clientTLS, err = pki.NewClientTLS(loaded.token.AuthorityPEM, &loaded.certificate)
+	return loaded, err
+}
+
+func (m *member) getPath(name string) string { return filepath.Join(m.dataDirectory, name) }
+
+// listCoordinators returns the addresses of current in random order, then the other
+// addresses of the join token, with which an owner can name new coordinators.
+func (m *member) listCoordinators(current *session) []string {
+	var addresses []string
+	for _, source := range [][]string{current.CoordinatorAddresses, m.token.CoordinatorAddresses} {
+		for _, index := range rand.Perm(len(source)) {
+			if !slices.Contains(addresses, source[index]) {
+				addresses = append(addresses, source[index])
+			}
+		}
+	}
+	return addresses
+}
+
+func (m *member) dialCoordinator(address string) (*grpc.ClientConn, error) {
+	options := append(router.NewDialOptions(m.clientTLS), grpc.WithReadBufferSize(connectionBufferSize), grpc.WithWriteBufferSize(connectionBufferSize))
+	return grpc.NewClient("passthrough:///"+address, options...)
+}
+
+// coordinatorClient keeps a connection to the coordinator that last answered. It is
+// not safe for concurrent use.
+type coordinatorClient struct {
+	member     *member
+	address    string
+	connection *grpc.ClientConn
+}
+
+// callAny runs call on one coordinator after another, each with timeout, until one
+// succeeds or refuses it. Otherwise it returns the last error.
+func (client *coordinatorClient) callAny(ctx context.Context, current *session, timeout time.Duration, call func(context.Context, nodepb.NodeServiceClient) error) (err error) {
+	attemptCall := func() (isFinal bool) {
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err = call(callContext, nodepb.NewNodeServiceClient(client.connection)); err != nil {
+			err = &coordinatorError{address: client.address, cause: err}
+		}
+		if isFinal = err == nil || isRefusal(err) || ctx.Err() != nil; !isFinal {
+			client.closeConnection()
+		}
+		return isFinal
+	}
+	var failedAddress string
+	if client.connection != nil {
+		if attemptCall() {
+			return err
+		}
+		failedAddress = client.address
+	}
+	for _, address := range client.member.listCoordinators(current) {
+		if address == failedAddress {
+			continue
+		}
+		client.address = address
+		if client.connection, err = client.member.dialCoordinator(address); err == nil && attemptCall() {
+			return err
+		}
+	}
+	return err
+}
+
+func (client *coordinatorClient) closeConnection() {
+	if client.connection != nil {
+		_ = client.connection.Close() // It fails only for a closed connection.
+		client.connection = nil
+	}
+}
+
+// callOnce is callAny on a temporary connection.
+func (m *member) callOnce(ctx context.Context, current *session, timeout time.Duration, call func(context.Context, nodepb.NodeServiceClient) error) error {
+	client := coordinatorClient{member: m}
+	defer client.closeConnection()
+	return client.callAny(ctx, current, timeout, call)
+}
+
+// isRefusal reports whether err is a coordinator's decision about this node.
+func isRefusal(err error) bool {
+	switch status.Code(err) {
+	case codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.PermissionDenied, codes.InvalidArgument:
+		return true
+	default:
+		return false
+	}
+}
+
+// coordinatorError presents a gRPC error to the node's owner.
+type coordinatorError struct {
+	address string
+	cause   error
+}
+
+func (e *coordinatorError) Error() string {
+	return fmt.Sprintf("coordinator %s: %s", e.address, status.Convert(e.cause).Message())
+}
+
+func (e *coordinatorError) Unwrap() error { return e.cause }

@@ -1,0 +1,162 @@
+package storagenode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/merkle"
+	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/piecestore"
+)
+
+// storeErrorLogInterval keeps a failing disk from filling the log.
+const storeErrorLogInterval = 10 * time.Second
+
+// handler implements piecerpc.Handler and piecerpc.InlineHandler.
+type handler struct {
+	nodeID        ids.NodeID
+	store         *piecestore.Store
+	session       *atomic.Pointer[session]
+	logger        *slog.Logger
+	gate          priorityGate
+	storeErrorLog rate.Sometimes
+	// hasServed is set by every request, and cleared by the memory release.
+	hasServed atomic.Bool
+}
+
+func (h *handler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
+	if _, status := h.checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
+		return status
+	}
+	h.gate.enterRequest(ctx, priority)
+	defer h.gate.leaveRequest(priority)
+	reader, err := h.store.OpenPiece(item.Order.Piece)
+	if err != nil {
+		return h.classifyStoreError(err)
+	}
+	defer reader.Close()
+	return h.readRange(reader, item, output)
+}
+
+func (h *handler) TryGet(item *piecerpc.GetItem, output piecerpc.Output) (piecerpc.Status, bool) {
+	if _, status := h.checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
+		return status, true
+	}
+	reader, err := h.store.TryOpenPiece(item.Order.Piece)
+	if err != nil {
+		return 0, false
+	}
+	defer reader.Close()
+	return h.readRange(reader, item, output), true
+}
+
+func (h *handler) checkOrder(request *order.Order, action order.Action) (*order.Key, piecerpc.Status) {
+	if !h.hasServed.Load() {
+		h.hasServed.Store(true)
+	}
+	return h.session.Load().checkOrder(request, action)
+}
+
+func (h *handler) readRange(reader *piecestore.Reader, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
+	geometry, err := merkle.NewGeometry(reader.GetDataSize(), int(reader.GetMetadata().ShareSize))
+	if err != nil {
+		return h.classifyStoreError(err)
+	}
+	stripes := merkle.StripeRange{First: int(item.FirstStripe), Count: int(item.StripeCount)}
+	if stripes.Count == 0 {
+		stripes.Count = geometry.GetStripeCount() - stripes.First
+	}
+	if geometry.ValidateRange(stripes) != nil {
+		return piecerpc.StatusInvalidRange
+	}
+	offset, length := geometry.GetByteRange(stripes)
+	data, proof, status := output.Allocate(length, geometry.GetProofSize(stripes))
+	if status != piecerpc.StatusOK {
+		return status
+	}
+	path, leafHashes, err := reader.ReadHashes()
+	if err == nil {
+		_, err = merkle.AppendProof(proof[:0], geometry, stripes, leafHashes, path)
+	}
+	if err == nil {
+		err = reader.ReadData(data, offset)
+	}
+	return h.classifyStoreError(err)
+}
+
+func (h *handler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
+	h.gate.enterRequest(ctx, priority)
+	defer h.gate.leaveRequest(priority)
+	pieces := make([]piecestore.Piece, 0, len(items))
+	for index := range items {
+		var piece piecestore.Piece
+		if piece, results[index] = h.verifyPut(&items[index]); results[index].Status == piecerpc.StatusOK {
+			pieces = append(pieces, piece)
+		}
+	}
+	if len(pieces) == 0 {
+		return
+	}
+	// A result is sent only after Put returns, so no receipt precedes the sync.
+	storeErrors := h.store.Put(pieces)
+	for index := range items {
+		if results[index].Status != piecerpc.StatusOK {
+			continue
+		}
+		if storeErrors[0] != nil {
+			results[index] = piecerpc.PutResult{Status: h.classifyStoreError(storeErrors[0])}
+		}
+		storeErrors = storeErrors[1:]
+	}
+}
+
+// verifyPut returns the piece to store, and the result that applies once it is durable.
+func (h *handler) verifyPut(item *piecerpc.PutItem) (piece piecestore.Piece, result piecerpc.PutResult) {
+	key, status := h.checkOrder(&item.Order, order.ActionPut)
+	if status != piecerpc.StatusOK {
+		return piece, piecerpc.PutResult{Status: status}
+	}
+	if int64(len(item.Data)) > int64(item.Order.SizeLimit) {
+		return piece, piecerpc.PutResult{Status: piecerpc.StatusTooLarge}
+	}
+	geometry := merkle.Geometry{PieceLength: len(item.Data), ShareSize: int(item.ShareSize)}
+	leafHashes, err := merkle.VerifyPiece(nil, item.Root, geometry, item.Order.Piece.Number, item.Data, item.Path)
+	if err != nil {
+		return piece, piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
+	}
+	result = piecerpc.PutResult{Status: piecerpc.StatusOK, Receipt: order.Receipt{
+		Node: h.nodeID, Piece: item.Order.Piece, Root: item.Root, Length: uint32(len(item.Data)), ShareSize: item.ShareSize,
+		CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion,
+	}}
+	key.SignReceipt(&result.Receipt)
+	metadata := piecestore.Metadata{ID: item.Order.Piece, Root: item.Root, ShareSize: item.ShareSize, CommitDeadline: item.Order.CommitDeadline}
+	return piecestore.Piece{Metadata: metadata, Path: item.Path, LeafHashes: leafHashes, Data: item.Data}, result
+}
+
+// classifyStoreError returns the status for err, and logs an unexpected error.
+func (h *handler) classifyStoreError(err error) piecerpc.Status {
+	switch {
+	case err == nil:
+		return piecerpc.StatusOK
+	case errors.Is(err, piecestore.ErrNotFound):
+		return piecerpc.StatusNotFound
+	case errors.Is(err, piecestore.ErrConflict):
+		return piecerpc.StatusConflict
+	}
+	h.storeErrorLog.Do(func() { h.logger.Warn("piece request failed", "error", err) })
+	switch {
+	case errors.Is(err, piecestore.ErrFull):
+		return piecerpc.StatusFull
+	case errors.Is(err, piecestore.ErrCorrupt):
+		return piecerpc.StatusCorrupt
+	default:
+		return piecerpc.StatusInternal
+	}
+}

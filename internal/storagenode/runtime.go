@@ -1,0 +1,57 @@
+package storagenode
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// defaultMaxProcessors serves several Gbit/s. Each further processor adds idle
+	// memory, threads and wake-ups (journal/piece-store.md). Set GOMAXPROCS to
+	// override it on a faster link.
+	defaultMaxProcessors = 2
+
+	memoryTuningInterval = 10 * time.Second
+	// idleGarbageLimit is the allocation volume after which an idle node returns its
+	// unused memory. The runtime alone keeps at least 4 MiB of garbage.
+	idleGarbageLimit = 1 << 20
+	// maxIndexHeadroom bounds the garbage that the index permits. The index has no
+	// pointers, so a large one does not make collections slower.
+	maxIndexHeadroom   = 32 << 20
+	indexBytesPerPiece = 50
+	minGCPercent       = 10
+	defaultGCPercent   = 100
+)
+
+func limitProcessors() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), defaultMaxProcessors))
+	}
+}
+
+// runMemoryTuning keeps the process near the size of its live data, until ctx ends.
+func (n *node) runMemoryTuning(ctx context.Context) {
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var allocatedAtRelease uint64
+	gcPercent, isGCPercentFixed := int64(defaultGCPercent), os.Getenv("GOGC") != ""
+	for {
+		indexBytes := max(n.store.GetUsage().PieceCount*indexBytesPerPiece, maxIndexHeadroom)
+		if percent := max(defaultGCPercent*maxIndexHeadroom/indexBytes, minGCPercent); percent != gcPercent && !isGCPercentFixed {
+			gcPercent = percent
+			debug.SetGCPercent(int(percent))
+		}
+		metrics.Read(allocated)
+		if total := allocated[0].Value.Uint64(); !n.handler.hasServed.Swap(false) && total-allocatedAtRelease >= idleGarbageLimit {
+			allocatedAtRelease = total
+			runtime.GC() // A sync.Pool is empty only after two collections.
+			debug.FreeOSMemory()
+		}
+		if !sleepFor(ctx, memoryTuningInterval) {
+			return
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package storagenode
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/piecestore"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+const (
+	defaultScrubInterval = time.Minute
+	// A pass over the store takes at most scrubStepsPerPass steps (30 days), and the
+	// next pass starts scrubStepsBetweenPasses steps (1 day) later.
+	scrubStepsPerPass       = 30 * 24 * 60
+	scrubStepsBetweenPasses = 24 * 60
+	minScrubStepBytes       = 16 << 20
+	// maxReportedPieces is the limit of one ReportDamagedPiecesRequest.
+	maxReportedPieces = 1024
+	reportTimeout     = 30 * time.Second
+)
+
+// runScrub verifies the store in small steps and reports damage, until ctx ends.
+func (n *node) runScrub(ctx context.Context) {
+	var position piecestore.ScrubPosition
+	if err := readJSONFile(n.getPath(scrubFileName), &position); err != nil {
+		n.logger.Warn("restarting the scrub", "error", err)
+	}
+	var unreported []ids.PieceID
+	idleSteps := 0
+	for sleepFor(ctx, cmp.Or(n.options.ScrubInterval, defaultScrubInterval)) {
+		if idleSteps > 0 {
+			idleSteps--
+		} else if err := n.scrubStep(ctx, &position); err != nil {
+			if ctx.Err() == nil {
+				n.logger.Warn("scrub failed; retrying", "error", err)
+			}
+		} else if position == (piecestore.ScrubPosition{}) {
+			idleSteps = scrubStepsBetweenPasses
+		}
+		if len(unreported) == 0 {
+			unreported = n.store.TakeDamagedPieces()
+		}
+		unreported = n.reportDamagedPieces(ctx, unreported)
+	}
+}
+
+// scrubStep advances and saves position.
+func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition) error {
+	start := *position
+	for remainingBytes := max(n.store.GetUsage().PieceBytes/scrubStepsPerPass, minScrubStepBytes); remainingBytes > 0; {
+		next, byteCount, err := n.store.Scrub(ctx, *position, remainingBytes)
+		*position, remainingBytes = next, remainingBytes-byteCount
+		if err != nil {
+			return err
+		}
+		if next == (piecestore.ScrubPosition{}) {
+			break
+		}
+	}
+	if *position == start {
+		return nil
+	}
+	return writeJSONFile(n.getPath(scrubFileName), position)
+}
+
+// reportDamagedPieces returns the pieces that no coordinator has accepted.
+func (n *node) reportDamagedPieces(ctx context.Context, pieces []ids.PieceID) []ids.PieceID {
+	for len(pieces) > 0 {
+		batch := pieces[:min(len(pieces), maxReportedPieces)]
+		request := &nodepb.ReportDamagedPiecesRequest{}
+		for _, piece := range batch {
+			request.PieceIds = append(append(request.PieceIds, piece.Segment[:]...), byte(piece.Number))
+		}
+		err := n.callOnce(ctx, n.session.Load(), reportTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+			_, err := service.ReportDamagedPieces(ctx, request)
+			return err
+		})
+		if err != nil {
+			n.logger.Warn("cannot report damaged pieces; retrying", "piece_count", len(pieces), "error", err)
+			break
+		}
+		pieces = pieces[len(batch):]
+	}
+	return pieces
+}
