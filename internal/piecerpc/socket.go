@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/bufferpool"
@@ -28,7 +27,7 @@ func getMonotonicTime() time.Duration { return time.Since(processStart) }
 // record, and a TLS write never blocks.
 type socket struct {
 	net.Conn
-	direct directWriter
+	direct directIO
 
 	// These fields belong to the reading goroutine.
 	readDeadline    time.Duration // in monotonic time; 0 leaves the deadline unchanged
@@ -47,11 +46,7 @@ type socket struct {
 
 func newSocket(connection net.Conn) *socket {
 	created := &socket{Conn: connection}
-	if provider, isSystem := connection.(syscall.Conn); isSystem {
-		if raw, err := provider.SyscallConn(); err == nil {
-			created.direct.initialize(raw)
-		}
-	}
+	created.direct.initialize(connection)
 	return created
 }
 
@@ -74,7 +69,7 @@ func (socket *socket) Read(destination []byte) (int, error) {
 		}
 		socket.appliedDeadline = deadline
 	}
-	return socket.Conn.Read(destination)
+	return socket.direct.read(destination)
 }
 
 func (socket *socket) Write(record []byte) (int, error) {
@@ -104,7 +99,7 @@ func (socket *socket) tryFlush() bool {
 	if socket.flushing == nil {
 		return true
 	}
-	socket.unsent = socket.flushing.Bytes[socket.direct.write(socket.flushing.Bytes):]
+	socket.unsent = socket.flushing.Bytes[socket.direct.tryWrite(socket.flushing.Bytes):]
 	if len(socket.unsent) > 0 {
 		return false
 	}

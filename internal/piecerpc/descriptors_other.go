@@ -1,0 +1,5 @@
+//go:build !unix
+
+package piecerpc
+
+func getDescriptorLimit() int { return fallbackDescriptorLimit }

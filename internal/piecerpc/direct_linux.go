@@ -1,0 +1,84 @@
+package piecerpc
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+)
+
+// directIO reads and writes a non-blocking socket with raw system calls. An
+// ordinary call notifies the scheduler, which in a mostly idle process wakes its
+// monitor thread for every request; see journal/piece-protocol.md. One read and
+// one tryWrite can run concurrently.
+type directIO struct {
+	connection net.Conn
+	// raw is nil if connection has no descriptor.
+	raw              syscall.RawConn
+	reading, writing systemCall
+}
+
+// systemCall holds the arguments and results of callback, which is allocated once.
+type systemCall struct {
+	callback  func(descriptor uintptr) (isDone bool)
+	data      []byte
+	byteCount int
+	errno     syscall.Errno
+}
+
+func (call *systemCall) invoke(number, descriptor uintptr) {
+	for call.errno = syscall.EINTR; call.errno == syscall.EINTR; {
+		var result uintptr
+		result, _, call.errno = syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(call.data))), uintptr(len(call.data)))
+		call.byteCount = max(int(result), 0)
+	}
+}
+
+func (direct *directIO) initialize(connection net.Conn) {
+	direct.connection = connection
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		direct.raw, _ = tcp.SyscallConn()
+	}
+	direct.reading.callback = func(descriptor uintptr) bool {
+		direct.reading.invoke(syscall.SYS_READ, descriptor)
+		return direct.reading.errno != syscall.EAGAIN
+	}
+	direct.writing.callback = func(descriptor uintptr) bool {
+		direct.writing.invoke(syscall.SYS_WRITE, descriptor)
+		return true
+	}
+}
+
+// read is equivalent to net.Conn.Read.
+func (direct *directIO) read(destination []byte) (int, error) {
+	if direct.raw == nil || len(destination) == 0 {
+		return direct.connection.Read(destination)
+	}
+	call := &direct.reading
+	call.data = destination
+	err := direct.raw.Read(call.callback)
+	call.data = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case call.errno != 0:
+		return 0, os.NewSyscallError("read", call.errno)
+	case call.byteCount == 0:
+		return 0, io.EOF
+	}
+	return call.byteCount, nil
+}
+
+// tryWrite returns the number of bytes written without blocking. It reports no
+// error, because the blocking write of the remainder does.
+func (direct *directIO) tryWrite(data []byte) int {
+	if direct.raw == nil {
+		return 0
+	}
+	call := &direct.writing
+	call.data, call.byteCount = data, 0
+	_ = direct.raw.Write(call.callback)
+	call.data = nil
+	return call.byteCount
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package piecerpc
+
+import "net"
+
+// directIO uses the ordinary net.Conn path on this platform: tryWrite writes
+// nothing, so every write blocks on the sender's goroutine.
+type directIO struct{ connection net.Conn }
+
+func (direct *directIO) initialize(connection net.Conn) { direct.connection = connection }
+func (direct *directIO) read(destination []byte) (int, error) {
+	return direct.connection.Read(destination)
+}
+func (*directIO) tryWrite([]byte) int { return 0 }
