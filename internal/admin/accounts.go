@@ -1,0 +1,166 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// AccountLimits are unlimited where they are 0.
+type AccountLimits struct {
+	QuotaBytes int64 `json:"quota_bytes"`
+	// RequestsPerSecond is enforced by each coordinator separately.
+	RequestsPerSecond uint32 `json:"requests_per_second"`
+}
+
+// Account is a customer.
+type Account struct {
+	ID        uint64 `json:"id"`
+	Name      string `json:"name"`
+	Suspended bool   `json:"suspended"`
+	AccountLimits
+	// UsedBytes is the result of the last accounting scan.
+	UsedBytes int64     `json:"used_bytes"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// AccountDetails is an account with its keys and buckets.
+type AccountDetails struct {
+	Account
+	Keys    []Key    `json:"keys"`
+	Buckets []string `json:"buckets"`
+}
+
+// AccountChanges leaves the fields that are nil unchanged.
+type AccountChanges struct {
+	Suspended         *bool
+	QuotaBytes        *int64
+	RequestsPerSecond *uint32
+}
+
+// KeyScope restricts a key. The zero value allows everything in the account.
+type KeyScope struct {
+	ReadOnly bool     `json:"read_only"`
+	Buckets  []string `json:"buckets,omitempty"`
+}
+
+// KeyState says whether a key authenticates requests.
+type KeyState string
+
+// The key states.
+const (
+	KeyActive  KeyState = "active"
+	KeyExpired KeyState = "expired"
+	KeyRevoked KeyState = "revoked"
+)
+
+// Key is an access key.
+type Key struct {
+	AccessKey string `json:"access_key"`
+	// SecretKey is set only by CreateKey and RotateKey.
+	SecretKey string   `json:"secret_key,omitempty"`
+	State     KeyState `json:"state"`
+	KeyScope
+	CreatedAt time.Time `json:"created_at"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+func convertAccount(record *controlpb.Account) Account {
+	return Account{
+		ID: record.GetId(), Name: record.GetName(), Suspended: record.GetSuspended(),
+		AccountLimits: AccountLimits{QuotaBytes: record.GetQuotaBytes(), RequestsPerSecond: record.GetRequestsPerSecond()},
+		UsedBytes:     record.GetUsedBytes(), CreatedAt: convertTime(record.GetCreatedAt()),
+	}
+}
+
+func convertKey(record *controlpb.AccessKey, controlTime int64) Key {
+	key := Key{
+		AccessKey: record.Id, State: KeyActive, KeyScope: KeyScope{ReadOnly: record.ReadOnly, Buckets: record.BucketNames},
+		CreatedAt: convertTime(record.CreatedAt), ExpiresAt: convertTime(record.ExpiresAt),
+	}
+	if record.Revoked {
+		key.State = KeyRevoked
+	} else if record.ExpiresAt != 0 && controlTime >= record.ExpiresAt {
+		key.State = KeyExpired
+	}
+	return key
+}
+
+// CreateAccount fails with controlerror.ErrAlreadyExists if name is in use.
+func (client *Client) CreateAccount(ctx context.Context, name string, limits AccountLimits) (Account, error) {
+	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateAccount{
+		CreateAccount: &controlpb.CreateAccount{Name: name, QuotaBytes: limits.QuotaBytes, RequestsPerSecond: limits.RequestsPerSecond},
+	}})
+	return convertAccount(response.GetAccount()), err
+}
+
+// UpdateAccount suspends or resumes the account name, or changes its limits.
+func (client *Client) UpdateAccount(ctx context.Context, name string, changes AccountChanges) (Account, error) {
+	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_UpdateAccount{
+		UpdateAccount: &controlpb.UpdateAccount{
+			Name: name, Suspended: changes.Suspended, QuotaBytes: changes.QuotaBytes, RequestsPerSecond: changes.RequestsPerSecond,
+		},
+	}})
+	return convertAccount(response.GetAccount()), err
+}
+
+// ListAccounts returns every account in order of creation.
+func (client *Client) ListAccounts(ctx context.Context) ([]Account, error) {
+	response, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListAccounts, &adminpb.ListAccountsRequest{})
+	accounts := make([]Account, len(response.GetAccounts()))
+	for index, record := range response.GetAccounts() {
+		accounts[index] = convertAccount(record)
+	}
+	return accounts, err
+}
+
+// GetAccount returns the account name, without secrets.
+func (client *Client) GetAccount(ctx context.Context, name string) (AccountDetails, error) {
+	response, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetAccount, &adminpb.GetAccountRequest{Name: name})
+	details := AccountDetails{Account: convertAccount(response.GetAccount()), Keys: []Key{}, Buckets: []string{}}
+	for _, record := range response.GetKeys() {
+		details.Keys = append(details.Keys, convertKey(record, response.ControlTime))
+	}
+	for _, bucket := range response.GetBuckets() {
+		details.Buckets = append(details.Buckets, bucket.Name)
+	}
+	return details, err
+}
+
+// generateAccessKey returns 20 characters, like an AWS key ID, with 90 random bits.
+func generateAccessKey() string { return "NB" + rand.Text()[:18] }
+
+// CreateKey returns a new key of the account, with its secret.
+func (client *Client) CreateKey(ctx context.Context, accountName string, scope KeyScope) (Key, error) {
+	return client.issueKey(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateKey{
+		CreateKey: &controlpb.CreateKey{Id: generateAccessKey(), AccountName: accountName, ReadOnly: scope.ReadOnly, BucketNames: scope.Buckets},
+	}})
+}
+
+// RotateKey returns a new key with the scope of accessKey, which expires after grace.
+func (client *Client) RotateKey(ctx context.Context, accessKey string, grace time.Duration) (Key, error) {
+	return client.issueKey(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RotateKey{
+		RotateKey: &controlpb.RotateKey{OldId: accessKey, NewId: generateAccessKey(), Grace: int64(grace)},
+	}})
+}
+
+func (client *Client) issueKey(ctx context.Context, command *controlpb.OperatorCommand) (Key, error) {
+	response, err := client.executeCommand(ctx, command)
+	if err != nil {
+		return Key{}, err
+	}
+	key := convertKey(response.Key, response.Key.CreatedAt)
+	key.SecretKey = response.SecretKey
+	return key, nil
+}
+
+// RevokeKey disables accessKey permanently.
+func (client *Client) RevokeKey(ctx context.Context, accessKey string) error {
+	_, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RevokeKey{
+		RevokeKey: &controlpb.RevokeKey{Id: accessKey},
+	}})
+	return err
+}

@@ -1,0 +1,38 @@
+package controlpb
+
+import (
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+)
+
+// ToFleetNode converts the record to a row of a fleet.Table.
+func (record *NodeRecord) ToFleetNode() fleet.Node {
+	node := fleet.Node{
+		Alias:          ids.NodeAlias(record.Alias),
+		Address:        record.Address,
+		AddressVersion: record.AddressVersion,
+		KeyVersion:     uint16(record.KeyVersion),
+		Region:         fleet.RegionID(record.Region),
+		Subnet:         fleet.SubnetID(record.Subnet),
+		Facts:          fleet.Facts(record.Facts),
+		ChangedAt:      fleet.Epoch(record.ChangedAt),
+	}
+	copy(node.ID[:], record.Id)
+	return node
+}
+
+// NewNodeRecord returns a record with only the fields of node.
+func NewNodeRecord(node *fleet.Node) *NodeRecord {
+	id := node.ID
+	return &NodeRecord{
+		Alias:          uint32(node.Alias),
+		Id:             id[:],
+		Address:        node.Address,
+		AddressVersion: node.AddressVersion,
+		KeyVersion:     uint32(node.KeyVersion),
+		Region:         uint32(node.Region),
+		Subnet:         uint64(node.Subnet),
+		Facts:          uint32(node.Facts),
+		ChangedAt:      uint64(node.ChangedAt),
+	}
+}
