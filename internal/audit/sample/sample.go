@@ -1,0 +1,170 @@
+// Package sample keeps, for every node, a random sample of the segments in which it
+// holds a piece, built in one pass over a shard.
+//
+// Each segment gets one random level per weighting, such that
+//
+//	P(level >= L) = min(1, weight / 2^L)
+//
+// where weight is 1 or the piece size. A node's sample is the set of its segments at
+// or above the node's threshold, which rises whenever the sample is full. So the
+// scan compares two bytes per slot, needs no piece counts in advance, and treats the
+// first and the last row alike. Drawing in proportion to max(weight, 2^threshold)
+// undoes the cap at probability 1.
+package sample
+
+import (
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/audit/schedule"
+	"github.com/nimbara/nimbara/internal/ids"
+)
+
+const (
+	// AnyNode selects the sample of all segments, for stripe audits.
+	AnyNode ids.NodeAlias = 0
+	// NormalCapacity bounds a node's sample per shard and weighting. With 16 shards
+	// that is about 750 pieces, for about one challenge a minute.
+	NormalCapacity = 32
+	// LargeCapacity applies to AnyNode and to escalated nodes, which would otherwise
+	// be asked for the same pieces repeatedly between scans.
+	LargeCapacity = 512
+)
+
+type levels [schedule.WeightingCount]uint8
+
+// entry is shared by the samples of all holders of the segment.
+type entry struct {
+	id        ids.SegmentID
+	pieceSize uint32
+	levels    levels
+}
+
+// Set is the samples of one shard. It is not safe for concurrent use.
+type Set struct {
+	random *rand.Rand
+	// The slices are indexed by alias. thresholds is separate so that it stays in
+	// the CPU cache during a scan.
+	thresholds []levels
+	isLarge    []bool
+	entries    [][schedule.WeightingCount][]*entry
+}
+
+// NewSet returns empty samples for the aliases below aliasLimit, of which those in
+// escalated have LargeCapacity. random must be unpredictable to nodes.
+func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
+	aliasLimit = max(aliasLimit, 1)
+	set := &Set{
+		random: random, thresholds: make([]levels, aliasLimit), isLarge: make([]bool, aliasLimit),
+		entries: make([][schedule.WeightingCount][]*entry, aliasLimit),
+	}
+	set.isLarge[AnyNode] = true
+	for _, alias := range escalated {
+		if int(alias) < aliasLimit {
+			set.isLarge[alias] = true
+		}
+	}
+	return set
+}
+
+// drawLevel returns floor(log2(weight/u)) for a uniform u in (0, 1].
+func drawLevel(random *rand.Rand, weight uint32) uint8 {
+	mantissa := random.Uint64()>>1 + 1 // u * 2^63
+	quotient := float64(weight) * (1 << 63) / float64(mantissa)
+	const exponentShift, exponentBias = 52, 1023
+	return uint8(math.Float64bits(quotient)>>exponentShift - exponentBias)
+}
+
+// AddSegment offers a segment to the samples of its holders. 0 in holders is an
+// empty or lost slot. pieceSize must be at least 1.
+func (set *Set) AddSegment(id ids.SegmentID, pieceSize uint32, holders *[ids.TotalPieces]ids.NodeAlias) {
+	drawn := levels{
+		schedule.ByCount: uint8(bits.LeadingZeros64(set.random.Uint64())),
+		schedule.ByBytes: drawLevel(set.random, pieceSize),
+	}
+	var shared *entry
+	offer := func(alias ids.NodeAlias) {
+		if shared == nil {
+			shared = &entry{id: id, pieceSize: pieceSize, levels: drawn}
+		}
+		set.insertEntry(alias, shared)
+	}
+	thresholds := set.thresholds
+	if drawn.reaches(thresholds[AnyNode]) {
+		offer(AnyNode)
+	}
+	for _, alias := range holders {
+		if int(alias) < len(thresholds) && drawn.reaches(thresholds[alias]) && alias != AnyNode {
+			offer(alias)
+		}
+	}
+}
+
+func (drawn levels) reaches(threshold levels) bool {
+	return drawn[schedule.ByCount] >= threshold[schedule.ByCount] || drawn[schedule.ByBytes] >= threshold[schedule.ByBytes]
+}
+
+func (set *Set) insertEntry(alias ids.NodeAlias, segment *entry) {
+	capacity := NormalCapacity
+	if set.isLarge[alias] {
+		capacity = LargeCapacity
+	}
+	for weighting := range schedule.WeightingCount {
+		threshold, entries := &set.thresholds[alias][weighting], &set.entries[alias][weighting]
+		for segment.levels[weighting] >= *threshold && len(*entries) == capacity {
+			// The lowest level skips the thresholds that would remove nothing.
+			lowest := segment.levels[weighting]
+			for _, kept := range *entries {
+				lowest = min(lowest, kept.levels[weighting])
+			}
+			*threshold = lowest + 1
+			*entries = slices.DeleteFunc(*entries, func(kept *entry) bool { return kept.levels[weighting] == lowest })
+		}
+		if segment.levels[weighting] >= *threshold {
+			*entries = append(*entries, segment)
+		}
+	}
+}
+
+// DrawSegment returns a segment in which alias held a piece, or false if the sample
+// is empty.
+func (set *Set) DrawSegment(alias ids.NodeAlias, weighting schedule.Weighting) (ids.SegmentID, bool) {
+	if int(alias) >= len(set.entries) || len(set.entries[alias][weighting]) == 0 {
+		return ids.SegmentID{}, false
+	}
+	entries := set.entries[alias][weighting]
+	if weighting == schedule.ByCount {
+		return entries[set.random.IntN(len(entries))].id, true
+	}
+	minimumWeight := math.Ldexp(1, int(set.thresholds[alias][weighting]))
+	index := DrawIndex(set.random, len(entries), func(index int) float64 { return max(float64(entries[index].pieceSize), minimumWeight) })
+	return entries[index].id, true
+}
+
+// RemoveSegment removes a segment in which alias no longer holds a piece.
+func (set *Set) RemoveSegment(alias ids.NodeAlias, id ids.SegmentID) {
+	if int(alias) >= len(set.entries) {
+		return
+	}
+	for weighting, entries := range set.entries[alias] {
+		set.entries[alias][weighting] = slices.DeleteFunc(entries, func(kept *entry) bool { return kept.id == id })
+	}
+}
+
+// DrawIndex returns an index below count with a probability proportional to
+// getWeight, or -1 if every weight is 0.
+func DrawIndex(random *rand.Rand, count int, getWeight func(index int) float64) int {
+	var total float64
+	for index := range count {
+		total += getWeight(index)
+	}
+	remaining, chosen := random.Float64()*total, -1
+	for index := 0; index < count && remaining >= 0; index++ {
+		if weight := getWeight(index); weight > 0 {
+			remaining, chosen = remaining-weight, index
+		}
+	}
+	return chosen
+}
