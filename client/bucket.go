@@ -1,0 +1,186 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const (
+	// maxCachedBuckets is about 12 MB, and two buckets for each of 60,000 customers.
+	maxCachedBuckets = 1 << 17
+	// sealedRetryDelay is the interval at which a call polls a bucket whose
+	// deletion is undecided.
+	sealedRetryDelay = 50 * time.Millisecond
+)
+
+// Bucket describes a bucket.
+type Bucket struct {
+	Name      string
+	CreatedAt time.Time
+}
+
+// CreateBucket creates a bucket. Names follow the S3 rules and are unique in the cluster.
+func (client *Client) CreateBucket(ctx context.Context, name string) (Bucket, error) {
+	if !utf8.ValidString(name) {
+		return Bucket{}, wrapError("create bucket", name, "", ErrInvalidBucketName)
+	}
+	info, err := callControl(ctx, client, controlpb.BucketsClient.CreateBucket, &controlpb.CreateBucketRequest{Name: name, RequestId: newIdentifier()})
+	if err != nil {
+		return Bucket{}, wrapError("create bucket", name, "", err)
+	}
+	client.shared.buckets.remove(name)
+	return convertBucket(info), nil
+}
+
+// GetBucket describes a bucket of the account, bypassing the cache.
+func (client *Client) GetBucket(ctx context.Context, name string) (Bucket, error) {
+	info, err := client.fetchBucket(ctx, name)
+	if err != nil {
+		return Bucket{}, wrapError("get bucket", name, "", err)
+	}
+	return convertBucket(info), nil
+}
+
+// ListBuckets returns the account's buckets, ordered by name.
+func (client *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
+	response, err := callControl(ctx, client, controlpb.BucketsClient.ListBuckets, &controlpb.ListBucketsRequest{})
+	return convertAll(response.GetBuckets(), convertBucket), wrapError("list buckets", "", "", err)
+}
+
+// DeleteBucket deletes an empty bucket.
+func (client *Client) DeleteBucket(ctx context.Context, name string) error {
+	info, err := client.fetchBucket(ctx, name)
+	if err == nil {
+		_, err = callControl(ctx, client, controlpb.BucketsClient.DeleteBucket, &controlpb.DeleteBucketRequest{BucketId: info.GetId()})
+		client.shared.buckets.remove(name)
+	}
+	return wrapError("delete bucket", name, "", err)
+}
+
+func convertBucket(info *controlpb.BucketInfo) Bucket {
+	return Bucket{Name: info.GetName(), CreatedAt: convertTime(info.GetCreatedAt())}
+}
+
+func convertAll[Message, Result any](messages []Message, convert func(Message) Result) []Result {
+	results := make([]Result, len(messages))
+	for index, message := range messages {
+		results[index] = convert(message)
+	}
+	return results
+}
+
+func (client *Client) fetchBucket(ctx context.Context, name string) (*controlpb.BucketInfo, error) {
+	if !utf8.ValidString(name) {
+		return nil, ErrBucketNotFound
+	}
+	return callControl(ctx, client, controlpb.BucketsClient.ResolveBucket, &controlpb.ResolveBucketRequest{Name: name})
+}
+
+// resolvedBucket is what locates the keys of one incarnation of a bucket.
+type resolvedBucket struct {
+	id         uint64
+	shardCount int
+}
+
+func (bucket resolvedBucket) locate(key string) location {
+	return location{bucketID: bucket.id, key: key, shard: ids.LocateShard(ids.BucketID(bucket.id), key, bucket.shardCount)}
+}
+
+func (client *Client) resolveBucket(ctx context.Context, name string) (resolvedBucket, error) {
+	info, err := client.fetchBucket(ctx, name)
+	if err != nil {
+		return resolvedBucket{}, err
+	}
+	ctx, cancel := client.newCallContext(ctx)
+	defer cancel()
+	shardCount, err := client.shared.router.GetShardCount(ctx)
+	if err != nil {
+		return resolvedBucket{}, err
+	}
+	bucket := resolvedBucket{id: info.GetId(), shardCount: shardCount}
+	client.shared.buckets.put(name, bucket)
+	return bucket, nil
+}
+
+// withBucket runs operation with the ID of the named bucket, and again whenever
+// the coordinator refuses an ID that may be outdated.
+func withBucket[Result any](ctx context.Context, client *Client, name string, operation func(resolvedBucket) (Result, error)) (Result, error) {
+	var zero Result
+	if bucket, isCached := client.shared.buckets.get(name); isCached {
+		// The name may now belong to this account and the cached ID to another.
+		result, err := operation(bucket)
+		if !isBucketIDRefused(err) && !errors.Is(err, ErrPermissionDenied) {
+			return result, err
+		}
+	}
+	for deadline := time.Now().Add(client.shared.options.MetadataTimeout); ; {
+		bucket, err := client.resolveBucket(ctx, name)
+		if err != nil {
+			if errors.Is(err, ErrBucketNotFound) {
+				client.shared.buckets.remove(name)
+			}
+			return zero, err
+		}
+		result, err := operation(bucket)
+		if !isBucketIDRefused(err) {
+			return result, err
+		}
+		if time.Now().After(deadline) {
+			return zero, fmt.Errorf("%w: deletion of the bucket is undecided: %s", ErrUnavailable, err.Error())
+		}
+		select {
+		case <-time.After(sealedRetryDelay):
+		case <-ctx.Done():
+			return zero, ctx.Err()
+		}
+	}
+}
+
+func isBucketIDRefused(err error) bool {
+	return errors.Is(err, objecterror.ErrBucketSealed) || errors.Is(err, ErrBucketNotFound)
+}
+
+// bucketCache is shared by all credentials, because coordinators authorize every
+// use of an ID. When it is full, an arbitrary entry is evicted.
+type bucketCache struct {
+	mutex   sync.RWMutex
+	entries map[string]resolvedBucket
+}
+
+func (cache *bucketCache) get(name string) (resolvedBucket, bool) {
+	cache.mutex.RLock()
+	defer cache.mutex.RUnlock()
+	bucket, isCached := cache.entries[name]
+	return bucket, isCached
+}
+
+func (cache *bucketCache) put(name string, bucket resolvedBucket) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.entries == nil {
+		cache.entries = make(map[string]resolvedBucket)
+	}
+	for victim := range cache.entries {
+		if len(cache.entries) < maxCachedBuckets {
+			break
+		}
+		delete(cache.entries, victim)
+	}
+	// An HTTP server may pass a string that aliases a reused buffer.
+	cache.entries[strings.Clone(name)] = bucket
+}
+
+func (cache *bucketCache) remove(name string) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	delete(cache.entries, name)
+}

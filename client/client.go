@@ -1,0 +1,229 @@
+// Package client is the Go API of a Nimbara cluster. It exchanges metadata with
+// the coordinators, and encrypted, erasure-coded pieces directly with the storage
+// nodes.
+//
+// Calls are retried across coordinator failures for up to Options.MetadataTimeout.
+// Errors match the Err variables of this package with errors.Is.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/transfer"
+)
+
+const (
+	// DefaultMemoryLimit is the default of Options.MemoryLimit.
+	DefaultMemoryLimit = 1 << 30
+	minMemoryLimit     = 64 << 20
+
+	defaultMetadataTimeout = 15 * time.Second
+	defaultNodeTimeout     = 10 * time.Second
+)
+
+// Credentials is an access key of a customer account.
+type Credentials struct {
+	AccessKey string
+	SecretKey string
+}
+
+// String omits the secret key.
+func (credentials Credentials) String() string { return credentials.AccessKey }
+
+// LogValue omits the secret key.
+func (credentials Credentials) LogValue() slog.Value { return slog.StringValue(credentials.AccessKey) }
+
+// Options configures a Client. Coordinators and AuthorityPEM are required; other
+// zero fields select their default.
+type Options struct {
+	// Coordinators lists HOST:PORT of at least one coordinator.
+	Coordinators []string
+	// AuthorityPEM is the certificate of the cluster's certificate authority.
+	AuthorityPEM []byte
+	// Certificate is a role certificate. Customers have none.
+	Certificate *tls.Certificate
+	Credentials Credentials
+
+	// MemoryLimit is the intended resident size of the process in bytes. The
+	// client's buffers use at most 75% of it. A program enforces the rest by
+	// passing GetRuntimeMemoryLimit to debug.SetMemoryLimit.
+	MemoryLimit int64
+	// SegmentSize is the largest segment that uploads create. The default is
+	// 64 MiB, or less if MemoryLimit requires it.
+	SegmentSize int
+	// MaxNodeConnections defaults to three quarters of the descriptor limit.
+	MaxNodeConnections int
+	// MetadataTimeout bounds each coordinator call with its retries. The default is 15 s.
+	MetadataTimeout time.Duration
+	// NodeTimeout is how long a node may make no progress. The default is 10 s.
+	// Transfers usually switch to other nodes much earlier.
+	NodeTimeout time.Duration
+	// Logger receives the failures of background calls. The default discards them.
+	Logger *slog.Logger
+}
+
+// GetRuntimeMemoryLimit returns the soft limit of the Go runtime that keeps the
+// process within MemoryLimit.
+func (options Options) GetRuntimeMemoryLimit() int64 {
+	return cmp.Or(options.MemoryLimit, DefaultMemoryLimit) / 8 * 7
+}
+
+// LoadOptions reads the configuration file that $NIMBARA_CONFIG names.
+func LoadOptions() (Options, error) { return convertConfig(config.LoadClient()) }
+
+// LoadOptionsFile reads a client configuration file.
+func LoadOptionsFile(path string) (Options, error) { return convertConfig(config.LoadClientFile(path)) }
+
+func convertConfig(file *config.Client, err error) (Options, error) {
+	if err != nil {
+		return Options{}, err
+	}
+	return Options{
+		Coordinators: file.Coordinators,
+		AuthorityPEM: file.AuthorityPEM,
+		Credentials:  Credentials{AccessKey: file.AccessKey, SecretKey: file.SecretKey},
+	}, nil
+}
+
+// Client is a connection to a cluster with one set of credentials. It is safe for
+// concurrent use. A process should create one, and derive others with
+// WithCredentials.
+type Client struct {
+	shared      *sharedState
+	credentials metadata.MD
+}
+
+// sharedState is common to a Client and those derived from it.
+type sharedState struct {
+	options    Options
+	router     *router.Router
+	pool       *piecerpc.Pool
+	engine     *transfer.Engine
+	buckets    bucketCache
+	subsetSeed uint32
+
+	// An upload acquires plaintextMemory before pieceMemory and never the reverse.
+	plaintextMemory *membudget.Budget
+	pieceMemory     *membudget.Budget
+	downloadMemory  *membudget.Budget
+
+	// reportSlots bounds the concurrent reports of bad pieces.
+	reportSlots chan struct{}
+
+	// mutex guards isClosed, and orders it with additions to background.
+	mutex      sync.RWMutex
+	isClosed   bool
+	background sync.WaitGroup
+}
+
+// New returns a client without waiting for a connection. The caller must close it.
+func New(options Options) (*Client, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, fmt.Errorf("create client: %w: %w", err, ErrInvalidArgument)
+	}
+	clientTLS, err := pki.NewClientTLS(options.AuthorityPEM, options.Certificate)
+	if err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	coordinators, err := router.New(router.Config{Addresses: options.Coordinators, TLS: clientTLS})
+	if err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{
+		MaxConnections: options.MaxNodeConnections,
+		DialTimeout:    options.NodeTimeout,
+		StallTimeout:   options.NodeTimeout,
+	})
+	// At the default limit the unit is 16 MiB, and the budgets hold two segments
+	// of plaintext, the pieces of two segments, and about 16 download windows.
+	unit := options.MemoryLimit / 64
+	root := Client{shared: &sharedState{
+		options:         options,
+		router:          coordinators,
+		pool:            pool,
+		engine:          transfer.NewEngine(pool),
+		subsetSeed:      rand.Uint32(),
+		plaintextMemory: membudget.New(1*unit, 8*unit),
+		pieceMemory:     membudget.New(2*unit, 24*unit),
+		downloadMemory:  membudget.New(2*unit, 10*unit),
+		reportSlots:     make(chan struct{}, maxConcurrentReports),
+	}}
+	return root.WithCredentials(options.Credentials), nil
+}
+
+func (options *Options) applyDefaults() error {
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
+	maxSegmentSize := int(min(ids.MaxSegmentSize, options.MemoryLimit/8))
+	options.SegmentSize = cmp.Or(options.SegmentSize, maxSegmentSize)
+	options.MetadataTimeout = cmp.Or(options.MetadataTimeout, defaultMetadataTimeout)
+	options.NodeTimeout = cmp.Or(options.NodeTimeout, defaultNodeTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	switch {
+	case options.MemoryLimit < minMemoryLimit:
+		return fmt.Errorf("MemoryLimit is %d, expected at least %d", options.MemoryLimit, minMemoryLimit)
+	case options.SegmentSize < 1 || options.SegmentSize > maxSegmentSize:
+		return fmt.Errorf("SegmentSize is %d, expected 1 to %d", options.SegmentSize, maxSegmentSize)
+	case options.MetadataTimeout < 0 || options.NodeTimeout < 0 || options.MaxNodeConnections < 0:
+		return errors.New("MetadataTimeout, NodeTimeout and MaxNodeConnections must not be negative")
+	}
+	return nil
+}
+
+// WithCredentials returns a client for another access key that shares all
+// connections, caches and memory with this one. It is cheap enough to call per request.
+func (client *Client) WithCredentials(credentials Credentials) *Client {
+	return &Client{shared: client.shared, credentials: metadata.MD{
+		"nimbara-access-key": {credentials.AccessKey},
+		"nimbara-secret-key": {credentials.SecretKey},
+	}}
+}
+
+// Close waits for late pieces of acknowledged uploads, then closes the
+// connections of this client and of all that share them.
+func (client *Client) Close() error {
+	shared := client.shared
+	shared.mutex.Lock()
+	wasClosed := shared.isClosed
+	shared.isClosed = true
+	shared.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	shared.background.Wait()
+	shared.pool.Close()
+	return shared.router.Close()
+}
+
+// runInBackground runs task, which Close waits for, and logs its error. After
+// Close it runs task synchronously with a canceled context.
+func (shared *sharedState) runInBackground(name string, task func(ctx context.Context) error) {
+	shared.mutex.RLock()
+	defer shared.mutex.RUnlock()
+	if shared.isClosed {
+		ctx, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = task(ctx) // The task only releases its resources.
+		return
+	}
+	shared.background.Go(func() {
+		if err := task(context.Background()); err != nil {
+			shared.options.Logger.Warn("background call failed", "call", name, "error", err)
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/control/controlerror"
+	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/rpcerror"
+)
+
+// ErrUnavailable matches every transient failure: no coordinator, too few
+// storage nodes, or too few readable pieces. It never implies that an object is
+// absent. A write that fails with it may have taken effect.
+var ErrUnavailable = rpcerror.ErrUnavailable
+
+// These errors also match ErrUnavailable.
+var (
+	ErrTooFewNodes  = objecterror.ErrTooFewNodes
+	ErrTooFewPieces = objecterror.ErrTooFewPieces
+	// ErrObjectChanged means that the version being read was overwritten or deleted.
+	ErrObjectChanged = objecterror.ErrObjectChanged
+)
+
+// Errors about credentials and limits.
+var (
+	ErrUnauthenticated   = rpcerror.ErrUnauthenticated
+	ErrPermissionDenied  = rpcerror.ErrPermissionDenied
+	ErrInvalidArgument   = rpcerror.ErrInvalidArgument
+	ErrResourceExhausted = rpcerror.ErrResourceExhausted
+	ErrAccountSuspended  = controlerror.ErrAccountSuspended
+	ErrQuotaExceeded     = controlerror.ErrQuotaExceeded
+	ErrRateLimited       = controlerror.ErrRateLimited
+)
+
+// Errors about buckets.
+var (
+	ErrBucketNotFound = controlerror.ErrBucketNotFound
+	// ErrBucketExists means that another account owns the name.
+	ErrBucketExists       = controlerror.ErrBucketExists
+	ErrBucketAlreadyOwned = controlerror.ErrBucketAlreadyOwned
+	ErrBucketNotEmpty     = controlerror.ErrBucketNotEmpty
+	ErrInvalidBucketName  = controlerror.ErrInvalidBucketName
+	ErrTooManyBuckets     = controlerror.ErrTooManyBuckets
+)
+
+// Errors about objects.
+var (
+	ErrObjectNotFound     = objecterror.ErrObjectNotFound
+	ErrPreconditionFailed = objecterror.ErrPreconditionFailed
+	ErrObjectTooLarge     = objecterror.ErrObjectTooLarge
+	ErrKeyTooLong         = objecterror.ErrKeyTooLong
+	ErrMetadataTooLarge   = objecterror.ErrMetadataTooLarge
+	ErrInvalidTags        = objecterror.ErrInvalidTags
+	// ErrInvalidRange means that a range starts at or after the end of the object.
+	ErrInvalidRange = errors.New("range is outside the object")
+	// ErrBodySize means that a body is shorter or longer than its declared size.
+	ErrBodySize = errors.New("body size differs from the declared size")
+	// ErrCorruptObject means that verified pieces do not decrypt, because the
+	// uploader encoded them incorrectly.
+	ErrCorruptObject = errors.New("object was encoded incorrectly")
+)
+
+// Errors about multipart uploads.
+var (
+	ErrUploadNotFound       = objecterror.ErrUploadNotFound
+	ErrInvalidPart          = objecterror.ErrInvalidPart
+	ErrInvalidPartOrder     = objecterror.ErrInvalidPartOrder
+	ErrPartTooSmall         = objecterror.ErrPartTooSmall
+	ErrPartNumberOutOfRange = objecterror.ErrPartNumberOutOfRange
+	// ErrSizeMismatch means that the parts do not add up to CompleteOptions.ExpectedSize.
+	ErrSizeMismatch = objecterror.ErrSizeMismatch
+)
+
+// ErrClosed is returned after Client.Close or Reader.Close.
+var ErrClosed = errors.New("closed")
+
+var transientErrors = []error{
+	ErrTooFewNodes, ErrTooFewPieces, ErrObjectChanged,
+	objecterror.ErrTicketExpired, objecterror.ErrInvalidStream, objecterror.ErrBucketSealed,
+}
+
+// wrapError names the operation in err, and makes transient failures match ErrUnavailable.
+func wrapError(operation, bucket, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, router.ErrClosed) {
+		err = fmt.Errorf("client is %w", ErrClosed)
+	}
+	for _, transient := range transientErrors {
+		if errors.Is(err, transient) && !errors.Is(err, ErrUnavailable) {
+			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+	switch {
+	case key != "":
+		return fmt.Errorf("%s %q: %w", operation, bucket+"/"+key, err)
+	case bucket != "":
+		return fmt.Errorf("%s %q: %w", operation, bucket, err)
+	default:
+		return fmt.Errorf("%s: %w", operation, err)
+	}
+}

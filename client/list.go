@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// MaxListLimit is the largest, and the default, number of entries in a page.
+const MaxListLimit = objectlimit.MaxListEntries
+
+// ListOptions selects a page of keys.
+type ListOptions struct {
+	Prefix string
+	// Delimiter groups the keys that contain it after Prefix into common prefixes.
+	Delimiter string
+	// StartAfter excludes keys and common prefixes up to and including it.
+	StartAfter string
+	// Limit counts objects plus common prefixes. 0 means MaxListLimit.
+	Limit int
+}
+
+// ObjectPage is a page of a listing. Both lists are in ascending byte order.
+type ObjectPage struct {
+	Objects        []Object
+	CommonPrefixes []string
+	IsTruncated    bool
+	// NextStartAfter is the last key or common prefix of a truncated page.
+	NextStartAfter string
+}
+
+// UploadPage is a page of unfinished uploads, ordered by key and creation time.
+type UploadPage struct {
+	Uploads        []Upload
+	CommonPrefixes []string
+	IsTruncated    bool
+	// These continue a truncated page.
+	NextStartAfter         string
+	NextStartAfterUploadID string
+}
+
+// List returns one page of objects. It reflects every write that was
+// acknowledged before the call.
+func (client *Client) List(ctx context.Context, bucket string, options ListOptions) (ObjectPage, error) {
+	if err := options.validate(); err != nil {
+		return ObjectPage{}, wrapError("list", bucket, "", err)
+	}
+	merged, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (listPage[*metadatapb.Object], error) {
+		return mergeShards(ctx, resolved.shardCount, listPosition{key: options.StartAfter}, options.getLimit(),
+			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[*metadatapb.Object], error) {
+				response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListObjects, &metadatapb.ListObjectsRequest{
+					BucketId: resolved.id, Shard: uint32(shard), Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: after.key, Limit: uint32(limit),
+				})
+				return newListPage(response.GetObjects(), response.GetCommonPrefixes(), response.GetIsTruncated(),
+					func(object *metadatapb.Object) listPosition { return listPosition{key: object.GetKey()} }), err
+			})
+	})
+	if err != nil {
+		return ObjectPage{}, wrapError("list", bucket, "", err)
+	}
+	objects, commonPrefixes, next := merged.split()
+	return ObjectPage{Objects: convertAll(objects, convertObject), CommonPrefixes: commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: next.key}, nil
+}
+
+// ListPages iterates over all pages of List. It stops after an error.
+func (client *Client) ListPages(ctx context.Context, bucket string, options ListOptions) iter.Seq2[ObjectPage, error] {
+	return func(yield func(ObjectPage, error) bool) {
+		for options := options; ; {
+			page, err := client.List(ctx, bucket, options)
+			if !yield(page, err) || !page.IsTruncated {
+				return
+			}
+			options.StartAfter = page.NextStartAfter
+		}
+	}
+}
+
+// ListUploads returns one page of unfinished multipart uploads. If
+// startAfterUploadID is set, the later uploads of key options.StartAfter are
+// included.
+func (client *Client) ListUploads(ctx context.Context, bucket string, options ListOptions, startAfterUploadID string) (UploadPage, error) {
+	uploadID, err := decodeIdentifier("upload ID", startAfterUploadID, ErrInvalidArgument)
+	if err = errors.Join(err, options.validate()); err != nil {
+		return UploadPage{}, wrapError("list uploads in", bucket, "", err)
+	}
+	merged, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (listPage[*metadatapb.Upload], error) {
+		return mergeShards(ctx, resolved.shardCount, listPosition{key: options.StartAfter, uploadID: string(uploadID)}, options.getLimit(),
+			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[*metadatapb.Upload], error) {
+				response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListUploads, &metadatapb.ListUploadsRequest{
+					BucketId: resolved.id, Shard: uint32(shard), Prefix: options.Prefix, Delimiter: options.Delimiter,
+					StartAfter: after.key, StartAfterUploadId: []byte(after.uploadID), Limit: uint32(limit),
+				})
+				return newListPage(response.GetUploads(), response.GetCommonPrefixes(), response.GetIsTruncated(),
+					func(upload *metadatapb.Upload) listPosition {
+						return listPosition{key: upload.GetKey(), uploadID: string(upload.GetUploadId())}
+					}), err
+			})
+	})
+	if err != nil {
+		return UploadPage{}, wrapError("list uploads in", bucket, "", err)
+	}
+	uploads, commonPrefixes, next := merged.split()
+	return UploadPage{
+		Uploads: convertAll(uploads, convertUpload), CommonPrefixes: commonPrefixes, IsTruncated: merged.isTruncated,
+		NextStartAfter: next.key, NextStartAfterUploadID: hex.EncodeToString([]byte(next.uploadID)),
+	}, nil
+}
+
+func (options ListOptions) validate() error {
+	if options.Limit < 0 {
+		return fmt.Errorf("limit is %d, expected at least 0: %w", options.Limit, ErrInvalidArgument)
+	}
+	return validateText(options.Prefix, options.Delimiter, options.StartAfter)
+}
+
+func (options ListOptions) getLimit() int {
+	if options.Limit == 0 {
+		return MaxListLimit
+	}
+	return min(options.Limit, MaxListLimit)
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// Head describes the current version of an object.
+func (client *Client) Head(ctx context.Context, bucket, key string) (Object, error) {
+	object, _, err := client.HeadPart(ctx, bucket, key, 0)
+	return object, err
+}
+
+// HeadPart is Head that also describes one part, unless partNumber is 0. Part 1
+// of an object without parts is the whole object.
+func (client *Client) HeadPart(ctx context.Context, bucket, key string, partNumber int) (Object, Part, error) {
+	response, err := withKey(ctx, client, bucket, key, func(target location) (*metadatapb.HeadObjectResponse, error) {
+		if err := validatePartNumber(partNumber, 0); err != nil {
+			return nil, err
+		}
+		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.HeadObject,
+			&metadatapb.HeadObjectRequest{BucketId: target.bucketID, Key: key, PartNumber: uint32(partNumber)})
+	})
+	if err != nil {
+		return Object{}, Part{}, wrapError("head", bucket, key, err)
+	}
+	return convertObject(response.GetObject()), convertPart(response.GetPart()), nil
+}
+
+// UpdateOptions selects what Update changes.
+type UpdateOptions struct {
+	Attributes Attributes
+	// ReplaceMetadata replaces the content headers, the user metadata and the
+	// modification time.
+	ReplaceMetadata bool
+	ReplaceTags     bool
+	// Checksum replaces the object's checksum unless it is zero.
+	Checksum   Checksum
+	Conditions Conditions
+}
+
+// Update changes the attributes of an object without rewriting its content.
+func (client *Client) Update(ctx context.Context, bucket, key string, options UpdateOptions) (Object, error) {
+	conditions, err := options.Conditions.toProto()
+	if err = errors.Join(err, options.Attributes.validate()); err != nil {
+		return Object{}, wrapError("update", bucket, key, err)
+	}
+	response, err := withTicket(ctx, client, bucket, key, func(target location, ticket []byte) (*metadatapb.UpdateObjectResponse, error) {
+		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.UpdateObject, &metadatapb.UpdateObjectRequest{
+			BucketId: target.bucketID, Key: key, Ticket: ticket,
+			Attributes: options.Attributes.toProto(), ReplaceMetadata: options.ReplaceMetadata, ReplaceTags: options.ReplaceTags,
+			Checksum: options.Checksum.toProto(), Conditions: conditions,
+		})
+	})
+	if err != nil {
+		return Object{}, wrapError("update", bucket, key, err)
+	}
+	return convertObject(response.GetObject()), nil
+}
+
+// Deletion names an object to delete.
+type Deletion struct {
+	Key        string
+	Conditions Conditions
+}
+
+// Delete deletes an object. It returns ErrObjectNotFound if there is none.
+func (client *Client) Delete(ctx context.Context, bucket, key string, conditions Conditions) error {
+	results, err := client.DeleteMany(ctx, bucket, []Deletion{{Key: key, Conditions: conditions}})
+	if err != nil {
+		return err
+	}
+	return results[0]
+}
+
+// DeleteMany deletes any number of objects, each atomically by itself. It returns
+// the result of Delete for each, or an error if the bucket cannot be resolved.
+func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions []Deletion) ([]error, error) {
+	results := make([]error, len(deletions))
+	objects := make([]*metadatapb.ObjectToDelete, len(deletions))
+	var pendingIndexes []int
+	for index, deletion := range deletions {
+		conditions, err := deletion.Conditions.toProto()
+		if results[index] = errors.Join(err, validateKey(deletion.Key)); results[index] == nil {
+			objects[index] = &metadatapb.ObjectToDelete{Key: deletion.Key, Conditions: conditions}
+			pendingIndexes = append(pendingIndexes, index)
+		}
+	}
+	validCount := len(pendingIndexes)
+	_, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (struct{}, error) {
+		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
+		// Only refused deletions are repeated, so that none is applied twice.
+		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool {
+			return !isBucketIDRefused(results[index]) && !errors.Is(results[index], ErrPermissionDenied)
+		})
+		if len(pendingIndexes) > 0 {
+			return struct{}{}, results[pendingIndexes[0]]
+		}
+		return struct{}{}, nil
+	})
+	if err != nil && len(pendingIndexes) == validCount {
+		return nil, wrapError("delete from", bucket, "", err)
+	}
+	for _, index := range pendingIndexes {
+		results[index] = err
+	}
+	for index, deletion := range deletions {
+		results[index] = wrapError("delete", bucket, deletion.Key, results[index])
+	}
+	return results, nil
+}
+
+// deleteByShard deletes the objects at indexes and stores their results.
+func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, indexes []int, results []error) {
+	indexesByShard := make(map[ids.ShardID][]int)
+	for _, index := range indexes {
+		shard := bucket.locate(objects[index].GetKey()).shard
+		indexesByShard[shard] = append(indexesByShard[shard], index)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentShardCalls)
+	for shard, shardIndexes := range indexesByShard {
+		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
+			group.Go(func() error {
+				outcomes, err := client.deleteBatch(ctx, bucket.id, shard, convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] }))
+				for batchIndex, index := range batch {
+					if results[index] = err; err == nil {
+						results[index] = convertDeleteOutcome(outcomes[batchIndex])
+					}
+				}
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // The tasks report through results.
+}
+
+func (client *Client) deleteBatch(ctx context.Context, bucketID uint64, shard ids.ShardID, objects []*metadatapb.ObjectToDelete) ([]metadatapb.DeleteOutcome, error) {
+	ticket, err := client.beginMutation(ctx, bucketID, shard, convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)...)
+	if err != nil {
+		return nil, err
+	}
+	response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.DeleteObjects,
+		&metadatapb.DeleteObjectsRequest{BucketId: bucketID, Ticket: ticket, Objects: objects})
+	if err == nil && len(response.GetOutcomes()) != len(objects) {
+		err = fmt.Errorf("coordinator returned %d outcomes for %d keys", len(response.GetOutcomes()), len(objects))
+	}
+	return response.GetOutcomes(), err
+}
+
+func convertDeleteOutcome(outcome metadatapb.DeleteOutcome) error {
+	switch outcome {
+	case metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED:
+		return nil
+	case metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND:
+		return ErrObjectNotFound
+	case metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED:
+		return ErrPreconditionFailed
+	default:
+		return fmt.Errorf("coordinator returned the unknown outcome %d", outcome)
+	}
+}

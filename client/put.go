@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// UnknownSize is the size of a body whose length is not known in advance.
+const UnknownSize = -1
+
+// PutOptions configures Put.
+type PutOptions struct {
+	// ETag has no quotes. If it is empty, the coordinator assigns an opaque one.
+	ETag       string
+	Checksum   Checksum
+	Attributes Attributes
+	Conditions Conditions
+	// Finalize, if set, is called once on the calling goroutine, after the body
+	// has returned io.EOF and before the commit. It may change the fields above.
+	// Its error aborts the upload and is returned wrapped.
+	Finalize func(options *PutOptions) error
+
+	// MaxPieces, if not 0, stores only that many of each segment's 80 pieces (at
+	// least 35), and waits for all of them. It reduces durability, and exists to
+	// create the segments of an aged fleet for benchmarks.
+	MaxPieces int
+}
+
+// PutResult describes an acknowledged upload.
+type PutResult struct {
+	Object
+	// PieceCount is the number of confirmed pieces at acknowledgement, in the
+	// segment that has the fewest. It is 0 for an empty object.
+	PieceCount int
+}
+
+// Put reads body to io.EOF and atomically stores it as the object. size is the
+// exact length of body, or UnknownSize.
+//
+// If it returns nil, every segment is durably committed with at least 35 pieces.
+// A read error, which is returned wrapped, and ErrBodySize commit nothing. body
+// is read only on the calling goroutine.
+func (client *Client) Put(ctx context.Context, bucket, key string, body io.Reader, size int64, options PutOptions) (PutResult, error) {
+	if options.MaxPieces != 0 && (options.MaxPieces < ids.MinimumCommitPieces || options.MaxPieces > ids.TotalPieces) {
+		return PutResult{}, wrapError("put", bucket, key,
+			fmt.Errorf("MaxPieces is %d, expected %d to %d: %w", options.MaxPieces, ids.MinimumCommitPieces, ids.TotalPieces, ErrInvalidArgument))
+	}
+	var conditions *metadatapb.Conditions
+	var response *metadatapb.CommitObjectResponse
+	pieceCount, err := client.uploadContent(ctx, uploadRequest{
+		bucket: bucket, key: key, body: body, size: size, maxSize: objectlimit.MaxObjectSize, maxPieces: options.MaxPieces,
+		finalize: func() (err error) {
+			if options.Finalize != nil {
+				if err := options.Finalize(&options); err != nil {
+					return err
+				}
+			}
+			conditions, err = options.Conditions.toProto()
+			return errors.Join(err, options.Attributes.validate())
+		},
+		commit: func(ctx context.Context, target location, content *metadatapb.Content) (pieceCount uint32, err error) {
+			response, err = callShard(ctx, client, target.shard, metadatapb.MetadataClient.CommitObject, &metadatapb.CommitObjectRequest{
+				BucketId: target.bucketID, Key: key, Content: content,
+				Etag: options.ETag, Checksum: options.Checksum.toProto(), Attributes: options.Attributes.toProto(), Conditions: conditions,
+			})
+			return response.GetPieceCount(), err
+		},
+	})
+	if err != nil {
+		return PutResult{}, wrapError("put", bucket, key, err)
+	}
+	return PutResult{Object: convertObject(response.GetObject()), PieceCount: pieceCount}, nil
+}

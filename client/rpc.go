@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"unicode/utf8"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// method is a method expression of the generated client of a service.
+type method[Service, Request, Response any] func(Service, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+// location is a key in one incarnation of a bucket, and the shard that stores it.
+type location struct {
+	bucketID uint64
+	key      string
+	shard    ids.ShardID
+}
+
+func (client *Client) newCallContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(metadata.NewOutgoingContext(ctx, client.credentials), client.shared.options.MetadataTimeout)
+}
+
+func callShard[Request, Response any](ctx context.Context, client *Client, shard ids.ShardID,
+	call method[metadatapb.MetadataClient, Request, Response], request Request,
+) (Response, error) {
+	ctx, cancel := client.newCallContext(ctx)
+	defer cancel()
+	return router.Call(ctx, client.shared.router, shard.Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+		return call(metadatapb.NewMetadataClient(connection), ctx, request)
+	})
+}
+
+func callControl[Request, Response any](ctx context.Context, client *Client,
+	call method[controlpb.BucketsClient, Request, Response], request Request,
+) (Response, error) {
+	ctx, cancel := client.newCallContext(ctx)
+	defer cancel()
+	return router.Call(ctx, client.shared.router, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+		return call(controlpb.NewBucketsClient(connection), ctx, request)
+	})
+}
+
+func (client *Client) resolveNodes(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error) {
+	ctx, cancel := client.newCallContext(ctx)
+	defer cancel()
+	response, err := router.CallAny(ctx, client.shared.router, func(ctx context.Context, connection grpc.ClientConnInterface) (*metadatapb.ResolveNodesResponse, error) {
+		return metadatapb.NewMetadataClient(connection).ResolveNodes(ctx, &metadatapb.ResolveNodesRequest{Aliases: aliases})
+	})
+	return response.GetNodes(), err
+}
+
+// withKey is withBucket for an operation on one key.
+func withKey[Result any](ctx context.Context, client *Client, bucket, key string, operation func(location) (Result, error)) (Result, error) {
+	if err := validateKey(key); err != nil {
+		var zero Result
+		return zero, err
+	}
+	return withBucket(ctx, client, bucket, func(resolved resolvedBucket) (Result, error) { return operation(resolved.locate(key)) })
+}
+
+// withTicket is withKey for a write that stores no segment.
+func withTicket[Result any](ctx context.Context, client *Client, bucket, key string, operation func(target location, ticket []byte) (Result, error)) (Result, error) {
+	return withKey(ctx, client, bucket, key, func(target location) (result Result, err error) {
+		ticket, err := client.beginMutation(ctx, target.bucketID, target.shard, key)
+		if err != nil {
+			return result, err
+		}
+		return operation(target, ticket)
+	})
+}
+
+func (client *Client) beginMutation(ctx context.Context, bucketID uint64, shard ids.ShardID, keys ...string) ([]byte, error) {
+	response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.BeginMutation, &metadatapb.BeginMutationRequest{BucketId: bucketID, Keys: keys})
+	return response.GetTicket(), err
+}
+
+func validateKey(key string) error {
+	if len(key) > objectlimit.MaxKeySize {
+		return fmt.Errorf("key has %d bytes, expected at most %d: %w", len(key), objectlimit.MaxKeySize, ErrKeyTooLong)
+	}
+	if key == "" {
+		return fmt.Errorf("key is empty: %w", ErrInvalidArgument)
+	}
+	return validateText(key)
+}
+
+// validateText rejects strings that a protobuf message cannot carry.
+func validateText(values ...string) error {
+	for _, value := range values {
+		if !utf8.ValidString(value) {
+			return fmt.Errorf("%.64q is not valid UTF-8: %w", value, ErrInvalidArgument)
+		}
+	}
+	return nil
+}
+
+func (attributes Attributes) validate() error {
+	for _, entries := range []map[string]string{attributes.ContentHeaders, attributes.UserMetadata, attributes.Tags} {
+		for name, value := range entries {
+			if err := validateText(name, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func newIdentifier() []byte {
+	identifier := make([]byte, identifierSize)
+	_, _ = rand.Read(identifier) // crypto/rand.Read never returns an error.
+	return identifier
+}

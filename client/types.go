@@ -1,0 +1,157 @@
+package client
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// Attributes is what is stored with an object besides its bytes.
+type Attributes struct {
+	// ContentHeaders holds Content-Type and similar headers by canonical name.
+	ContentHeaders map[string]string
+	UserMetadata   map[string]string
+	Tags           map[string]string
+}
+
+// Checksum is stored and returned as given. The zero value is no checksum.
+type Checksum struct {
+	// Algorithm is an S3 algorithm name such as "CRC32C".
+	Algorithm string
+	// Type is "FULL_OBJECT" or "COMPOSITE".
+	Type string
+	// Value is in base64.
+	Value string
+}
+
+// Object describes one version of an object.
+type Object struct {
+	Key string
+	// Version identifies the write that stored the content.
+	Version string
+	Size    int64
+	// ETag has no quotes.
+	ETag       string
+	ModifiedAt time.Time
+	Checksum   Checksum
+	// Attributes is set only by Head and Get.
+	Attributes Attributes
+	// PartCount is 0 unless a multipart upload created the object.
+	PartCount int
+}
+
+// Part describes a part of a multipart upload or of a completed object.
+type Part struct {
+	Number     int
+	Size       int64
+	ETag       string
+	Checksum   Checksum
+	ModifiedAt time.Time
+	// Offset is the position in the completed object.
+	Offset int64
+}
+
+// Upload describes an unfinished multipart upload.
+type Upload struct {
+	Key       string
+	UploadID  string
+	CreatedAt time.Time
+	// Attributes is not set in listings.
+	Attributes Attributes
+	// Checksum has the algorithm and type chosen at creation.
+	Checksum Checksum
+}
+
+// Conditions are evaluated atomically with a write, which otherwise fails with
+// ErrPreconditionFailed. An ETag has no quotes, "*" matches any object, and an
+// empty field is no condition.
+type Conditions struct {
+	// IfMatch gives ErrObjectNotFound if there is no object.
+	IfMatch     string
+	IfNoneMatch string
+	// IfVersion is the Object.Version that the current object must have.
+	IfVersion string
+}
+
+func (attributes Attributes) toProto() *metadatapb.Attributes {
+	return &metadatapb.Attributes{ContentHeaders: attributes.ContentHeaders, UserMetadata: attributes.UserMetadata, Tags: attributes.Tags}
+}
+
+func (checksum Checksum) toProto() *metadatapb.Checksum {
+	if checksum == (Checksum{}) {
+		return nil
+	}
+	return &metadatapb.Checksum{Algorithm: checksum.Algorithm, Type: checksum.Type, Value: checksum.Value}
+}
+
+func (conditions Conditions) toProto() (*metadatapb.Conditions, error) {
+	version, err := decodeIdentifier("version", conditions.IfVersion, ErrInvalidArgument)
+	return &metadatapb.Conditions{IfMatch: conditions.IfMatch, IfNoneMatch: conditions.IfNoneMatch, IfVersion: version}, err
+}
+
+// identifierSize is the size of a version, an upload ID, a stream ID and a request ID in bytes.
+const identifierSize = 16
+
+// decodeIdentifier returns nil for an empty text, and wraps cause for a malformed one.
+func decodeIdentifier(name, text string, cause error) ([]byte, error) {
+	if text == "" {
+		return nil, nil
+	}
+	identifier, err := hex.DecodeString(text)
+	if err != nil || len(identifier) != identifierSize {
+		return nil, fmt.Errorf("%s is %.64q, expected %d hexadecimal digits: %w", name, text, 2*identifierSize, cause)
+	}
+	return identifier, nil
+}
+
+func convertTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }
+
+func convertAttributes(message *metadatapb.Attributes) Attributes {
+	return Attributes{ContentHeaders: message.GetContentHeaders(), UserMetadata: message.GetUserMetadata(), Tags: message.GetTags()}
+}
+
+func convertChecksum(message *metadatapb.Checksum) Checksum {
+	return Checksum{Algorithm: message.GetAlgorithm(), Type: message.GetType(), Value: message.GetValue()}
+}
+
+func convertObject(message *metadatapb.Object) Object {
+	return Object{
+		Key:        message.GetKey(),
+		Version:    hex.EncodeToString(message.GetVersion()),
+		Size:       int64(message.GetSize()),
+		ETag:       message.GetEtag(),
+		ModifiedAt: convertTime(message.GetModifiedUnixNanos()),
+		Checksum:   convertChecksum(message.GetChecksum()),
+		Attributes: convertAttributes(message.GetAttributes()),
+		PartCount:  int(message.GetPartCount()),
+	}
+}
+
+func convertPart(message *metadatapb.Part) Part {
+	if message == nil {
+		return Part{}
+	}
+	return Part{
+		Number:     int(message.GetNumber()),
+		Size:       int64(message.GetSize()),
+		ETag:       message.GetEtag(),
+		Checksum:   convertChecksum(message.GetChecksum()),
+		ModifiedAt: convertTime(message.GetModifiedUnixNanos()),
+		Offset:     int64(message.GetOffset()),
+	}
+}
+
+func convertUpload(message *metadatapb.Upload) Upload {
+	if message == nil {
+		return Upload{}
+	}
+	return Upload{
+		Key:        message.GetKey(),
+		UploadID:   hex.EncodeToString(message.GetUploadId()),
+		CreatedAt:  convertTime(message.GetCreatedUnixNanos()),
+		Attributes: convertAttributes(message.GetAttributes()),
+		Checksum:   convertChecksum(message.GetChecksum()),
+	}
+}

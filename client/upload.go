@@ -1,0 +1,273 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
+	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+const (
+	// readBufferSize is the only memory of an upload that no budget counts. The
+	// body is never read into budgeted memory, so that a blocked Read cannot pin it.
+	readBufferSize = 64 << 10
+	// While other uploads wait for memory, a segment that would take longer than
+	// maxFillTime to fill is stored at its current size.
+	maxFillTime = 5 * time.Second
+	// evictionInterval is how often an upload or a download checks whether it must
+	// release its memory.
+	evictionInterval = 250 * time.Millisecond
+	// minSegmentTarget bounds how small the segments of a slow upload become.
+	minSegmentTarget = 256 << 10
+)
+
+// uploadRequest describes the content of an object or of a part.
+type uploadRequest struct {
+	bucket, key   string
+	body          io.Reader
+	size, maxSize int64
+	maxPieces     int
+	// finalize is called after the end of body, and commit at most once after it.
+	finalize func() error
+	commit   func(ctx context.Context, target location, content *metadatapb.Content) (pieceCount uint32, err error)
+}
+
+// stagedSegment is plaintext that has not been encoded yet.
+type stagedSegment struct {
+	// offset is the position of the first byte in the content.
+	offset      int64
+	capacity    int
+	buffer      *bufferpool.Buffer
+	reservation *membudget.Reservation
+	startedAt   time.Time
+	timer       *time.Timer
+}
+
+// release is idempotent.
+func (staged *stagedSegment) release() {
+	staged.buffer.Release()
+	staged.buffer = nil
+	staged.reservation.Release()
+}
+
+// upload cuts a body into segments. Content of one segment is committed with
+// its receipts in one call. Otherwise the segments are stored concurrently as a
+// stream, which the commit then names.
+type upload struct {
+	client  *Client
+	request uploadRequest
+	// ctx is canceled with the first failure.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	stores sync.WaitGroup
+
+	// mutex guards the following four fields against the eviction timer.
+	mutex      sync.Mutex
+	staged     *stagedSegment
+	readSize   int64
+	targetSize int
+	// streamID is nil until the first segment is flushed.
+	streamID []byte
+
+	// resultMutex guards the fields that concurrent stores update.
+	resultMutex sync.Mutex
+	// target is fixed by the first segment. Its bucketID is 0 before.
+	target        location
+	minPieceCount int
+}
+
+// uploadContent stores and commits the content, and returns the lowest piece count of its segments.
+func (client *Client) uploadContent(ctx context.Context, request uploadRequest) (pieceCount int, err error) {
+	if request.size < UnknownSize {
+		return 0, fmt.Errorf("size is %d, expected at least 0 or UnknownSize: %w", request.size, ErrInvalidArgument)
+	}
+	if request.size > request.maxSize {
+		return 0, fmt.Errorf("size is %d, expected at most %d: %w", request.size, request.maxSize, ErrObjectTooLarge)
+	}
+	// An invalid key or an unknown bucket is refused before the body is read.
+	if _, err := withKey(ctx, client, request.bucket, request.key, func(target location) (location, error) { return target, nil }); err != nil {
+		return 0, err
+	}
+	upload := &upload{client: client, request: request, targetSize: client.shared.options.SegmentSize}
+	upload.ctx, upload.cancel = context.WithCancelCause(ctx)
+	isCommitted := false
+	defer func() { upload.close(isCommitted) }()
+
+	if err = upload.readBody(); err == nil {
+		err = request.finalize()
+	}
+	if err == nil {
+		err = upload.commit()
+	}
+	if isCommitted = err == nil; isCommitted {
+		return upload.minPieceCount, nil
+	}
+	if cause := context.Cause(upload.ctx); cause != nil && ctx.Err() == nil {
+		err = cause
+	}
+	return 0, upload.explainRefusedBucket(ctx, err)
+}
+
+func (upload *upload) readBody() error {
+	buffer := bufferpool.Get(readBufferSize)
+	defer buffer.Release()
+	for {
+		length, isEnd, err := fillBuffer(upload.request.body, buffer.Bytes)
+		if err != nil {
+			return fmt.Errorf("read body: %w", err)
+		}
+		if err := upload.write(buffer.Bytes[:length], isEnd); err != nil || isEnd {
+			return err
+		}
+	}
+}
+
+// fillBuffer is like io.ReadFull, but distinguishes the end of body from an
+// io.ErrUnexpectedEOF that body itself returns.
+func fillBuffer(body io.Reader, buffer []byte) (length int, isEnd bool, err error) {
+	for length < len(buffer) && err == nil {
+		var readLength int
+		readLength, err = body.Read(buffer[length:])
+		length += readLength
+	}
+	if err == io.EOF { // A wrapped io.EOF is a failure, not the end.
+		return length, true, nil
+	}
+	return length, false, err
+}
+
+func (upload *upload) write(data []byte, isEnd bool) error {
+	upload.mutex.Lock()
+	defer upload.mutex.Unlock()
+	declaredSize, totalSize := upload.request.size, upload.readSize+int64(len(data))
+	switch {
+	case declaredSize != UnknownSize && (totalSize > declaredSize || (isEnd && totalSize < declaredSize)):
+		return fmt.Errorf("read %d bytes, expected %d: %w", totalSize, declaredSize, ErrBodySize)
+	case totalSize > upload.request.maxSize:
+		return fmt.Errorf("read %d bytes, expected at most %d: %w", totalSize, upload.request.maxSize, ErrObjectTooLarge)
+	case isEnd:
+		declaredSize = totalSize
+	}
+	for len(data) > 0 {
+		// A full segment is flushed only now, when it is known not to be the last.
+		if upload.staged != nil && len(upload.staged.buffer.Bytes) == upload.staged.capacity {
+			upload.targetSize = min(2*upload.targetSize, upload.client.shared.options.SegmentSize)
+			upload.flush()
+		}
+		if upload.staged == nil {
+			if err := upload.startSegment(declaredSize); err != nil {
+				return err
+			}
+		}
+		buffer := upload.staged.buffer
+		length := min(len(data), upload.staged.capacity-len(buffer.Bytes))
+		buffer.Bytes, data = append(buffer.Bytes, data[:length]...), data[length:]
+		upload.readSize += int64(length)
+	}
+	return upload.ctx.Err()
+}
+
+// startSegment is called with mutex held.
+func (upload *upload) startSegment(totalSize int64) error {
+	capacity := upload.targetSize
+	if totalSize != UnknownSize {
+		capacity = int(min(int64(capacity), totalSize-upload.readSize))
+	}
+	reservation, err := upload.client.shared.plaintextMemory.Reserve(upload.ctx, bufferpool.GetCapacity(capacity))
+	if err != nil {
+		return err
+	}
+	staged := &stagedSegment{offset: upload.readSize, capacity: capacity, buffer: bufferpool.Get(capacity), reservation: reservation, startedAt: time.Now()}
+	staged.buffer.Bytes = staged.buffer.Bytes[:0]
+	staged.timer = time.AfterFunc(evictionInterval, func() { upload.evictIfSlow(staged) })
+	upload.staged = staged
+	return nil
+}
+
+// evictIfSlow flushes staged if it fills slowly while others wait, and sizes the
+// next segment by the observed rate.
+func (upload *upload) evictIfSlow(staged *stagedSegment) {
+	upload.mutex.Lock()
+	defer upload.mutex.Unlock()
+	if upload.staged != staged {
+		return
+	}
+	attainableSize := float64(len(staged.buffer.Bytes)) * maxFillTime.Seconds() / time.Since(staged.startedAt).Seconds()
+	if attainableSize >= float64(staged.capacity) || !staged.reservation.IsContended() {
+		staged.timer.Reset(evictionInterval)
+		return
+	}
+	upload.targetSize = min(max(int(attainableSize/2), minSegmentTarget), upload.client.shared.options.SegmentSize)
+	upload.flush()
+}
+
+// takeStaged is called with mutex held. It returns nil if no segment is staged.
+func (upload *upload) takeStaged() *stagedSegment {
+	staged := upload.staged
+	if upload.staged = nil; staged != nil {
+		staged.timer.Stop()
+	}
+	return staged
+}
+
+// flush starts to store the staged segment in the stream. It is called with mutex held.
+func (upload *upload) flush() {
+	if upload.streamID == nil {
+		upload.streamID = newIdentifier()
+	}
+	staged, streamID := upload.takeStaged(), upload.streamID
+	upload.stores.Go(func() {
+		err := upload.storeSegment(staged, func(target location, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+			response, err := callShard(upload.ctx, upload.client, target.shard, metadatapb.MetadataClient.CommitSegment, &metadatapb.CommitSegmentRequest{
+				BucketId: target.bucketID, Key: target.key, StreamId: streamID, Offset: uint64(staged.offset), Segment: uploaded,
+			})
+			return response.GetPieceCount(), err
+		})
+		if err != nil {
+			upload.cancel(err)
+		}
+	})
+}
+
+func (upload *upload) commit() error {
+	upload.mutex.Lock()
+	if upload.staged != nil && upload.streamID != nil {
+		upload.flush()
+	}
+	onlySegment := upload.takeStaged()
+	upload.mutex.Unlock()
+	if onlySegment != nil {
+		return upload.storeSegment(onlySegment, func(target location, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+			return upload.request.commit(upload.ctx, target, &metadatapb.Content{Segment: uploaded})
+		})
+	}
+	if upload.stores.Wait(); upload.ctx.Err() != nil {
+		return upload.ctx.Err()
+	}
+	_, err := withTicket(upload.ctx, upload.client, upload.request.bucket, upload.request.key, func(target location, ticket []byte) (uint32, error) {
+		if err := upload.pinTarget(target); err != nil {
+			return 0, err
+		}
+		return upload.request.commit(upload.ctx, target, &metadatapb.Content{Ticket: ticket, StreamId: upload.streamID, Size: uint64(upload.readSize)})
+	})
+	return err
+}
+
+// close releases all memory, and discards the stream unless it is committed.
+func (upload *upload) close(isCommitted bool) {
+	upload.cancel(nil)
+	upload.mutex.Lock()
+	if staged := upload.takeStaged(); staged != nil {
+		staged.release()
+	}
+	upload.mutex.Unlock()
+	upload.stores.Wait()
+	if !isCommitted && upload.streamID != nil && upload.target.bucketID != 0 {
+		upload.abortStream()
+	}
+}

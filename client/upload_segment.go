@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
+	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/transfer"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// storeSegment encodes staged, whose ownership it takes, puts its pieces and
+// passes their receipts to commit.
+func (upload *upload) storeSegment(staged *stagedSegment, commit func(location, *metadatapb.UploadedSegment) (pieceCount uint32, err error)) error {
+	defer staged.release()
+	layout, err := segment.NewLayout(len(staged.buffer.Bytes))
+	if err != nil {
+		return err
+	}
+	// Memory is reserved first, so that waiting does not consume the ticket's lifetime.
+	reservation, err := upload.client.shared.pieceMemory.Reserve(upload.ctx, bufferpool.GetCapacity(layout.GetEncodedSize()))
+	if err != nil {
+		return err
+	}
+	target, store, err := upload.beginSegment(staged.buffer.Bytes)
+	if err != nil {
+		reservation.Release()
+		return err
+	}
+	staged.release()
+
+	uploaded, err := store.Send(upload.ctx)
+	var pieceCount uint32
+	if err == nil {
+		pieceCount, err = commit(target, uploaded)
+	}
+	if err == nil && store.HasPendingPieces() {
+		upload.client.addLateReceipts(target, store, reservation)
+	} else {
+		store.Close()
+		reservation.Release()
+	}
+	upload.recordPieceCount(int(pieceCount))
+	return err
+}
+
+func (upload *upload) beginSegment(plaintext []byte) (target location, store *transfer.Store, err error) {
+	client, key := upload.client, upload.request.key
+	begin, err := withKey(upload.ctx, client, upload.request.bucket, key, func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
+		target = resolved
+		return callShard(upload.ctx, client, target.shard, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{
+			BucketId: target.bucketID, Key: key, MaxSize: uint32(len(plaintext)),
+			ConnectionLimit: uint32(client.shared.pool.GetMaxConnections()), SubsetSeed: client.shared.subsetSeed,
+		})
+	})
+	if err == nil {
+		err = upload.pinTarget(target)
+	}
+	if err != nil {
+		return target, nil, err
+	}
+	store, err = client.shared.engine.NewStore(transfer.StoreRequest{
+		Begin: begin, Plaintext: plaintext, MaxPieces: upload.request.maxPieces, Resolve: client.resolveNodes,
+		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
+			request.BucketId, request.Key = target.bucketID, key
+			response, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.SelectMoreNodes, request)
+			return response.GetOrders(), err
+		},
+	})
+	return target, store, err
+}
+
+// addLateReceipts finishes the puts of a committed segment in the background,
+// and then releases store and reservation. It stops waiting as soon as another
+// upload needs the memory.
+func (client *Client) addLateReceipts(target location, store *transfer.Store, reservation *membudget.Reservation) {
+	key := strings.Clone(target.key) // The caller may reuse the string's memory after Put.
+	client.shared.runInBackground("AddReceipts", func(ctx context.Context) error {
+		late := store.CollectLateReceipts(ctx, reservation.WatchContention())
+		store.Close()
+		reservation.Release()
+		if late == nil {
+			return nil
+		}
+		_, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.AddReceipts,
+			&metadatapb.AddReceiptsRequest{BucketId: target.bucketID, Key: key, Segment: late})
+		return err
+	})
+}
+
+// abortStream frees the pending segments before they expire. It is safe after a
+// commit with an unknown outcome, because it ignores a stream that is in use.
+func (upload *upload) abortStream() {
+	client, shard := upload.client, upload.target.shard
+	request := &metadatapb.AbortStreamRequest{BucketId: upload.target.bucketID, Key: strings.Clone(upload.target.key), StreamId: upload.streamID}
+	client.shared.runInBackground("AbortStream", func(ctx context.Context) error {
+		_, err := callShard(ctx, client, shard, metadatapb.MetadataClient.AbortStream, request)
+		return err
+	})
+}
+
+// pinTarget fails if earlier segments went to another incarnation of the bucket.
+func (upload *upload) pinTarget(target location) error {
+	upload.resultMutex.Lock()
+	defer upload.resultMutex.Unlock()
+	if upload.target.bucketID != 0 && upload.target != target {
+		return fmt.Errorf("%w: the bucket was recreated during the upload", ErrUnavailable)
+	}
+	upload.target = target
+	return nil
+}
+
+func (upload *upload) recordPieceCount(pieceCount int) {
+	upload.resultMutex.Lock()
+	defer upload.resultMutex.Unlock()
+	if upload.minPieceCount == 0 || pieceCount < upload.minPieceCount {
+		upload.minPieceCount = pieceCount
+	}
+}
+
+// explainRefusedBucket translates the refusal of a bucket ID by a commit, which
+// cannot be repeated with another ID because its plaintext has been released.
+func (upload *upload) explainRefusedBucket(ctx context.Context, err error) error {
+	if !isBucketIDRefused(err) {
+		return err
+	}
+	upload.client.shared.buckets.remove(upload.request.bucket)
+	if _, resolveErr := upload.client.resolveBucket(ctx, upload.request.bucket); errors.Is(resolveErr, ErrBucketNotFound) {
+		return resolveErr
+	}
+	return fmt.Errorf("%w: the bucket changed during the upload: %s", ErrUnavailable, err.Error())
+}

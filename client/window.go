@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/merkle"
+	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
+	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/transfer"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+const (
+	// maxConcurrentReports bounds the reports of bad pieces in progress. Further
+	// ones are dropped; audits find those pieces too.
+	maxConcurrentReports = 16
+	// chargedPieceCount is the number of responses for which a window reserves
+	// memory: the required ones and a typical hedge.
+	chargedPieceCount = ids.RequiredPieces * 3 / 2
+)
+
+// remoteSegment is one segment of the object being read.
+type remoteSegment struct {
+	client   *Client
+	bucketID uint64
+	// offset is the position of the segment in the object.
+	offset int64
+	layout segment.Layout
+	// source is replaced when the record is read again.
+	source atomic.Pointer[transfer.Source]
+}
+
+// newRemoteSegment returns the segment of response, which must contain position.
+func (reader *Reader) newRemoteSegment(response *metadatapb.GetObjectResponse, position int64) (*remoteSegment, error) {
+	source, err := reader.client.shared.engine.NewSource(reader.ctx, reader.client.resolveNodes, response.GetSegment())
+	if err != nil {
+		return nil, err
+	}
+	remote := &remoteSegment{client: reader.client, bucketID: reader.target.bucketID, offset: int64(response.GetSegmentOffset()), layout: source.Layout}
+	if !remote.contains(position) {
+		return nil, fmt.Errorf("coordinator returned %d bytes at offset %d for offset %d", source.Layout.PlaintextSize, remote.offset, position)
+	}
+	remote.source.Store(source)
+	return remote, nil
+}
+
+func (remote *remoteSegment) contains(position int64) bool {
+	return remote.offset <= position && position < remote.offset+int64(remote.layout.PlaintextSize)
+}
+
+// read appends the plaintext of stripes to buffer. If the holders are exhausted,
+// it reads the record again by ID, because repair may have moved the pieces or
+// the orders may have expired.
+func (remote *remoteSegment) read(ctx context.Context, buffer []byte, stripes merkle.StripeRange) ([]byte, error) {
+	plaintext, err := remote.readFromSource(ctx, buffer, stripes)
+	if errors.Is(err, transfer.ErrSourcesExhausted) {
+		if err := remote.reloadRecord(ctx); err != nil {
+			return nil, err
+		}
+		plaintext, err = remote.readFromSource(ctx, buffer, stripes)
+	}
+	switch {
+	case errors.Is(err, transfer.ErrSourcesExhausted):
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case errors.Is(err, segment.ErrAuthentication):
+		return nil, fmt.Errorf("%w: %w", ErrCorruptObject, err)
+	default:
+		return plaintext, err
+	}
+}
+
+func (remote *remoteSegment) readFromSource(ctx context.Context, buffer []byte, stripes merkle.StripeRange) ([]byte, error) {
+	source := remote.source.Load()
+	plaintext, badPieces, err := source.Read(ctx, buffer, stripes)
+	if len(badPieces) > 0 {
+		remote.reportPieces(source.ID, badPieces)
+	}
+	return plaintext, err
+}
+
+func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
+	client, id := remote.client, remote.source.Load().ID
+	response, err := callShard(ctx, client, id.Shard(), metadatapb.MetadataClient.GetSegment,
+		&metadatapb.GetSegmentRequest{BucketId: remote.bucketID, SegmentId: id[:]})
+	if errors.Is(err, objecterror.ErrSegmentNotFound) {
+		return fmt.Errorf("segment %s no longer exists: %w", id, ErrObjectChanged)
+	} else if err != nil {
+		return err
+	}
+	source, err := client.shared.engine.NewSource(ctx, client.resolveNodes, response.GetSegment())
+	if err != nil {
+		return err
+	}
+	if source.ID != id || source.Layout != remote.layout {
+		return fmt.Errorf("coordinator returned segment %s of %d bytes, expected %s of %d bytes", source.ID, source.Layout.PlaintextSize, id, remote.layout.PlaintextSize)
+	}
+	remote.source.Store(source)
+	return nil
+}
+
+func (remote *remoteSegment) reportPieces(id ids.SegmentID, badPieces []transfer.BadPiece) {
+	client := remote.client
+	select {
+	case client.shared.reportSlots <- struct{}{}:
+	default:
+		return
+	}
+	request := &metadatapb.ReportPiecesRequest{BucketId: remote.bucketID, SegmentId: id[:]}
+	for _, piece := range badPieces {
+		request.PieceNumbers, request.Aliases = append(request.PieceNumbers, byte(piece.Number)), append(request.Aliases, piece.Alias)
+	}
+	client.shared.runInBackground("ReportPieces", func(ctx context.Context) error {
+		defer func() { <-client.shared.reportSlots }()
+		_, err := callShard(ctx, client, id.Shard(), metadatapb.MetadataClient.ReportPieces, request)
+		return err
+	})
+}
+
+// window is the bytes [start, end) of the object, all in one segment.
+type window struct {
+	segment    *remoteSegment
+	stripes    merkle.StripeRange
+	start, end int64
+	// reservation is set before the load, and changed only by the reader.
+	reservation *membudget.Reservation
+	// isInUse is set once the reader has waited for the load.
+	isInUse bool
+
+	// loaded and cancel are set for a load on another goroutine.
+	loaded chan struct{}
+	cancel context.CancelFunc
+
+	// These are the result of the load.
+	buffer    *bufferpool.Buffer
+	plaintext []byte
+	err       error
+}
+
+// newWindow returns a window from start of at most maxStripes, not beyond end.
+func (remote *remoteSegment) newWindow(start, end int64, maxStripes int) *window {
+	end = min(end, remote.offset+int64(remote.layout.PlaintextSize))
+	stripes := remote.layout.FindStripes(int(start-remote.offset), int(end-start))
+	stripes.Count = min(stripes.Count, maxStripes)
+	offset, length := remote.layout.GetPlaintextRange(stripes)
+	return &window{segment: remote, stripes: stripes, start: start, end: min(end, remote.offset+int64(offset+length))}
+}
+
+// getPeakMemory returns the size of the responses plus the plaintext in bytes.
+func (window *window) getPeakMemory() int {
+	_, plaintextLength := window.segment.layout.GetPlaintextRange(window.stripes)
+	_, rangeLength := window.segment.layout.GetByteRange(window.stripes)
+	return bufferpool.GetCapacity(plaintextLength) + chargedPieceCount*(rangeLength+merkle.PathSize)
+}
+
+func (window *window) load(ctx context.Context) {
+	offset, length := window.segment.layout.GetPlaintextRange(window.stripes)
+	window.buffer = bufferpool.Get(length)
+	plaintext, err := window.segment.read(ctx, window.buffer.Bytes[:0], window.stripes)
+	if window.err = err; err == nil {
+		firstByte := window.segment.offset + int64(offset)
+		window.plaintext = plaintext[window.start-firstByte : window.end-firstByte]
+	}
+}
+
+func (window *window) startLoad(ctx context.Context) {
+	ctx, window.cancel = context.WithCancel(ctx)
+	window.loaded = make(chan struct{})
+	go func() {
+		defer close(window.loaded)
+		window.load(ctx)
+	}()
+}
+
+// wait returns after the load, and returns the memory of the responses to the budget.
+func (window *window) wait() {
+	if window.loaded != nil {
+		<-window.loaded
+	}
+	window.reservation.Shrink(cap(window.buffer.Bytes))
+}
+
+func (window *window) isContended() bool { return window.reservation.IsContended() }
+
+func (window *window) release() {
+	if window.cancel != nil {
+		window.cancel()
+	}
+	window.wait()
+	window.buffer.Release()
+	window.reservation.Release()
+	window.buffer, window.plaintext = nil, nil
+}

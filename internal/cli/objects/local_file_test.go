@@ -1,0 +1,60 @@
+package objects
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+)
+
+func requireEntryCount(t *testing.T, directory string, expected int) {
+	t.Helper()
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != expected {
+		t.Fatalf("%s contains %v (error %v), expected %d entries", directory, entries, err, expected)
+	}
+}
+
+func TestWriteFileStaysInsideDirectory(t *testing.T) {
+	parent := t.TempDir()
+	directory, sibling := filepath.Join(parent, "target"), filepath.Join(parent, "sibling")
+	if err := errors.Join(os.Mkdir(directory, 0o700), os.Mkdir(sibling, 0o700), os.Symlink(sibling, filepath.Join(directory, "link"))); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"../sibling/file", "a/../../file", filepath.Join(sibling, "file"), "link/file", "link/a/file", "a//b", ".", "..", ""} {
+		if err := writeFile(directory, name, strings.NewReader("content")); err == nil {
+			t.Errorf("writeFile(%q) returned no error", name)
+		}
+		if err := createDirectory(directory, name); err == nil && name != "" && name != "." {
+			t.Errorf("createDirectory(%q) returned no error", name)
+		}
+	}
+	requireEntryCount(t, parent, 2)
+	requireEntryCount(t, sibling, 0)
+	requireEntryCount(t, directory, 1)
+}
+
+func TestWriteFileReplacesAtomically(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "a", "file")
+	if err := errors.Join(writeFile(directory, "a/file", strings.NewReader("first")), os.Chmod(path, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	failing := io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	if err := writeFile(directory, "a/file", failing); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatalf("writeFile returned %v, expected %v", err, io.ErrUnexpectedEOF)
+	}
+	if content, err := os.ReadFile(path); string(content) != "first" {
+		t.Fatalf("file contains %q (error %v), expected the earlier content", content, err)
+	}
+	requireEntryCount(t, filepath.Dir(path), 1)
+
+	if err := writeFile(directory, "a/file", strings.NewReader("second")); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 || info.Size() != int64(len("second")) {
+		t.Fatalf("replaced file is %v (error %v), expected mode 0600 and the new content", info, err)
+	}
+}

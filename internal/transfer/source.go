@@ -1,0 +1,106 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// Source is a segment record that is ready to be read. It is safe for concurrent use.
+type Source struct {
+	ID     ids.SegmentID
+	Layout segment.Layout
+
+	engine   *Engine
+	root     ids.Hash
+	key      segment.Key
+	holders  []assignment
+	statuses []byte
+	// isBad is indexed like holders, and set once a piece was missing or corrupt.
+	isBad [ids.TotalPieces]atomic.Bool
+}
+
+// NewSource validates record and resolves its holders.
+func (engine *Engine) NewSource(ctx context.Context, resolve Resolver, record *metadatapb.Segment) (*Source, error) {
+	id, err := ids.SegmentIDFromBytes(record.GetSegmentId())
+	if err != nil {
+		return nil, err
+	}
+	source := &Source{ID: id, engine: engine, statuses: record.GetHolderStatuses()}
+	if source.root, err = ids.HashFromBytes(record.GetRoot()); err != nil {
+		return nil, fmt.Errorf("root of segment %s: %w", id, err)
+	}
+	if source.key, err = parseKey(record.GetSegmentKey()); err != nil {
+		return nil, fmt.Errorf("segment %s: %w", id, err)
+	}
+	if source.Layout, err = segment.NewLayout(int(record.GetSize())); err != nil {
+		return nil, fmt.Errorf("segment %s: %w", id, err)
+	}
+	if int(record.GetShareSize()) != source.Layout.ShareSize || int(record.GetPieceSize()) != source.Layout.PieceLength {
+		return nil, fmt.Errorf("segment %s has share size %d and piece size %d, expected %d and %d: the format is not supported",
+			id, record.GetShareSize(), record.GetPieceSize(), source.Layout.ShareSize, source.Layout.PieceLength)
+	}
+	if source.holders, err = engine.parseOrders(ctx, resolve, order.ActionGet, id, record.GetOrders()); err != nil {
+		return nil, err
+	}
+	if len(source.statuses) != len(source.holders) {
+		return nil, fmt.Errorf("segment %s has %d holder statuses, expected %d", id, len(source.statuses), len(source.holders))
+	}
+	return source, nil
+}
+
+func parseKey(field []byte) (segment.Key, error) {
+	if len(field) != segment.KeySize {
+		return segment.Key{}, fmt.Errorf("key has %d bytes, expected %d", len(field), segment.KeySize)
+	}
+	return segment.Key(field), nil
+}
+
+// The fields of a rank, from least to most significant. The lowest rank is read first.
+const (
+	rankIndexMask    = 1<<rankRandomShift - 1
+	rankRandomShift  = 8
+	rankRandomLimit  = 1 << 8
+	rankDisconnected = 1 << 16
+	rankClassShift   = 17
+	rankOffline      = 1 << 24
+	rankBad          = 1 << 25
+)
+
+// rankHolders returns the index of every holder, in order of preference.
+func (source *Source) rankHolders() []uint32 {
+	now := source.engine.getMonotonicTime()
+	ranks := make([]uint32, len(source.holders))
+	for index := range source.holders {
+		holder, status := &source.holders[index], metadatapb.HolderStatus(source.statuses[index])
+		rank := uint32(holder.latency.getClass(now))<<rankClassShift | rand.Uint32N(rankRandomLimit)<<rankRandomShift | uint32(index)
+		if !source.engine.pool.IsConnected(holder.endpoint.ID) {
+			rank |= rankDisconnected
+		}
+		if status == metadatapb.HolderStatus_HOLDER_STATUS_OFFLINE {
+			rank |= rankOffline
+		}
+		if status == metadatapb.HolderStatus_HOLDER_STATUS_LOST || source.isBad[index].Load() {
+			rank |= rankBad
+		}
+		ranks[index] = rank
+	}
+	slices.Sort(ranks)
+	for index := range ranks {
+		ranks[index] &= rankIndexMask
+	}
+	return ranks
+}
+
+// markBad records a missing or corrupt piece, and reports whether that is new information.
+func (source *Source) markBad(holderIndex uint32) bool {
+	return !source.isBad[holderIndex].Swap(true) &&
+		metadatapb.HolderStatus(source.statuses[holderIndex]) != metadatapb.HolderStatus_HOLDER_STATUS_LOST
+}
