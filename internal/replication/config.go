@@ -2,16 +2,23 @@ package replication
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"regexp"
+	"strconv"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
 )
 
 const (
 	// DefaultShardCount is the shard count of a cluster that does not choose one.
 	DefaultShardCount = 16
+	// DefaultCacheSize holds the index and filter blocks of 90 million segments.
+	DefaultCacheSize = 1 << 30
 	// MaxShardCount bounds the per-tick work of a host.
 	MaxShardCount = 1024
 	// MaxCommandSize is the largest command that Propose accepts, in bytes.
@@ -66,6 +73,59 @@ type Config struct {
 	// local replica. Such a state machine is loaded from an empty store.
 	NewStateMachine func(ids.GroupID) StateMachine
 	Logger          *slog.Logger
-	// CacheSize is the size of the block cache in bytes; 0 selects a default.
+	// CacheSize is the size of the block cache in bytes; 0 selects DefaultCacheSize.
 	CacheSize int64
+	// FeatureVersion is the highest feature version that the state machines
+	// implement; 0 means 1. A group adopts it once every member supports it.
+	FeatureVersion uint32
+}
+
+func (config Config) validate() error {
+	if config.Directory == "" || config.Name == "" || config.TLS == nil || config.NewStateMachine == nil {
+		return errors.New("replication needs a directory, a name, a TLS configuration and a state machine factory")
+	}
+	return errors.Join(checkShardCount(config.ShardCount), checkMembers(config.Members))
+}
+
+func (config BootstrapConfig) validate() error {
+	if config.ReplicaCount < 1 {
+		return fmt.Errorf("replica count is %d, expected at least 1", config.ReplicaCount)
+	}
+	return errors.Join(checkShardCount(config.ShardCount), checkMembers(config.Members))
+}
+
+func checkShardCount(shardCount int) error {
+	if shardCount < 1 || shardCount > MaxShardCount {
+		return fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, MaxShardCount)
+	}
+	return nil
+}
+
+var memberNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// maxAddressSize holds a DNS name and a port.
+const maxAddressSize = 260
+
+func checkMembers(members []Member) error {
+	if len(members) > consensus.MaxMemberCount {
+		return fmt.Errorf("there are %d coordinators, the limit is %d", len(members), consensus.MaxMemberCount)
+	}
+	for index, member := range members {
+		if !memberNamePattern.MatchString(member.Name) {
+			return fmt.Errorf("coordinator name %q does not match %s", member.Name, memberNamePattern)
+		}
+		host, port, err := net.SplitHostPort(member.Address)
+		if err == nil {
+			_, err = strconv.ParseUint(port, 10, 16)
+		}
+		if err != nil || host == "" || len(member.Address) > maxAddressSize {
+			return fmt.Errorf("address %q of coordinator %q is not of the form HOST:PORT", member.Address, member.Name)
+		}
+		for _, other := range members[:index] {
+			if other.Name == member.Name || other.Address == member.Address {
+				return fmt.Errorf("coordinators %q at %s and %q at %s share a name or an address", other.Name, other.Address, member.Name, member.Address)
+			}
+		}
+	}
+	return nil
 }

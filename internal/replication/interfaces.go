@@ -2,19 +2,24 @@ package replication
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
 )
 
 // Entry is a committed command.
 type Entry struct {
 	Index uint64
 	// Time is the group's replicated time. It never decreases between entries.
-	Time    clustertime.Time
+	Time clustertime.Time
+	// FeatureVersion is the group's replicated feature version, starting at 1. A
+	// change to the effect of a command must depend on it, so that old and new
+	// programs apply the entry identically.
+	FeatureVersion uint32
+	// Command must not be modified.
 	Command []byte
 }
 
@@ -80,7 +85,7 @@ type Groups interface {
 
 // ErrOutcomeUnknown is returned by Propose when leadership was lost after the
 // command entered the log.
-var ErrOutcomeUnknown = errors.New("leadership changed before the command was applied")
+var ErrOutcomeUnknown = consensus.ErrOutcomeUnknown
 
 // NotLeaderError reports that the request had no effect and must be sent to the
 // group's leader.

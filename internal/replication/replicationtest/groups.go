@@ -126,7 +126,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	g.index++
 	transaction := g.openView()
 	result, err := g.stateMachine.Apply(transaction.Memory,
-		replication.Entry{Index: g.index, Time: transaction.now, Command: bytes.Clone(command)})
+		replication.Entry{Index: g.index, Time: transaction.now, FeatureVersion: 1, Command: bytes.Clone(command)})
 	if err != nil {
 		panic(fmt.Sprintf("apply entry %d of group %s: %v", g.index, g.id, err))
 	}

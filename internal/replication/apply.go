@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/storage"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// entryOverheadBytes makes small entries count toward flushBytes by the memory
+// that they hold in the log.
+const entryOverheadBytes = 160
+
+func (g *hostedGroup) executeTasks(tasks []consensus.ApplyTask) error {
+	results := make([]consensus.ApplyResult, len(tasks))
+	for index, task := range tasks {
+		var err error
+		if task.Install != nil {
+			err = g.install(task.Install)
+		} else {
+			results[index], err = g.applyEntries(task.Entries)
+		}
+		if err != nil {
+			return fmt.Errorf("group %s: %w", g.id, err)
+		}
+	}
+	g.host.updateNode(func(node *consensus.Node) {
+		for _, result := range results {
+			node.FinishApply(g.id, result)
+		}
+	})
+	return nil
+}
+
+func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResult, error) {
+	transaction := g.store.Begin()
+	defer transaction.Close()
+	byteCount := len(entries) * entryOverheadBytes
+	result, err := consensus.ApplyEntries(transaction.GetState(), entries, g.host.config.FeatureVersion,
+		func(state *pb.AppliedState, command []byte) (any, error) {
+			byteCount += len(command)
+			return g.stateMachine.Apply(transaction, Entry{
+				Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion, Command: command,
+			})
+		})
+	if err != nil {
+		return result, err
+	}
+	if err := transaction.Commit(result.State); err != nil {
+		return result, err
+	}
+	g.appliedState.Store(result.State)
+	g.host.noteAppliedBytes(byteCount)
+	return result, nil
+}
+
+func (g *hostedGroup) install(install *consensus.Install) error {
+	rows, _ := install.Rows.(*storage.StagedRows)
+	err := g.host.disk.state.Install(storage.Replacement{Group: g.id, ReplicaID: install.ReplicaID, State: install.State, Rows: rows})
+	if err != nil {
+		return err
+	}
+	return g.loadStateMachine()
+}
+
+func (g *hostedGroup) loadStateMachine() error {
+	view := g.store.OpenView()
+	defer view.Close()
+	state := view.Record.State
+	if err := consensus.CheckFeatureVersion(state, g.host.config.FeatureVersion); err != nil {
+		return err
+	}
+	if err := g.stateMachine.Load(view); err != nil {
+		return fmt.Errorf("load state machine of group %s: %w", g.id, err)
+	}
+	if state != nil {
+		g.appliedState.Store(state)
+		g.host.clusterID.CompareAndSwap(0, state.ClusterId)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/storage"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// bootstrapCacheSize is small because bootstrapping mostly writes.
+const bootstrapCacheSize = 32 << 20
+
+// Bootstrap writes the initial state of a new cluster into the directory of the
+// founding member name. It fails if directory already holds replication state.
+//
+// Bootstrap each directory only once, before the cluster first starts. A member
+// that has lost its disk rejoins with an empty directory instead.
+func Bootstrap(directory, name string, config BootstrapConfig) error {
+	return foundCluster(directory, name, config, func(state *storage.State, replicas []storage.Replacement) error {
+		return state.Install(replicas...)
+	})
+}
+
+// foundCluster calls install with the empty initial replicas of member name.
+func foundCluster(directory, name string, config BootstrapConfig, install func(*storage.State, []storage.Replacement) error) (err error) {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(config.Members, func(member Member) bool { return member.Name == name }) {
+		return fmt.Errorf("coordinator %q is not among the founding members", name)
+	}
+	disk, err := openDisk(directory, name, config.ShardCount, bootstrapCacheSize, slog.Default())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.close()) }()
+
+	var members []*pb.Member
+	for _, member := range config.Members {
+		members = append(members, &pb.Member{Name: member.Name, Address: member.Address})
+	}
+	membership := consensus.NewMembership(members, config.ShardCount+1, config.ReplicaCount)
+	// Founders with different configurations get different IDs and refuse each other.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %d", config.Members, config.ShardCount, config.ReplicaCount, config.StartTime))
+	clusterID := binary.BigEndian.Uint64(digest[:]) | 1
+	var replicas []storage.Replacement
+	for id := range ids.GroupID(config.ShardCount + 1) {
+		if disk.state.GetGroup(id).GetRecord().State != nil {
+			return fmt.Errorf("directory %s already holds a replica of group %s", directory, id)
+		}
+		if initial := consensus.NewInitialReplica(membership, id, name, clusterID, config.StartTime); initial.State != nil {
+			replicas = append(replicas, storage.Replacement{Group: id, ReplicaID: initial.ReplicaID, State: initial.State})
+		}
+	}
+	return install(disk.state, replicas)
+}

@@ -1,0 +1,90 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// balanceTicks is the interval between a node's transfers for balance. It lets
+	// gossip reflect one transfer before the next is decided.
+	balanceTicks = 3
+	// stableTicks is how long a leadership must have lasted, and its receiver have
+	// been reachable, before a transfer for balance. A transfer restarts the
+	// group's scans, so a flapping member must not attract any.
+	stableTicks = 30
+	// stalledWriteTicks is the age of an unsynced log write at which a leader hands
+	// over to a follower whose disk is ahead.
+	stalledWriteTicks = 20
+)
+
+// balanceLeaders transfers every leadership that this node must give up, and one
+// more if another voter leads at least two groups fewer. The control group is
+// considered last, because its leader holds the most soft state.
+func (n *Node) balanceLeaders() {
+	ledCount := 0
+	for _, g := range n.groups {
+		if g.leadership != nil {
+			ledCount++
+		}
+	}
+	mayBalance := n.tickCount%balanceTicks == 0 && ledCount >= 2
+	transferCounts := map[string]int{}
+	for _, g := range slices.Backward(n.groups) {
+		if g.leadership == nil || !g.isLogOpen() {
+			continue
+		}
+		isRequired := n.isDraining || g.isLogStalled() || n.membership != nil && g.getIntendedRole(n.name) != roleVoter
+		if !isRequired && (!mayBalance || n.tickCount-g.leadership.startTick < stableTicks) {
+			continue
+		}
+		target, targetLedCount := g.chooseSuccessor(transferCounts)
+		if target == nil {
+			continue
+		}
+		if isRequired || targetLedCount+2 <= ledCount && n.tickCount-n.peers[target.Member].reachableSinceTick >= stableTicks {
+			g.logger.Info("transferring leadership", "member", target.Member)
+			g.raft.TransferLeader(target.Id)
+			g.markChanged()
+			transferCounts[target.Member]++
+			mayBalance = false
+		}
+	}
+}
+
+func (g *group) isLogStalled() bool {
+	return len(g.pendingWrites) > 0 && g.node.tickCount-g.pendingWrites[0].startTick >= stalledWriteTicks && g.commitIndex > g.synced.index
+}
+
+// chooseSuccessor returns the healthy voter that leads the fewest groups, or nil.
+func (g *group) chooseSuccessor(transferCounts map[string]int) (successor *pb.Replica, ledCount int) {
+	progress := g.getProgress()
+	for _, replica := range g.applied.Configuration.Replicas {
+		gossip := g.node.getGossip(replica.Member)
+		if gossip == nil || gossip.IsDraining || !replica.IsVoter || !g.isHealthy(replica, progress) || g.getIntendedRole(replica.Member) != roleVoter {
+			continue
+		}
+		count := transferCounts[replica.Member]
+		for _, report := range gossip.Groups {
+			if report.State == pb.ReplicaState_REPLICA_STATE_LEADER {
+				count++
+			}
+		}
+		if successor == nil || count < ledCount {
+			successor, ledCount = replica, count
+		}
+	}
+	return successor, ledCount
+}
+
+// CanHandOver reports whether the node leads a group that has a possible successor.
+func (n *Node) CanHandOver() bool {
+	return slices.ContainsFunc(n.groups, func(g *group) bool {
+		if g.leadership == nil {
+			return len(g.proposals) > 0
+		}
+		successor, _ := g.chooseSuccessor(nil)
+		return successor != nil
+	})
+}

@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+func findReplica(configuration *pb.Configuration, id uint64) *pb.Replica {
+	for _, replica := range configuration.GetReplicas() {
+		if replica.Id == id {
+			return replica
+		}
+	}
+	return nil
+}
+
+func hasMember(configuration *pb.Configuration, member string) bool {
+	return slices.ContainsFunc(configuration.GetReplicas(), func(replica *pb.Replica) bool { return replica.Member == member })
+}
+
+func isNewerConfiguration(candidate, other *pb.Configuration) bool {
+	return cmp.Or(cmp.Compare(candidate.GetEpoch(), other.GetEpoch()), cmp.Compare(candidate.GetIndex(), other.GetIndex())) > 0
+}
+
+func getQuorumSize(configuration *pb.Configuration) int {
+	voterCount := 0
+	for _, replica := range configuration.GetReplicas() {
+		if replica.IsVoter {
+			voterCount++
+		}
+	}
+	return voterCount/2 + 1
+}
+
+// getCommittedConfiguration includes committed entries that are not applied yet.
+func (g *group) getCommittedConfiguration() *pb.Configuration {
+	if g.applied == nil {
+		return nil
+	}
+	for _, entry := range slices.Backward(g.log.getRange(g.applied.Index, g.commitIndex)) {
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			configuration, err := decodeConfigurationEntry(entry)
+			if err != nil {
+				panic(fmt.Sprintf("entry %d of group %s: %v", entry.GetIndex(), g.id, err))
+			}
+			return configuration
+		}
+	}
+	return g.applied.Configuration
+}
+
+// applyConfiguration passes the difference between two configurations to Raft.
+// Removals come last, so that there is always a voter.
+func (g *group) applyConfiguration(previous, next *pb.Configuration) {
+	applyChange := func(kind raftpb.ConfChangeType, id uint64) {
+		g.raft.ApplyConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(id)})
+	}
+	for _, replica := range next.Replicas {
+		switch old := findReplica(previous, replica.Id); {
+		case old != nil && old.IsVoter == replica.IsVoter:
+		case replica.IsVoter:
+			applyChange(raftpb.ConfChangeAddNode, replica.Id)
+		default:
+			applyChange(raftpb.ConfChangeAddLearnerNode, replica.Id)
+		}
+	}
+	for _, replica := range previous.Replicas {
+		if findReplica(next, replica.Id) == nil {
+			applyChange(raftpb.ConfChangeRemoveNode, replica.Id)
+		}
+	}
+	g.node.isGossipDue = true
+}
+
+// senderTable maps the IDs of the replicas that have sent messages to their
+// members, because a lagging replica's configuration may lack them.
+type senderTable map[uint64]string
+
+func (t *senderTable) remember(id uint64, member string) {
+	if *t == nil {
+		*t = senderTable{}
+	}
+	(*t)[id] = member
+}
+
+func (g *group) findMember(id uint64) string {
+	if replica := findReplica(g.applied.GetConfiguration(), id); replica != nil {
+		return replica.Member
+	}
+	return g.senders[id]
+}

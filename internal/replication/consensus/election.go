@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The group runs its own election timer and ticks Raft only on a leader, because
+// Raft's timer draws from crypto/rand and varies by a factor of two.
+const (
+	// leaderLeaseTicks is the silence after which a follower answers pre-votes. It
+	// is below electionTicks so that the first campaign succeeds. Reads never
+	// depend on it.
+	leaderLeaseTicks = 8
+	// A follower campaigns after electionTicks plus less than electionJitterTicks.
+	electionTicks       = 10
+	electionJitterTicks = 4
+	// campaignRetryTicks is the shortest interval between campaigns.
+	campaignRetryTicks = 2
+	// maxCampaignBackoff limits the doubling of the interval after failed elections.
+	maxCampaignBackoff = 4
+	// checkQuorumTicks is the period in which a leader must hear from a quorum, and
+	// the timeout of a leadership transfer.
+	checkQuorumTicks = 15
+	// proposalGraceTicks is how long a former leader waits for the outcome of its
+	// proposals. After a transfer they are nearly always committed.
+	proposalGraceTicks = 3
+)
+
+type electionTimer struct {
+	silentTicks    int
+	remainingTicks int
+	// electionCount counts the elections joined since the last contact with a leader.
+	electionCount int
+	// campaignTerm is the last term in which the replica requested votes.
+	campaignTerm uint64
+}
+
+func (g *group) resetElectionTimer() {
+	g.election = electionTimer{remainingTicks: electionTicks + g.node.random.IntN(electionJitterTicks)}
+}
+
+// awaitElection gives an election in progress time to finish, and more time after
+// each failure, so that slow disks or links cannot prevent every election.
+func (g *group) awaitElection() {
+	g.election.electionCount = min(g.election.electionCount+1, maxCampaignBackoff)
+	ticks := campaignRetryTicks << g.election.electionCount
+	g.election.remainingTicks = ticks + g.node.random.IntN(ticks)
+}
+
+// noteContact is called with each message that was passed to Raft.
+func (g *group) noteContact(message *raftpb.Message) {
+	kind := message.GetType()
+	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= g.term {
+		g.resetElectionTimer()
+	}
+}
+
+// noteResponse is called with each Raft message that leaves the replica.
+func (g *group) noteResponse(message *raftpb.Message) {
+	switch kind := message.GetType(); {
+	case message.GetReject():
+	case kind == raftpb.MsgVoteResp:
+		g.awaitElection()
+	case kind == raftpb.MsgPreVoteResp:
+		// Competing with the candidate would split the vote.
+		g.election.remainingTicks = max(g.election.remainingTicks, campaignRetryTicks+g.node.random.IntN(electionJitterTicks))
+	case kind == raftpb.MsgVote && g.election.campaignTerm != message.GetTerm():
+		g.election.campaignTerm = message.GetTerm()
+		g.awaitElection()
+	}
+}
+
+func (g *group) tickElection() {
+	if len(g.proposals) > 0 && g.node.tickCount-g.leadershipEndTick >= proposalGraceTicks {
+		g.failProposals()
+	}
+	g.election.silentTicks++
+	if g.election.silentTicks >= leaderLeaseTicks && g.leaderID != raft.None {
+		_ = g.raft.ForgetLeader() // A follower never returns an error.
+	}
+	if g.leaderID == raft.None && len(g.pendingWrites) > 0 && g.pendingWrites[len(g.pendingWrites)-1].responses != nil {
+		return // A vote or a vote request is waiting for the disk.
+	}
+	if g.election.remainingTicks--; g.election.remainingTicks <= 0 {
+		g.campaign()
+	}
+}
+
+func (g *group) campaign() {
+	g.election.remainingTicks = campaignRetryTicks + g.node.random.IntN(electionJitterTicks)
+	if g.maySupport(g.log.getLast()) && findReplica(g.applied.Configuration, g.replicaID).GetIsVoter() {
+		_ = g.raft.Campaign() // Raft logs a refusal and returns nil.
+		g.markChanged()
+	}
+}

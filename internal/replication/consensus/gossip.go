@@ -1,0 +1,208 @@
+package consensus
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// gossipTicks is the period of gossip. A change of state is also sent at once.
+	gossipTicks = 5
+	// gossipExpiryTicks is the silence after which a peer is unreachable.
+	gossipExpiryTicks = 15
+	// removalNoticeLimit is the number of announcements without a replica after
+	// which it is deleted. Until the other voters know of the removal, they may
+	// need its vote.
+	removalNoticeLimit = 10
+)
+
+type peer struct {
+	gossip             *pb.Gossip
+	lastGossipTick     int64
+	reachableSinceTick int64
+}
+
+// announcement is the latest GroupReport of a group's leader.
+type announcement struct {
+	member string
+	report *pb.GroupReport
+	tick   int64
+}
+
+// gossipState is what a group knows besides its replica.
+type gossipState struct {
+	announcement       announcement
+	removalNoticeCount int
+	senders            senderTable
+	lastCreatedID      uint64
+	leadershipEndTick  int64
+
+	isCurrent   bool
+	currentAsOf time.Duration
+	// A leader had committed targetIndex at targetElapsed. Zero means no target.
+	targetIndex   uint64
+	targetElapsed time.Duration
+}
+
+func (n *Node) sendGossip() {
+	reports := make([]*pb.GroupReport, len(n.groups))
+	for id, g := range n.groups {
+		reports[id] = g.buildReport()
+	}
+	n.gossipSequence++
+	for _, member := range n.peerNames {
+		gossip := &pb.Gossip{
+			Incarnation: n.incarnation, Sequence: n.gossipSequence, FeatureVersion: n.featureVersion,
+			IsDraining: n.isDraining, MembershipVersion: n.membership.GetVersion(), Groups: reports,
+		}
+		if n.getGossip(member).GetMembershipVersion() < gossip.MembershipVersion {
+			gossip.Membership = n.membership
+		}
+		n.environment.Send(member, Message{Signal: &pb.Signal{Kind: &pb.Signal_Gossip{Gossip: gossip}}})
+	}
+}
+
+func (g *group) buildReport() *pb.GroupReport {
+	report := &pb.GroupReport{ReplicaId: g.replicaID, State: g.getState()}
+	if g.leadership != nil {
+		g.replicatedIndex = g.commitIndex
+		for _, progress := range g.getProgress() {
+			g.replicatedIndex = min(g.replicatedIndex, max(progress.Match, progress.PendingSnapshot))
+		}
+		report.Term, report.CommitIndex, report.ReplicatedIndex = g.term, g.commitIndex, g.replicatedIndex
+		report.Configuration = g.applied.Configuration
+	}
+	return report
+}
+
+func (n *Node) receiveGossip(member string, gossip *pb.Gossip) {
+	if len(gossip.Groups) != len(n.groups) {
+		return
+	}
+	known := n.peers[member]
+	isSameProcess := known != nil && known.gossip.Incarnation == gossip.Incarnation
+	if isSameProcess && gossip.Sequence <= known.gossip.Sequence {
+		return
+	}
+	if !isSameProcess || n.getGossip(member) == nil {
+		known = &peer{reachableSinceTick: n.tickCount}
+		n.peers[member], n.isGossipDue = known, true
+	}
+	known.gossip, known.lastGossipTick = gossip, n.tickCount
+	n.adoptMembership(gossip.Membership)
+	for id, report := range gossip.Groups {
+		n.groups[id].receiveReport(member, report)
+	}
+}
+
+// getGossip returns the latest gossip of member, or nil if it is unreachable or local.
+func (n *Node) getGossip(member string) *pb.Gossip {
+	if known := n.peers[member]; known != nil && n.tickCount-known.lastGossipTick < gossipExpiryTicks {
+		return known.gossip
+	}
+	return nil
+}
+
+func (n *Node) getReport(member string, id ids.GroupID) *pb.GroupReport {
+	if gossip := n.getGossip(member); gossip != nil {
+		return gossip.Groups[id]
+	}
+	return nil
+}
+
+// getCommonFeatureVersion returns the highest version that every member supports,
+// or zero while one of them is unreachable.
+func (n *Node) getCommonFeatureVersion() uint32 {
+	if n.membership == nil {
+		return 0
+	}
+	version := n.featureVersion
+	for _, member := range n.membership.Members {
+		if member.Name != n.name {
+			version = min(version, n.getGossip(member.Name).GetFeatureVersion())
+		}
+	}
+	return version
+}
+
+func (g *group) receiveReport(member string, report *pb.GroupReport) {
+	previous := g.announcement
+	if report.Configuration == nil {
+		if previous.member == member {
+			g.announcement.member = ""
+			g.markChanged()
+		}
+		return
+	}
+	isOlder := cmp.Or(
+		cmp.Compare(report.Configuration.Epoch, previous.report.GetConfiguration().GetEpoch()),
+		cmp.Compare(report.Term, previous.report.GetTerm())) < 0
+	if isOlder {
+		return
+	}
+	g.announcement = announcement{member: member, report: report, tick: g.node.tickCount}
+	g.markChanged()
+	switch {
+	case g.replicaID == 0 || g.installation != nil:
+	case findReplica(report.Configuration, g.replicaID) != nil:
+		g.replicatedIndex = report.ReplicatedIndex
+		if g.targetIndex == 0 && report.Term >= g.term {
+			g.targetIndex, g.targetElapsed = report.CommitIndex, g.node.environment.GetElapsed()
+		}
+	case isNewerConfiguration(report.Configuration, g.applied.Configuration) || findReplica(g.applied.Configuration, g.replicaID) == nil:
+		if g.removalNoticeCount++; g.removalNoticeCount >= removalNoticeLimit {
+			g.deleteReplica()
+		}
+	}
+}
+
+// findLeader returns the member that is believed to lead, or an empty string.
+func (g *group) findLeader() string {
+	if g.leaderID != raft.None {
+		return g.findMember(g.leaderID)
+	}
+	isTracking := g.raft != nil && g.recovery == nil && findReplica(g.announcement.report.GetConfiguration(), g.replicaID) != nil
+	if isTracking && g.announcement.report.Term < g.term || g.node.tickCount-g.announcement.tick >= electionTicks {
+		return ""
+	}
+	return g.announcement.member
+}
+
+func (g *group) getState() pb.ReplicaState {
+	switch {
+	case g.replicaID == 0:
+		return pb.ReplicaState_REPLICA_STATE_ABSENT
+	case g.raft == nil || g.recovery != nil:
+		return pb.ReplicaState_REPLICA_STATE_PASSIVE
+	case g.role == raft.StateLeader:
+		return pb.ReplicaState_REPLICA_STATE_LEADER
+	case g.role != raft.StateFollower:
+		return pb.ReplicaState_REPLICA_STATE_CANDIDATE
+	case findReplica(g.applied.Configuration, g.replicaID).GetIsVoter():
+		return pb.ReplicaState_REPLICA_STATE_FOLLOWER
+	default:
+		return pb.ReplicaState_REPLICA_STATE_LEARNER
+	}
+}
+
+func (g *group) publishView() {
+	if g.targetIndex != 0 && g.raft != nil && g.recovery == nil && g.applied.Index >= g.targetIndex {
+		g.isCurrent, g.currentAsOf, g.targetIndex = true, max(g.currentAsOf, g.targetElapsed), 0
+	}
+	view := View{Leader: g.findLeader(), IsCurrent: g.isCurrent, CurrentAsOf: g.currentAsOf}
+	if g.leadership != nil {
+		view.LeaderTerm = g.leadership.term
+	}
+	if view != g.view {
+		g.view = view
+		g.node.environment.Publish(g.id, view)
+	}
+	if state := g.getState(); state != g.reportedState {
+		g.reportedState, g.node.isGossipDue = state, true
+	}
+}

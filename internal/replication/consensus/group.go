@@ -1,0 +1,356 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// maxAppendBytes bounds one append message, and thereby the delay of the
+	// heartbeats behind it.
+	maxAppendBytes = 512 << 10
+	// maxInflightAppends and maxInflightBytes bound the unacknowledged appends to
+	// one follower.
+	maxInflightAppends = 1024
+	maxInflightBytes   = 8 << 20
+	// maxApplyBytes bounds the entries handed to Environment.Apply at one time.
+	maxApplyBytes = 4 << 20
+	// maxUnappliedBytes is the backlog at which a leader refuses proposals and a
+	// follower drops appends. It bounds the memory behind a slow disk.
+	maxUnappliedBytes = 64 << 20
+)
+
+// group is the local state of one Raft group, with or without a replica.
+type group struct {
+	node      *Node
+	id        ids.GroupID
+	logger    *slog.Logger
+	isChanged bool
+
+	// replicaID is zero, and applied is nil, while there is no replica.
+	replicaID uint64
+	applied   *pb.AppliedState
+	// epoch is that of the newest committed configuration in the log.
+	epoch uint64
+	log   memoryLog
+	// term, vote and commitIndex are Raft's hard state. They may be unsynced.
+	term, vote, commitIndex uint64
+	// synced is the last entry of the durable log.
+	synced position
+	// Invariant: log.base.index <= flushedIndex <= applied.Index.
+	flushedIndex uint64
+	// replicatedIndex is the highest index that every replica is known to have.
+	replicatedIndex uint64
+	unappliedBytes  int
+
+	// raft is nil while there is no replica, while the replica awaits a grant or a
+	// complete poll, and while it installs a snapshot.
+	raft     *raft.RawNode
+	role     raft.StateType
+	leaderID uint64
+
+	pendingWrites  []pendingWrite
+	pendingApplies []pendingApply
+	installation   *installation
+	// recovery is nil once the replica may vote, campaign and answer.
+	recovery *recovery
+	election electionTimer
+	// leadership is set while the replica leads and has applied an entry of its term.
+	leadership *leadership
+	// proposals are in the log and await their outcome, in log order.
+	proposals []pendingProposal
+	gossipState
+
+	view          View
+	reportedState pb.ReplicaState
+}
+
+type pendingWrite struct {
+	last      position
+	startTick int64
+	// responses are released when the write is durable.
+	responses []*raftpb.Message
+}
+
+type pendingApply struct {
+	isInstall bool
+	byteCount int
+	responses []*raftpb.Message
+}
+
+func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
+	g := &group{node: node, id: id, logger: node.logger.With("group", id.String())}
+	g.markChanged()
+	if stored.State == nil {
+		return g
+	}
+	if header := stored.Header; header.GetReplicaId() == stored.ReplicaID {
+		g.replicaID, g.term, g.vote, g.commitIndex = stored.ReplicaID, header.Term, header.Vote, header.CommitIndex
+		g.log.base = position{header.BaseTerm, header.BaseIndex}
+		g.log.appendEntries(stored.Entries)
+	}
+	g.adoptState(stored.ReplicaID, stored.State)
+	g.becomePassive()
+	return g
+}
+
+// adoptState makes the log consistent with a durable store. The log is discarded
+// unless it contains the store's last entry, which also completes a snapshot
+// installation that a crash interrupted.
+func (g *group) adoptState(replicaID uint64, state *pb.AppliedState) {
+	last := position{state.GetTerm(), state.GetIndex()}
+	if replicaID != g.replicaID {
+		g.replicaID, g.term, g.vote, g.log = replicaID, 0, 0, memoryLog{}
+	}
+	g.applied, g.flushedIndex, g.replicatedIndex = state, last.index, 0
+	g.commitIndex = max(g.commitIndex, last.index)
+	if g.term < last.term {
+		g.term, g.vote = last.term, replicaID
+	}
+	if state == nil || !g.log.contains(last) {
+		g.log, g.commitIndex = memoryLog{base: last}, last.index
+		g.writeLog(math.MaxUint64, nil)
+	}
+	g.synced = g.log.getLast()
+	g.epoch = g.getCommittedConfiguration().GetEpoch()
+	g.node.isGossipDue = true
+}
+
+func (g *group) markChanged() {
+	if !g.isChanged {
+		g.isChanged = true
+		g.node.changedGroups = append(g.node.changedGroups, g)
+	}
+}
+
+// startRaft requires that no ApplyTask is pending. It adopts term with that
+// term's vote spent, because the replica may have cast and forgotten it.
+func (g *group) startRaft(term uint64) {
+	g.term, g.vote = max(g.term, term), g.replicaID
+	g.writeLog(0, nil)
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: g.replicaID, Storage: raftStorage{&g.log, g}, Applied: g.applied.Index, Logger: raftLogger{g.logger},
+		ElectionTick: checkQuorumTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyBytes,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start replica %d of group %s: %v", g.replicaID, g.id, err))
+	}
+	g.raft = rawNode
+	g.unappliedBytes = sumEntrySizes(g.log.getRange(g.applied.Index, g.log.getLast().index))
+	g.resetElectionTimer()
+	g.markChanged()
+}
+
+// stopRaft discards the RawNode with its unsent messages and unsaved entries.
+func (g *group) stopRaft() {
+	g.raft, g.role, g.leaderID = nil, raft.StateFollower, raft.None
+	g.endLeadership()
+	g.failProposals()
+	for index := range g.pendingWrites {
+		g.pendingWrites[index].responses = nil
+	}
+	for index := range g.pendingApplies {
+		g.pendingApplies[index].responses = nil
+	}
+	g.markChanged()
+}
+
+func (g *group) tick() {
+	g.markChanged()
+	g.tickRecovery()
+	switch {
+	case g.raft == nil:
+	case g.role == raft.StateLeader:
+		g.raft.Tick()
+		g.tickLeader()
+	default:
+		g.tickElection()
+	}
+}
+
+func (g *group) receiveRaft(member string, envelope Message) {
+	message := envelope.Raft
+	switch {
+	case g.installation != nil:
+	case message.GetTo() != g.replicaID:
+		g.requestSnapshot(member, envelope)
+	case g.raft == nil || envelope.Epoch != g.epoch:
+	case message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= g.term && message.GetCommit() > g.log.getLast().index:
+		// Raft would panic. Recovery makes the leader replace this replica.
+		g.logger.Error("the log lacks acknowledged entries", "leader_commit_index", message.GetCommit())
+		g.becomePassive()
+	case g.admitMessage(message):
+		g.senders.remember(message.GetFrom(), member)
+		g.step(message)
+		g.noteContact(message)
+	}
+}
+
+func (g *group) admitMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return g.maySupport(position{message.GetLogTerm(), message.GetIndex()})
+	case raftpb.MsgTimeoutNow:
+		return g.maySupport(g.log.getLast())
+	case raftpb.MsgApp:
+		return g.unappliedBytes < maxUnappliedBytes || len(g.pendingApplies)+len(g.pendingWrites) == 0
+	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *group) step(message *raftpb.Message) {
+	_ = g.raft.Step(message) // The only possible error is a response from a removed replica.
+	g.markChanged()
+}
+
+func (g *group) flush() {
+	g.processReady()
+	if g.leadership != nil {
+		g.submitProposals()
+		g.submitReads()
+		g.processReady()
+	}
+	g.publishView()
+}
+
+func (g *group) processReady() {
+	for g.raft != nil && g.raft.HasReady() {
+		ready := g.raft.Ready()
+		if ready.SoftState != nil {
+			g.role, g.leaderID = ready.RaftState, ready.Lead
+		}
+		if !raft.IsEmptyHardState(ready.HardState) {
+			g.term, g.vote, g.commitIndex = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+		}
+		if g.leadership != nil && (g.role != raft.StateLeader || g.leadership.term != g.term) {
+			g.endLeadership()
+		}
+		// A new commit index alone is not written. It is stored with the next entries.
+		if ready.MustSync {
+			g.appendToLog(ready.Entries)
+		}
+		for _, message := range ready.Messages {
+			g.dispatchMessage(message)
+		}
+		g.confirmReads(ready.ReadStates)
+	}
+}
+
+func (g *group) appendToLog(entries []*raftpb.Entry) {
+	previousByteCount := g.log.byteCount
+	g.log.appendEntries(entries)
+	g.unappliedBytes += g.log.byteCount - previousByteCount
+	g.writeLog(0, entries)
+}
+
+func (g *group) dispatchMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		g.releaseAfterSync(message.Responses...)
+	case raftpb.MsgStorageApply:
+		g.pendingApplies = append(g.pendingApplies, pendingApply{byteCount: sumEntrySizes(message.Entries), responses: message.Responses})
+		g.node.environment.Apply(ApplyTask{Group: g.id, Entries: message.Entries})
+	case raftpb.MsgVote:
+		// A voter that forgets its vote learns the term from the candidate's poll
+		// reply, so the candidate must not be able to forget the term in a crash.
+		g.releaseAfterSync(message)
+	case raftpb.MsgSnap:
+		g.sendSnapshot(message)
+	default:
+		g.deliverMessage(message)
+	}
+}
+
+func (g *group) releaseAfterSync(messages ...*raftpb.Message) {
+	if count := len(g.pendingWrites); count > 0 {
+		g.pendingWrites[count-1].responses = append(g.pendingWrites[count-1].responses, messages...)
+		return
+	}
+	for _, message := range messages {
+		g.deliverMessage(message)
+	}
+}
+
+func (g *group) deliverMessage(message *raftpb.Message) {
+	if message.GetTo() == g.replicaID {
+		g.step(message)
+		return
+	}
+	g.noteResponse(message)
+	if member := g.findMember(message.GetTo()); member != "" {
+		g.node.environment.Send(member, Message{Group: g.id, Epoch: g.epoch, Raft: message})
+	}
+}
+
+func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
+	last := g.log.getLast()
+	g.pendingWrites = append(g.pendingWrites, pendingWrite{last: last, startTick: g.node.tickCount})
+	g.node.environment.WriteLog(LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
+		ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
+		Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex,
+	}})
+}
+
+func (g *group) finishLogWrite() {
+	write := g.pendingWrites[0]
+	g.pendingWrites[0] = pendingWrite{}
+	g.pendingWrites = g.pendingWrites[1:]
+	g.synced = write.last
+	for _, message := range write.responses {
+		g.deliverMessage(message)
+	}
+}
+
+func (g *group) finishApply(result ApplyResult) {
+	task := g.pendingApplies[0]
+	g.pendingApplies[0] = pendingApply{}
+	g.pendingApplies = g.pendingApplies[1:]
+	g.markChanged()
+	if task.isInstall {
+		g.finishInstallation()
+		return
+	}
+	previous := g.applied.Configuration
+	g.applied = result.State
+	g.unappliedBytes -= task.byteCount
+	g.node.adoptMembership(g.applied.Membership)
+	if g.raft == nil {
+		return
+	}
+	for _, configuration := range result.Configurations {
+		g.applyConfiguration(previous, configuration)
+		previous = configuration
+	}
+	for _, message := range task.responses {
+		g.step(message)
+	}
+	g.processReady()
+	g.completeProposals(result.Outcomes)
+	g.checkCaughtUp()
+	if g.role == raft.StateLeader && g.applied.Term == g.term {
+		g.noteLeaderProgress()
+	}
+}
+
+// truncateLog drops the flushed entries that no replica needs, and those beyond
+// the retention limit.
+func (g *group) truncateLog() {
+	index := min(g.flushedIndex, max(g.replicatedIndex, g.log.findTruncationIndex(g.node.retainedLogBytes)))
+	if g.installation == nil && index > g.log.base.index {
+		g.log.truncateThrough(index)
+		g.writeLog(index, nil)
+	}
+}

@@ -1,0 +1,229 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+)
+
+const (
+	// idleTickPeriod is the period, in ticks, of the entries that advance the time of
+	// an idle group. All groups of a node propose them together and share one sync.
+	idleTickPeriod = 10
+	// idleTicks is the time without a proposal after which a group is idle.
+	idleTicks = 3
+)
+
+// leadership is the state of one term in which the replica serves requests.
+type leadership struct {
+	term      uint64
+	startTick int64
+	// The group's time was startTime when the monotonic clock was startElapsed.
+	startTime    clustertime.Time
+	startElapsed time.Duration
+
+	queue            []queuedProposal
+	queuedBytes      int
+	lastProposalID   uint64
+	lastProposalTick int64
+	// reconfigurationIndex is the index of the last configuration entry proposed.
+	reconfigurationIndex uint64
+
+	// Reads move from waitingReads to confirmingReads, which share one quorum round,
+	// and then to confirmedReads.
+	waitingReads    []Completion
+	confirmingReads []Completion
+	confirmedReads  []confirmedReads
+
+	// restarts is keyed by replica ID.
+	restarts map[uint64]*restart
+}
+
+type queuedProposal struct {
+	data     []byte
+	complete Completion
+}
+
+type pendingProposal struct {
+	term, id uint64
+	complete Completion
+}
+
+type confirmedReads struct {
+	index       uint64
+	completions []Completion
+}
+
+func ignoreCompletion(any, error) {}
+
+func completeAll(completions []Completion, err error) {
+	for _, complete := range completions {
+		complete(nil, err)
+	}
+}
+
+// noteLeaderProgress is called when the leader has applied entries of its own
+// term. From the first of them on, its applied time is the highest in the log.
+func (g *group) noteLeaderProgress() {
+	now := g.node.environment.GetElapsed()
+	if g.leadership == nil {
+		g.failProposals()
+		g.leadership = &leadership{
+			term: g.term, startTick: g.node.tickCount, startTime: clustertime.Time(g.applied.Time), startElapsed: now,
+			restarts: map[uint64]*restart{},
+		}
+		g.node.isGossipDue = true
+		g.logger.Info("became leader", "term", g.term)
+	}
+	g.isCurrent, g.currentAsOf = true, now
+	g.releaseReads()
+}
+
+func (g *group) endLeadership() {
+	ended := g.leadership
+	if ended == nil {
+		return
+	}
+	g.leadership, g.leadershipEndTick = nil, g.node.tickCount
+	g.resetElectionTimer()
+	g.publishView() // The completions below read the new leader from the view.
+	g.logger.Info("stopped leading", "term", ended.term)
+	ended.rejectQueue()
+	completeAll(ended.waitingReads, ErrNotLeader)
+	completeAll(ended.confirmingReads, ErrNotLeader)
+	for _, reads := range ended.confirmedReads {
+		completeAll(reads.completions, ErrNotLeader)
+	}
+}
+
+func (l *leadership) rejectQueue() {
+	for _, proposal := range l.queue {
+		proposal.complete(nil, ErrNotLeader)
+	}
+	l.queue, l.queuedBytes = nil, 0
+}
+
+func (g *group) tickLeader() {
+	if g.leadership == nil {
+		return
+	}
+	now := g.node.tickCount
+	if now%idleTickPeriod == 0 && now-g.leadership.lastProposalTick >= idleTicks {
+		g.proposeIdleEntry()
+	}
+	g.reconfigure()
+}
+
+func (g *group) proposeIdleEntry() {
+	data := encodeEntry(kindTick, nil)
+	if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
+		data = encodeEntry(kindFeatureVersion, binary.BigEndian.AppendUint32(nil, version))
+	}
+	g.propose(data, ignoreCompletion)
+}
+
+func (g *group) propose(data []byte, complete Completion) {
+	l := g.leadership
+	if l == nil || g.unappliedBytes+l.queuedBytes >= maxUnappliedBytes {
+		complete(nil, ErrNotLeader)
+		return
+	}
+	l.queue = append(l.queue, queuedProposal{data, complete})
+	l.queuedBytes += len(data)
+	g.markChanged()
+}
+
+// isLogOpen reports whether the leader may append. No entry follows a configuration
+// entry until that is applied, so every replica that stores a later entry also
+// stores that the configuration is committed. Polls rely on this.
+func (g *group) isLogOpen() bool {
+	return g.leadership.reconfigurationIndex <= g.applied.Index && g.raft.BasicStatus().LeadTransferee == raft.None
+}
+
+func (g *group) submitProposals() {
+	l := g.leadership
+	if len(l.queue) == 0 || !g.isLogOpen() {
+		return
+	}
+	now := l.startTime.Add(g.node.environment.GetElapsed() - l.startElapsed)
+	entries := make([]*raftpb.Entry, len(l.queue))
+	for index, proposal := range l.queue {
+		stampEntry(proposal.data, now, l.lastProposalID+uint64(index)+1)
+		entries[index] = &raftpb.Entry{Data: proposal.data}
+	}
+	if !g.appendAsLeader(entries...) {
+		l.rejectQueue()
+		return
+	}
+	for _, proposal := range l.queue {
+		l.lastProposalID++
+		g.proposals = append(g.proposals, pendingProposal{l.term, l.lastProposalID, proposal.complete})
+	}
+	clear(l.queue)
+	l.queue, l.queuedBytes, l.lastProposalTick = l.queue[:0], 0, g.node.tickCount
+}
+
+func (g *group) appendAsLeader(entries ...*raftpb.Entry) bool {
+	g.markChanged()
+	return g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.replicaID), Entries: entries}) == nil
+}
+
+func (g *group) completeProposals(outcomes []Outcome) {
+	for _, outcome := range outcomes {
+		if len(g.proposals) == 0 {
+			return
+		}
+		if next := g.proposals[0]; next.term == outcome.Term && next.id == outcome.ProposalID {
+			g.proposals[0] = pendingProposal{}
+			g.proposals = g.proposals[1:]
+			next.complete(outcome.Result, nil)
+		}
+	}
+}
+
+func (g *group) failProposals() {
+	for _, proposal := range g.proposals {
+		proposal.complete(nil, ErrOutcomeUnknown)
+	}
+	g.proposals = nil
+}
+
+func (g *group) read(complete Completion) {
+	if g.leadership == nil {
+		complete(nil, ErrNotLeader)
+		return
+	}
+	g.leadership.waitingReads = append(g.leadership.waitingReads, complete)
+	g.markChanged()
+}
+
+// submitReads keeps at most one quorum round in flight, since each one is a
+// heartbeat to every follower. Raft repeats a lost round with its next heartbeat.
+func (g *group) submitReads() {
+	if l := g.leadership; len(l.waitingReads) > 0 && l.confirmingReads == nil {
+		l.confirmingReads, l.waitingReads = l.waitingReads, nil
+		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.term))
+	}
+}
+
+func (g *group) confirmReads(states []raft.ReadState) {
+	for _, state := range states {
+		if l := g.leadership; l != nil && binary.BigEndian.Uint64(state.RequestCtx) == l.term {
+			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, l.confirmingReads})
+			l.confirmingReads = nil
+			g.releaseReads()
+		}
+	}
+}
+
+func (g *group) releaseReads() {
+	l := g.leadership
+	for len(l.confirmedReads) > 0 && l.confirmedReads[0].index <= g.applied.Index {
+		completeAll(l.confirmedReads[0].completions, nil)
+		l.confirmedReads = l.confirmedReads[1:]
+	}
+}

@@ -1,0 +1,156 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// maxHealthyLag is the number of committed entries that a replica may lack and
+// still be promoted or receive the leadership.
+const maxHealthyLag = 1024
+
+// intendedRole is what the membership asks of a member in one group.
+type intendedRole int
+
+const (
+	roleNone intendedRole = iota
+	roleLearner
+	roleVoter
+)
+
+func (g *group) getIntendedRole(name string) intendedRole {
+	if slices.Contains(g.node.getAssignedVoters(g.id), name) {
+		return roleVoter
+	}
+	if member := FindMember(g.node.membership, name); g.id == ids.ControlGroup && member != nil && !member.IsLeaving {
+		return roleLearner
+	}
+	return roleNone
+}
+
+// isHealthy reports whether the leader can count on replica to acknowledge entries.
+func (g *group) isHealthy(replica *pb.Replica, progress map[uint64]tracker.Progress) bool {
+	if replica.Id == g.replicaID {
+		return true
+	}
+	report := g.node.getReport(replica.Member, g.id)
+	return report.GetReplicaId() == replica.Id && report.State != pb.ReplicaState_REPLICA_STATE_PASSIVE &&
+		progress[replica.Id].State == tracker.StateReplicate && progress[replica.Id].Match+maxHealthyLag >= g.commitIndex
+}
+
+// isLost reports whether the member of replica runs, but can never act as replica again.
+func (g *group) isLost(replica *pb.Replica) bool {
+	gossip := g.node.getGossip(replica.Member)
+	if gossip == nil {
+		return false
+	}
+	if record := g.leadership.restarts[replica.Id]; record != nil && record.hasLostEntries {
+		return true
+	}
+	return gossip.Groups[g.id].ReplicaId != replica.Id && gossip.Incarnation != replica.Incarnation
+}
+
+// reconfigure proposes the next step toward the membership. Each step adds or
+// removes at most one voter.
+func (g *group) reconfigure() {
+	if g.node.membership == nil || !g.isLogOpen() {
+		return
+	}
+	next := g.planConfiguration()
+	if next == nil {
+		return
+	}
+	g.processReady()
+	if l := g.leadership; l != nil && g.appendAsLeader(encodeConfigurationEntry(next)) {
+		l.reconfigurationIndex = g.log.getLast().index + 1
+		voters, learners := listMembers(next)
+		g.logger.Info("changing replicas", "voters", voters, "learners", learners)
+	}
+}
+
+func (g *group) planConfiguration() *pb.Configuration {
+	current := g.applied.Configuration
+	for index, replica := range current.Replicas {
+		if g.isLost(replica) || !replica.IsVoter && g.getIntendedRole(replica.Member) == roleNone {
+			return removeReplica(current, index)
+		}
+	}
+	for _, member := range g.node.membership.Members {
+		if g.getIntendedRole(member.Name) == roleNone || hasMember(current, member.Name) {
+			continue
+		}
+		if gossip := g.node.getGossip(member.Name); gossip != nil {
+			next := proto.CloneOf(current)
+			next.Replicas = append(next.Replicas, &pb.Replica{Id: next.NextReplicaId, Member: member.Name, Incarnation: gossip.Incarnation})
+			next.NextReplicaId++
+			return next
+		}
+	}
+	return g.planVoterChange()
+}
+
+// planVoterChange promotes the intended voters first and then demotes the others.
+// The leader does not demote itself; balanceLeaders moves the leadership instead.
+func (g *group) planVoterChange() *pb.Configuration {
+	current := g.applied.Configuration
+	for _, isPromotion := range []bool{true, false} {
+		for index, replica := range current.Replicas {
+			isIntended := g.getIntendedRole(replica.Member) == roleVoter
+			if replica.IsVoter == isPromotion || isIntended != isPromotion || replica.Id == g.replicaID {
+				continue
+			}
+			progress := g.getProgress()
+			if isPromotion && !g.isHealthy(replica, progress) || !isPromotion && !g.hasIntendedVoters() {
+				continue
+			}
+			next := proto.CloneOf(current)
+			next.Replicas[index].IsVoter = isPromotion
+			if g.hasHealthyQuorum(next, progress) {
+				return next
+			}
+		}
+	}
+	return nil
+}
+
+func (g *group) hasIntendedVoters() bool {
+	voters, _ := listMembers(g.applied.Configuration)
+	for _, member := range g.node.getAssignedVoters(g.id) {
+		if !slices.Contains(voters, member) {
+			return false
+		}
+	}
+	return true
+}
+
+func (g *group) hasHealthyQuorum(configuration *pb.Configuration, progress map[uint64]tracker.Progress) bool {
+	healthyCount := 0
+	for _, replica := range configuration.Replicas {
+		if replica.IsVoter && g.isHealthy(replica, progress) {
+			healthyCount++
+		}
+	}
+	return healthyCount >= getQuorumSize(configuration)
+}
+
+func removeReplica(configuration *pb.Configuration, index int) *pb.Configuration {
+	next := proto.CloneOf(configuration)
+	next.Replicas = slices.Delete(next.Replicas, index, index+1)
+	return next
+}
+
+func listMembers(configuration *pb.Configuration) (voters, learners []string) {
+	for _, replica := range configuration.GetReplicas() {
+		if replica.IsVoter {
+			voters = append(voters, replica.Member)
+		} else {
+			learners = append(learners, replica.Member)
+		}
+	}
+	return voters, learners
+}

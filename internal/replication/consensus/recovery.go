@@ -1,0 +1,234 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// pollTicks is the interval at which a recovering replica repeats its poll.
+const pollTicks = 2
+
+// recoveryPhase is the progress of a restarted replica. A disk cannot reveal its
+// own rollback, so the replica assumes that it has forgotten votes and entries.
+type recoveryPhase int
+
+const (
+	// phaseSilent exchanges no Raft messages.
+	phaseSilent recoveryPhase = iota
+	// phaseGranted follows a leader's Grant. The replica accepts entries, and
+	// neither votes nor campaigns until it has applied recovery.grantIndex.
+	phaseGranted
+	// phasePolled follows a complete poll. The replica supports only candidates,
+	// itself included, whose log reaches recovery.bestLog.
+	phasePolled
+)
+
+type recovery struct {
+	phase recoveryPhase
+	// nonce distinguishes the replies to this restart from delayed ones.
+	nonce      uint64
+	grantIndex uint64
+	bestLog    position
+
+	// A poll is complete when every member has answered two consecutive rounds. The
+	// first proves that the leaders from before the restart are gone, so the second
+	// sees everything that they committed.
+	round           uint64
+	replies         map[string]*pb.PollReply
+	previousReplies map[string]*pb.PollReply
+	override        *override
+}
+
+func (g *group) newRecovery(phase recoveryPhase) *recovery {
+	return &recovery{phase: phase, nonce: g.node.random.Uint64(), replies: map[string]*pb.PollReply{}}
+}
+
+func (g *group) becomePassive() {
+	g.stopRaft()
+	g.isCurrent = false
+	g.recovery = g.newRecovery(phaseSilent)
+	g.sendPolls()
+}
+
+// maySupport reports whether the replica may vote for a candidate with lastEntry.
+func (g *group) maySupport(lastEntry position) bool {
+	r := g.recovery
+	return r == nil || r.phase == phasePolled && lastEntry.compare(r.bestLog) >= 0
+}
+
+func (g *group) tickRecovery() {
+	g.expireOverride()
+	g.checkCaughtUp()
+	if g.recovery != nil && g.installation == nil && g.node.tickCount%pollTicks == 0 {
+		g.sendPolls()
+		g.evaluatePoll()
+	}
+}
+
+func (g *group) checkCaughtUp() {
+	r := g.recovery
+	if r == nil || g.installation != nil {
+		return
+	}
+	isGrantApplied := r.phase == phaseGranted && g.applied.Index >= r.grantIndex
+	// An entry of the current term proves that a leader has brought the log up to date.
+	isLeaderFollowed := r.phase == phasePolled && g.leaderID != raft.None && g.applied.Term == g.term && g.maySupport(g.synced)
+	if isGrantApplied || isLeaderFollowed {
+		g.recovery = nil
+		g.logger.Info("replica recovered", "applied_index", g.applied.Index)
+	}
+}
+
+func (g *group) sendSignal(member string, signal *pb.Signal) {
+	g.node.environment.Send(member, Message{Group: g.id, Signal: signal})
+}
+
+func (g *group) sendPolls() {
+	r := g.recovery
+	if g.leaderID != raft.None {
+		return
+	}
+	poll := &pb.Signal{Kind: &pb.Signal_Poll{Poll: &pb.Poll{
+		Nonce: r.nonce, Round: r.round, ReplicaId: g.replicaID,
+		LastIndex: g.synced.index, LastTerm: g.synced.term, NeedsGrant: r.phase == phaseSilent,
+	}}}
+	for _, member := range g.node.peerNames {
+		g.sendSignal(member, poll)
+	}
+}
+
+func (g *group) describeLog() *pb.PollReply {
+	return &pb.PollReply{
+		ReplicaId: g.replicaID, LastIndex: g.synced.index, LastTerm: g.synced.term, Term: g.term,
+		IsLeader: g.role == raft.StateLeader, Configuration: g.getCommittedConfiguration(),
+	}
+}
+
+func (g *group) receivePoll(member string, poll *pb.Poll) {
+	if g.installation != nil {
+		return
+	}
+	g.processReady()
+	reply := g.describeLog()
+	reply.Nonce, reply.Round = poll.Nonce, poll.Round
+	g.sendSignal(member, &pb.Signal{Kind: &pb.Signal_PollReply{PollReply: reply}})
+	if poll.NeedsGrant && g.leadership != nil {
+		g.admitRestart(member, poll)
+	}
+}
+
+func (g *group) receivePollReply(member string, reply *pb.PollReply) {
+	if r := g.recovery; r != nil && reply.Nonce == r.nonce && reply.Round == r.round {
+		r.replies[member] = reply
+		g.evaluatePoll()
+	}
+}
+
+func (g *group) receiveGrant(grant *pb.Grant) {
+	if r := g.recovery; r != nil && r.phase == phaseSilent && grant.Nonce == r.nonce && len(g.pendingApplies) == 0 {
+		r.phase, r.grantIndex = phaseGranted, grant.Index
+		g.startRaft(grant.Term)
+	}
+}
+
+// getPolledConfiguration returns the newest configuration known after the replies.
+func (g *group) getPolledConfiguration() *pb.Configuration {
+	newest := g.getCommittedConfiguration()
+	for _, member := range slices.Sorted(maps.Keys(g.recovery.replies)) {
+		if candidate := g.recovery.replies[member].Configuration; isNewerConfiguration(candidate, newest) {
+			newest = candidate
+		}
+	}
+	return newest
+}
+
+// listUnanswered returns the members of configuration that have not answered, or
+// that still lead: such a leader may count acknowledgements that were forgotten.
+// Learners are included because one may have been promoted since.
+func (g *group) listUnanswered(configuration *pb.Configuration, replies map[string]*pb.PollReply) (members []string) {
+	for _, replica := range configuration.Replicas {
+		reply := replies[replica.Member]
+		isExcused := replica.Member == g.node.name || g.recovery.override.excludes(replica.Member)
+		if reply.GetIsLeader() || reply == nil && !isExcused {
+			members = append(members, replica.Member)
+		}
+	}
+	return members
+}
+
+func (g *group) evaluatePoll() {
+	r := g.recovery
+	if g.installation != nil || len(g.pendingApplies) > 0 || g.leaderID != raft.None {
+		return
+	}
+	configuration := g.getPolledConfiguration()
+	if findReplica(configuration, g.replicaID) == nil || len(g.listUnanswered(configuration, r.replies)) > 0 {
+		return
+	}
+	replies := r.replies
+	isComplete := r.previousReplies != nil && len(g.listUnanswered(configuration, r.previousReplies)) == 0
+	r.round, r.replies, r.previousReplies = r.round+1, map[string]*pb.PollReply{}, replies
+	if isComplete {
+		replies[g.node.name] = g.describeLog()
+		g.completePoll(configuration, replies)
+	} else if r.phase == phaseSilent {
+		g.sendPolls()
+	}
+}
+
+// completePoll is repeated until there is a leader, so that bestLog follows the
+// members if the one that reported it loses its disk.
+func (g *group) completePoll(configuration *pb.Configuration, replies map[string]*pb.PollReply) {
+	r := g.recovery
+	var highestTerm uint64
+	var bestLog position
+	answeredVoterCount := 0
+	for _, replica := range configuration.Replicas {
+		reply := replies[replica.Member]
+		highestTerm = max(highestTerm, reply.GetTerm())
+		if replica.IsVoter && reply.GetReplicaId() == replica.Id {
+			answeredVoterCount++
+			if last := getLastEntry(reply); last.compare(bestLog) > 0 {
+				bestLog = last
+			}
+		}
+	}
+	if r.override != nil && answeredVoterCount < getQuorumSize(configuration) {
+		g.forceConfiguration(configuration, replies, highestTerm)
+		return
+	}
+	r.phase, r.bestLog = phasePolled, bestLog
+	// The replica with the best log may not know yet that it was promoted.
+	isCommitBehind := g.commitIndex < configuration.Index && g.log.contains(position{configuration.Term, configuration.Index})
+	if g.raft != nil && !isCommitBehind {
+		return
+	}
+	g.stopRaft()
+	if isCommitBehind {
+		g.commitIndex = configuration.Index
+	}
+	g.startRaft(highestTerm)
+	if g.isFirstCandidate() {
+		g.election.remainingTicks = 1
+	}
+}
+
+func getLastEntry(reply *pb.PollReply) position { return position{reply.LastTerm, reply.LastIndex} }
+
+// isFirstCandidate spreads the leaders after a cold start without a timeout.
+func (g *group) isFirstCandidate() bool {
+	voters := g.node.getAssignedVoters(g.id)
+	return len(voters) > 0 && voters[0] == g.node.name
+}
+
+func (n *Node) getAssignedVoters(id ids.GroupID) []string {
+	if n.membership == nil {
+		return nil
+	}
+	return n.membership.Assignments[id].Voters
+}

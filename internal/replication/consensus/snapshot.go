@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// installation is an Install in progress. The group ignores messages meanwhile.
+// header is nil if the replica is being deleted.
+type installation struct {
+	header *pb.SnapshotHeader
+	member string
+}
+
+func (g *group) sendSnapshot(message *raftpb.Message) {
+	member := g.findMember(message.GetTo())
+	g.logger.Info("sending snapshot", "member", member)
+	g.node.environment.SendSnapshot(member, &pb.SnapshotHeader{
+		Group: uint32(g.id), FromReplicaId: g.replicaID, ToReplicaId: message.GetTo(), Term: message.GetTerm(),
+	})
+}
+
+// FinishSnapshotSend reports the end of an Environment.SendSnapshot.
+func (n *Node) FinishSnapshotSend(header *pb.SnapshotHeader, isDelivered bool) {
+	g := n.groups[header.Group]
+	if g.raft == nil || g.replicaID != header.FromReplicaId || g.term != header.Term {
+		return
+	}
+	status := raft.SnapshotFailure
+	if isDelivered {
+		status = raft.SnapshotFinish
+	}
+	g.raft.ReportSnapshot(header.ToReplicaId, status)
+	g.markChanged()
+}
+
+// mayCreate reports whether this process may create the replica. An ID is bound to
+// one incarnation and IDs only increase, so no replica ever starts from nothing twice.
+func (g *group) mayCreate(replica *pb.Replica) bool {
+	return replica.GetIncarnation() == g.node.incarnation && replica.Id > g.lastCreatedID
+}
+
+// requestSnapshot answers for a replica that does not exist yet as an empty log
+// would, which makes the leader send a snapshot.
+func (g *group) requestSnapshot(member string, envelope Message) {
+	message := envelope.Raft
+	if !g.mayCreate(findReplica(g.announcement.report.GetConfiguration(), message.GetTo())) {
+		return
+	}
+	response := &raftpb.Message{From: message.To, To: message.From, Term: message.Term}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		response.Type = raftpb.MsgHeartbeatResp.Enum()
+	case raftpb.MsgApp:
+		response.Type, response.Index, response.Reject = raftpb.MsgAppResp.Enum(), message.Index, new(true)
+	default:
+		return
+	}
+	g.node.environment.Send(member, Message{Group: g.id, Epoch: envelope.Epoch, Raft: response})
+}
+
+// ReceiveSnapshot offers a completely transferred snapshot from member. If it
+// returns true, rows is passed to Environment.Apply in an Install. Otherwise the
+// caller discards rows.
+func (n *Node) ReceiveSnapshot(member string, header *pb.SnapshotHeader, rows any) (isAccepted bool) {
+	g := n.groups[ids.GroupID(header.Group)]
+	g.processReady()
+	state := header.State
+	replica := findReplica(state.GetConfiguration(), header.ToReplicaId)
+	switch {
+	case g.installation != nil || replica == nil:
+		return false
+	case replica.Id != g.replicaID:
+		if !g.mayCreate(replica) {
+			return false
+		}
+		g.lastCreatedID, g.recovery, g.isCurrent = replica.Id, nil, false
+	case g.raft == nil || header.Term < g.term || state.Configuration.Epoch != g.epoch:
+		return false
+	case state.Index <= g.commitIndex || g.log.contains(position{state.Term, state.Index}):
+		// The log suffices. Raft only advances the commit index and acknowledges.
+		g.senders.remember(header.FromReplicaId, member)
+		g.step(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: new(header.FromReplicaId), To: new(g.replicaID),
+			Term: new(header.Term), Snapshot: convertToSnapshot(state),
+		})
+		return false
+	}
+	g.startInstallation(&installation{header: header, member: member}, &Install{ReplicaID: replica.Id, State: state, Rows: rows})
+	return true
+}
+
+func (g *group) deleteReplica() {
+	g.logger.Info("deleting removed replica", "replica_id", g.replicaID)
+	g.recovery, g.isCurrent = nil, false
+	g.startInstallation(&installation{}, &Install{})
+}
+
+func (g *group) startInstallation(pending *installation, install *Install) {
+	g.stopRaft()
+	g.installation, g.removalNoticeCount = pending, 0
+	g.pendingApplies = append(g.pendingApplies, pendingApply{isInstall: true})
+	g.node.environment.Apply(ApplyTask{Group: g.id, Install: install})
+}
+
+// finishInstallation runs after the store is durable, and only then resets the log.
+func (g *group) finishInstallation() {
+	header, member := g.installation.header, g.installation.member
+	g.installation = nil
+	g.adoptState(header.GetToReplicaId(), header.GetState())
+	if header == nil {
+		return
+	}
+	g.logger.Info("installed snapshot", "replica_id", g.replicaID, "applied_index", g.applied.Index)
+	g.node.adoptMembership(g.applied.Membership)
+	g.startRaft(header.Term)
+	g.senders.remember(header.FromReplicaId, member)
+	g.releaseAfterSync(&raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: new(g.replicaID), To: new(header.FromReplicaId),
+		Term: new(header.Term), Index: new(g.applied.Index),
+	})
+}

@@ -1,0 +1,107 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// ReplicaState is the role of a coordinator in one group.
+type ReplicaState string
+
+// The values of ReplicaState.
+const (
+	// ReplicaAbsent means that the coordinator has no replica of the group.
+	ReplicaAbsent ReplicaState = "absent"
+	// ReplicaPassive means that the replica has restarted and has not recovered yet.
+	ReplicaPassive   ReplicaState = "passive"
+	ReplicaLearner   ReplicaState = "learner"
+	ReplicaFollower  ReplicaState = "follower"
+	ReplicaCandidate ReplicaState = "candidate"
+	ReplicaLeader    ReplicaState = "leader"
+)
+
+// Status is one coordinator's local knowledge of the cluster.
+type Status struct {
+	Name    string         `json:"name"`
+	Members []MemberStatus `json:"members"`
+	// Groups is indexed by ids.GroupID.
+	Groups []GroupStatus `json:"groups"`
+}
+
+// MemberStatus is the state of one coordinator.
+type MemberStatus struct {
+	Member
+	// IsReachable reports whether the member was heard from recently. It is true
+	// for the local member.
+	IsReachable bool `json:"reachable"`
+	// IsLeaving reports that the member was removed and still has replicas.
+	IsLeaving bool `json:"leaving,omitempty"`
+}
+
+// GroupStatus is the local view of one group.
+type GroupStatus struct {
+	ID ids.GroupID `json:"id"`
+	// Leader is the name of the member that is believed to lead, or empty. It is
+	// also known for groups without a local replica.
+	Leader string       `json:"leader"`
+	State  ReplicaState `json:"state"`
+	// WaitReason explains why the replica is passive or the group has no leader.
+	WaitReason string `json:"wait_reason,omitempty"`
+	// Term is the term of Leader, or the local replica's term if there is no leader.
+	Term         uint64 `json:"term"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// Voters and Learners are member names.
+	Voters   []string `json:"voters"`
+	Learners []string `json:"learners,omitempty"`
+}
+
+var replicaStates = map[pb.ReplicaState]ReplicaState{
+	pb.ReplicaState_REPLICA_STATE_ABSENT:    ReplicaAbsent,
+	pb.ReplicaState_REPLICA_STATE_PASSIVE:   ReplicaPassive,
+	pb.ReplicaState_REPLICA_STATE_LEARNER:   ReplicaLearner,
+	pb.ReplicaState_REPLICA_STATE_FOLLOWER:  ReplicaFollower,
+	pb.ReplicaState_REPLICA_STATE_CANDIDATE: ReplicaCandidate,
+	pb.ReplicaState_REPLICA_STATE_LEADER:    ReplicaLeader,
+}
+
+// GetStatus returns the local view of the cluster. It does not wait for I/O.
+func (h *Host) GetStatus() Status {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	status := Status{Name: h.config.Name}
+	for _, member := range h.listMembers() {
+		status.Members = append(status.Members, MemberStatus{
+			Member: member, IsReachable: h.node.IsReachable(member.Name),
+			IsLeaving: consensus.FindMember(h.node.GetMembership(), member.Name).GetIsLeaving(),
+		})
+	}
+	for id := range ids.GroupID(len(h.groups)) {
+		group := h.node.GetGroupStatus(id)
+		status.Groups = append(status.Groups, GroupStatus{
+			ID: id, Leader: group.Leader, State: replicaStates[group.State], WaitReason: group.WaitReason,
+			Term: group.Term, AppliedIndex: group.AppliedIndex, Voters: group.Voters, Learners: group.Learners,
+		})
+	}
+	return status
+}
+
+// listMembers returns the replicated member list, or the configured one while that
+// is unknown. It requires h.mutex.
+func (h *Host) listMembers() []Member {
+	membership := h.node.GetMembership()
+	if membership == nil {
+		return slices.Clone(h.config.Members)
+	}
+	members := make([]Member, len(membership.Members))
+	for index, member := range membership.Members {
+		members[index] = Member{Name: member.Name, Address: member.Address}
+		configured := slices.IndexFunc(h.config.Members, func(other Member) bool { return other.Name == member.Name })
+		if configured >= 0 && !member.OverridesConfiguredAddress {
+			members[index] = h.config.Members[configured]
+		}
+	}
+	return members
+}

@@ -1,0 +1,205 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/kv"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// GroupStore is the part of a State that belongs to one group.
+type GroupStore struct {
+	database *pebble.DB
+	group    ids.GroupID
+
+	// mutex is held across a commit, so that a view's rows match its record.
+	mutex  sync.Mutex
+	record *pb.ReplicaRecord
+	// shared is the snapshot of all views opened since the last commit, or nil.
+	shared *sharedSnapshot
+}
+
+type sharedSnapshot struct {
+	snapshot       *pebble.Snapshot
+	referenceCount atomic.Int64
+}
+
+func (s *sharedSnapshot) release() {
+	if s != nil && s.referenceCount.Add(-1) == 0 {
+		_ = s.snapshot.Close() // Closing a Pebble snapshot cannot fail.
+	}
+}
+
+// GetRecord returns the current record. Its State is nil if there is no replica.
+func (s *GroupStore) GetRecord() *pb.ReplicaRecord {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.record
+}
+
+func (s *GroupStore) replaceRecord(record *pb.ReplicaRecord) (previous *pb.ReplicaRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.shared.release()
+	previous, s.record, s.shared = s.record, record, nil
+	return previous
+}
+
+// View is an immutable view of a group's store.
+type View struct {
+	rowReader
+	// Record describes the last entry in the view.
+	Record *pb.ReplicaRecord
+	shared *sharedSnapshot
+}
+
+// OpenView returns a view of the last commit, which the caller must close.
+func (s *GroupStore) OpenView() *View {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.shared == nil {
+		s.shared = &sharedSnapshot{snapshot: s.database.NewSnapshot()}
+		s.shared.referenceCount.Store(1)
+	}
+	s.shared.referenceCount.Add(1)
+	return &View{rowReader: newRowReader(s.shared.snapshot, s.record), Record: s.record, shared: s.shared}
+}
+
+// Time returns the replicated time of the last entry in the view.
+func (v *View) Time() clustertime.Time { return clustertime.Time(v.Record.State.GetTime()) }
+
+// Close releases the view. Further calls have no effect.
+func (v *View) Close() error {
+	v.shared.release()
+	v.shared = nil
+	return nil
+}
+
+// Transaction implements kv.Transaction. A group has at most one at a time.
+type Transaction struct {
+	rowReader
+	store  *GroupStore
+	record *pb.ReplicaRecord
+	batch  *pebble.Batch
+	// writeError is the first error of Set or Delete. Commit returns it.
+	writeError error
+}
+
+// Begin starts a transaction, which the caller must close.
+func (s *GroupStore) Begin() *Transaction {
+	batch, record := s.database.NewIndexedBatch(), s.GetRecord()
+	return &Transaction{rowReader: newRowReader(batch, record), store: s, record: record, batch: batch}
+}
+
+// GetState returns the applied state at the start of the transaction.
+func (t *Transaction) GetState() *pb.AppliedState { return t.record.State }
+
+// Set implements kv.Transaction.
+func (t *Transaction) Set(key, value []byte) {
+	operation := t.batch.SetDeferred(prefixSize+len(key), len(value))
+	copy(operation.Value, value)
+	t.finishOperation(operation, key)
+}
+
+// Delete implements kv.Transaction.
+func (t *Transaction) Delete(key []byte) {
+	t.finishOperation(t.batch.DeleteDeferred(prefixSize+len(key)), key)
+}
+
+func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []byte) {
+	t.appendKey(operation.Key[:0], key)
+	if err := operation.Finish(); err != nil && t.writeError == nil {
+		t.writeError = err
+	}
+}
+
+// Commit makes the writes and state visible together, without making them durable.
+func (t *Transaction) Commit(state *pb.AppliedState) error {
+	store := t.store
+	record := &pb.ReplicaRecord{ReplicaId: t.record.ReplicaId, Generation: t.record.Generation, State: state}
+	if err := errors.Join(t.writeError, setMessage(t.batch, encodeRecordKey(store.group), record)); err != nil {
+		return fmt.Errorf("write state of group %s: %w", store.group, err)
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if err := t.batch.Commit(pebble.NoSync); err != nil {
+		return fmt.Errorf("commit state of group %s: %w", store.group, err)
+	}
+	store.shared.release()
+	store.record, store.shared = record, nil
+	return nil
+}
+
+// Close releases the transaction.
+func (t *Transaction) Close() { _ = t.batch.Close() } // Only a second Close fails.
+
+// emptyGeneration never has rows. It is read in a group without a replica.
+const emptyGeneration = math.MaxUint32 - 1
+
+// rowReader implements kv.Reader for one generation.
+type rowReader struct {
+	reader     pebble.Reader
+	generation uint32
+}
+
+func newRowReader(reader pebble.Reader, record *pb.ReplicaRecord) rowReader {
+	if record.Generation == 0 {
+		return rowReader{reader, emptyGeneration}
+	}
+	return rowReader{reader, record.Generation}
+}
+
+func (r rowReader) appendKey(buffer, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(buffer, r.generation), key...)
+}
+
+func (r rowReader) encodeKey(key []byte) []byte {
+	return r.appendKey(make([]byte, 0, prefixSize+len(key)), key)
+}
+
+// Get implements kv.Reader.
+func (r rowReader) Get(key []byte) ([]byte, bool, error) {
+	value, closer, err := r.reader.Get(r.encodeKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, fmt.Errorf("read key %x: %w", key, err)
+	}
+	owned := append([]byte{}, value...)
+	return owned, true, closer.Close()
+}
+
+// NewIterator implements kv.Reader.
+func (r rowReader) NewIterator(lower, upper []byte) (kv.Iterator, error) {
+	options := &pebble.IterOptions{LowerBound: r.encodeKey(lower), UpperBound: encodePrefix(r.generation + 1)}
+	if upper != nil {
+		options.UpperBound = r.encodeKey(upper)
+		if bytes.Compare(upper, lower) < 0 {
+			options.UpperBound = options.LowerBound
+		}
+	}
+	iterator, err := r.reader.NewIter(options)
+	if err != nil {
+		return nil, fmt.Errorf("create iterator: %w", err)
+	}
+	return &rowIterator{Iterator: iterator, rows: r}, nil
+}
+
+type rowIterator struct {
+	*pebble.Iterator
+	rows rowReader
+}
+
+func (i *rowIterator) SeekGE(key []byte) bool { return i.Iterator.SeekGE(i.rows.encodeKey(key)) }
+func (i *rowIterator) Key() []byte            { return i.Iterator.Key()[prefixSize:] }

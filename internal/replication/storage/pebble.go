@@ -1,0 +1,40 @@
+// Package storage keeps the logs and the state of a coordinator's replicas in two
+// Pebble databases. The log database syncs every write. The state database has no
+// write-ahead log: after a crash it reverts to its last flush, and the Raft logs
+// replay the rest.
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// formatVersion is pinned so that a library upgrade does not change the disk format.
+const formatVersion = pebble.FormatTableFormatV6
+
+// newOptions disables compression, because most stored bytes are hashes, keys and
+// node aliases, and scans are bound by the CPU.
+func newOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{FS: fileSystem, FormatMajorVersion: formatVersion, Logger: pebbleLogger{logger}}
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	return options
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, values ...any) {
+	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Errorf(format string, values ...any) {
+	l.logger.Error("pebble", "detail", fmt.Sprintf(format, values...))
+}
+
+// Fatalf is called after a failed sync, when continuing could lose data.
+func (l pebbleLogger) Fatalf(format string, values ...any) {
+	panic("pebble: " + fmt.Sprintf(format, values...))
+}

@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// StagedRows are durable rows that no group refers to yet. They must be passed to
+// State.Install or discarded.
+type StagedRows struct {
+	state      *State
+	generation uint32
+}
+
+// Stage stores the rows of dump. It writes tables directly, which bypasses the
+// memtable and compactions and needs a constant amount of memory.
+func (s *State) Stage(ctx context.Context, dump *DumpReader) (*StagedRows, error) {
+	rows := &StagedRows{state: s, generation: s.lastGeneration.Add(1)}
+	for hasRow := dump.Next(); hasRow; {
+		var err error
+		if hasRow, err = rows.ingestTable(ctx, dump); err != nil {
+			return nil, errors.Join(fmt.Errorf("stage rows: %w", err), rows.Discard())
+		}
+	}
+	if err := dump.GetError(); err != nil {
+		return nil, errors.Join(err, rows.Discard())
+	}
+	return rows, nil
+}
+
+// ingestTable writes the current row of dump and its successors, up to tableSize.
+func (r *StagedRows) ingestTable(ctx context.Context, dump *DumpReader) (hasRow bool, err error) {
+	options := r.state.options
+	path := options.FS.PathJoin(r.state.stagingDirectory, fmt.Sprintf("%d.sst", r.generation))
+	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	// Incremental writeback keeps the final sync from stalling the log's syncs.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: options.BytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, r.state.database.TableFormat()))
+	var key []byte
+	hasRow = true
+	for byteCount := 0; hasRow && err == nil && byteCount < tableSize; hasRow = dump.Next() {
+		key = rowReader{generation: r.generation}.appendKey(key[:0], dump.Key())
+		err = writer.Set(key, dump.Value())
+		byteCount += len(key) + len(dump.Value())
+	}
+	if err = errors.Join(err, writer.Close()); err == nil {
+		err = r.state.database.Ingest(ctx, []string{path}) // Ingest removes the file.
+	}
+	if err != nil {
+		return false, errors.Join(err, options.FS.Remove(path))
+	}
+	return hasRow, nil
+}
+
+// Discard deletes the rows.
+func (r *StagedRows) Discard() error { return r.state.deleteGenerations(r.generation, r.generation+1) }

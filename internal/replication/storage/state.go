@@ -1,0 +1,186 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// prefixSize is the size of the generation that starts every key. Generation 0
+	// holds one pb.ReplicaRecord per group, which names the generation of its rows.
+	// A snapshot is written into a new generation and installed by switching the
+	// record, so open views are unaffected.
+	prefixSize = 4
+
+	stateMemTableSize = 64 << 20
+	// stateBlockSize trades the cost of a point read that misses the cache against
+	// the per-block cost of a scan; see journal/metadata-replication.md.
+	stateBlockSize = 16 << 10
+	tableSize      = 64 << 20
+)
+
+// State stores the rows and the applied state of all groups.
+type State struct {
+	database         *pebble.DB
+	options          *pebble.Options
+	stagingDirectory string
+	lastGeneration   atomic.Uint32
+	groups           []*GroupStore
+}
+
+// OpenState opens or creates the state database in directory.
+func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize int64, logger *slog.Logger) (*State, error) {
+	options := newOptions(fileSystem, logger)
+	options.DisableWAL = true
+	options.CacheSize = cacheSize
+	options.MemTableSize = stateMemTableSize
+	options.MemTableStopWritesThreshold = 4
+	options.L0StopWritesThreshold = 64
+	options.LBaseMaxBytes = 8 * stateMemTableSize
+	options.TargetFileSizes[0] = 8 << 20
+	options.MaxOpenFiles = 4000
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) }
+	options.Experimental.ReadSamplingMultiplier = -1                            // Periodic scans would trigger endless compactions.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // That path relies on the write-ahead log.
+	options.Levels[0].BlockSize = stateBlockSize
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.EnsureDefaults()
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("open state database %s: %w", directory, err)
+	}
+	state := &State{database: database, options: options, stagingDirectory: fileSystem.PathJoin(directory, "staging")}
+	if err := state.load(groupCount); err != nil {
+		return nil, errors.Join(fmt.Errorf("open state database %s: %w", directory, err), database.Close())
+	}
+	return state, nil
+}
+
+func encodePrefix(generation uint32) []byte { return binary.BigEndian.AppendUint32(nil, generation) }
+
+func encodeRecordKey(group ids.GroupID) []byte {
+	return binary.BigEndian.AppendUint32(encodePrefix(0), uint32(group))
+}
+
+func (s *State) load(groupCount int) error {
+	generations := []uint32{0, math.MaxUint32}
+	for group := range ids.GroupID(groupCount) {
+		record := &pb.ReplicaRecord{}
+		if _, err := getMessage(s.database, encodeRecordKey(group), record); err != nil {
+			return err
+		}
+		if membership := record.State.GetMembership(); membership != nil && len(membership.Assignments) != groupCount {
+			return fmt.Errorf("the cluster has %d shards, but the configuration has %d", len(membership.Assignments)-1, groupCount-1)
+		}
+		s.groups = append(s.groups, &GroupStore{database: s.database, group: group, record: record})
+		generations = append(generations, record.Generation)
+	}
+	slices.Sort(generations)
+	generations = slices.Compact(generations)
+	s.lastGeneration.Store(generations[len(generations)-2])
+	// Unreferenced generations are left by snapshots that a crash interrupted.
+	for index, generation := range generations[1:] {
+		if first := generations[index] + 1; first < generation {
+			if err := s.deleteGenerations(first, generation); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.options.FS.RemoveAll(s.stagingDirectory); err != nil {
+		return err
+	}
+	return s.options.FS.MkdirAll(s.stagingDirectory, 0o700)
+}
+
+// deleteGenerations writes a range tombstone only if the range has rows, because
+// each tombstone slows reads until it is compacted.
+func (s *State) deleteGenerations(first, end uint32) error {
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: encodePrefix(first), UpperBound: encodePrefix(end)})
+	if err != nil {
+		return err
+	}
+	hasRows := iterator.First()
+	if err := iterator.Close(); err != nil || !hasRows {
+		return err
+	}
+	return s.database.DeleteRange(encodePrefix(first), encodePrefix(end), pebble.NoSync)
+}
+
+// GetGroup returns the store of group.
+func (s *State) GetGroup(group ids.GroupID) *GroupStore { return s.groups[group] }
+
+// Flush makes the state durable and returns, per group, a record that is durable.
+func (s *State) Flush() ([]*pb.ReplicaRecord, error) {
+	records := make([]*pb.ReplicaRecord, len(s.groups))
+	for group, store := range s.groups {
+		records[group] = store.GetRecord()
+	}
+	if err := s.database.Flush(); err != nil {
+		return nil, fmt.Errorf("flush state: %w", err)
+	}
+	return records, nil
+}
+
+// Replacement is the new content of a group. With only Group set, it deletes the replica.
+type Replacement struct {
+	Group     ids.GroupID
+	ReplicaID uint64
+	State     *pb.AppliedState
+	// Rows is nil for an empty store.
+	Rows *StagedRows
+}
+
+// Install applies replacements atomically and durably. No transaction of their
+// groups may be open.
+func (s *State) Install(replacements ...Replacement) error {
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	records := make([]*pb.ReplicaRecord, len(replacements))
+	for index, replacement := range replacements {
+		record := &pb.ReplicaRecord{ReplicaId: replacement.ReplicaID, State: replacement.State}
+		if replacement.Rows != nil {
+			record.Generation = replacement.Rows.generation
+		} else if replacement.State != nil {
+			record.Generation = s.lastGeneration.Add(1)
+		}
+		records[index] = record
+		if err := setMessage(batch, encodeRecordKey(replacement.Group), record); err != nil {
+			return err
+		}
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return fmt.Errorf("install replica: %w", err)
+	}
+	// The old rows are deleted only after no new view can refer to them.
+	for index, replacement := range replacements {
+		if old := s.groups[replacement.Group].replaceRecord(records[index]).Generation; old != 0 {
+			if err := s.deleteGenerations(old, old+1); err != nil {
+				return fmt.Errorf("delete replaced rows of group %s: %w", replacement.Group, err)
+			}
+		}
+	}
+	_, err := s.Flush()
+	return err
+}
+
+// Close flushes and releases the database. Every view must be closed.
+func (s *State) Close() error {
+	for _, store := range s.groups {
+		store.replaceRecord(store.GetRecord())
+	}
+	_, err := s.Flush()
+	return errors.Join(err, s.database.Close())
+}

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	snapshotChunkSize = 512 << 10
+	// snapshotStallTimeout ends a transfer without progress. It allows for the sync
+	// of one staged table on a slow disk.
+	snapshotStallTimeout = 20 * time.Second
+)
+
+var errSnapshotStalled = fmt.Errorf("snapshot made no progress for %s", snapshotStallTimeout)
+
+// StreamSnapshot passes what writeDump writes to the Handler of member. It uses its
+// own connection, so that the transfer does not delay heartbeats.
+func (t *Transport) StreamSnapshot(ctx context.Context, member string, writeDump func(io.Writer) error) error {
+	target := t.getSender(member)
+	if target == nil {
+		return fmt.Errorf("coordinator %q has no known address", member)
+	}
+	connection, err := t.dial(target.address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(snapshotStallTimeout, func() { cancel(errSnapshotStalled) })
+	defer watchdog.Stop()
+	stream, err := pb.NewReplicationClient(connection).SendSnapshot(ctx)
+	if err == nil {
+		err = stream.Send(&pb.SnapshotChunk{Hello: t.newHello(member)})
+	}
+	if err == nil {
+		err = writeDump(ChunkWriter(func(data []byte) error {
+			watchdog.Reset(snapshotStallTimeout)
+			return stream.Send(&pb.SnapshotChunk{Data: data})
+		}))
+	}
+	if err == nil || errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the receiver's error.
+		_, err = stream.CloseAndRecv()
+	}
+	if err != nil {
+		return errors.Join(err, context.Cause(ctx))
+	}
+	return nil
+}
+
+// SendSnapshot implements pb.ReplicationServer.
+func (t *Transport) SendSnapshot(stream pb.Replication_SendSnapshotServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if err := t.checkHello(first.Hello); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	// The pipe lets a stall or Close interrupt the handler while Recv blocks.
+	// Returning from this function cancels the stream, which ends the goroutine.
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	watchdog := time.AfterFunc(snapshotStallTimeout, func() { writer.CloseWithError(errSnapshotStalled) })
+	defer watchdog.Stop()
+	defer context.AfterFunc(t.ctx, func() { writer.CloseWithError(errClosed) })()
+	go func() {
+		for {
+			chunk, err := stream.Recv()
+			if err == nil {
+				watchdog.Reset(snapshotStallTimeout)
+				_, err = writer.Write(chunk.Data)
+			}
+			if err != nil {
+				writer.CloseWithError(err)
+				return
+			}
+		}
+	}()
+	if err := t.config.Handler.ReceiveSnapshot(stream.Context(), first.Hello.From, reader); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&pb.Acknowledgement{})
+}
+
+// ChunkWriter is an io.Writer that passes its input to a gRPC stream, in chunks
+// that the function may keep.
+type ChunkWriter func(chunk []byte) error
+
+func (send ChunkWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, snapshotChunkSize) {
+		if err := send(bytes.Clone(chunk)); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}

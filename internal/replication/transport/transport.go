@@ -1,0 +1,122 @@
+// Package transport carries the messages and snapshots of the Raft groups between
+// coordinators over gRPC.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// Handler consumes what the transport receives.
+type Handler interface {
+	// GetClusterID returns zero while the local coordinator has no replica.
+	GetClusterID() uint64
+	// ReceiveMessages calls for one member never overlap, and no message of a
+	// connection follows one of a later connection.
+	ReceiveMessages(member string, messages []consensus.Message)
+	ReceiveSnapshot(ctx context.Context, member string, dump io.Reader) error
+}
+
+// Config configures a Transport.
+type Config struct {
+	Name       string
+	ShardCount int
+	TLS        *tls.Config
+	Handler    Handler
+	Logger     *slog.Logger
+}
+
+// Transport is safe for concurrent use.
+type Transport struct {
+	pb.UnimplementedReplicationServer
+	config Config
+	// ctx is canceled by Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex
+	senders  map[string]*sender
+	inbounds map[string]*inbound
+}
+
+// New returns a Transport without peers.
+func New(config Config) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{config: config, ctx: ctx, cancel: cancel, senders: map[string]*sender{}, inbounds: map[string]*inbound{}}
+}
+
+// SetPeers sets the address of each member. It does not block.
+func (t *Transport) SetPeers(addresses map[string]string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, existing := range t.senders {
+		if addresses[name] != existing.address {
+			existing.cancel()
+			delete(t.senders, name)
+		}
+	}
+	for name, address := range addresses {
+		if name != t.config.Name && t.senders[name] == nil && t.ctx.Err() == nil {
+			created := newSender(t, name, address)
+			t.senders[name] = created
+			t.goroutines.Go(created.run)
+		}
+	}
+}
+
+func (t *Transport) getSender(member string) *sender {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.senders[member]
+}
+
+// Send queues message without blocking. The message is dropped if member is
+// unknown or unreachable.
+func (t *Transport) Send(member string, message consensus.Message) {
+	if target := t.getSender(member); target != nil {
+		target.enqueue(message)
+	}
+}
+
+// Close stops sending and ends the inbound streams.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.goroutines.Wait()
+}
+
+func (t *Transport) newHello(member string) *pb.Hello {
+	return &pb.Hello{From: t.config.Name, To: member, ClusterId: t.config.Handler.GetClusterID(), ShardCount: uint32(t.config.ShardCount)}
+}
+
+func (t *Transport) checkHello(hello *pb.Hello) error {
+	clusterID := t.config.Handler.GetClusterID()
+	switch {
+	case hello.GetTo() != t.config.Name:
+		return fmt.Errorf("this coordinator is named %q, not %q", t.config.Name, hello.GetTo())
+	case hello.From == "" || hello.From == t.config.Name:
+		return fmt.Errorf("sender name %q is invalid", hello.From)
+	case int(hello.ShardCount) != t.config.ShardCount:
+		return fmt.Errorf("coordinator %q has %d shards, but %q has %d", hello.From, hello.ShardCount, hello.To, t.config.ShardCount)
+	case clusterID != 0 && hello.ClusterId != 0 && hello.ClusterId != clusterID:
+		return fmt.Errorf("coordinator %q belongs to cluster %x, but %q belongs to %x", hello.From, hello.ClusterId, hello.To, clusterID)
+	}
+	return nil
+}
+
+func (t *Transport) dial(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(t.config.TLS)),
+		grpc.WithNoProxy(), grpc.WithWriteBufferSize(256<<10), grpc.WithDisableRetry())
+}
