@@ -70,6 +70,15 @@ func (view View) GetBucket() ids.BucketID {
 // GetRoot returns Segment.Root.
 func (view View) GetRoot() ids.Hash { return ids.Hash(view.encoded[offsetRoot:]) }
 
+// GetWrappedKey returns Segment.WrappedKey, which aliases the view.
+func (view View) GetWrappedKey() []byte { return view.encoded[offsetWrappedKey:] }
+
+// EncodeWithoutKey returns a copy of the record with an empty wrapped key, for
+// readers that only verify or rebuild pieces.
+func (view View) EncodeWithoutKey() []byte {
+	return append(view.encoded[:offsetWrappedKeySize:offsetWrappedKeySize], 0)
+}
+
 // GetSlot returns the slot of piece number, which must be below ids.TotalPieces.
 func (view View) GetSlot(number ids.PieceNumber) Slot {
 	field := view.getSlots()[int(number)*slotSize:]
@@ -109,7 +118,7 @@ func (view View) ToSegment() *Segment {
 		Account:       view.GetAccount(),
 		Bucket:        view.GetBucket(),
 		Root:          view.GetRoot(),
-		WrappedKey:    bytes.Clone(view.encoded[offsetWrappedKey:]),
+		WrappedKey:    bytes.Clone(view.GetWrappedKey()),
 	}
 	for number := range segment.Slots {
 		segment.Slots[number] = view.GetSlot(ids.PieceNumber(number))

@@ -580,10 +580,10 @@ func (x *AtRiskObject) GetMinRetrievable() uint32 {
 }
 
 type FindAtRiskObjectsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Objects       []*AtRiskObject        `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
-	ExaminedCount uint64                 `protobuf:"varint,2,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
-	NextCursor    []byte                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Objects []*AtRiskObject        `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	// Empty after the last page.
+	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,13 +623,6 @@ func (x *FindAtRiskObjectsResponse) GetObjects() []*AtRiskObject {
 		return x.Objects
 	}
 	return nil
-}
-
-func (x *FindAtRiskObjectsResponse) GetExaminedCount() uint64 {
-	if x != nil {
-		return x.ExaminedCount
-	}
-	return 0
 }
 
 func (x *FindAtRiskObjectsResponse) GetNextCursor() []byte {
@@ -685,11 +678,10 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"min_health\x18\x05 \x01(\rR\tminHealth\x12'\n" +
-	"\x0fmin_retrievable\x18\x06 \x01(\rR\x0eminRetrievable\"\x9d\x01\n" +
+	"\x0fmin_retrievable\x18\x06 \x01(\rR\x0eminRetrievable\"v\n" +
 	"\x19FindAtRiskObjectsResponse\x128\n" +
-	"\aobjects\x18\x01 \x03(\v2\x1e.nimbara.shard.v1.AtRiskObjectR\aobjects\x12%\n" +
-	"\x0eexamined_count\x18\x02 \x01(\x04R\rexaminedCount\x12\x1f\n" +
-	"\vnext_cursor\x18\x03 \x01(\fR\n" +
+	"\aobjects\x18\x01 \x03(\v2\x1e.nimbara.shard.v1.AtRiskObjectR\aobjects\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor2j\n" +
 	"\x06Shards\x12`\n" +
 	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse2\xc7\x02\n" +

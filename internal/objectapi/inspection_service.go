@@ -1,0 +1,155 @@
+package objectapi
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// maxPageSegments keeps a page of records at about 1 MB.
+	maxPageSegments = 2048
+	// maxPageScannedRows keeps a filtered page at about 100 ms.
+	maxPageScannedRows = 250_000
+	// maxPageObjects keeps a page of objects with the longest keys at about 2 MB.
+	maxPageObjects = 2048
+)
+
+// errStopScan ends a scan early.
+var errStopScan = errors.New("scan stopped")
+
+// inspectionService implements shardpb.InspectionServer.
+type inspectionService struct {
+	shardpb.UnimplementedInspectionServer
+	server *Server
+}
+
+func exportRecord(view record.View) *shardpb.SegmentRecord {
+	id := view.GetID()
+	return &shardpb.SegmentRecord{SegmentId: id[:], Record: view.EncodeWithoutKey()}
+}
+
+func (service *inspectionService) ScanSegments(ctx context.Context, request *shardpb.ScanSegmentsRequest) (*shardpb.ScanSegmentsResponse, error) {
+	group, err := service.server.getLedGroup(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	bucket, fraction := ids.BucketID(request.GetBucketId()), request.GetSampleFraction()
+	if isInRange := fraction > 0 && fraction <= 1; !isInRange {
+		return nil, newArgumentError("sample_fraction is %v, expected above 0 and at most 1", fraction)
+	}
+	return readGroup(ctx, group, func(store kv.Reader) (*shardpb.ScanSegmentsResponse, error) {
+		response := &shardpb.ScanSegmentsResponse{}
+		scannedCount := 0
+		err := metadata.ScanSegmentRange(store, request.GetCursor(), nil, func(view record.View) error {
+			if scannedCount++; scannedCount > maxPageScannedRows || len(response.GetSegments()) == maxPageSegments {
+				id := view.GetID()
+				response.NextCursor = id[:]
+				return errStopScan
+			}
+			if (bucket == 0 || view.GetBucket() == bucket) && rand.Float64() < fraction {
+				response.Segments = append(response.Segments, exportRecord(view))
+			}
+			return nil
+		})
+		if errors.Is(err, errStopScan) {
+			err = nil
+		}
+		return response, err
+	})
+}
+
+func (service *inspectionService) GetObjectSegments(ctx context.Context, request *shardpb.GetObjectSegmentsRequest) (*shardpb.GetObjectSegmentsResponse, error) {
+	bucket := ids.BucketID(request.GetBucketId())
+	shard, err := locateKeys(bucket, []string{request.GetKey()}, service.server.config.Groups.GetShardCount())
+	if err != nil {
+		return nil, err
+	}
+	return readGroup(ctx, service.server.config.Groups.GetGroup(shard.Group()), func(store kv.Reader) (*shardpb.GetObjectSegmentsResponse, error) {
+		object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
+		if err != nil {
+			return nil, err
+		}
+		response := &shardpb.GetObjectSegmentsResponse{Version: object.Info.GetVersion(), Size: object.Info.GetSize(), NextOffset: request.GetOffset()}
+		for response.GetNextOffset() < response.GetSize() && len(response.GetSegments()) < maxPageSegments {
+			view, offset, err := object.FindSegment(response.GetNextOffset())
+			if err != nil {
+				return nil, err
+			}
+			response.Segments = append(response.Segments, exportRecord(view))
+			response.NextOffset = offset + uint64(view.GetPlaintextSize())
+		}
+		return response, nil
+	})
+}
+
+// assumeOffline returns the facts of nodes with every node of regions offline.
+func assumeOffline(nodes *fleet.Table, regions []uint32) *record.DenseFacts {
+	var changes []fleet.Node
+	for node := range nodes.AllNodes() {
+		if slices.Contains(regions, uint32(node.Region)) {
+			changes = append(changes, fleet.Node{Alias: node.Alias, Facts: node.Facts | fleet.Offline | fleet.OfflineBeyondGrace})
+		}
+	}
+	return record.NewDenseFacts(nodes.WithChanges(nodes.GetEpoch(), changes))
+}
+
+func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request *shardpb.FindAtRiskObjectsRequest) (*shardpb.FindAtRiskObjectsResponse, error) {
+	group, err := service.server.getLedGroup(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := group.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	facts, threshold := assumeOffline(service.server.getView().Nodes, request.GetOfflineRegions()), request.GetHealthThreshold()
+	response := &shardpb.FindAtRiskObjectsResponse{}
+	// Visiting objects costs a point read per segment, so a sequential scan first
+	// establishes whether the shard has anything to report.
+	if len(request.GetCursor()) == 0 {
+		err := metadata.ScanSegments(snapshot, func(view record.View) error {
+			if uint32(view.CountSlots(facts).Healthy) < threshold {
+				return errStopScan
+			}
+			return nil
+		})
+		if !errors.Is(err, errStopScan) {
+			return response, err
+		}
+	}
+	response.NextCursor, err = metadata.ScanObjects(snapshot, request.GetCursor(), maxPageObjects, func(object metadata.Object) error {
+		atRisk, err := assessObject(object, facts)
+		if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
+			response.Objects = append(response.Objects, atRisk)
+		}
+		return err
+	})
+	return response, err
+}
+
+func assessObject(object metadata.Object, facts *record.DenseFacts) (*shardpb.AtRiskObject, error) {
+	assessed := &shardpb.AtRiskObject{
+		BucketId:       uint64(object.Bucket),
+		Key:            object.Info.GetKey(),
+		Size:           object.Info.GetSize(),
+		MinHealth:      ids.TotalPieces,
+		MinRetrievable: ids.TotalPieces,
+	}
+	return assessed, object.VisitSegments(func(view record.View) error {
+		counts := view.CountSlots(facts)
+		assessed.AccountId = uint64(view.GetAccount())
+		assessed.MinHealth = min(assessed.GetMinHealth(), uint32(counts.Healthy))
+		assessed.MinRetrievable = min(assessed.GetMinRetrievable(), uint32(counts.Retrievable))
+		return nil
+	})
+}

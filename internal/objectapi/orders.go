@@ -1,0 +1,118 @@
+package objectapi
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// getOrderLifetime lets a 64 MiB segment be read at 20 KB/s. A slower reader calls
+// GetSegment again.
+const getOrderLifetime = time.Hour
+
+// orderWriter signs orders that differ only in piece number and node.
+type orderWriter struct {
+	keys     *order.Keyring
+	template order.Order
+	orders   *metadatapb.Orders
+}
+
+func (server *Server) newOrderWriter(template order.Order) orderWriter {
+	return orderWriter{keys: server.orderKeys, template: template, orders: &metadatapb.Orders{
+		PieceNumbers:    make([]byte, 0, ids.TotalPieces),
+		Aliases:         make([]uint32, 0, ids.TotalPieces),
+		AddressVersions: make([]uint32, 0, ids.TotalPieces),
+		KeyVersions:     make([]uint32, 0, ids.TotalPieces),
+		Macs:            make([]byte, 0, ids.TotalPieces*order.MACSize),
+		SizeLimit:       template.SizeLimit,
+		Expiry:          int64(template.Expiry),
+		CommitDeadline:  int64(template.CommitDeadline),
+	}}
+}
+
+func (writer *orderWriter) addOrder(number ids.PieceNumber, node *fleet.Node) {
+	writer.template.Piece.Number, writer.template.KeyVersion = number, node.KeyVersion
+	writer.keys.SignOrder(node.ID, &writer.template)
+	orders := writer.orders
+	orders.PieceNumbers = append(orders.PieceNumbers, byte(number))
+	orders.Aliases = append(orders.Aliases, uint32(node.Alias))
+	orders.AddressVersions = append(orders.AddressVersions, node.AddressVersion)
+	orders.KeyVersions = append(orders.KeyVersions, uint32(node.KeyVersion))
+	orders.Macs = append(orders.Macs, writer.template.MAC[:]...)
+}
+
+func (server *Server) getControlTime() clustertime.Time {
+	return server.config.Groups.GetGroup(ids.ControlGroup).GetTime()
+}
+
+// newPutOrderWriter returns a writer whose orders expire when issued does.
+func (server *Server) newPutOrderWriter(issued ticket, scope scope) (orderWriter, error) {
+	layout, err := segment.NewLayout(int(issued.MaxSize))
+	if err != nil {
+		return orderWriter{}, newArgumentError("max_size is %d, expected at most %d", issued.MaxSize, ids.MaxSegmentSize)
+	}
+	return server.newOrderWriter(order.Order{
+		Action:         order.ActionPut,
+		Piece:          ids.PieceID{Segment: issued.ID},
+		SizeLimit:      uint32(layout.PieceLength),
+		Expiry:         server.getControlTime().Add(issued.Deadline.Sub(scope.group.GetTime())),
+		CommitDeadline: issued.Deadline,
+	}), nil
+}
+
+// describeSegment returns what a customer needs to download the segment.
+func (server *Server) describeSegment(view record.View) (*metadatapb.Segment, error) {
+	id, root, wrappedKey := view.GetID(), view.GetRoot(), view.GetWrappedKey()
+	if len(wrappedKey) != segment.WrappedKeySize {
+		return nil, fmt.Errorf("segment %s has a wrapped key of %d bytes, expected %d", id, len(wrappedKey), segment.WrappedKeySize)
+	}
+	key, err := server.keyWrapper.Unwrap(id, segment.WrappedKey(wrappedKey))
+	if err != nil {
+		return nil, fmt.Errorf("unwrap the key of segment %s: %w", id, err)
+	}
+	writer := server.newOrderWriter(order.Order{
+		Action:    order.ActionGet,
+		Piece:     ids.PieceID{Segment: id},
+		SizeLimit: view.GetPieceSize(),
+		Expiry:    server.getControlTime().Add(getOrderLifetime),
+	})
+	nodes := server.getView().Nodes
+	statuses := make([]byte, 0, ids.TotalPieces)
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		slot := view.GetSlot(number)
+		if node := nodes.GetNode(slot.Alias); node != nil {
+			writer.addOrder(number, node)
+			statuses = append(statuses, byte(getHolderStatus(slot, node.Facts)))
+		}
+	}
+	return &metadatapb.Segment{
+		SegmentId:      id[:],
+		Size:           view.GetPlaintextSize(),
+		ShareSize:      view.GetShareSize(),
+		PieceSize:      view.GetPieceSize(),
+		Root:           root[:],
+		SegmentKey:     key[:],
+		Orders:         writer.orders,
+		HolderStatuses: statuses,
+	}, nil
+}
+
+func getHolderStatus(slot record.Slot, facts fleet.Facts) metadatapb.HolderStatus {
+	switch {
+	case slot.Lost:
+		return metadatapb.HolderStatus_HOLDER_STATUS_LOST
+	case facts.IsHealthy():
+		return metadatapb.HolderStatus_HOLDER_STATUS_HEALTHY
+	case facts.IsReachable():
+		return metadatapb.HolderStatus_HOLDER_STATUS_RETRIEVABLE
+	default:
+		return metadatapb.HolderStatus_HOLDER_STATUS_OFFLINE
+	}
+}
