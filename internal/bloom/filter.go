@@ -87,7 +87,8 @@ func (filter *Filter) Contains(piece ids.PieceID) bool {
 
 // hashPiece returns the two values of double hashing.
 func (filter *Filter) hashPiece(piece ids.PieceID) (hash, step uint64) {
-	hash = mixBits(filter.seed ^ binary.BigEndian.Uint64(piece.Segment[:8]))
+	// The seed is mixed first, so that similar seeds do not give related filters.
+	hash = mixBits(mixBits(filter.seed) ^ binary.BigEndian.Uint64(piece.Segment[:8]))
 	hash = mixBits(hash ^ binary.BigEndian.Uint64(piece.Segment[8:]))
 	hash = mixBits(hash ^ uint64(piece.Number))
 	return hash, mixBits(hash)

@@ -229,7 +229,7 @@ func (store *Store) visitShard(shard *shardState, visit func(*entry)) {
 		visit(shard.index.getEntry(position))
 		if position%visitBatchLength == 0 {
 			store.mutex.Unlock()
-			store.mutex.Lock() //nolint:staticcheck // Releasing the mutex admits waiting readers.
+			store.mutex.Lock() // Releasing the mutex has admitted waiting readers.
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (n *node) runHeartbeats(ctx context.Context) error {
 			}
 		}
 		if ctx.Err() != nil {
-			return nil //nolint:nilerr // The shutdown caused err.
+			return nil
 		}
 		loop.publishResult(err)
 		current := n.session.Load()

@@ -94,7 +94,8 @@ func OpenStore(dataDirectory string, logger *slog.Logger) (*piecestore.Store, er
 
 func (n *node) serveRequests(ctx context.Context) error {
 	// The listener precedes the first heartbeat, because coordinators dial back.
-	listener, err := net.Listen("tcp", n.config.getListenAddress())
+	// The piece server closes idle connections itself, so it needs no TCP keep-alive.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.WithoutCancel(ctx), "tcp", n.config.getListenAddress())
 	if err != nil {
 		return fmt.Errorf("listen for piece requests: %w", err)
 	}

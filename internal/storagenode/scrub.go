@@ -18,8 +18,9 @@ const (
 	scrubStepsBetweenPasses = 24 * 60
 	minScrubStepBytes       = 16 << 20
 	// maxReportedPieces is the limit of one ReportDamagedPiecesRequest.
-	maxReportedPieces = 1024
-	reportTimeout     = 30 * time.Second
+	maxReportedPieces   = 1024
+	maxReportRetrySteps = 60
+	reportTimeout       = 30 * time.Second
 )
 
 // runScrub verifies the store in small steps and reports damage, until ctx ends.
@@ -28,7 +29,7 @@ func (n *node) runScrub(ctx context.Context) {
 	if err := readJSONFile(n.getPath(scrubFileName), &position); err != nil {
 		n.logger.Warn("restarting the scrub", "error", err)
 	}
-	var unreported []ids.PieceID
+	reporter := damageReporter{node: n}
 	idleSteps := 0
 	for sleepFor(ctx, cmp.Or(n.options.ScrubInterval, defaultScrubInterval)) {
 		if idleSteps > 0 {
@@ -40,10 +41,7 @@ func (n *node) runScrub(ctx context.Context) {
 		} else if position == (piecestore.ScrubPosition{}) {
 			idleSteps = scrubStepsBetweenPasses
 		}
-		if len(unreported) == 0 {
-			unreported = n.store.TakeDamagedPieces()
-		}
-		unreported = n.reportDamagedPieces(ctx, unreported)
+		reporter.reportStep(ctx)
 	}
 }
 
@@ -66,23 +64,43 @@ func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition
 	return writeJSONFile(n.getPath(scrubFileName), position)
 }
 
-// reportDamagedPieces returns the pieces that no coordinator has accepted.
-func (n *node) reportDamagedPieces(ctx context.Context, pieces []ids.PieceID) []ids.PieceID {
-	for len(pieces) > 0 {
-		batch := pieces[:min(len(pieces), maxReportedPieces)]
-		request := &nodepb.ReportDamagedPiecesRequest{}
-		for _, piece := range batch {
+// damageReporter keeps damaged pieces until a coordinator has accepted their report.
+type damageReporter struct {
+	node       *node
+	unreported []ids.PieceID
+	// retrySteps doubles after each failure, and remainingSteps counts it down.
+	retrySteps, remainingSteps int
+}
+
+// reportStep sends at most one request.
+func (reporter *damageReporter) reportStep(ctx context.Context) {
+	n := reporter.node
+	if reporter.remainingSteps > 0 {
+		reporter.remainingSteps--
+		return
+	}
+	if len(reporter.unreported) == 0 {
+		reporter.unreported = n.store.TakeDamagedPieces()
+	}
+	batch := reporter.unreported[:min(len(reporter.unreported), maxReportedPieces)]
+	request := &nodepb.ReportDamagedPiecesRequest{}
+	for _, piece := range batch {
+		// A repair may have rewritten the piece since the scrub.
+		if _, err := n.store.ReadPiece(piece); err != nil {
 			request.PieceIds = append(append(request.PieceIds, piece.Segment[:]...), byte(piece.Number))
 		}
+	}
+	if len(request.PieceIds) > 0 {
 		err := n.callOnce(ctx, n.session.Load(), reportTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
 			_, err := service.ReportDamagedPieces(ctx, request)
 			return err
 		})
 		if err != nil {
-			n.logger.Warn("cannot report damaged pieces; retrying", "piece_count", len(pieces), "error", err)
-			break
+			n.logger.Warn("cannot report damaged pieces; retrying", "piece_count", len(reporter.unreported), "error", err)
+			reporter.retrySteps = min(max(2*reporter.retrySteps, 1), maxReportRetrySteps)
+			reporter.remainingSteps = reporter.retrySteps
+			return
 		}
-		pieces = pieces[len(batch):]
 	}
-	return pieces
+	reporter.unreported, reporter.retrySteps = reporter.unreported[len(batch):], 0
 }
