@@ -29,6 +29,7 @@ type livenessLeader struct {
 	replica *replica
 	dial    dialback.Func
 	logger  *slog.Logger
+	hooks   *NodeHooks
 	// term is nil on a follower.
 	term atomic.Pointer[livenessTerm]
 }
@@ -113,6 +114,9 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 			})
 		}
 		outages.AddTransitions(update, view, state.GetNode, group.GetTime())
+		if isAllowed := leader.hooks.AllowsDisqualification; isAllowed != nil && !isAllowed() {
+			update.Disqualified = nil
+		}
 		if proto.Size(update) > 0 {
 			leader.proposeUpdate(ctx, update)
 		}

@@ -44,6 +44,8 @@ type NodeHooks struct {
 	StatusProviders []func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error
 	// MarkPiecesLost marks the slots of pieces lost where they name alias.
 	MarkPiecesLost func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error
+	// AllowsDisqualification suspends the disqualification of offline nodes while it is false.
+	AllowsDisqualification func() bool
 	// GetFilterGeneration changes when the node has new garbage collection filters.
 	GetFilterGeneration func(alias ids.NodeAlias) uint64
 }
@@ -51,7 +53,7 @@ type NodeHooks struct {
 // Server implements the services of packages controlpb and adminpb, and
 // nodepb.NodeService.
 type Server struct {
-	// NodeHooks may be set until the first request.
+	// NodeHooks may be set before Run and before the first request.
 	NodeHooks NodeHooks
 
 	config     Config
@@ -77,7 +79,7 @@ func New(config Config) *Server {
 	}
 	local := &replica{state: config.State, group: config.Groups.GetGroup(ids.ControlGroup), router: config.Router, createdAt: time.Now()}
 	leader := &livenessLeader{replica: local, dial: config.Dial, logger: config.Logger}
-	return &Server{
+	server := &Server{
 		config:     config,
 		replica:    local,
 		authorizer: newAuthorizer(local, config.MasterKey),
@@ -87,6 +89,8 @@ func New(config Config) *Server {
 		addresses:  newAddressVerifier(local, config.Dial),
 		deleter:    &bucketDeleter{replica: local, setSeal: config.SetSeal, shardCount: config.Groups.GetShardCount(), logger: config.Logger},
 	}
+	leader.hooks = &server.NodeHooks
+	return server
 }
 
 // GetAuthorizer returns the authorizer for the handlers of customer requests.
