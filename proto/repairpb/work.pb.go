@@ -454,14 +454,13 @@ func (x *LeaseSegmentsResponse) GetRecords() [][]byte {
 	return nil
 }
 
-// Traffic is the piece payload that one worker process has requested from and sent to
-// nodes for one shard. The totals are cumulative, so a retry counts nothing twice.
+// Traffic is the piece bytes that a worker has requested from and sent to nodes for one
+// lease. The totals are cumulative, so a retry counts nothing twice.
 type Traffic struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Identifies the totals. A worker starts a new stream for each lease.
-	LeaseId       uint64 `protobuf:"varint,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
-	BytesRead     uint64 `protobuf:"varint,2,opt,name=bytes_read,json=bytesRead,proto3" json:"bytes_read,omitempty"`
-	BytesWritten  uint64 `protobuf:"varint,3,opt,name=bytes_written,json=bytesWritten,proto3" json:"bytes_written,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeaseId       uint64                 `protobuf:"varint,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	BytesRead     uint64                 `protobuf:"varint,2,opt,name=bytes_read,json=bytesRead,proto3" json:"bytes_read,omitempty"`
+	BytesWritten  uint64                 `protobuf:"varint,3,opt,name=bytes_written,json=bytesWritten,proto3" json:"bytes_written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,8 +610,11 @@ type CommitResultsRequest struct {
 	Lease          *Traffic               `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,3,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
 	// The epoch of the view with which the worker chose slots and targets.
-	FleetEpoch    uint64           `protobuf:"varint,4,opt,name=fleet_epoch,json=fleetEpoch,proto3" json:"fleet_epoch,omitempty"`
-	Results       []*SegmentResult `protobuf:"bytes,5,rep,name=results,proto3" json:"results,omitempty"`
+	FleetEpoch uint64           `protobuf:"varint,4,opt,name=fleet_epoch,json=fleetEpoch,proto3" json:"fleet_epoch,omitempty"`
+	Results    []*SegmentResult `protobuf:"bytes,5,rep,name=results,proto3" json:"results,omitempty"`
+	// Segments that gain a piece count as repaired. It is not set for moves, nor for
+	// segments that gained a piece from an earlier partial result.
+	IsRepair      bool `protobuf:"varint,6,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +682,13 @@ func (x *CommitResultsRequest) GetResults() []*SegmentResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *CommitResultsRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
+	}
+	return false
 }
 
 type SegmentResult struct {
@@ -840,14 +849,15 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x12RenewLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\x06leases\x18\x02 \x03(\v2\x1a.nimbara.repair.v1.TrafficR\x06leases\"\x15\n" +
-	"\x13RenewLeasesResponse\"\xe4\x01\n" +
+	"\x13RenewLeasesResponse\"\x81\x02\n" +
 	"\x14CommitResultsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1a.nimbara.repair.v1.TrafficR\x05lease\x12'\n" +
 	"\x0fcommit_deadline\x18\x03 \x01(\x03R\x0ecommitDeadline\x12\x1f\n" +
 	"\vfleet_epoch\x18\x04 \x01(\x04R\n" +
 	"fleetEpoch\x12:\n" +
-	"\aresults\x18\x05 \x03(\v2 .nimbara.repair.v1.SegmentResultR\aresults\"\xb9\x01\n" +
+	"\aresults\x18\x05 \x03(\v2 .nimbara.repair.v1.SegmentResultR\aresults\x12\x1b\n" +
+	"\tis_repair\x18\x06 \x01(\bR\bisRepair\"\xb9\x01\n" +
 	"\rSegmentResult\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1d\n" +

@@ -2,15 +2,16 @@
 // leader's Allocator spaces the leases, and a worker's Pacer starts no transfer
 // without one.
 //
-// The transfers that start in any window of length W were leased in an interval of
-// at most W + LeasePeriod, and the Allocator leases at most
-// utilization * limit * (interval + maxCredit) bytes plus one lease in an interval.
-// For W = 10 s that is 98.9% of W * limit.
+// The transfers that start in any Window were leased in an interval of at most
+// Window + LeasePeriod, in which the Allocator leases at most Window * limit bytes.
+// The only exception is a single piece that is larger than that.
 package bandwidth
 
 import "time"
 
 const (
+	// Window is the interval over which the limit holds.
+	Window = 10 * time.Second
 	// LeasePeriod is the time within which the holder of a lease must start its transfers.
 	LeasePeriod = 250 * time.Millisecond
 	// leaseSpan is the size of a lease, as time at the limit.
@@ -20,21 +21,31 @@ const (
 	maxCredit = 100 * time.Millisecond
 	// utilization is the fraction of the limit that is leased.
 	utilization = 0.95
-	// minLeaseSize is one share, the smallest unit of a transfer.
-	minLeaseSize = 4096
 )
 
-// GetLeaseSize returns the largest byte count of one lease under limit.
+// GetLeaseSize returns the byte count that a lease under limit exceeds only if it is
+// for a single piece.
 func GetLeaseSize(limit int64) int64 {
-	return max(minLeaseSize, int64(float64(limit)*leaseSpan.Seconds()))
+	return int64(float64(limit) * leaseSpan.Seconds())
 }
 
-// Allocator is a token bucket that may go into debt by one lease. It has no clock
-// and is not safe for concurrent use.
+// Allocator is a token bucket that may go into debt by one lease, which spaces the
+// leases evenly, and a sliding window, which keeps a lease for a large piece from
+// exceeding the limit. It has no clock and is not safe for concurrent use.
 type Allocator struct {
 	// balance is in bytes at updatedAt.
 	balance   float64
 	updatedAt time.Time
+	// recent holds the leases of the last Window + LeasePeriod under recentLimit.
+	recent          []grant
+	recentByteCount int64
+	recentLimit     int64
+}
+
+type grant struct {
+	byteCount int64
+	// expiry is the time at which the grant leaves the sliding window.
+	expiry time.Time
 }
 
 // NewAllocator returns the Allocator of a leader whose term began at now. It leases
@@ -44,17 +55,31 @@ func NewAllocator(now time.Time) *Allocator {
 }
 
 // TryLease leases byteCount bytes under limit, in bytes per second, and returns 0,
-// or leases nothing and returns the time until it can succeed. limit must be positive.
+// or leases nothing and returns the time to wait before the next attempt. limit
+// must be positive.
 func (allocator *Allocator) TryLease(byteCount, limit int64, now time.Time) time.Duration {
 	if now.Before(allocator.updatedAt) {
 		return allocator.updatedAt.Sub(now)
+	}
+	if limit != allocator.recentLimit {
+		// Bytes that were leased under another limit do not count against this one.
+		*allocator = Allocator{updatedAt: now, recentLimit: limit}
 	}
 	rate := utilization * float64(limit)
 	allocator.balance = min(allocator.balance+rate*now.Sub(allocator.updatedAt).Seconds(), rate*maxCredit.Seconds())
 	allocator.updatedAt = now
 	if allocator.balance < 0 {
-		return time.Duration(-allocator.balance/rate*float64(time.Second)) + time.Microsecond
+		return time.Duration(min(-allocator.balance/rate, Window.Seconds())*float64(time.Second)) + time.Microsecond
+	}
+	for len(allocator.recent) > 0 && !now.Before(allocator.recent[0].expiry) {
+		allocator.recentByteCount -= allocator.recent[0].byteCount
+		allocator.recent = allocator.recent[1:]
+	}
+	if len(allocator.recent) > 0 && float64(allocator.recentByteCount+byteCount) > float64(limit)*Window.Seconds() {
+		return allocator.recent[0].expiry.Sub(now)
 	}
 	allocator.balance -= float64(byteCount)
+	allocator.recentByteCount += byteCount
+	allocator.recent = append(allocator.recent, grant{byteCount: byteCount, expiry: now.Add(Window + LeasePeriod)})
 	return 0
 }

@@ -17,7 +17,7 @@ type LeaseFunc func(ctx context.Context, byteCount int64) (expiry time.Time, err
 type waiter struct {
 	ctx       context.Context
 	byteCount int64
-	granted   chan struct{}
+	admit     func()
 }
 
 // Pacer admits the transfers of one worker in arrival order. It leases exactly the
@@ -37,29 +37,34 @@ func NewPacer(getLimit func() int64, lease LeaseFunc) *Pacer {
 	return &Pacer{getLimit: getLimit, lease: lease, arrived: make(chan struct{}, 1)}
 }
 
-// Wait returns nil when the caller may transfer byteCount bytes, which should not
-// exceed GetLeaseSize, and the error of ctx if that ends first.
-func (pacer *Pacer) Wait(ctx context.Context, byteCount int64) error {
+// Request calls admit when the caller may transfer byteCount bytes, which exceeds
+// GetLeaseSize only for a single piece. It may never call admit if ctx ends first.
+// admit must not block.
+func (pacer *Pacer) Request(ctx context.Context, byteCount int64, admit func()) {
 	if pacer.getLimit() == 0 {
-		return nil
+		admit()
+		return
 	}
-	granted := make(chan struct{})
 	pacer.mutex.Lock()
-	pacer.waiters = append(pacer.waiters, waiter{ctx: ctx, byteCount: byteCount, granted: granted})
+	pacer.waiters = append(pacer.waiters, waiter{ctx: ctx, byteCount: byteCount, admit: admit})
 	pacer.mutex.Unlock()
 	select {
 	case pacer.arrived <- struct{}{}:
 	default:
 	}
-	select {
-	case <-granted:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
-// Run serves Wait until ctx is canceled.
+// GetBacklog returns the bytes that wait for a lease.
+func (pacer *Pacer) GetBacklog() (byteCount int64) {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	for _, pending := range pacer.waiters {
+		byteCount += pending.byteCount
+	}
+	return byteCount
+}
+
+// Run serves Request until ctx is canceled.
 func (pacer *Pacer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		waiterCount, byteCount := pacer.selectWaiters()
@@ -81,7 +86,7 @@ func (pacer *Pacer) Run(ctx context.Context) {
 		}
 		pacer.mutex.Lock()
 		for _, admitted := range pacer.waiters[:waiterCount] {
-			close(admitted.granted)
+			admitted.admit()
 		}
 		pacer.waiters = slices.Delete(pacer.waiters, 0, waiterCount)
 		pacer.mutex.Unlock()

@@ -93,6 +93,9 @@ const (
 	ActionWait
 )
 
+// IsQueued reports whether a worker can execute action now.
+func (action Action) IsQueued() bool { return action == ActionRepair || action == ActionMove }
+
 // Policy holds the parameters of the decision.
 type Policy struct {
 	Threshold       int

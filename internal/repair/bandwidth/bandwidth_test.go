@@ -1,0 +1,110 @@
+package bandwidth
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// simulateLeases requests leases of leaseSize back to back, with a new Allocator every
+// termLength, and returns the times of the leases.
+func simulateLeases(limit, leaseSize int64, termLength, duration time.Duration, random *rand.Rand) (times []time.Duration) {
+	origin := time.Unix(1_000_000, 0)
+	allocator, termEnd := NewAllocator(origin), termLength
+	for now := time.Duration(0); now < duration; {
+		if now >= termEnd {
+			allocator, termEnd = NewAllocator(origin.Add(now)), now+termLength
+		}
+		delay := allocator.TryLease(leaseSize, limit, origin.Add(now))
+		if delay == 0 {
+			times = append(times, now)
+		}
+		roundTrip := time.Duration(1+random.IntN(10)) * time.Millisecond
+		now = min(now+delay+roundTrip, max(termEnd, now+roundTrip))
+	}
+	return times
+}
+
+// getPeakCount returns the most leases whose transfers can start in one Window.
+func getPeakCount(times []time.Duration) (peak int64) {
+	start := 0
+	for end := range times {
+		for times[end]-times[start] >= Window+LeasePeriod {
+			start++
+		}
+		peak = max(peak, int64(end-start+1))
+	}
+	return peak
+}
+
+func TestLimitHoldsInEveryWindow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		limit := rapid.Int64Range(1000, 1e10).Draw(t, "limit")
+		leaseSize, termLength := GetLeaseSize(limit), time.Duration(rapid.IntRange(500, 30_000).Draw(t, "termMilliseconds"))*time.Millisecond
+		if rapid.Bool().Draw(t, "hasLargePieces") {
+			leaseSize, termLength = rapid.Int64Range(leaseSize, 10*limit).Draw(t, "pieceSize"), time.Hour
+		}
+		times := simulateLeases(limit, leaseSize, termLength, time.Minute, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+		if peak := getPeakCount(times) * leaseSize; peak == 0 || peak > 10*limit {
+			t.Fatalf("peak is %d bytes in 10 s, expected 1 to %d", peak, 10*limit)
+		}
+	})
+}
+
+func TestLeasesUseMostOfTheLimit(t *testing.T) {
+	const limit, seconds = 1_000_000, 600
+	// The last piece is larger than a whole window.
+	for _, leaseSize := range []int64{GetLeaseSize(limit), limit / 2, 25 * limit} {
+		times := simulateLeases(limit, leaseSize, time.Hour, seconds*time.Second, rand.New(rand.NewPCG(1, 2)))
+		if fraction := float64(int64(len(times))*leaseSize) / (limit * seconds); fraction < 0.93 || fraction > 1 {
+			t.Errorf("leases of %d bytes use %.3f of the limit, expected 0.93 to 1", leaseSize, fraction)
+		}
+	}
+}
+
+func TestPacerAdmitsOnlyUnderValidLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, transferSize, transferCount = 100_000, 1000, 20
+		var limitSetting, leasedBytes, admittedBytes atomic.Int64
+		var isLeaseValid atomic.Bool
+		limitSetting.Store(limit)
+		pacer := NewPacer(limitSetting.Load, func(_ context.Context, byteCount int64) (time.Time, error) {
+			if byteCount > GetLeaseSize(limit) {
+				t.Errorf("lease has %d bytes, expected at most %d", byteCount, GetLeaseSize(limit))
+			}
+			if !isLeaseValid.Load() {
+				return time.Now(), nil
+			}
+			leasedBytes.Add(byteCount)
+			return time.Now().Add(LeasePeriod), nil
+		})
+		go pacer.Run(t.Context())
+		checkBytes := func(expectedLeased, expectedAdmitted int64) {
+			t.Helper()
+			time.Sleep(time.Second)
+			if leased, admitted := leasedBytes.Load(), admittedBytes.Load(); leased != expectedLeased || admitted != expectedAdmitted {
+				t.Fatalf("%d bytes are leased and %d admitted, expected %d and %d", leased, admitted, expectedLeased, expectedAdmitted)
+			}
+		}
+		admit := func() { admittedBytes.Add(transferSize) }
+		canceled, cancel := context.WithCancel(t.Context())
+		pacer.Request(canceled, transferSize, admit)
+		cancel()
+		for range transferCount {
+			pacer.Request(t.Context(), transferSize, admit)
+		}
+		checkBytes(0, 0)
+		isLeaseValid.Store(true)
+		checkBytes(transferCount*transferSize, transferCount*transferSize)
+
+		isLeaseValid.Store(false)
+		pacer.Request(t.Context(), transferSize, admit)
+		limitSetting.Store(0)
+		checkBytes(transferCount*transferSize, (transferCount+1)*transferSize)
+	})
+}

@@ -1,0 +1,166 @@
+package rebuild
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/repair/ranking"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// batch is the jobs of one plan.
+type batch struct {
+	worker *Worker
+	ctx    context.Context
+	cancel context.CancelFunc
+	jobs   []*job
+	// divisibleBytes is the planned size of the batch, or 0 if it has one segment.
+	divisibleBytes int64
+	isUrgent       bool
+}
+
+// run executes the batch. It calls notifyStarted, at least once, as soon as the batch
+// no longer waits for memory.
+func (current *batch) run(notifyStarted func()) {
+	defer notifyStarted()
+	defer current.close()
+	// A failed copy needs 15 times the memory, so it is rebuilt in a second pass.
+	for pending := current.jobs; len(pending) > 0; {
+		jobCount, memorySize := 0, int64(0)
+		for _, next := range pending {
+			if jobCount > 0 && memorySize+next.getMemorySize() > current.worker.MemoryLimit/2 {
+				break
+			}
+			jobCount++
+			memorySize += next.getMemorySize()
+		}
+		memorySize = min(memorySize, current.worker.MemoryLimit)
+		if current.worker.memory.Acquire(current.ctx, memorySize) != nil {
+			return
+		}
+		notifyStarted()
+		failedCopies := current.runJobs(pending[:jobCount])
+		current.worker.memory.Release(memorySize)
+		pending = append(pending[jobCount:], failedCopies...)
+	}
+}
+
+func (current *batch) close() {
+	current.cancel()
+	current.worker.leases.removeBatch(current)
+}
+
+// runJobs takes jobs through every stage, and returns the copies that must be rebuilt.
+func (current *batch) runJobs(jobs []*job) (failedCopies []*job) {
+	// Targets are selected first, so that a segment without any costs no read.
+	current.selectTargets(jobs)
+	var placed, unplaced []*job
+	for _, next := range jobs {
+		if next.dropUnplacedOutputs(); len(next.outputs) > 0 {
+			placed = append(placed, next)
+		} else {
+			unplaced = append(unplaced, next)
+		}
+	}
+	var writers sync.WaitGroup
+	writers.Go(func() { current.commitJobs(unplaced, nil) })
+	reader := newReadStage(current)
+	failed := reader.readJobs(placed, func(ready []*job) {
+		writers.Go(func() { current.writeJobs(ready) })
+	})
+	var unreadable []*job
+	for _, next := range failed {
+		if next.isCopy {
+			next.switchToRebuild()
+			failedCopies = append(failedCopies, next)
+		} else {
+			unreadable = append(unreadable, next)
+		}
+	}
+	current.commitJobs(unreadable, nil)
+	writers.Wait()
+	reader.releaseBuffers()
+	return failedCopies
+}
+
+func (current *batch) getPriority() piecerpc.Priority {
+	if current.isUrgent {
+		return piecerpc.Foreground
+	}
+	return piecerpc.Background
+}
+
+// runOnCores calls a function from newTask for each index below count. newTask is
+// called once for each goroutine.
+func (current *batch) runOnCores(count int, newTask func() func(index int)) {
+	cores := current.worker.backgroundCores
+	if current.isUrgent {
+		cores = current.worker.urgentCores
+	}
+	// Waking a thread costs about as much as rebuilding a small segment.
+	const minJobsPerGoroutine = 32
+	var nextIndex atomic.Int64
+	var tasks sync.WaitGroup
+	goroutineCount := count
+	if count > cap(cores) {
+		goroutineCount = min(cap(cores), max(count/minJobsPerGoroutine, cap(cores)/4, 1))
+	}
+	for range goroutineCount {
+		tasks.Go(func() {
+			cores <- struct{}{}
+			defer func() { <-cores }()
+			task := newTask()
+			for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
+				task(index)
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+// commitJobs sends the uncommitted changes of the jobs to their shards. The finished
+// jobs leave their leases; the unfinished ones stay.
+func (current *batch) commitJobs(finished, unfinished []*job) {
+	type requestKey struct {
+		lease    *lease
+		isRepair bool
+	}
+	view, _ := current.worker.Fleet.GetView()
+	requests := map[requestKey]*repairpb.CommitResultsRequest{}
+	addResult := func(source *job, isPartial bool) {
+		key := requestKey{source.lease, source.action == ranking.ActionRepair && !source.hasProgressed}
+		if requests[key] == nil {
+			requests[key] = &repairpb.CommitResultsRequest{
+				Shard: uint32(key.lease.shard), Lease: key.lease.getTraffic(), IsRepair: key.isRepair,
+				CommitDeadline: int64(key.lease.commitDeadline), FleetEpoch: uint64(view.Nodes.GetEpoch()),
+			}
+		}
+		id := source.record.GetID()
+		requests[key].Results = append(requests[key].Results, &repairpb.SegmentResult{
+			SegmentId: id[:], LostSlots: source.lostSlots, Replacements: source.replacements,
+			IsInconsistent: source.isInconsistent, IsPartial: isPartial,
+		})
+		source.hasProgressed = source.hasProgressed || len(source.replacements) > 0
+		source.lostSlots, source.replacements = nil, nil
+	}
+	for _, source := range finished {
+		addResult(source, false)
+	}
+	for _, source := range unfinished {
+		if len(source.replacements) > 0 {
+			addResult(source, true)
+		}
+	}
+	var calls sync.WaitGroup
+	for _, request := range requests {
+		calls.Go(func() {
+			// After a failure the lease expires and the segments are leased again.
+			if _, err := current.worker.Coordinator.CommitResults(current.ctx, request); err != nil && current.ctx.Err() == nil {
+				current.worker.Logger.Warn("cannot commit repair results", "shard", request.Shard, "segment_count", len(request.Results), "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}

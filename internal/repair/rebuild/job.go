@@ -1,0 +1,174 @@
+package rebuild
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/merkle"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/repair/ranking"
+	"github.com/nimbara/nimbara/internal/repair/workwire"
+	"github.com/nimbara/nimbara/internal/segment"
+)
+
+// pieceOverhead is the memory of one piece besides its data: its path, its order and
+// the structures that refer to it.
+const pieceOverhead = merkle.PathSize + 256
+
+// readState is the progress of reading one slot.
+type readState uint8
+
+const (
+	readNotTried readState = iota
+	readPending
+	// readStraggling is pending, but another source is asked as well.
+	readStraggling
+	// readReceived pieces are in job.inputs and may be unverified.
+	readReceived
+	readFailed
+	// readLost means that the holder lacks the piece or returned a corrupt one.
+	readLost
+)
+
+// output is one slot to replace.
+type output struct {
+	segment.Piece
+	// target is the node of the next put, or nil if one must be selected.
+	target   *fleet.Node
+	isStored bool
+}
+
+// job is the work on one segment. One goroutine uses it at a time.
+type job struct {
+	lease  *lease
+	record record.View
+	layout segment.Layout
+	action ranking.Action
+	// isCopy means that every output is read from its holder instead of rebuilt.
+	isCopy   bool
+	isUrgent bool
+	// isReading is cleared when the job leaves the read stage. Only that stage uses it.
+	isReading bool
+
+	readStates [ids.TotalPieces]readState
+	inputs     []segment.Piece
+	outputs    []output
+	// triedTargets holds every node that was sent a piece, and storedTargets those
+	// that returned a receipt.
+	triedTargets, storedTargets []ids.NodeAlias
+
+	// The changes that have not been committed, encoded by workwire.
+	lostSlots, replacements []byte
+	isInconsistent          bool
+	// hasProgressed is set once replacements have been committed.
+	hasProgressed bool
+}
+
+// newJob lists the slots to replace. A job without outputs only ends its lease.
+func newJob(held *lease, stored record.View, assessor *ranking.Assessor) *job {
+	counts, action := assessor.AssessSegment(stored)
+	created := &job{
+		lease: held, record: stored, action: action,
+		isUrgent: action == ranking.ActionRepair && assessor.IsUrgent(counts.Health),
+	}
+	var err error
+	created.layout, err = segment.NewLayout(int(stored.GetPlaintextSize()))
+	if err != nil || created.layout.PieceLength != int(stored.GetPieceSize()) || created.layout.ShareSize != int(stored.GetShareSize()) {
+		// Reading with a wrong geometry would blame every holder.
+		return created
+	}
+	if !action.IsQueued() {
+		return created
+	}
+	nodes := assessor.GetView().Nodes
+	created.isCopy = action == ranking.ActionMove
+	created.outputs = make([]output, 0, ids.TotalPieces-counts.Health)
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		slot := stored.GetSlot(number)
+		facts := nodes.GetFacts(slot.Alias)
+		if slot.IsHealthy(nodes) || (action == ranking.ActionMove && !ranking.IsExitInProgress(facts)) {
+			continue
+		}
+		created.outputs = append(created.outputs, output{Piece: segment.Piece{Number: number}})
+		created.isCopy = created.isCopy && !slot.Lost && facts.IsReachable()
+	}
+	slices.SortStableFunc(created.outputs, func(left, right output) int {
+		return cmp.Compare(getReplacementOrder(stored.GetSlot(left.Number), nodes), getReplacementOrder(stored.GetSlot(right.Number), nodes))
+	})
+	return created
+}
+
+// getReplacementOrder decides which slots are replaced if targets are too few: those
+// that block an exit, then those without a usable piece, and last those whose holder
+// may become healthy again.
+func getReplacementOrder(slot record.Slot, nodes *fleet.Table) int {
+	switch facts := nodes.GetFacts(slot.Alias); {
+	case ranking.IsExitInProgress(facts):
+		return 0
+	case slot.IsEmpty() || slot.Lost || facts.IsFinal():
+		return 1
+	default:
+		return 2
+	}
+}
+
+func (current *job) getMemorySize() int64 {
+	pieceCount := len(current.outputs)
+	if !current.isCopy && pieceCount > 0 {
+		pieceCount += ids.RequiredPieces
+	}
+	return int64(pieceCount) * int64(current.layout.PieceLength+pieceOverhead)
+}
+
+func (current *job) getPieceID(number ids.PieceNumber) ids.PieceID {
+	return ids.PieceID{Segment: current.record.GetID(), Number: number}
+}
+
+func (current *job) getExpectedSlot(number ids.PieceNumber) workwire.Slot {
+	slot := current.record.GetSlot(number)
+	return workwire.Slot{Number: number, Alias: slot.Alias, Generation: slot.Generation}
+}
+
+func (current *job) findOutput(number ids.PieceNumber) *output {
+	for index := range current.outputs {
+		if current.outputs[index].Number == number {
+			return &current.outputs[index]
+		}
+	}
+	return nil
+}
+
+// markLost records that the holder of number lacks a valid copy, and adds the slot to
+// the outputs.
+func (current *job) markLost(number ids.PieceNumber) {
+	current.readStates[number] = readLost
+	if !current.record.GetSlot(number).Lost {
+		current.lostSlots = workwire.AppendSlot(current.lostSlots, current.getExpectedSlot(number))
+	}
+	if current.findOutput(number) == nil {
+		current.outputs = append(current.outputs, output{Piece: segment.Piece{Number: number}})
+	}
+}
+
+// getRequiredInputCount returns the number of verified inputs that the job needs.
+func (current *job) getRequiredInputCount() int {
+	if current.isCopy {
+		return len(current.outputs)
+	}
+	return ids.RequiredPieces
+}
+
+// switchToRebuild prepares a failed copy for another read stage.
+func (current *job) switchToRebuild() {
+	current.isCopy, current.inputs = false, nil
+	for number, state := range current.readStates {
+		if state == readReceived {
+			current.readStates[number] = readNotTried
+		}
+	}
+	for index := range current.outputs {
+		current.outputs[index].target = nil
+	}
+}

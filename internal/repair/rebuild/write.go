@@ -1,0 +1,125 @@
+package rebuild
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/repair/workwire"
+)
+
+const (
+	// minReplaceDelay is above the fsync latency of a busy disk.
+	minReplaceDelay = time.Second
+	// maxPutRounds bounds the targets that one piece is sent to.
+	maxPutRounds = 4
+)
+
+// writeStage stores the outputs of jobs.
+type writeStage struct{ batch *batch }
+
+// writeJobs stores and commits the outputs of jobs. It commits after each round, so
+// a stalled target delays only the pieces that were sent to it.
+func (current *batch) writeJobs(pending []*job) {
+	stage := writeStage{current}
+	puts := newExchange(current, stage, minReplaceDelay)
+	defer puts.close()
+	for roundCount := 0; len(pending) > 0; {
+		var transfers []*transfer
+		if roundCount < maxPutRounds {
+			current.selectTargets(pending)
+			if transfers = stage.planPuts(pending); len(transfers) > 0 {
+				roundCount++
+			}
+		}
+		if !puts.runRound(transfers) {
+			current.commitJobs(pending, nil)
+			return
+		}
+		var finished, unfinished []*job
+		for _, next := range pending {
+			if slices.ContainsFunc(next.outputs, func(piece output) bool { return !piece.isStored }) {
+				unfinished = append(unfinished, next)
+			} else {
+				finished = append(finished, next)
+			}
+		}
+		current.commitJobs(finished, unfinished)
+		pending = unfinished
+	}
+}
+
+func (stage writeStage) planPuts(jobs []*job) []*transfer {
+	view, _ := stage.batch.worker.Fleet.GetView()
+	plan := newTransferPlan(view.Nodes, stage.batch.worker.getBandwidthLimit())
+	for _, next := range jobs {
+		next.triedTargets = slices.Grow(next.triedTargets, len(next.outputs))
+		next.storedTargets = slices.Grow(next.storedTargets, len(next.outputs))
+		next.replacements = slices.Grow(next.replacements, len(next.outputs)*workwire.ReplacementSize)
+		for index := range next.outputs {
+			if piece := &next.outputs[index]; piece.target != nil {
+				plan.addPiece(piece.target, pieceRef{job: next, number: piece.Number, output: piece})
+				next.triedTargets = append(next.triedTargets, piece.target.Alias)
+				piece.target = nil
+			}
+		}
+	}
+	return plan.transfers
+}
+
+func (stage writeStage) prepareCall(next *transfer) {
+	worker := stage.batch.worker
+	key, expiry := worker.Keys.GetKey(next.node.ID, next.node.KeyVersion), worker.GetControlTime().Add(orderLifetime)
+	next.call.Puts = make([]piecerpc.PutItem, len(next.pieces))
+	for index, piece := range next.pieces {
+		stored := piece.job.record
+		item := &next.call.Puts[index]
+		*item = piecerpc.PutItem{
+			Order: order.Order{
+				Action: order.ActionPut, Piece: piece.job.getPieceID(piece.number), SizeLimit: stored.GetPieceSize(),
+				Expiry: expiry, CommitDeadline: piece.job.lease.commitDeadline, KeyVersion: next.node.KeyVersion,
+			},
+			Root: stored.GetRoot(), ShareSize: stored.GetShareSize(), Path: piece.output.Path, Data: piece.output.Data,
+		}
+		key.SignOrder(&item.Order)
+		piece.job.lease.bytesWritten.Add(uint64(stored.GetPieceSize()))
+	}
+}
+
+// handleStraggler has nothing to record: every output that is not stored at the end
+// of a round gets another target.
+func (writeStage) handleStraggler(*transfer) {}
+
+func (stage writeStage) handleCompletion(completed *transfer) {
+	if completed.call.Err != nil {
+		return
+	}
+	key := stage.batch.worker.Keys.GetKey(completed.node.ID, completed.node.KeyVersion)
+	hasFailure := false
+	for index, piece := range completed.pieces {
+		item, result := &completed.call.Puts[index], &completed.call.PutResults[index]
+		// The coordinator verifies the receipt too. Checking it here gives the piece
+		// another target instead of leaving its slot unhealthy.
+		expected := order.Receipt{
+			Node: completed.node.ID, Piece: item.Order.Piece, Root: item.Root, Length: item.Order.SizeLimit, ShareSize: item.ShareSize,
+			CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion, MAC: result.Receipt.MAC,
+		}
+		if result.Status != piecerpc.StatusOK || !key.VerifyReceipt(&expected) {
+			hasFailure = true
+			continue
+		}
+		if piece.output.isStored {
+			continue
+		}
+		piece.output.isStored = true
+		piece.job.storedTargets = append(piece.job.storedTargets, completed.node.Alias)
+		piece.job.replacements = workwire.AppendReplacement(piece.job.replacements, workwire.Replacement{
+			Slot: piece.job.getExpectedSlot(piece.number), Target: completed.node.Alias, KeyVersion: expected.KeyVersion, MAC: expected.MAC,
+		})
+	}
+	if hasFailure {
+		stage.batch.worker.avoided.addNode(completed.node.Alias)
+	}
+	completed.call.Release()
+}
