@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+)
+
+// maxConcurrentCopies is well below the client's 30 download windows. A copy holds
+// download memory while it waits for upload memory and the reverse, so copies
+// that could take all windows would deadlock.
+const maxConcurrentCopies = 8
+
+type copySource struct {
+	objectName
+	conditions readConditions
+	// rangeHeader is empty for the whole object.
+	rangeHeader string
+}
+
+func (request *request) parseCopySource(header, expectedOwner string, conditions readConditions) (copySource, error) {
+	if expectedOwner != "" && expectedOwner != request.getOwnerID() {
+		return copySource{}, errAccessDenied
+	}
+	bucket, key, versionID, err := backend.ParseCopySource(header)
+	return copySource{objectName: newObjectName(&bucket, &key), conditions: conditions}, cmp.Or(err, checkVersionID(versionID))
+}
+
+func (source copySource) checkConditions(object client.Object) error {
+	err := source.conditions.evaluate(object)
+	if errors.Is(err, errNotModified) {
+		return s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	}
+	return err
+}
+
+// readSource calls consume with the bytes of source.
+func (cluster *clusterBackend) readSource(request *request, source copySource, consume func(reader *client.Reader) error) error {
+	options := client.GetOptions{Check: func(object client.Object) error {
+		offset, length, err := backend.ParseCopySourceRange(object.Size, source.rangeHeader)
+		if err == nil && min(length, object.Size-offset) > objectlimit.MaxPartSize {
+			err = s3err.GetCopySourceObjectTooLargeErr(objectlimit.MaxPartSize)
+		}
+		return cmp.Or(source.checkConditions(object), err)
+	}}
+	if source.rangeHeader != "" {
+		offset, length, err := backend.ParseCopySourceRange(math.MaxInt64-1, source.rangeHeader)
+		if err != nil {
+			return err
+		}
+		options.Range = &client.Range{Offset: offset, Length: length}
+	}
+	if err := cluster.copySlots.Acquire(request.ctx, 1); err != nil {
+		return err
+	}
+	defer cluster.copySlots.Release(1)
+	reader, err := request.getClient().Get(request.ctx, source.bucket, source.key, options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return consume(reader)
+}
+
+func (cluster *clusterBackend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
+	request, destination := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	source, sourceError := request.parseCopySource(*input.CopySource, *input.ExpectedSourceBucketOwner,
+		readConditions{input.CopySourceIfMatch, input.CopySourceIfNoneMatch, input.CopySourceIfModifiedSince, input.CopySourceIfUnmodifiedSince})
+	attributes, attributeError := request.parseAttributes(input.Metadata)
+	conditions, conditionError := request.getWriteConditions()
+	if err := cmp.Or(sourceError, attributeError, conditionError); err != nil {
+		return output, err
+	}
+	changes := client.UpdateOptions{
+		Attributes:      attributes,
+		ReplaceMetadata: input.MetadataDirective == types.MetadataDirectiveReplace,
+		ReplaceTags:     input.TaggingDirective == types.TaggingDirectiveReplace,
+		Checksum:        client.Checksum{Algorithm: strings.ToUpper(string(input.ChecksumAlgorithm))},
+		Conditions:      conditions,
+	}
+	var object client.Object
+	if source.objectName == destination {
+		object, err = cluster.updateInPlace(request, source, changes)
+	} else {
+		object, err = cluster.copyToOtherKey(request, source, destination, changes)
+	}
+	if err != nil {
+		return output, request.convertError(err)
+	}
+	output.CopyObjectResult = &s3response.CopyObjectResult{
+		ETag: quoteETag(object.ETag), LastModified: &object.ModifiedAt, ChecksumType: types.ChecksumType(object.Checksum.Type),
+	}
+	setChecksumField(output.CopyObjectResult, object.Checksum)
+	return output, nil
+}
+
+// copyToOtherKey uploads the bytes again, because an object's segments live in its key's shard.
+func (cluster *clusterBackend) copyToOtherKey(request *request, source copySource, destination objectName, changes client.UpdateOptions) (object client.Object, err error) {
+	err = cluster.readSource(request, source, func(reader *client.Reader) error {
+		attributes := reader.Object.Attributes
+		if changes.ReplaceMetadata {
+			attributes.ContentHeaders, attributes.UserMetadata = changes.Attributes.ContentHeaders, changes.Attributes.UserMetadata
+		}
+		if changes.ReplaceTags {
+			attributes.Tags = changes.Attributes.Tags
+		}
+		body, err := newDigestReader(reader, client.Checksum{Algorithm: cmp.Or(changes.Checksum.Algorithm, reader.Object.Checksum.Algorithm)}, "")
+		if err == nil {
+			object, err = request.putObject(destination, body, reader.Length, attributes, changes.Conditions)
+		}
+		return err
+	})
+	return object, err
+}
+
+// updateInPlace stores no piece. It reads the object only for a new checksum.
+func (cluster *clusterBackend) updateInPlace(request *request, source copySource, changes client.UpdateOptions) (object client.Object, err error) {
+	switch {
+	case changes.Checksum.Algorithm != "":
+		err = cluster.readSource(request, source, func(reader *client.Reader) error {
+			body, err := newDigestReader(reader, changes.Checksum, "")
+			if err == nil {
+				_, err = io.Copy(io.Discard, body)
+				_, changes.Checksum = body.getDigests()
+				changes.Conditions.IfVersion = reader.Object.Version
+			}
+			return err
+		})
+	case !changes.ReplaceMetadata:
+		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	case source.conditions != readConditions{}:
+		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
+			changes.Conditions.IfVersion, err = object.Version, source.checkConditions(object)
+		}
+	}
+	if err != nil {
+		return client.Object{}, err
+	}
+	return request.getClient().Update(request.ctx, source.bucket, source.key, changes)
+}
+
+func (cluster *clusterBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (output s3response.CopyPartResult, err error) {
+	request := getRequest(ctx)
+	source, err := request.parseCopySource(*input.CopySource, *input.ExpectedSourceBucketOwner,
+		readConditions{input.CopySourceIfMatch, input.CopySourceIfNoneMatch, input.CopySourceIfModifiedSince, input.CopySourceIfUnmodifiedSince})
+	if err != nil {
+		return output, err
+	}
+	source.rangeHeader = *input.CopySourceRange
+	name := newUploadName(input.Bucket, input.Key, input.UploadId)
+	upload, err := request.getUpload(name)
+	if err != nil {
+		return output, request.convertError(err)
+	}
+	var part client.Part
+	err = cluster.readSource(request, source, func(reader *client.Reader) error {
+		body, err := newDigestReader(reader, client.Checksum{Algorithm: upload.Checksum.Algorithm}, "")
+		if err == nil {
+			part, err = request.putPart(name, int(*input.PartNumber), body, reader.Length)
+		}
+		return err
+	})
+	output = s3response.CopyPartResult{ETag: quoteETag(part.ETag), LastModified: part.ModifiedAt}
+	setChecksumField(&output, part.Checksum)
+	return output, request.convertError(err)
+}

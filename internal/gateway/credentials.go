@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/versity/versitygw/auth"
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const (
+	// credentialTTL does not delay a revocation: a key's secret never changes, and
+	// coordinators authenticate every call.
+	credentialTTL = time.Minute
+	// maxCachedCredentials is two keys for each of 60,000 customers.
+	maxCachedCredentials   = 1 << 17
+	credentialFetchTimeout = 15 * time.Second
+	maxAccessKeySize       = 128
+)
+
+type credentialFetcher func(ctx context.Context, accessKey string) (*controlpb.GetCredentialResponse, error)
+
+func newCredentialFetcher(coordinators *router.Router) credentialFetcher {
+	return func(ctx context.Context, accessKey string) (*controlpb.GetCredentialResponse, error) {
+		return router.CallAny(ctx, coordinators, func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.GetCredentialResponse, error) {
+			return controlpb.NewCredentialsClient(connection).GetCredential(ctx, &controlpb.GetCredentialRequest{AccessKey: accessKey})
+		})
+	}
+}
+
+// credentialCache is the auth.IAMService. It only looks keys up.
+type credentialCache struct {
+	auth.IAMServiceSingle
+	ctx     context.Context
+	fetch   credentialFetcher
+	logger  *slog.Logger
+	fetches singleflight.Group
+
+	mutex   sync.RWMutex
+	entries map[string]cachedCredential
+}
+
+type cachedCredential struct {
+	account auth.Account
+	expiry  time.Time
+}
+
+func newCredentialCache(ctx context.Context, fetch credentialFetcher, logger *slog.Logger) *credentialCache {
+	return &credentialCache{ctx: ctx, fetch: fetch, logger: logger, entries: make(map[string]cachedCredential)}
+}
+
+// GetUserAccount returns the secret of accessKey. UserID is the account ID. Every
+// account has auth.RoleAdmin, which turns off versitygw's own ACL and policy
+// evaluation; its admin API is not mounted.
+func (cache *credentialCache) GetUserAccount(accessKey string) (auth.Account, error) {
+	cache.mutex.RLock()
+	entry, found := cache.entries[accessKey]
+	cache.mutex.RUnlock()
+	if found && time.Now().Before(entry.expiry) {
+		return entry.account, nil
+	}
+	if len(accessKey) > maxAccessKeySize || !utf8.ValidString(accessKey) {
+		return auth.Account{}, auth.ErrNoSuchUser
+	}
+	accessKey = strings.Clone(accessKey)
+	account, err, _ := cache.fetches.Do(accessKey, func() (any, error) { return cache.refresh(accessKey) })
+	return account.(auth.Account), err
+}
+
+func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
+	ctx, cancel := context.WithTimeout(cache.ctx, credentialFetchTimeout)
+	defer cancel()
+	response, err := cache.fetch(ctx, accessKey)
+	if errors.Is(err, rpcerror.ErrUnauthenticated) {
+		return auth.Account{}, auth.ErrNoSuchUser
+	}
+	if err != nil {
+		cache.logger.Warn("access key lookup failed", "error", err)
+		return auth.Account{}, errServiceUnavailable
+	}
+	account := auth.Account{Access: accessKey, Secret: response.GetSecretKey(), Role: auth.RoleAdmin, UserID: int(response.GetAccountId())}
+
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for victim := range cache.entries {
+		if len(cache.entries) < maxCachedCredentials {
+			break
+		}
+		delete(cache.entries, victim)
+	}
+	cache.entries[accessKey] = cachedCredential{account: account, expiry: time.Now().Add(credentialTTL)}
+	return account, nil
+}

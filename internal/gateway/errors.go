@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/nimbara/nimbara/client"
+)
+
+var (
+	errServiceUnavailable = newAPIError(http.StatusServiceUnavailable, "ServiceUnavailable",
+		"Too few coordinators or storage nodes are reachable. Retry the request.")
+	errRequestTimeout = newAPIError(http.StatusBadRequest, "RequestTimeout", "The request body made no progress within the timeout.")
+	errIncompleteBody = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	errAccessDenied   = s3err.GetAPIError(s3err.ErrAccessDenied)
+	errSlowDown       = s3err.GetAPIError(s3err.ErrSlowDown)
+)
+
+// errorMappings is searched in order, so specific errors precede general ones.
+var errorMappings = []struct {
+	cause    error
+	response s3err.APIError
+}{
+	{client.ErrUnavailable, errServiceUnavailable},
+	{client.ErrClosed, errServiceUnavailable},
+	{context.DeadlineExceeded, errServiceUnavailable},
+	{context.Canceled, errServiceUnavailable},
+	{client.ErrObjectNotFound, s3err.GetAPIError(s3err.ErrNoSuchKey)},
+	{client.ErrBucketNotFound, s3err.GetAPIError(s3err.ErrNoSuchBucket)},
+	{client.ErrUploadNotFound, s3err.GetAPIError(s3err.ErrNoSuchUpload)},
+	{client.ErrBucketExists, s3err.GetAPIError(s3err.ErrBucketAlreadyExists)},
+	{client.ErrBucketAlreadyOwned, s3err.GetAPIError(s3err.ErrBucketAlreadyOwnedByYou)},
+	{client.ErrBucketNotEmpty, s3err.GetAPIError(s3err.ErrBucketNotEmpty)},
+	{client.ErrInvalidBucketName, s3err.GetAPIError(s3err.ErrInvalidBucketName)},
+	{client.ErrTooManyBuckets, newAPIError(http.StatusBadRequest, "TooManyBuckets", "The account has reached its bucket limit.")},
+	{client.ErrPreconditionFailed, s3err.GetAPIError(s3err.ErrPreconditionFailed)},
+	{client.ErrObjectTooLarge, s3err.GetAPIError(s3err.ErrEntityTooLarge)},
+	{client.ErrKeyTooLong, s3err.GetAPIError(s3err.ErrKeyTooLong)},
+	{client.ErrMetadataTooLarge, s3err.GetAPIError(s3err.ErrMetadataTooLarge)},
+	{client.ErrInvalidTags, newAPIError(http.StatusBadRequest, "InvalidTag", "The tags exceed a count or length limit.")},
+	{client.ErrInvalidRange, s3err.GetAPIError(s3err.ErrInvalidRange)},
+	{client.ErrBodySize, errIncompleteBody},
+	{client.ErrInvalidPart, s3err.GetAPIError(s3err.ErrInvalidPart)},
+	{client.ErrInvalidPartOrder, s3err.GetAPIError(s3err.ErrInvalidPartOrder)},
+	{client.ErrPartTooSmall, s3err.GetAPIError(s3err.ErrEntityTooSmall)},
+	{client.ErrPartNumberOutOfRange, s3err.GetAPIError(s3err.ErrInvalidPartNumberRange)},
+	{client.ErrSizeMismatch, newAPIError(http.StatusBadRequest, "InvalidRequest", "x-amz-mp-object-size differs from the total size of the parts.")},
+	{client.ErrAccountSuspended, newAPIError(http.StatusForbidden, "AccountProblem", "The account is suspended.")},
+	{client.ErrQuotaExceeded, s3err.GetAPIError(s3err.ErrQuotaExceeded)},
+	{client.ErrRateLimited, errSlowDown},
+	{client.ErrResourceExhausted, errSlowDown},
+	{client.ErrUnauthenticated, s3err.GetAPIError(s3err.ErrInvalidAccessKeyID)},
+	{client.ErrPermissionDenied, errAccessDenied},
+}
+
+func newAPIError(status int, code, description string) s3err.APIError {
+	return s3err.APIError{Code: code, Description: description, HTTPStatusCode: status}
+}
+
+func newNotImplementedError(format string, arguments ...any) s3err.APIError {
+	return newAPIError(http.StatusNotImplemented, "NotImplemented", fmt.Sprintf(format, arguments...)+" is not supported.")
+}
+
+// convertError returns the unwrapped S3 error that versitygw requires, or nil for nil.
+func (request *request) convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	converted := findS3Error(err)
+	if converted.StatusCode() >= http.StatusInternalServerError && request.failure == nil {
+		request.failure = err
+	}
+	return converted
+}
+
+func findS3Error(err error) s3err.S3Error {
+	if converted, found := errors.AsType[s3err.S3Error](err); found {
+		return converted
+	}
+	for _, mapping := range errorMappings {
+		if errors.Is(err, mapping.cause) {
+			return mapping.response
+		}
+	}
+	if errors.Is(err, client.ErrInvalidArgument) {
+		return newAPIError(http.StatusBadRequest, "InvalidArgument", err.Error())
+	}
+	return s3err.GetAPIError(s3err.ErrInternalError)
+}

@@ -1,0 +1,171 @@
+// Package gateway serves the S3 API over the Go client.
+//
+// versitygw parses requests, verifies SigV4 and formats responses; this package
+// is its backend. The gateway keeps no state and makes no authorization decision:
+// it calls the coordinators with the access key that signed the request.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"reflect"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/middlewares"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/router"
+)
+
+const (
+	// defaultMaxConnections fits in the quarter of 20,000 descriptors that the
+	// connections to storage nodes leave.
+	defaultMaxConnections = 4096
+	defaultStallTimeout   = 30 * time.Second
+	// idleTimeout is above the keep-alive time of the AWS SDKs, so clients close first.
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 10 * time.Second
+	// writeBufferSize lets the headers and a small object share one write.
+	writeBufferSize = 32 << 10
+)
+
+// Config configures Run. Address and Client are required.
+type Config struct {
+	// Address is the HOST:PORT to listen on.
+	Address string
+	// Certificate enables HTTPS.
+	Certificate *tls.Certificate
+	// Region is the region name in signatures. It defaults to config.DefaultRegion.
+	Region string
+	// Domain enables virtual-hosted requests to BUCKET.Domain.
+	Domain string
+	// Client must have a gateway certificate. Its Credentials are not used.
+	Client client.Options
+	// MaxConnections limits S3 connections, and defaults to 4,096.
+	MaxConnections int
+	// StallTimeout closes a connection whose request or response makes no
+	// progress. It defaults to 30 s.
+	StallTimeout time.Duration
+	Logger       *slog.Logger
+	// OnListen, if set, receives the bound address before requests are served.
+	OnListen func(address net.Addr)
+}
+
+// NewConfig converts a gateway's configuration file.
+func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
+	converted := Config{
+		Address: file.Listen, Region: file.Region, Domain: file.Domain, Logger: logger,
+		Client: client.Options{Coordinators: file.Coordinators, AuthorityPEM: file.AuthorityPEM, Certificate: file.Certificate, Logger: logger},
+	}
+	if file.TLSCertificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(file.TLSCertificateFile, file.TLSKeyFile)
+		if err != nil {
+			return Config{}, fmt.Errorf("load HTTPS certificate %s: %w", file.TLSCertificateFile, err)
+		}
+		converted.Certificate = &certificate
+	}
+	return converted, nil
+}
+
+// Run serves until ctx ends, then gives active requests shutdownTimeout to finish.
+func Run(ctx context.Context, settings Config) error {
+	settings.Region = cmp.Or(settings.Region, config.DefaultRegion)
+	settings.MaxConnections = cmp.Or(settings.MaxConnections, defaultMaxConnections)
+	settings.StallTimeout = cmp.Or(settings.StallTimeout, defaultStallTimeout)
+	settings.Logger = cmp.Or(settings.Logger, slog.New(slog.DiscardHandler))
+
+	clientTLS, err := pki.NewClientTLS(settings.Client.AuthorityPEM, settings.Client.Certificate)
+	if err != nil {
+		return fmt.Errorf("start gateway: %w", err)
+	}
+	coordinators, err := router.New(router.Config{Addresses: settings.Client.Coordinators, TLS: clientTLS})
+	if err != nil {
+		return fmt.Errorf("start gateway: %w", err)
+	}
+	defer coordinators.Close()
+	cluster, err := client.New(settings.Client)
+	if err != nil {
+		return fmt.Errorf("start gateway: %w", err)
+	}
+	defer cluster.Close()
+
+	// Requests outlive ctx during the graceful shutdown.
+	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRequests()
+	app, err := newApp(settings,
+		newRequestFilter(requestContext, cluster, settings),
+		newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger))
+	if err != nil {
+		return fmt.Errorf("start gateway: %w", err)
+	}
+	return serve(ctx, app, settings)
+}
+
+func newApp(settings Config, filter *requestFilter, credentials *credentialCache) (*fiber.App, error) {
+	options := []s3api.Option{
+		s3api.WithQuiet(),
+		s3api.WithKeepAlive(),
+		s3api.WithConcurrencyLimiter(settings.MaxConnections, settings.MaxConnections),
+		s3api.WithHostStyle(settings.Domain),
+		s3api.WithMiddleware("/", filter.handle),
+	}
+	// versitygw requires a root key. Nobody knows this one, nor does any coordinator.
+	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
+	frontEnd, err := s3api.New(newBackend(), root, settings.Region, credentials, nil, nil, nil, operationRecorder{}, options...)
+	if err != nil {
+		return nil, err
+	}
+	// versitygw has no option for timeouts, a listener or a certificate, and no
+	// accessor for its HTTP server.
+	field := reflect.ValueOf(frontEnd).Elem().FieldByName("app")
+	if !field.IsValid() || field.Type() != reflect.TypeFor[*fiber.App]() {
+		return nil, errors.New("s3api.S3ApiServer has no field app of type *fiber.App")
+	}
+	app := (*fiber.App)(field.UnsafePointer())
+	server := app.Server()
+	server.Name = "Nimbara"
+	server.ReadTimeout, server.WriteTimeout, server.IdleTimeout = settings.StallTimeout, settings.StallTimeout, idleTimeout
+	server.WriteBufferSize = writeBufferSize
+	// Otherwise a multipart/form-data object would be spooled to temporary files
+	// before authentication.
+	server.DisablePreParseMultipartForm = true
+	return app, nil
+}
+
+func serve(ctx context.Context, app *fiber.App, settings Config) error {
+	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", settings.Address)
+	if err != nil {
+		return fmt.Errorf("listen for S3 requests: %w", err)
+	}
+	if settings.Certificate != nil {
+		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*settings.Certificate}, MinVersion: tls.VersionTLS12})
+	}
+	settings.Logger.Info("serving S3", "address", listener.Addr(), "https", settings.Certificate != nil, "region", settings.Region)
+	if settings.OnListen != nil {
+		settings.OnListen(listener.Addr())
+	}
+	served := make(chan error, 1)
+	go func() { served <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
+	select {
+	case err := <-served:
+		return fmt.Errorf("serve S3 requests: %w", err)
+	case <-ctx.Done():
+	}
+	if err := app.ShutdownWithTimeout(shutdownTimeout); err != nil {
+		settings.Logger.Warn("canceling active requests", "error", err)
+	}
+	// The shutdown misses a listener that the server has not registered yet.
+	_ = listener.Close()
+	<-served
+	return nil
+}

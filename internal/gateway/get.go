@@ -1,0 +1,237 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/nimbara/nimbara/client"
+)
+
+// selection is the bytes of an object that a GET or a HEAD describes.
+type selection struct {
+	object         client.Object
+	part           client.Part
+	offset, length int64
+	isRange        bool
+}
+
+// selectBytes evaluates the conditions and the Range header against object.
+func (request *request) selectBytes(object client.Object, conditions readConditions, rangeHeader string) (selection, error) {
+	selected := selection{object: object}
+	err := conditions.evaluate(object)
+	if errors.Is(err, errNotModified) {
+		request.http.Response.Header.Set("ETag", *quoteETag(object.ETag))
+		request.http.Response.Header.Set("Last-Modified", object.ModifiedAt.Format(http.TimeFormat))
+	}
+	if err == nil {
+		selected.offset, selected.length, selected.isRange, err = backend.ParseObjectRange(object.Size, rangeHeader)
+	}
+	return selected, err
+}
+
+// selectPart narrows the selection, unless part is zero.
+func (selected *selection) selectPart(part client.Part) {
+	if part.Number != 0 {
+		selected.part, selected.offset, selected.length, selected.isRange = part, part.Offset, part.Size, part.Size > 0
+	}
+}
+
+func (selected *selection) getContentRange() *string {
+	if !selected.isRange {
+		return nil
+	}
+	return new(fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, selected.object.Size))
+}
+
+func (selected *selection) getPartCount() *int32 {
+	if selected.part.Number == 0 {
+		return nil
+	}
+	return convertCount(selected.object.PartCount)
+}
+
+// getChecksum returns the checksum of exactly the selected bytes, if one is known.
+func (selected *selection) getChecksum(mode types.ChecksumMode) client.Checksum {
+	switch {
+	case mode != types.ChecksumModeEnabled:
+		return client.Checksum{}
+	case selected.part.Number != 0 && selected.object.PartCount > 0:
+		return client.Checksum{Algorithm: selected.part.Checksum.Algorithm, Type: selected.object.Checksum.Type, Value: selected.part.Checksum.Value}
+	case selected.length == selected.object.Size:
+		return selected.object.Checksum
+	default:
+		return client.Checksum{}
+	}
+}
+
+func convertCount(count int) *int32 {
+	if count == 0 {
+		return nil
+	}
+	return new(int32(count))
+}
+
+// convertRange interprets a Range header before the size of the object is known.
+// It returns nil for a header that is to be ignored or is never satisfiable.
+func convertRange(header string) *client.Range {
+	offset, length, isRange, _ := backend.ParseObjectRange(math.MaxInt64, header)
+	switch {
+	case !isRange:
+		return nil
+	case strings.HasPrefix(header, "bytes=-"):
+		return &client.Range{Offset: -length}
+	default:
+		return &client.Range{Offset: offset, Length: length}
+	}
+}
+
+func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	if err := checkVersionID(*input.VersionId); err != nil {
+		return nil, err
+	}
+	request := getRequest(ctx)
+	reader, selected, err := request.openObject(input)
+	if err != nil {
+		return nil, request.convertError(err)
+	}
+	object, checksum := selected.object, selected.getChecksum(input.ChecksumMode)
+	output := &s3.GetObjectOutput{
+		Body:               newResponseBody(reader, request.filter, request.http.Conn()),
+		AcceptRanges:       new("bytes"),
+		ContentLength:      &selected.length,
+		ContentRange:       selected.getContentRange(),
+		PartsCount:         selected.getPartCount(),
+		ETag:               quoteETag(object.ETag),
+		LastModified:       &object.ModifiedAt,
+		ChecksumType:       types.ChecksumType(checksum.Type),
+		StorageClass:       storageClass,
+		Metadata:           object.Attributes.UserMetadata,
+		TagCount:           convertCount(len(object.Attributes.Tags)),
+		CacheControl:       getContentHeader(object, "Cache-Control"),
+		ContentDisposition: getContentHeader(object, "Content-Disposition"),
+		ContentEncoding:    getContentHeader(object, "Content-Encoding"),
+		ContentLanguage:    getContentHeader(object, "Content-Language"),
+		ContentType:        getContentHeader(object, "Content-Type"),
+		ExpiresString:      getContentHeader(object, "Expires"),
+	}
+	setChecksumField(output, checksum)
+	return output, nil
+}
+
+// errRangeIgnored restarts a read without its Range header.
+var errRangeIgnored = errors.New("range does not apply")
+
+func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Reader, selected selection, err error) {
+	name := newObjectName(input.Bucket, input.Key)
+	conditions := readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince}
+	for _, rangeHeader := range []string{*input.Range, ""} {
+		byteRange := convertRange(rangeHeader)
+		reader, err = request.getClient().Get(request.ctx, name.bucket, name.key, client.GetOptions{
+			Range:      byteRange,
+			PartNumber: int(aws.ToInt32(input.PartNumber)),
+			Check: func(object client.Object) (err error) {
+				if rangeHeader != "" && !isRangeCurrent(request.getHeader("If-Range"), object) {
+					return errRangeIgnored
+				}
+				if selected, err = request.selectBytes(object, conditions, rangeHeader); err == nil && byteRange != nil && !selected.isRange {
+					return errRangeIgnored // A suffix of an empty object is the whole object.
+				}
+				return err
+			},
+		})
+		if !errors.Is(err, errRangeIgnored) {
+			break
+		}
+	}
+	if err == nil {
+		selected.selectPart(reader.Part)
+	}
+	return reader, selected, err
+}
+
+// isRangeCurrent evaluates If-Range, which keeps a resumed download from joining two versions.
+func isRangeCurrent(ifRange string, object client.Object) bool {
+	return ifRange == "" || unquoteETag(ifRange) == object.ETag || ifRange == object.ModifiedAt.Format(http.TimeFormat)
+}
+
+func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
+	if err := checkVersionID(*input.VersionId); err != nil {
+		return nil, err
+	}
+	request, name := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	object, part, err := request.getClient().HeadPart(request.ctx, name.bucket, name.key, int(aws.ToInt32(input.PartNumber)))
+	if err != nil {
+		return nil, request.convertError(err)
+	}
+	selected, err := request.selectBytes(object, readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince}, *input.Range)
+	if err != nil {
+		return nil, err
+	}
+	selected.selectPart(part)
+	checksum := selected.getChecksum(input.ChecksumMode)
+	output := &s3.HeadObjectOutput{
+		AcceptRanges:       new("bytes"),
+		ContentLength:      &selected.length,
+		ContentRange:       selected.getContentRange(),
+		PartsCount:         selected.getPartCount(),
+		ETag:               quoteETag(object.ETag),
+		LastModified:       &object.ModifiedAt,
+		ChecksumType:       types.ChecksumType(checksum.Type),
+		StorageClass:       storageClass,
+		Metadata:           object.Attributes.UserMetadata,
+		TagCount:           convertCount(len(object.Attributes.Tags)),
+		CacheControl:       getContentHeader(object, "Cache-Control"),
+		ContentDisposition: getContentHeader(object, "Content-Disposition"),
+		ContentEncoding:    getContentHeader(object, "Content-Encoding"),
+		ContentLanguage:    getContentHeader(object, "Content-Language"),
+		ContentType:        getContentHeader(object, "Content-Type"),
+		ExpiresString:      getContentHeader(object, "Expires"),
+	}
+	setChecksumField(output, checksum)
+	return output, nil
+}
+
+func (*clusterBackend) GetObjectAttributes(ctx context.Context, input *s3.GetObjectAttributesInput) (output s3response.GetObjectAttributesResponse, err error) {
+	if err := checkVersionID(*input.VersionId); err != nil {
+		return output, err
+	}
+	request, name := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	object, err := request.getClient().Head(request.ctx, name.bucket, name.key)
+	if err != nil {
+		return output, request.convertError(err)
+	}
+	output = s3response.GetObjectAttributesResponse{ETag: &object.ETag, ObjectSize: &object.Size, StorageClass: storageClass, LastModified: &object.ModifiedAt}
+	if object.Checksum.Value != "" {
+		output.Checksum = &types.Checksum{ChecksumType: types.ChecksumType(object.Checksum.Type)}
+		object.Checksum.Value, _, _ = strings.Cut(object.Checksum.Value, "-")
+		setChecksumField(output.Checksum, object.Checksum)
+	}
+	if object.PartCount > 0 {
+		marker, _ := strconv.Atoi(*input.PartNumberMarker)
+		output.ObjectParts, err = request.listObjectParts(name, marker, cmp.Or(int(aws.ToInt32(input.MaxParts)), client.MaxListLimit))
+	}
+	return output, request.convertError(err)
+}
+
+func (request *request) listObjectParts(name objectName, marker, limit int) (*s3response.ObjectParts, error) {
+	page, err := request.getClient().ListObjectParts(request.ctx, name.bucket, name.key, marker, limit)
+	listing := &s3response.ObjectParts{PartNumberMarker: marker, MaxParts: limit, IsTruncated: page.IsTruncated}
+	for _, part := range page.Parts {
+		entry := types.ObjectPart{PartNumber: new(int32(part.Number)), Size: &part.Size}
+		setChecksumField(&entry, part.Checksum)
+		listing.Parts, listing.NextPartNumberMarker = append(listing.Parts, entry), part.Number
+	}
+	return listing, err
+}

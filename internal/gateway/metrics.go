@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"github.com/gofiber/fiber/v3"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nimbara/nimbara/internal/ids"
+)
+
+var (
+	requestCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "nimbara_gateway_requests_total",
+		Help: "S3 requests by operation and HTTP status.",
+	}, []string{"operation", "status"})
+	requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "nimbara_gateway_request_seconds",
+		Help:    "Time from the request headers to the response headers.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 18),
+	}, []string{"operation"})
+	piecesAtAcknowledgement = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    "nimbara_gateway_pieces_at_ack",
+		Help:    "Confirmed pieces of a non-empty object's weakest segment when its PUT was acknowledged.",
+		Buckets: prometheus.LinearBuckets(ids.MinimumCommitPieces, 5, 10),
+	})
+	abortedResponseCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "nimbara_gateway_aborted_responses_total",
+		Help: "GET responses that were aborted because the object became unreadable after the headers.",
+	})
+)
+
+// operationRecorder is a versitygw metrics.Manager that notes which operation
+// the request was routed to.
+type operationRecorder struct{}
+
+func (operationRecorder) Send(ctx fiber.Ctx, _ error, operation string, _ int64, _ int) {
+	if current, found := ctx.RequestCtx().UserValue(requestKey{}).(*request); found {
+		current.operation = operation
+	}
+}
+
+func (operationRecorder) Close() {}

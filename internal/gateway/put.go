@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+)
+
+// checkBodySize applies S3's limit for one request, which versitygw skips for
+// aws-chunked bodies.
+func checkBodySize(size int64) error {
+	if size < 0 {
+		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	}
+	if size > objectlimit.MaxPartSize {
+		return s3err.GetEntityTooLargeErr(size, objectlimit.MaxPartSize)
+	}
+	return nil
+}
+
+func (*clusterBackend) PutObject(ctx context.Context, input s3response.PutObjectInput) (output s3response.PutObjectOutput, err error) {
+	request := getRequest(ctx)
+	attributes, attributeError := request.parseAttributes(input.Metadata)
+	conditions, conditionError := request.getWriteConditions()
+	body, bodyError := request.newBodyDigestReader(input.Body, getDeclaredChecksum(&input, input.ChecksumAlgorithm))
+	if err := cmp.Or(checkBodySize(*input.ContentLength), attributeError, conditionError, bodyError); err != nil {
+		return output, err
+	}
+	object, err := request.putObject(newObjectName(input.Bucket, input.Key), body, *input.ContentLength, attributes, conditions)
+	if err != nil {
+		return output, request.convertError(err)
+	}
+	output = s3response.PutObjectOutput{ETag: *quoteETag(object.ETag), Size: &object.Size, ChecksumType: types.ChecksumType(object.Checksum.Type)}
+	setChecksumField(&output, object.Checksum)
+	return output, nil
+}
+
+func (request *request) putObject(name objectName, body *digestReader, size int64, attributes client.Attributes, conditions client.Conditions) (client.Object, error) {
+	result, err := request.getClient().Put(request.ctx, name.bucket, name.key, body, size, client.PutOptions{
+		Attributes: attributes,
+		Conditions: conditions,
+		Finalize: func(options *client.PutOptions) error {
+			options.ETag, options.Checksum = body.getDigests()
+			return nil
+		},
+	})
+	if err == nil && size > 0 {
+		piecesAtAcknowledgement.Observe(float64(result.PieceCount))
+	}
+	return result.Object, err
+}

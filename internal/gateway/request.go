@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/nimbara/nimbara/client"
+)
+
+const (
+	// maxDocumentSize limits a body that is not object data. It holds a completion
+	// of 10,000 parts with checksums, or a deletion of 1,000 keys.
+	maxDocumentSize = 4 << 20
+	// documentMemoryLimit bounds all such bodies, which are read before authentication.
+	documentMemoryLimit = 64 << 20
+	// maxDrainSize is how much unread chunked body is discarded to keep a connection.
+	maxDrainSize = 4 << 10
+)
+
+type requestKey struct{}
+
+// request is the state of one S3 request. It is valid until the handler returns.
+type request struct {
+	// ctx does not end with the handler, because a response body is read later.
+	ctx    context.Context
+	http   *fasthttp.RequestCtx
+	filter *requestFilter
+	route  route
+	// operation labels the metrics, and failure is the cause of a 5xx response.
+	operation string
+	failure   error
+}
+
+// getRequest returns the request of a context that versitygw passed to the backend.
+func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(*request) }
+
+// getAccount returns the authenticated account, or the zero value.
+func (request *request) getAccount() auth.Account {
+	account, _ := request.http.UserValue(string(utils.ContextKeyAccount)).(auth.Account)
+	return account
+}
+
+// getOwnerID returns the S3 owner of everything that the request can access.
+func (request *request) getOwnerID() string { return strconv.Itoa(request.getAccount().UserID) }
+
+// getClient returns a client with the access key that signed the request.
+func (request *request) getClient() *client.Client {
+	account := request.getAccount()
+	return request.filter.cluster.WithCredentials(client.Credentials{AccessKey: account.Access, SecretKey: account.Secret})
+}
+
+func (request *request) getHeader(name string) string {
+	return string(request.http.Request.Header.Peek(name))
+}
+
+// requestFilter runs before versitygw's routes. It refuses unsupported features,
+// bounds request bodies and records metrics.
+type requestFilter struct {
+	ctx            context.Context
+	cluster        *client.Client
+	domain         string
+	stallTimeout   time.Duration
+	documentMemory *semaphore.Weighted
+	logger         *slog.Logger
+	// logLimit keeps an outage from logging every request.
+	logLimit *rate.Limiter
+}
+
+func newRequestFilter(ctx context.Context, cluster *client.Client, settings Config) *requestFilter {
+	return &requestFilter{
+		ctx: ctx, cluster: cluster, domain: settings.Domain, stallTimeout: settings.StallTimeout, logger: settings.Logger,
+		documentMemory: semaphore.NewWeighted(documentMemoryLimit), logLimit: rate.NewLimiter(5, 50),
+	}
+}
+
+func (filter *requestFilter) handle(ctx fiber.Ctx) error {
+	start := time.Now()
+	current := &request{ctx: filter.ctx, http: ctx.RequestCtx(), filter: filter, operation: "refused"}
+	current.http.SetUserValue(requestKey{}, current)
+	body := newWireBody(current.http, filter.stallTimeout)
+
+	err := filter.serve(ctx, current, body)
+	requestID, hostID := utils.EnsureRequestIDs(ctx)
+	if refusal, isRefusal := errors.AsType[s3err.S3Error](err); isRefusal {
+		current.http.SetContentType(fiber.MIMEApplicationXML)
+		err = ctx.Status(refusal.StatusCode()).Send(refusal.XMLBody(requestID, hostID))
+	}
+	status := current.http.Response.StatusCode()
+	if !body.prepareForReuse(status < http.StatusBadRequest) {
+		current.http.SetConnectionClose()
+	}
+	if status == http.StatusOK && len(current.http.Request.Header.Peek(encryptionHeader)) > 0 {
+		current.http.Response.Header.Set(encryptionHeader, encryptionAlgorithm)
+	}
+
+	requestCounter.WithLabelValues(current.operation, strconv.Itoa(status)).Inc()
+	requestSeconds.WithLabelValues(current.operation).Observe(time.Since(start).Seconds())
+	if current.failure != nil {
+		filter.logFailure("request failed", current.failure, "operation", current.operation, "status", status, "request_id", requestID)
+	}
+	return err
+}
+
+func (filter *requestFilter) logFailure(message string, err error, attributes ...any) {
+	if filter.logLimit.Allow() {
+		filter.logger.Warn(message, append(attributes, "error", err)...)
+	}
+}
+
+func (filter *requestFilter) serve(ctx fiber.Ctx, current *request, body *wireBody) (err error) {
+	if current.route, err = parseRoute(&current.http.Request, filter.domain); err != nil {
+		return err
+	}
+	if err := checkHeaders(&current.http.Request.Header); err != nil {
+		return err
+	}
+	if current.route.hasObjectData {
+		utils.ContextKeyBodyReader.Set(ctx, io.Reader(body))
+		return ctx.Next()
+	}
+	if body.declaredSize == 0 {
+		return ctx.Next()
+	}
+
+	// versitygw would buffer a document of any size.
+	reservedSize := body.declaredSize
+	if reservedSize < 0 {
+		reservedSize = maxDocumentSize
+	}
+	if reservedSize > maxDocumentSize {
+		return s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
+	}
+	if !filter.documentMemory.TryAcquire(reservedSize) {
+		return errSlowDown
+	}
+	defer filter.documentMemory.Release(reservedSize)
+	document, err := io.ReadAll(io.LimitReader(body, maxDocumentSize+1))
+	if err != nil {
+		return err
+	}
+	if len(document) > maxDocumentSize {
+		return s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
+	}
+	current.http.Request.SetBodyRaw(document)
+	return ctx.Next()
+}
