@@ -34,6 +34,7 @@ func Execute(root *cobra.Command) {
 	context.AfterFunc(ctx, stop)
 	root.Version = GetVersion()
 	root.SilenceUsage, root.SilenceErrors = true, true
+	root.SetOut(os.Stdout)
 	rejectUnknownSubcommands(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)

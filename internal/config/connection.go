@@ -17,7 +17,7 @@ import (
 
 // Connection is the part of every file that says how to reach the coordinators.
 type Connection struct {
-	Coordinators    []string `toml:"coordinators" comment:"HOST:PORT of the coordinators. The others are discovered from any one."`
+	Coordinators    []string `toml:"coordinators,omitempty" comment:"HOST:PORT of the coordinators. The others are discovered from any one."`
 	AuthorityFile   string   `toml:"authority_file" comment:"Certificate of the cluster's certificate authority."`
 	CertificateFile string   `toml:"certificate_file,omitempty" comment:"Role certificate and its private key."`
 
@@ -84,16 +84,11 @@ func (connection *Connection) loadFiles(directory string) (err error) {
 }
 
 // load decodes path into target, then lets finish check it and read the files it names.
-func load(path string, target any, connection *Connection, finish func(directory string) error) error {
+func load(path string, target any, finish func(directory string) error) error {
 	if err := tomlfile.Load(path, target); err != nil {
 		return err
 	}
-	directory := filepath.Dir(path)
-	err := connection.loadFiles(directory)
-	if err == nil {
-		err = finish(directory)
-	}
-	if err != nil {
+	if err := finish(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/pki"
 )
@@ -33,7 +35,7 @@ func LoadClient() (*Client, error) {
 // LoadClientFile reads a Client file.
 func LoadClientFile(path string) (*Client, error) {
 	client := &Client{}
-	return client, load(path, client, &client.Connection, func(string) error { return nil })
+	return client, load(path, client, client.loadFiles)
 }
 
 // LoadAdmin is LoadClient for a command that needs the admin role.
@@ -60,6 +62,9 @@ type Coordinator struct {
 	Listen        string `toml:"listen" comment:"HOST:PORT for clients, nodes and the other coordinators."`
 	DataDirectory string `toml:"data_dir" comment:"Directory of the Raft log and the metadata."`
 	MasterKeyFile string `toml:"master_key_file" comment:"The cluster's master key. No object can be decrypted without it."`
+	ShardCount    int    `toml:"shard_count" comment:"Fixed at cluster creation."`
+	// Members replaces Connection.Coordinators.
+	Members map[string]string `toml:"members" comment:"Name and HOST:PORT of the coordinators to contact, this one included."`
 
 	Name      string   `toml:"-"`
 	MasterKey [32]byte `toml:"-"`
@@ -68,7 +73,14 @@ type Coordinator struct {
 // LoadCoordinator reads a Coordinator file.
 func LoadCoordinator(path string) (*Coordinator, error) {
 	coordinator := &Coordinator{}
-	return coordinator, load(path, coordinator, &coordinator.Connection, func(directory string) error {
+	return coordinator, load(path, coordinator, func(directory string) error {
+		if len(coordinator.Members) == 0 || coordinator.ShardCount < 1 {
+			return errors.New("members or shard_count is missing: \"nimbara cluster join\" writes both")
+		}
+		coordinator.Coordinators = append(coordinator.Coordinators, slices.Collect(maps.Values(coordinator.Members))...)
+		if err := coordinator.loadFiles(directory); err != nil {
+			return err
+		}
 		err := errors.Join(coordinator.CheckRole(pki.RoleCoordinator), checkAddress("listen", coordinator.Listen),
 			resolvePath("data_dir", directory, &coordinator.DataDirectory))
 		if err != nil {
@@ -96,7 +108,12 @@ type Worker struct {
 // LoadWorker reads a Worker file.
 func LoadWorker(path string) (*Worker, error) {
 	worker := &Worker{}
-	return worker, load(path, worker, &worker.Connection, func(string) error { return worker.CheckRole(pki.RoleWorker) })
+	return worker, load(path, worker, func(directory string) error {
+		if err := worker.loadFiles(directory); err != nil {
+			return err
+		}
+		return worker.CheckRole(pki.RoleWorker)
+	})
 }
 
 // Gateway configures an S3 gateway.
@@ -115,7 +132,10 @@ const DefaultRegion = "us-east-1"
 // LoadGateway reads a Gateway file.
 func LoadGateway(path string) (*Gateway, error) {
 	gateway := &Gateway{Region: DefaultRegion}
-	return gateway, load(path, gateway, &gateway.Connection, func(directory string) error {
+	return gateway, load(path, gateway, func(directory string) error {
+		if err := gateway.loadFiles(directory); err != nil {
+			return err
+		}
 		err := errors.Join(gateway.CheckRole(pki.RoleGateway), checkAddress("listen", gateway.Listen))
 		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
 			err = errors.Join(err, resolvePath("tls_certificate_file", directory, &gateway.TLSCertificateFile),

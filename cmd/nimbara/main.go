@@ -1,0 +1,25 @@
+// Command nimbara runs the coordinator, worker and gateway, and is the command line
+// of customers and operators.
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli/clustercmd"
+	"github.com/nimbara/nimbara/internal/cli/devcmd"
+	"github.com/nimbara/nimbara/internal/cli/objects"
+	"github.com/nimbara/nimbara/internal/cli/servicecmd"
+)
+
+func main() {
+	admin := &cobra.Command{Use: "admin", Short: "Inspect and operate a running cluster"}
+	admin.AddCommand(admincmd.NewCommands()...)
+
+	root := &cobra.Command{Use: "nimbara", Short: "Erasure-coded object storage on untrusted nodes"}
+	root.AddCommand(objects.NewCommands()...)
+	root.AddCommand(servicecmd.NewCommands()...)
+	root.AddCommand(admin, clustercmd.NewCommand(), devcmd.NewCommand())
+	cli.Execute(root)
+}

@@ -1,0 +1,155 @@
+// Package clustercmd defines "nimbara cluster", which creates a cluster's secrets
+// and the configuration of its processes. It needs no running cluster.
+package clustercmd
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/atomicfile"
+	"github.com/nimbara/nimbara/internal/clustersetup"
+	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/replication"
+)
+
+// defaultMetricsListen gives each role its own port, so that roles can share a host.
+var defaultMetricsListen = map[pki.Role]string{
+	pki.RoleCoordinator: "127.0.0.1:7110",
+	pki.RoleWorker:      "127.0.0.1:7111",
+	pki.RoleGateway:     "127.0.0.1:7112",
+}
+
+const defaultGatewayListen = ":7180"
+
+// NewCommand returns the "cluster" command.
+func NewCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{Use: "cluster", Short: "Create a cluster's secrets, configuration files and certificates"}
+	command.PersistentFlags().StringVar(&directory, "dir", "", "directory of the cluster's secrets and bundles")
+	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
+	command.AddCommand(newInitCommand(&directory), newJoinCommand(&directory), newRenewCommand(&directory))
+	return command
+}
+
+// newBundle listens on every interface at the port of a coordinator's advertised address.
+func newBundle(authority *clustersetup.Authority, role pki.Role, name string) clustersetup.Bundle {
+	bundle := clustersetup.Bundle{Role: role, Name: name, MetricsListen: defaultMetricsListen[role], Listen: defaultGatewayListen}
+	if _, port, err := net.SplitHostPort(authority.Members[name]); err == nil && role == pki.RoleCoordinator {
+		bundle.Listen = ":" + port
+	}
+	return bundle
+}
+
+func newInitCommand(directory *string) *cobra.Command {
+	var members map[string]string
+	var shardCount, replicaCount int
+	command := &cobra.Command{
+		Use:     "init",
+		Short:   "Generate the secrets, an admin bundle and a bundle for each founding coordinator",
+		Example: "  nimbara cluster init --dir cluster --coordinator a=host-a:7100 --coordinator b=host-b:7100 --coordinator c=host-c:7100",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			authority, err := clustersetup.NewAuthority(members, shardCount, replicaCount)
+			if err != nil {
+				return err
+			}
+			if _, isReserved := members[string(pki.RoleAdmin)]; isReserved {
+				return fmt.Errorf("the coordinator name %q is reserved for the operator's bundle", pki.RoleAdmin)
+			}
+			if err := clustersetup.CreateEmptyDirectory(*directory); err != nil {
+				return err
+			}
+			adminDirectory := filepath.Join(*directory, string(pki.RoleAdmin))
+			err = errors.Join(authority.Save(*directory),
+				authority.WriteBundle(adminDirectory, newBundle(authority, pki.RoleAdmin, string(pki.RoleAdmin))))
+			if err != nil {
+				return err
+			}
+			for _, member := range clustersetup.ListMembers(members) {
+				bundleDirectory := filepath.Join(*directory, member.Name)
+				if err := authority.WriteFounderBundle(bundleDirectory, newBundle(authority, pki.RoleCoordinator, member.Name)); err != nil {
+					return err
+				}
+				command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
+			}
+			command.Printf("For admin commands: export NIMBARA_CONFIG=%s\nKeep an offline copy of %s: no object can be decrypted without it.\n",
+				filepath.Join(adminDirectory, clustersetup.ConfigFileName), filepath.Join(*directory, clustersetup.AuthorityFileName))
+			return nil
+		},
+	}
+	command.Flags().StringToStringVar(&members, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5)")
+	command.Flags().IntVar(&shardCount, "shards", replication.DefaultShardCount, "number of metadata shards, fixed for the life of the cluster")
+	command.Flags().IntVar(&replicaCount, "replicas", 0, "voters per group (default: 5, or 3 with fewer than 5 coordinators)")
+	cobra.CheckErr(command.MarkFlagRequired("coordinator"))
+	return command
+}
+
+func addIdentityFlags(command *cobra.Command, role *pki.Role, name *string) {
+	command.Flags().StringVar((*string)(role), "role", "", "coordinator, worker, gateway or admin")
+	command.Flags().StringVar(name, "name", "", "name of the process or operator")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name")))
+}
+
+func newJoinCommand(directory *string) *cobra.Command {
+	var role pki.Role
+	var name, address string
+	command := &cobra.Command{
+		Use:   "join",
+		Short: "Write the bundle of an additional coordinator, worker, gateway or operator to DIR/NAME",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			authority, err := clustersetup.LoadAuthority(*directory)
+			if err != nil {
+				return err
+			}
+			if role == pki.RoleCoordinator {
+				if err := authority.SetMember(name, address); err != nil {
+					return fmt.Errorf("--address: %w", err)
+				}
+			} else if address != "" {
+				return fmt.Errorf("--address applies only to a coordinator, and --role is %q", role)
+			}
+			bundleDirectory := filepath.Join(*directory, name)
+			if err := authority.WriteBundle(bundleDirectory, newBundle(authority, role, name)); err != nil {
+				return err
+			}
+			command.Printf("Move %s to its host.\n", bundleDirectory)
+			return authority.Save(*directory)
+		},
+	}
+	addIdentityFlags(command, &role, &name)
+	command.Flags().StringVar(&address, "address", "", "HOST:PORT of a coordinator")
+	return command
+}
+
+func newRenewCommand(directory *string) *cobra.Command {
+	var role pki.Role
+	var name string
+	command := &cobra.Command{
+		Use:   "renew",
+		Short: "Write a new certificate to DIR/NAME.pem; install it as certificate_file and restart the process",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			authority, err := clustersetup.LoadAuthority(*directory)
+			if err != nil {
+				return err
+			}
+			certificate, err := authority.IssueCertificate(role, name)
+			if err != nil {
+				return err
+			}
+			path := filepath.Join(*directory, name+".pem")
+			if err := atomicfile.Write(path, certificate); err != nil {
+				return err
+			}
+			command.Printf("Install %s as the certificate_file of %s, and restart it.\n", path, name)
+			return nil
+		},
+	}
+	addIdentityFlags(command, &role, &name)
+	return command
+}

@@ -1,0 +1,40 @@
+package servicecmd
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/gateway"
+	"github.com/nimbara/nimbara/internal/monitoring"
+)
+
+// runGateway serves S3 and the monitoring endpoints. The gateway is ready while it
+// listens and has not begun to shut down.
+func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logger) error {
+	gatewayConfig, err := gateway.NewConfig(settings, logger)
+	if err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(gatewayConfig.Client.GetRuntimeMemoryLimit())
+	var isListening atomic.Bool
+	gatewayConfig.OnListen = func(net.Addr) { isListening.Store(true) }
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return gateway.Run(ctx, gatewayConfig) })
+	group.Go(func() error {
+		return monitoring.Serve(ctx, settings.MetricsListen, func(context.Context) error {
+			if !isListening.Load() {
+				return errors.New("the S3 port is not open yet")
+			}
+			return nil
+		})
+	})
+	return group.Wait()
+}

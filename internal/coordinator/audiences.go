@@ -1,0 +1,42 @@
+package coordinator
+
+import "github.com/nimbara/nimbara/internal/pki"
+
+var (
+	forAnyone = audience{isPublic: true}
+	forNodes  = audience{admitsNodes: true}
+)
+
+func forRoles(roles ...pki.Role) audience { return audience{roles: roles} }
+
+// audiences says who may call each gRPC service of a coordinator.
+var audiences = map[string]audience{
+	"nimbara.cluster.v1.Topology":  forAnyone,
+	"nimbara.control.v1.Buckets":   forAnyone,
+	"nimbara.metadata.v1.Metadata": forAnyone,
+
+	"nimbara.node.v1.NodeService":   forNodes,
+	"nimbara.node.v1.FilterService": forNodes,
+
+	"nimbara.control.v1.Credentials": forRoles(pki.RoleGateway),
+
+	"nimbara.audit.v1.AuditWork":        forRoles(pki.RoleWorker),
+	"nimbara.control.v1.Probes":         forRoles(pki.RoleWorker),
+	"nimbara.repair.v1.WorkService":     forRoles(pki.RoleWorker),
+	"nimbara.audit.v1.AuditSuspects":    forRoles(pki.RoleWorker, pki.RoleCoordinator),
+	"nimbara.control.v1.Exits":          forRoles(pki.RoleWorker, pki.RoleCoordinator),
+	"nimbara.repair.v1.ScheduleService": forRoles(pki.RoleWorker, pki.RoleCoordinator),
+	"nimbara.control.v1.Fleet":          forRoles(pki.RoleWorker, pki.RoleAdmin),
+	"nimbara.repair.v1.ReportService":   forRoles(pki.RoleWorker, pki.RoleAdmin, pki.RoleCoordinator),
+
+	"nimbara.admin.v1.Admin":                  forRoles(pki.RoleAdmin),
+	"nimbara.audit.v1.AuditAdmin":             forRoles(pki.RoleAdmin),
+	"nimbara.replication.v1.CoordinatorAdmin": forRoles(pki.RoleAdmin),
+	"nimbara.shard.v1.Inspection":             forRoles(pki.RoleAdmin),
+
+	"nimbara.audit.v1.AuditScrub":        forRoles(pki.RoleCoordinator),
+	"nimbara.audit.v1.AuditShard":        forRoles(pki.RoleCoordinator),
+	"nimbara.control.v1.ControlPeer":     forRoles(pki.RoleCoordinator),
+	"nimbara.replication.v1.Replication": forRoles(pki.RoleCoordinator),
+	"nimbara.shard.v1.Shards":            forRoles(pki.RoleCoordinator),
+}

@@ -1,0 +1,120 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/audit"
+	"github.com/nimbara/nimbara/internal/audit/auditshard"
+	"github.com/nimbara/nimbara/internal/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/audit/suspect"
+	"github.com/nimbara/nimbara/internal/checker"
+	"github.com/nimbara/nimbara/internal/control"
+	"github.com/nimbara/nimbara/internal/controlapi"
+	"github.com/nimbara/nimbara/internal/exit"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/objectapi"
+	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/repair"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// stateMachines holds the replicated state of one coordinator.
+type stateMachines struct {
+	control *control.State
+	audits  *auditstate.State
+	// checker is nil until the components exist. Its first scan covers earlier changes.
+	checker atomic.Pointer[checker.Checker]
+}
+
+func newStateMachines() *stateMachines {
+	state := control.NewState()
+	return &stateMachines{control: state, audits: auditstate.Register(state)}
+}
+
+func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.StateMachine {
+	if group == ids.ControlGroup {
+		return machines.control
+	}
+	return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(segment record.View) {
+		if segmentChecker := machines.checker.Load(); segmentChecker != nil {
+			segmentChecker.NoteSegmentChanged(segment)
+		}
+	}})
+}
+
+// dependencies is what the components are built from.
+type dependencies struct {
+	machines  *stateMachines
+	host      *replication.Host
+	peers     *router.Router
+	masterKey [32]byte
+	logger    *slog.Logger
+}
+
+// registerComponents registers every service, and returns the loops to run.
+func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []func(context.Context) error {
+	host, state, peers, logger := with.host, with.machines.control, with.peers, with.logger
+
+	controlServer := controlapi.New(controlapi.Config{
+		State: state, Groups: host, Router: peers, MasterKey: with.masterKey, Logger: logger,
+		GetCoordinatorAddresses: func() (addresses []string) {
+			for _, member := range host.GetStatus().Members {
+				addresses = append(addresses, member.Address)
+			}
+			return addresses
+		},
+	})
+	suspects := suspect.NewReporter(peers, logger)
+	objectServer := objectapi.NewServer(objectapi.Config{
+		Groups: host, Fleet: state, Authorizer: controlServer.GetAuthorizer(), MasterKey: with.masterKey, Logger: logger,
+		ReportSuspect: suspects.ReportPiece,
+	})
+	auditShards := auditshard.NewServer(host)
+	auditService := audit.NewService(audit.Config{
+		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers}, Router: peers, Logger: logger,
+	})
+	segmentChecker := checker.New(checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger})
+	with.machines.checker.Store(segmentChecker)
+	repairService := repair.NewService(repair.Config{
+		Groups: host, Fleet: state, Checker: segmentChecker, Keys: order.NewKeyring(order.DeriveRootKey(with.masterKey)),
+		SyncFleet: metadata.NewMaintainer(host, state, logger).SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
+	})
+	exits := exit.NewMonitor(exit.Config{
+		Groups: host, Fleet: state, Logger: logger,
+		FetchReports: func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
+			return checker.FetchReports(ctx, peers, request)
+		},
+	})
+
+	controlServer.NodeHooks.MarkPiecesLost = auditService.ReportDamagedPieces
+	controlServer.NodeHooks.StatusProviders = append(controlServer.NodeHooks.StatusProviders,
+		func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
+			auditService.FillNodeStatus(alias, status)
+			if status.GetExit() == nil {
+				return nil
+			}
+			progress, err := exits.GetProgress(ctx, alias)
+			status.Exit.RemainingPieceCount, status.Exit.Blocker = progress.RemainingPieces, progress.BlockingReason
+			return err
+		})
+
+	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host})
+	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
+		host, controlServer, objectServer, auditShards, auditService, repairService,
+	} {
+		component.Register(registrar)
+	}
+	return []func(context.Context) error{
+		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, segmentChecker.Run, repairService.Run, exits.Run,
+	}
+}

@@ -1,0 +1,92 @@
+// Package coordinator assembles the coordinator process: the Raft host, the
+// services on its one gRPC port, and the leader loops.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/clustersetup"
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/monitoring"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/router"
+)
+
+// drainTimeout bounds the hand-off of leaderships during a graceful shutdown.
+const drainTimeout = 5 * time.Second
+
+// Run serves until ctx is canceled, then hands its leaderships to other members.
+func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger) (err error) {
+	routerConfig, err := settings.GetRouterConfig()
+	if err != nil {
+		return err
+	}
+	peers, err := router.New(routerConfig)
+	if err != nil {
+		return err
+	}
+	defer peers.Close()
+	grpcServer, err := newServer(settings)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", settings.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	machines := newStateMachines()
+	host, err := replication.Open(replication.Config{
+		Directory: settings.DataDirectory, Name: settings.Name, Members: clustersetup.ListMembers(settings.Members),
+		ShardCount: settings.ShardCount, TLS: routerConfig.TLS, NewStateMachine: machines.getStateMachine, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, host.Close()) }()
+	loops := registerComponents(grpcServer, dependencies{machines: machines, host: host, peers: peers, masterKey: settings.MasterKey, logger: logger})
+
+	// The loops outlive ctx, because draining needs replication and the server.
+	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, runContext := errgroup.WithContext(runContext)
+	for _, run := range append(loops, host.Run) {
+		group.Go(func() error { return run(runContext) })
+	}
+	group.Go(func() error { return grpcServer.Serve(listener) })
+	group.Go(func() error {
+		return monitoring.Serve(runContext, settings.MetricsListen, func(context.Context) error { return checkReady(host.GetStatus()) })
+	})
+	logger.Info("coordinator started", "name", settings.Name, "listen", listener.Addr().String())
+
+	select {
+	case <-runContext.Done():
+	case <-ctx.Done():
+		drainContext, cancel := context.WithTimeout(runContext, drainTimeout)
+		defer cancel()
+		if err := host.Drain(drainContext); err != nil {
+			logger.Warn("stopping without handing off every leadership", "error", err)
+		}
+	}
+	stop()
+	grpcServer.Stop()
+	return group.Wait()
+}
+
+// checkReady returns nil once every group has a leader and no local replica is passive.
+func checkReady(status replication.Status) error {
+	for _, group := range status.Groups {
+		if group.Leader == "" || group.State == replication.ReplicaPassive {
+			return fmt.Errorf("group %s: the local replica is %s and the leader is %q: %s", group.ID, group.State, group.Leader, group.WaitReason)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/peerauth"
+	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/rpcerror"
+)
+
+const (
+	// maxStreamsPerConnection bounds the requests in progress from one process.
+	maxStreamsPerConnection = 4096
+	maxHeaderListSize       = 16 << 10
+	handshakeTimeout        = 15 * time.Second
+)
+
+var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	Name:    "nimbara_coordinator_request_seconds",
+	Help:    "Duration of unary requests by method and gRPC code.",
+	Buckets: prometheus.ExponentialBuckets(0.0005, 3, 10),
+}, []string{"method", "code"})
+
+// audience is the set of clients that may call a gRPC service.
+type audience struct {
+	// isPublic admits every client; the handler authenticates the request.
+	isPublic    bool
+	admitsNodes bool
+	roles       []pki.Role
+}
+
+func (allowed audience) admitsPeer(client peerauth.Peer) bool {
+	return allowed.isPublic || (allowed.admitsNodes && client.IsNode) || slices.Contains(allowed.roles, client.Role)
+}
+
+// server is a gRPC server that refuses to register a service without an audience.
+type server struct {
+	*grpc.Server
+}
+
+func newServer(settings *config.Coordinator) (server, error) {
+	credentials, err := peerauth.NewServerCredentials(settings.AuthorityPEM, *settings.Certificate)
+	if err != nil {
+		return server{}, err
+	}
+	return server{grpc.NewServer(
+		grpc.Creds(credentials),
+		grpc.InTapHandle(authorizeRequest),
+		grpc.UnaryInterceptor(interceptUnary),
+		grpc.StreamInterceptor(interceptStream),
+		grpc.MaxRecvMsgSize(router.MaxMessageSize),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxHeaderListSize(maxHeaderListSize),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.StaticStreamWindowSize(router.FlowControlWindow),
+		grpc.StaticConnWindowSize(4*router.FlowControlWindow),
+		grpc.NumStreamWorkers(uint32(4*runtime.GOMAXPROCS(0))),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: router.KeepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 6 * router.KeepaliveInterval, Timeout: 2 * router.KeepaliveInterval}),
+	)}, nil
+}
+
+func (s server) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	if _, found := audiences[description.ServiceName]; !found {
+		panic(fmt.Sprintf("service %s has no entry in audiences", description.ServiceName))
+	}
+	s.Server.RegisterService(description, implementation)
+}
+
+// authorizeRequest runs on the request headers, before any of the body is read.
+func authorizeRequest(ctx context.Context, request *tap.Info) (context.Context, error) {
+	service, _, _ := strings.Cut(strings.TrimPrefix(request.FullMethodName, "/"), "/")
+	if client := peerauth.GetPeer(ctx); !audiences[service].admitsPeer(client) {
+		return ctx, rpcerror.ToStatus(fmt.Errorf("a client with role %q may not call %q: %w", client.Role, request.FullMethodName, rpcerror.ErrPermissionDenied))
+	}
+	return ctx, nil
+}
+
+func interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	start := time.Now()
+	response, err := handler(ctx, request)
+	err = convertError(err)
+	requestSeconds.WithLabelValues(info.FullMethod, status.Code(err).String()).Observe(time.Since(start).Seconds())
+	return response, err
+}
+
+func interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	return convertError(handler(service, stream))
+}
+
+// convertError makes the router retry a request that met a leader change.
+func convertError(err error) error {
+	if _, isNotLeader := errors.AsType[*replication.NotLeaderError](err); isNotLeader || errors.Is(err, replication.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w: %w", rpcerror.ErrUnavailable, err)
+	}
+	return rpcerror.ToStatus(err)
+}

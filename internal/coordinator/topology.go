@@ -1,0 +1,30 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+// topologyService tells routers which coordinator leads each group.
+type topologyService struct {
+	clusterpb.UnimplementedTopologyServer
+	host *replication.Host
+}
+
+func (service topologyService) GetTopology(context.Context, *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
+	status := service.host.GetStatus()
+	response := &clusterpb.GetTopologyResponse{
+		Name:    status.Name,
+		Current: service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil,
+	}
+	for _, member := range status.Members {
+		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})
+	}
+	for _, group := range status.Groups {
+		response.Groups = append(response.Groups, &clusterpb.Leadership{Leader: group.Leader, Term: group.Term})
+	}
+	return response, nil
+}

@@ -1,0 +1,132 @@
+// Package measure collects the CPU time and latency figures of the benchmarks.
+package measure
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nimbara/nimbara/internal/devcluster"
+)
+
+// clockTick is the unit of CPU times in /proc on every Linux architecture that Go supports.
+const clockTick = 10 * time.Millisecond
+
+// RoleLab is the benchmark process itself, which is the Go client and the S3 client.
+const RoleLab devcluster.Role = "lab"
+
+// CPUTimes is user plus system time by role.
+type CPUTimes map[devcluster.Role]time.Duration
+
+// CPUMeter sums the CPU time of a cluster's processes and of this process. A process
+// that has exited counts with its last reading.
+type CPUMeter struct {
+	cluster *devcluster.Cluster
+
+	mutex    sync.Mutex
+	readings map[int]cpuReading
+}
+
+type cpuReading struct {
+	role devcluster.Role
+	time time.Duration
+}
+
+// NewCPUMeter returns a meter for cluster.
+func NewCPUMeter(cluster *devcluster.Cluster) *CPUMeter {
+	return &CPUMeter{cluster: cluster, readings: map[int]cpuReading{}}
+}
+
+// Read returns the totals since the processes started.
+func (meter *CPUMeter) Read() (CPUTimes, error) {
+	processes, err := meter.cluster.ListProcesses()
+	if err != nil {
+		return nil, err
+	}
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	for _, process := range append(processes, devcluster.Process{Role: RoleLab, PID: os.Getpid()}) {
+		if process.PID == 0 {
+			continue
+		}
+		cpuTime, err := readProcessCPU(process.PID)
+		if err != nil {
+			return nil, fmt.Errorf("read the CPU time of %s: %w", process.Name, err)
+		}
+		meter.readings[process.PID] = cpuReading{process.Role, cpuTime}
+	}
+	times := CPUTimes{}
+	for _, reading := range meter.readings {
+		times[reading.role] += reading.time
+	}
+	return times, nil
+}
+
+// Subtract returns times less weight times other.
+func (times CPUTimes) Subtract(other CPUTimes, weight float64) CPUTimes {
+	difference := CPUTimes{}
+	for role, value := range times {
+		difference[role] = value - time.Duration(weight*float64(other[role]))
+	}
+	return difference
+}
+
+// DivideMilliseconds returns the total and each role's part, in milliseconds per operation.
+func (times CPUTimes) DivideMilliseconds(operationCount int) (total float64, byRole map[devcluster.Role]float64) {
+	byRole = map[devcluster.Role]float64{}
+	for role, value := range times {
+		byRole[role] = ToMilliseconds(value) / float64(max(operationCount, 1))
+		total += byRole[role]
+	}
+	return total, byRole
+}
+
+func readProcessCPU(pid int) (time.Duration, error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return 0, err
+	}
+	// utime and stime are the 12th and 13th fields after the command name.
+	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
+	var total time.Duration
+	for _, field := range fields[11:13] {
+		tickCount, err := strconv.ParseInt(string(field), 10, 64)
+		if err != nil {
+			return 0, err
+		}
+		total += time.Duration(tickCount) * clockTick
+	}
+	return total, nil
+}
+
+// PinToCores restricts this process and its later children to coreCount of the
+// cores that it may use now. If that is a change, it executes the program again,
+// because an affinity mask applies to one thread and the runtime sizes itself from it.
+func PinToCores(coreCount int) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var allowed, selected unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || allowed.Count() <= coreCount {
+		return err
+	}
+	for core := 0; selected.Count() < coreCount; core++ {
+		if allowed.IsSet(core) {
+			selected.Set(core)
+		}
+	}
+	if err := unix.SchedSetaffinity(0, &selected); err != nil {
+		return fmt.Errorf("pin to %d cores: %w", coreCount, err)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(executable, os.Args, os.Environ())
+}

@@ -1,0 +1,47 @@
+// Package worker assembles the process that repairs, audits and probes.
+package worker
+
+import (
+	"context"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/audit/auditor"
+	"github.com/nimbara/nimbara/internal/audit/suspect"
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/fleetwatch"
+	"github.com/nimbara/nimbara/internal/monitoring"
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/repair/rebuild"
+)
+
+// Run works until ctx is canceled. It waits for the coordinators without a time limit.
+func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) error {
+	coordinators, err := settings.NewRouter()
+	if err != nil {
+		return err
+	}
+	defer coordinators.Close()
+	watcher, err := fleetwatch.New(ctx, coordinators, logger)
+	if err != nil {
+		return err
+	}
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	defer pool.Close()
+
+	suspects := suspect.NewReporter(coordinators, logger)
+	auditWorker := auditor.NewWorker(auditor.Config{Router: coordinators, Fleet: watcher, Pool: pool, Keys: watcher.GetKeyring(), Logger: logger})
+	repairWorker := rebuild.NewWorker(rebuild.Config{
+		Coordinator: rebuild.NewCoordinator(coordinators), Fleet: watcher, Pool: pool, Keys: watcher.GetKeyring(),
+		GetControlTime: watcher.GetControlTime, ReportSuspect: suspects.ReportPiece, Logger: logger,
+	})
+
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{watcher.Run, watcher.RunProbes, suspects.Run, auditWorker.Run, repairWorker.Run} {
+		group.Go(func() error { return run(ctx) })
+	}
+	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, watcher.Refresh) })
+	logger.Info("worker started")
+	return group.Wait()
+}
