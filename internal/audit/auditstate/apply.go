@@ -217,7 +217,7 @@ func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error 
 	case !found:
 		return fmt.Errorf("node alias %d: %w", alias, controlerror.ErrNotFound)
 	case facts.IsFinal():
-		return fmt.Errorf("the node is %s, which is final: %w", facts.Summarize(), controlerror.ErrConflict)
+		return fmt.Errorf("the node is %s, which is final: %w", facts.Summarize(), rpcerror.ErrInvalidArgument)
 	case command.Suspend:
 		update.editStanding(alias, true).Suspend(update.change.Time, command.Reason)
 	default:
