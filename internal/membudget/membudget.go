@@ -4,6 +4,7 @@ package membudget
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -18,8 +19,9 @@ type Budget struct {
 }
 
 type queue struct {
-	capacity  int64
-	available *semaphore.Weighted
+	capacity     int64
+	available    *semaphore.Weighted
+	reservedSize atomic.Int64
 
 	mutex       sync.Mutex
 	waiterCount int
@@ -45,6 +47,7 @@ type Reservation struct {
 // TryReserve returns a reservation of size bytes, or nil if it would have to wait.
 func (budget *Budget) TryReserve(size int) *Reservation {
 	if reservation := budget.newReservation(size); reservation.queue.available.TryAcquire(reservation.size) {
+		reservation.queue.reservedSize.Add(reservation.size)
 		return reservation
 	}
 	return nil
@@ -62,7 +65,13 @@ func (budget *Budget) Reserve(ctx context.Context, size int) (*Reservation, erro
 	if err := reservation.queue.available.Acquire(ctx, reservation.size); err != nil {
 		return nil, err
 	}
+	reservation.queue.reservedSize.Add(reservation.size)
 	return reservation, nil
+}
+
+// GetReservedSize returns the total size of all reservations in bytes.
+func (budget *Budget) GetReservedSize() int64 {
+	return budget.small.reservedSize.Load() + budget.large.reservedSize.Load()
 }
 
 func (budget *Budget) newReservation(size int) *Reservation {
@@ -88,6 +97,7 @@ func (queue *queue) addWaiters(delta int) {
 func (reservation *Reservation) Shrink(size int) {
 	if excess := reservation.size - int64(size); excess > 0 {
 		reservation.size -= excess
+		reservation.queue.reservedSize.Add(-excess)
 		reservation.queue.available.Release(excess)
 	}
 }

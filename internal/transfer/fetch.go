@@ -23,6 +23,8 @@ const (
 	// time to receive its bytes at slowBytesPerSecond.
 	initialHedgeDelay  = 250 * time.Millisecond
 	slowBytesPerSecond = 2 << 20
+	// maxHedgeShift already makes a hedge request every remaining holder.
+	maxHedgeShift = 6
 	// fetchTimeout bounds a fetch whose nodes send just enough to avoid the
 	// pool's stall timeout.
 	fetchTimeout = 2 * time.Minute
@@ -66,7 +68,10 @@ type fetch struct {
 	badPieces     []BadPiece
 	lastFailure   error
 
+	// maxLatency is that of the slowest verified piece so far.
+	maxLatency          time.Duration
 	median              time.Duration
+	hedgeCount          int
 	hedgeDelay          time.Duration
 	wasHedgeUnnecessary bool
 }
@@ -110,7 +115,7 @@ func (fetch *fetch) run(ctx context.Context) error {
 		case call := <-fetch.done:
 			fetch.handleResult(fetch.reads[call.Tag])
 			if fetch.verifiedCount == medianCount && fetch.median == 0 {
-				fetch.median = max(1, fetch.getElapsedTime())
+				fetch.median = fetch.maxLatency
 				fetch.hedgeDelay = max(minHedgeDelay, fetch.source.engine.hedgeFactor.scale(fetch.median)-fetch.median)
 				hedgeTimer.Reset(fetch.hedgeDelay)
 			}
@@ -155,13 +160,15 @@ func (fetch *fetch) startReads(count int) {
 }
 
 // hedge requests a substitute for every missing piece, and a quarter more,
-// because the substitutes' nodes may be stalled too.
+// because the substitutes' nodes may be stalled too. Each further hedge shows
+// that many nodes are, and requests four times as many.
 func (fetch *fetch) hedge() {
 	for _, read := range fetch.reads {
 		read.isHedged = !read.isComplete
 	}
 	missingCount := ids.RequiredPieces - fetch.verifiedCount
-	fetch.startReads(missingCount + missingCount/4 + 1)
+	fetch.startReads((missingCount + missingCount/4 + 1) << min(2*fetch.hedgeCount, maxHedgeShift))
+	fetch.hedgeCount++
 	fetch.hedgeDelay = min(2*max(fetch.hedgeDelay, fetch.median), fetchTimeout/8)
 }
 
@@ -177,6 +184,7 @@ func (fetch *fetch) handleResult(read *pieceRead) {
 		return
 	}
 	read.latency = max(1, latency)
+	fetch.maxLatency = max(fetch.maxLatency, read.latency)
 	fetch.ranges[holder.order.Piece.Number] = read.call.GetResults[0].Data
 	fetch.verifiedCount++
 	fetch.wasHedgeUnnecessary = fetch.wasHedgeUnnecessary || read.isHedged

@@ -1,0 +1,241 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/poll"
+)
+
+// testTimeout is below the fake cluster's NodeTimeout, so an operation that waits
+// for a frozen node fails.
+const testTimeout = 40 * time.Second
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func newTestContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func makeContent(size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(content)
+	return content
+}
+
+func putContent(t testing.TB, client *Client, key string, content []byte, options PutOptions) PutResult {
+	t.Helper()
+	result, err := client.Put(newTestContext(t), testBucket, key, bytes.NewReader(content), int64(len(content)), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func readContent(ctx context.Context, client *Client, key string, options GetOptions) ([]byte, error) {
+	reader, err := client.Get(ctx, testBucket, key, options)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(reader)
+}
+
+func requireContent(t testing.TB, client *Client, key string, expected []byte) {
+	t.Helper()
+	if actual, err := readContent(newTestContext(t), client, key, GetOptions{}); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("read of %q returned %d bytes and %v, expected the %d stored bytes", key, len(actual), err, len(expected))
+	}
+}
+
+// requireMemoryReleased closes client and checks that no reservation leaked.
+func requireMemoryReleased(t *testing.T, client *Client) {
+	t.Helper()
+	if err := client.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for index, budget := range []*membudget.Budget{client.shared.plaintextMemory, client.shared.pieceMemory, client.shared.downloadMemory} {
+		if reservedSize := budget.GetReservedSize(); reservedSize != 0 {
+			t.Errorf("budget %d has %d reserved bytes, expected 0", index, reservedSize)
+		}
+	}
+}
+
+func TestPutStoresEverySize(t *testing.T) {
+	cluster := startFakeCluster(t, 80)
+	cluster.options.SegmentSize = 300_000
+	client := cluster.newClient(t)
+	for _, size := range []int{0, 1, 29 << 10, readBufferSize, 300_000, 300_001, 900_000, 1_000_000} {
+		for _, declaredSize := range []int64{int64(size), UnknownSize} {
+			content := makeContent(size)
+			result, err := client.Put(newTestContext(t), testBucket, "key", iotest.HalfReader(bytes.NewReader(content)), declaredSize, PutOptions{
+				Finalize: func(options *PutOptions) error { options.ETag = "final"; return nil },
+			})
+			if err != nil || result.Size != int64(size) || result.ETag != "final" || (size > 0 && result.PieceCount < 60) {
+				t.Fatalf("Put of %d bytes, declared as %d, returned %+v and %v", size, declaredSize, result, err)
+			}
+			requireContent(t, client, "key", content)
+		}
+	}
+	requireMemoryReleased(t, client)
+}
+
+func TestFailedPutCommitsNothing(t *testing.T) {
+	cluster := startFakeCluster(t, 80)
+	cluster.options.SegmentSize = 100_000
+	client, errRejected := cluster.newClient(t), errors.New("rejected")
+	for _, size := range []int{1000, 350_000} {
+		newBody := func(end error) io.Reader {
+			return io.MultiReader(bytes.NewReader(makeContent(size)), iotest.ErrReader(end))
+		}
+		for name, test := range map[string]struct {
+			body     io.Reader
+			size     int
+			options  PutOptions
+			expected error
+		}{
+			"error after the last byte": {newBody(errRejected), size, PutOptions{}, errRejected},
+			"unexpected EOF":            {newBody(io.ErrUnexpectedEOF), UnknownSize, PutOptions{}, io.ErrUnexpectedEOF},
+			"short body":                {newBody(io.EOF), size + 1, PutOptions{}, ErrBodySize},
+			"long body":                 {newBody(io.EOF), size - 1, PutOptions{}, ErrBodySize},
+			"Finalize error":            {newBody(io.EOF), size, PutOptions{Finalize: func(*PutOptions) error { return errRejected }}, errRejected},
+			"MaxPieces below minimum":   {newBody(io.EOF), size, PutOptions{MaxPieces: 34}, ErrInvalidArgument},
+		} {
+			if _, err := client.Put(newTestContext(t), testBucket, "key", test.body, int64(test.size), test.options); !errors.Is(err, test.expected) {
+				t.Errorf("%s, %d bytes: Put returned %v, expected %v", name, size, err, test.expected)
+			}
+			if _, err := readContent(newTestContext(t), client, "key", GetOptions{}); !errors.Is(err, ErrObjectNotFound) {
+				t.Fatalf("%s, %d bytes: Get returned %v, expected %v", name, size, err, ErrObjectNotFound)
+			}
+		}
+	}
+	requireMemoryReleased(t, client)
+}
+
+func TestPutPieceCountWithFaultyNodes(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		nodeCount, faultyCount int
+		fault                  behavior
+		maxPieces              int
+		minCount, maxCount     int
+	}{
+		{"12 frozen", 80, 12, frozen, 0, 60, 68},
+		{"30 frozen are replaced", 110, 30, frozen, 0, 60, 80},
+		{"50 failing are replaced", 130, 50, failing, 0, 60, 80},
+		{"45 failing without spares", 80, 45, failing, 0, 35, 35},
+		{"40 frozen without spares", 80, 40, frozen, 0, 40, 40},
+		{"fleet of 35", 35, 0, honest, 0, 35, 35},
+		{"exact count", 100, 10, failing, 53, 53, 53},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			cluster, content := startFakeCluster(t, test.nodeCount), makeContent(5000)
+			cluster.setBehavior(0, test.faultyCount, test.fault)
+			client := cluster.newClient(t)
+			if count := putContent(t, client, "key", content, PutOptions{MaxPieces: test.maxPieces}).PieceCount; count < test.minCount || count > test.maxCount {
+				t.Errorf("piece count is %d, expected %d to %d", count, test.minCount, test.maxCount)
+			}
+			requireContent(t, client, "key", content)
+			cluster.setBehavior(0, test.faultyCount, honest)
+			requireMemoryReleased(t, client)
+		})
+	}
+}
+
+func TestPutIsRefusedWith34UsableNodes(t *testing.T) {
+	for _, fault := range []behavior{failing, frozen} {
+		cluster := startFakeCluster(t, 80)
+		cluster.setBehavior(0, 46, fault)
+		cluster.options.NodeTimeout = 2 * time.Second
+		client := cluster.newClient(t)
+		_, err := client.Put(newTestContext(t), testBucket, "key", bytes.NewReader(makeContent(100)), 100, PutOptions{})
+		if !errors.Is(err, ErrTooFewPieces) || !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("Put returned %v, expected %v and %v", err, ErrTooFewPieces, ErrUnavailable)
+		}
+		requireMemoryReleased(t, client)
+	}
+}
+
+func TestLateReceiptsAreAdded(t *testing.T) {
+	cluster := startFakeCluster(t, 80)
+	cluster.setBehavior(0, 10, frozen)
+	client := cluster.newClient(t)
+	countAtCommit := putContent(t, client, "key", makeContent(100), PutOptions{}).PieceCount
+	cluster.setBehavior(0, 10, honest)
+	requireMemoryReleased(t, client)
+	cluster.runLocked(func() {
+		if count := len(cluster.objects["key"].segments[0].Receipts.Aliases); countAtCommit > 70 || count != ids.TotalPieces {
+			t.Errorf("segment had %d pieces and has %d, expected at most 70 and then %d", countAtCommit, count, ids.TotalPieces)
+		}
+	})
+}
+
+func TestOutdatedBucketIDIsResolvedAgain(t *testing.T) {
+	cluster, content := startFakeCluster(t, 40), makeContent(100)
+	client := cluster.newClient(t)
+	putContent(t, client, "key", content, PutOptions{})
+	cluster.runLocked(func() { cluster.bucketID = 2 })
+	putContent(t, client, "key", content, PutOptions{})
+	cluster.runLocked(func() { cluster.bucketID = 0 })
+	if _, err := client.Put(newTestContext(t), testBucket, "key", bytes.NewReader(content), 100, PutOptions{}); !errors.Is(err, ErrBucketNotFound) {
+		t.Fatalf("Put returned %v, expected %v", err, ErrBucketNotFound)
+	}
+}
+
+func TestIdleUploadsDoNotBlockOthers(t *testing.T) {
+	cluster, content := startFakeCluster(t, 40), makeContent(2<<20)
+	cluster.options.MemoryLimit = minMemoryLimit
+	client, ctx := cluster.newClient(t), newTestContext(t)
+	// Each upload reserves the whole plaintext budget, and then blocks in Read.
+	const idleCount, prefixSize = 3, 3 * readBufferSize
+	var uploads errgroup.Group
+	var writers []*io.PipeWriter
+	for index := range idleCount {
+		body, writer := io.Pipe()
+		writers = append(writers, writer)
+		uploads.Go(func() error {
+			_, err := client.Put(ctx, testBucket, fmt.Sprint("idle", index), body, UnknownSize, PutOptions{})
+			body.CloseWithError(err)
+			return err
+		})
+		if _, err := writer.Write(content[:prefixSize]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := poll.WaitUntil(ctx, time.Millisecond, func() error {
+		if client.shared.plaintextMemory.GetReservedSize() < int64(client.shared.options.SegmentSize) {
+			return errors.New("the plaintext budget is not exhausted")
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	putContent(t, client, "active", content, PutOptions{})
+
+	for _, writer := range writers {
+		_, err := writer.Write(content[prefixSize:])
+		writer.CloseWithError(err)
+	}
+	if err := uploads.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	for index := range idleCount {
+		requireContent(t, client, fmt.Sprint("idle", index), content)
+	}
+	requireMemoryReleased(t, client)
+}

@@ -1,0 +1,59 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+)
+
+func requireClass(t *testing.T, estimate *latencyEstimate, now time.Duration, expected int) {
+	t.Helper()
+	if actual := estimate.getClass(now); actual != expected {
+		t.Fatalf("class at %s is %d, expected %d", now, actual, expected)
+	}
+}
+
+func TestRepeatedStallsExtendAvoidance(t *testing.T) {
+	var estimate latencyEstimate
+	estimate.recordStall(0)
+	estimate.recordStall(time.Millisecond)
+	requireClass(t, &estimate, time.Second, stalledClass)
+	retryTime := stalledClass * classDecayInterval
+	requireClass(t, &estimate, retryTime, 0)
+	estimate.recordStall(retryTime)
+	requireClass(t, &estimate, retryTime, stalledClass+stallClassIncrement)
+	estimate.recordRead(retryTime, time.Millisecond, time.Millisecond)
+	requireClass(t, &estimate, retryTime, 0)
+}
+
+func TestSlowReadsRaiseClassGradually(t *testing.T) {
+	var estimate latencyEstimate
+	for _, expected := range []int{1, 2, 2} {
+		estimate.recordRead(0, 5*time.Millisecond, time.Millisecond)
+		requireClass(t, &estimate, 0, expected)
+	}
+}
+
+func TestAnsweredPutEndsOnlyStallsThatPutsObserved(t *testing.T) {
+	var estimate latencyEstimate
+	estimate.recordPut(0, false)
+	estimate.recordPut(0, true)
+	requireClass(t, &estimate, 0, 0)
+	estimate.recordStall(0)
+	estimate.recordPut(0, true)
+	requireClass(t, &estimate, 0, stalledClass)
+}
+
+func TestHedgeFactorStaysWithinBounds(t *testing.T) {
+	var factor hedgeFactor
+	for _, test := range []struct {
+		wasHedgeUnnecessary bool
+		expected            time.Duration
+	}{{true, maxHedgeFactor}, {false, minHedgeFactor}} {
+		for range 1000 {
+			factor.recordFetch(test.wasHedgeUnnecessary)
+		}
+		if actual := factor.scale(1000); actual != test.expected {
+			t.Fatalf("factor is %d thousandths, expected %d", actual, test.expected)
+		}
+	}
+}
