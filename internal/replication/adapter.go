@@ -22,7 +22,7 @@ func (a hostAdapter) Send(member string, message consensus.Message) {
 
 func (a hostAdapter) WriteLog(write consensus.LogWrite) { a.host.logWrites.push(write) }
 
-func (a hostAdapter) Apply(task consensus.ApplyTask) { a.host.groups[task.Group].applyTasks.push(task) }
+func (a hostAdapter) Apply(task consensus.ApplyTask) { a.host.groups[task.Group].applyTasks <- task }
 
 func (a hostAdapter) SendSnapshot(member string, header *pb.SnapshotHeader) {
 	a.host.snapshotSends.push(snapshotSend{member, header})

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,25 +16,26 @@ import (
 // that they hold in the log.
 const entryOverheadBytes = 160
 
-func (g *hostedGroup) executeTasks(tasks []consensus.ApplyTask) error {
-	results := make([]consensus.ApplyResult, len(tasks))
-	for index, task := range tasks {
-		var err error
-		if task.Install != nil {
-			err = g.install(task.Install)
-		} else {
-			results[index], err = g.applyEntries(task.Entries)
-		}
-		if err != nil {
-			return fmt.Errorf("group %s: %w", g.id, err)
+func (g *hostedGroup) runApply(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case task := <-g.applyTasks:
+			result, err := g.executeTask(task)
+			if err != nil {
+				return fmt.Errorf("group %s: %w", g.id, err)
+			}
+			g.host.updateNode(func(node *consensus.Node) { node.FinishApply(g.id, result) })
 		}
 	}
-	g.host.updateNode(func(node *consensus.Node) {
-		for _, result := range results {
-			node.FinishApply(g.id, result)
-		}
-	})
-	return nil
+}
+
+func (g *hostedGroup) executeTask(task consensus.ApplyTask) (consensus.ApplyResult, error) {
+	if task.Install != nil {
+		return consensus.ApplyResult{}, g.install(task.Install)
+	}
+	return g.applyEntries(task.Entries)
 }
 
 func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResult, error) {
@@ -60,7 +62,9 @@ func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResu
 
 func (g *hostedGroup) install(install *consensus.Install) error {
 	rows, _ := install.Rows.(*storage.StagedRows)
-	err := g.host.disk.state.Install(storage.Replacement{Group: g.id, ReplicaID: install.ReplicaID, State: install.State, Rows: rows})
+	err := g.host.disk.state.Install(storage.Replacement{
+		Group: g.id, ReplicaID: install.ReplicaID, State: install.State, Tombstone: install.Tombstone, Rows: rows,
+	})
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,8 @@ type hostedGroup struct {
 	id           ids.GroupID
 	store        *storage.GroupStore
 	stateMachine StateMachine
-	applyTasks   *queue[consensus.ApplyTask]
+	// applyTasks never blocks the node, which issues one task at a time.
+	applyTasks   chan consensus.ApplyTask
 	leadership   *Leadership
 	view         atomic.Pointer[consensus.View]
 	appliedState atomic.Pointer[pb.AppliedState]
@@ -52,7 +53,7 @@ func (f *future) complete(result any, err error) {
 func newHostedGroup(host *Host, id ids.GroupID) *hostedGroup {
 	group := &hostedGroup{
 		host: host, id: id, store: host.disk.state.GetGroup(id), stateMachine: host.config.NewStateMachine(id),
-		applyTasks: newQueue[consensus.ApplyTask](), leadership: NewLeadership(),
+		applyTasks: make(chan consensus.ApplyTask, 1), leadership: NewLeadership(),
 	}
 	group.view.Store(&consensus.View{})
 	return group

@@ -98,7 +98,9 @@ func (h *Host) loadNode() error {
 			return err
 		}
 		record := group.store.GetRecord()
-		replicas[id] = consensus.StoredReplica{ReplicaID: record.ReplicaId, State: record.State, Header: header, Entries: entries}
+		replicas[id] = consensus.StoredReplica{
+			ReplicaID: record.ReplicaId, State: record.State, Tombstone: record.Tombstone, Header: header, Entries: entries,
+		}
 	}
 	var seeds []string
 	for _, member := range h.config.Members {
@@ -134,7 +136,7 @@ func (h *Host) Run(ctx context.Context) error {
 	tasks.Go(func() error { return h.runFlushes(ctx) })
 	tasks.Go(func() error { return h.runSnapshotSends(ctx) })
 	for _, group := range h.groups {
-		tasks.Go(func() error { return group.applyTasks.consume(ctx, group.executeTasks) })
+		tasks.Go(func() error { return group.runApply(ctx) })
 	}
 	return tasks.Wait()
 }

@@ -529,6 +529,8 @@ type GroupReport struct {
 	// No replica needs the entries up to this index.
 	ReplicatedIndex uint64         `protobuf:"varint,5,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	Configuration   *Configuration `protobuf:"bytes,6,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The term, if any, in which the replica acknowledged entries that it has lost.
+	LostEntriesTerm uint64 `protobuf:"varint,7,opt,name=lost_entries_term,json=lostEntriesTerm,proto3" json:"lost_entries_term,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -605,17 +607,21 @@ func (x *GroupReport) GetConfiguration() *Configuration {
 	return nil
 }
 
+func (x *GroupReport) GetLostEntriesTerm() uint64 {
+	if x != nil {
+		return x.LostEntriesTerm
+	}
+	return 0
+}
+
 // Poll is sent by a replica that has restarted.
 type Poll struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Round     uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// The last synced entry.
-	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm  uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// Asks a leader for a Grant.
-	NeedsGrant    bool `protobuf:"varint,6,opt,name=needs_grant,json=needsGrant,proto3" json:"needs_grant,omitempty"`
+	NeedsGrant    bool `protobuf:"varint,4,opt,name=needs_grant,json=needsGrant,proto3" json:"needs_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,20 +673,6 @@ func (x *Poll) GetRound() uint64 {
 func (x *Poll) GetReplicaId() uint64 {
 	if x != nil {
 		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *Poll) GetLastIndex() uint64 {
-	if x != nil {
-		return x.LastIndex
-	}
-	return 0
-}
-
-func (x *Poll) GetLastTerm() uint64 {
-	if x != nil {
-		return x.LastTerm
 	}
 	return 0
 }
@@ -798,10 +790,14 @@ func (x *PollReply) GetConfiguration() *Configuration {
 // Grant tells a restarted replica that an entry proposed after its Poll was
 // committed without it.
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The last entry that the replica acknowledged in this term. match_term is zero
+	// if the leader has truncated that entry.
+	MatchIndex    uint64 `protobuf:"varint,4,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
+	MatchTerm     uint64 `protobuf:"varint,5,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +849,20 @@ func (x *Grant) GetTerm() uint64 {
 func (x *Grant) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Grant) GetMatchIndex() uint64 {
+	if x != nil {
+		return x.MatchIndex
+	}
+	return 0
+}
+
+func (x *Grant) GetMatchTerm() uint64 {
+	if x != nil {
+		return x.MatchTerm
 	}
 	return 0
 }
@@ -1291,8 +1301,10 @@ type ReplicaRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The key prefix of the rows.
-	Generation    uint32        `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	State         *AppliedState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Generation uint32        `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	State      *AppliedState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// Set instead of the other fields after a removal: a configuration without the replica.
+	Tombstone     *Configuration `protobuf:"bytes,4,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1356,13 @@ func (x *ReplicaRecord) GetGeneration() uint32 {
 func (x *ReplicaRecord) GetState() *AppliedState {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *ReplicaRecord) GetTombstone() *Configuration {
+	if x != nil {
+		return x.Tombstone
 	}
 	return nil
 }
@@ -1610,7 +1629,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\".nimbara.replication.v1.MembershipR\n" +
 	"membership\x12;\n" +
-	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\"\x97\x02\n" +
+	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\"\xc3\x02\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12:\n" +
@@ -1618,16 +1637,14 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\x10replicated_index\x18\x05 \x01(\x04R\x0freplicatedIndex\x12K\n" +
-	"\rconfiguration\x18\x06 \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\"\xae\x01\n" +
+	"\rconfiguration\x18\x06 \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\x12*\n" +
+	"\x11lost_entries_term\x18\a \x01(\x04R\x0flostEntriesTerm\"r\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1f\n" +
-	"\vneeds_grant\x18\x06 \x01(\bR\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1f\n" +
+	"\vneeds_grant\x18\x04 \x01(\bR\n" +
 	"needsGrant\"\x90\x02\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
@@ -1639,11 +1656,15 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\a \x01(\bR\bisLeader\x12K\n" +
-	"\rconfiguration\x18\b \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\"G\n" +
+	"\rconfiguration\x18\b \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\"\x87\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"n\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vmatch_index\x18\x04 \x01(\x04R\n" +
+	"matchIndex\x12\x1d\n" +
+	"\n" +
+	"match_term\x18\x05 \x01(\x04R\tmatchTerm\"n\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x19\n" +
@@ -1680,14 +1701,15 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\rconfiguration\x18\x06 \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\x12B\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2\".nimbara.replication.v1.MembershipR\n" +
-	"membership\"\x8a\x01\n" +
+	"membership\"\xcf\x01\n" +
 	"\rReplicaRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12:\n" +
-	"\x05state\x18\x03 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\"\xd0\x01\n" +
+	"\x05state\x18\x03 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12C\n" +
+	"\ttombstone\x18\x04 \x01(\v2%.nimbara.replication.v1.ConfigurationR\ttombstone\"\xd0\x01\n" +
 	"\tLogHeader\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -1775,17 +1797,18 @@ var file_replicationpb_replication_proto_depIdxs = []int32{
 	12, // 15: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
 	15, // 16: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
 	16, // 17: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
-	16, // 18: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
-	2,  // 19: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
-	3,  // 20: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
-	20, // 21: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
-	1,  // 22: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
-	1,  // 23: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 18: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
+	16, // 19: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
+	2,  // 20: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
+	3,  // 21: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
+	20, // 22: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
+	1,  // 23: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
+	1,  // 24: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_replication_proto_init() }

@@ -40,10 +40,10 @@ func getQuorumSize(configuration *pb.Configuration) int {
 // getCommittedConfiguration includes committed entries that are not applied yet.
 func (g *group) getCommittedConfiguration() *pb.Configuration {
 	if g.applied == nil {
-		return nil
+		return g.tombstone
 	}
 	for _, entry := range slices.Backward(g.log.getRange(g.applied.Index, g.commitIndex)) {
-		if entry.GetType() == raftpb.EntryConfChangeV2 {
+		if isConfigurationEntry(entry) {
 			configuration, err := decodeConfigurationEntry(entry)
 			if err != nil {
 				panic(fmt.Sprintf("entry %d of group %s: %v", entry.GetIndex(), g.id, err))

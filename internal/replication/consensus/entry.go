@@ -66,6 +66,10 @@ func encodeConfigurationEntry(configuration *pb.Configuration) *raftpb.Entry {
 	}
 }
 
+func isConfigurationEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryConfChangeV2
+}
+
 func decodeConfigurationEntry(entry *raftpb.Entry) (*pb.Configuration, error) {
 	change, configuration := &raftpb.ConfChangeV2{}, &pb.Configuration{}
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
@@ -134,7 +138,7 @@ func (r *ApplyResult) applyEntry(entry *raftpb.Entry, execute ExecuteCommand) er
 	}
 	state.Index, state.Term = entry.GetIndex(), entry.GetTerm()
 	switch {
-	case entry.GetType() == raftpb.EntryConfChangeV2:
+	case isConfigurationEntry(entry):
 		return r.applyConfiguration(entry)
 	case len(entry.Data) == 0:
 		return nil

@@ -39,7 +39,7 @@ type Environment interface {
 	// WriteLog syncs the writes of a group atomically and in order, and calls
 	// Node.FinishLogWrite for each.
 	WriteLog(write LogWrite)
-	// Apply executes the tasks of a group in order, and calls Node.FinishApply for each.
+	// Apply executes task and calls Node.FinishApply. A group has one task at a time.
 	Apply(task ApplyTask)
 	// SendSnapshot sets header.State from a view of the group's store, transfers
 	// that view to Node.ReceiveSnapshot on member, and calls Node.FinishSnapshotSend.
@@ -75,7 +75,8 @@ type ApplyTask struct {
 
 // Install atomically and durably replaces the content of a group's store.
 type Install struct {
-	// ReplicaID is zero, and the other fields are nil, if the replica is deleted.
+	// Tombstone is set, instead of the other fields, if the replica is deleted.
+	Tombstone *pb.Configuration
 	ReplicaID uint64
 	State     *pb.AppliedState
 	// Rows is the value that was passed to Node.ReceiveSnapshot.
@@ -87,6 +88,7 @@ type Install struct {
 type StoredReplica struct {
 	ReplicaID uint64
 	State     *pb.AppliedState
+	Tombstone *pb.Configuration
 	Header    *pb.LogHeader
 	Entries   []*raftpb.Entry
 }

@@ -15,10 +15,9 @@ const (
 	gossipTicks = 5
 	// gossipExpiryTicks is the silence after which a peer is unreachable.
 	gossipExpiryTicks = 15
-	// removalNoticeLimit is the number of announcements without a replica after
-	// which it is deleted. Until the other voters know of the removal, they may
-	// need its vote.
-	removalNoticeLimit = 10
+	// deletionDelayTicks is how long a removed replica is kept. Until the other
+	// voters know of the removal, they may need its vote.
+	deletionDelayTicks = 30
 )
 
 type peer struct {
@@ -36,11 +35,12 @@ type announcement struct {
 
 // gossipState is what a group knows besides its replica.
 type gossipState struct {
-	announcement       announcement
-	removalNoticeCount int
-	senders            senderTable
-	lastCreatedID      uint64
-	leadershipEndTick  int64
+	announcement announcement
+	// deletionTick is set once a leader has announced the removal of the replica.
+	deletionTick      int64
+	senders           senderTable
+	lastCreatedID     uint64
+	leadershipEndTick int64
 
 	isCurrent   bool
 	currentAsOf time.Duration
@@ -69,6 +69,9 @@ func (n *Node) sendGossip() {
 
 func (g *group) buildReport() *pb.GroupReport {
 	report := &pb.GroupReport{ReplicaId: g.replicaID, State: g.getState()}
+	if g.recovery != nil && g.recovery.phase == phaseSilent {
+		report.LostEntriesTerm = g.recovery.lostEntriesTerm
+	}
 	if g.leadership != nil {
 		g.replicatedIndex = g.commitIndex
 		for _, progress := range g.getProgress() {
@@ -154,9 +157,11 @@ func (g *group) receiveReport(member string, report *pb.GroupReport) {
 		if g.targetIndex == 0 && report.Term >= g.term {
 			g.targetIndex, g.targetElapsed = report.CommitIndex, g.node.environment.GetElapsed()
 		}
-	case isNewerConfiguration(report.Configuration, g.applied.Configuration) || findReplica(g.applied.Configuration, g.replicaID) == nil:
-		if g.removalNoticeCount++; g.removalNoticeCount >= removalNoticeLimit {
-			g.deleteReplica()
+	case !isNewerConfiguration(g.applied.Configuration, report.Configuration):
+		if g.deletionTick == 0 {
+			g.deletionTick = g.node.tickCount + deletionDelayTicks
+		} else if g.node.tickCount >= g.deletionTick {
+			g.deleteReplica(report.Configuration)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,6 +26,9 @@ const (
 	// maxUnappliedBytes is the backlog at which a leader refuses proposals and a
 	// follower drops appends. It bounds the memory behind a slow disk.
 	maxUnappliedBytes = 64 << 20
+	// catchUpRetentionFactor extends Config.RetainedLogBytes while a replica catches
+	// up. Otherwise a long snapshot transfer would need another snapshot.
+	catchUpRetentionFactor = 8
 )
 
 // group is the local state of one Raft group, with or without a replica.
@@ -37,6 +41,9 @@ type group struct {
 	// replicaID is zero, and applied is nil, while there is no replica.
 	replicaID uint64
 	applied   *pb.AppliedState
+	// tombstone is a configuration that removed the last replica. A deleted replica
+	// has forgotten entries, so its poll replies must lead to the members that have them.
+	tombstone *pb.Configuration
 	// epoch is that of the newest committed configuration in the log.
 	epoch uint64
 	log   memoryLog
@@ -44,7 +51,8 @@ type group struct {
 	term, vote, commitIndex uint64
 	// synced is the last entry of the durable log.
 	synced position
-	// Invariant: log.base.index <= flushedIndex <= applied.Index.
+	// Invariant: log.base.index <= min(flushedIndex, applied.Index). A flush can be
+	// reported before the ApplyTask that it includes.
 	flushedIndex uint64
 	// replicatedIndex is the highest index that every replica is known to have.
 	replicatedIndex uint64
@@ -72,21 +80,8 @@ type group struct {
 	reportedState pb.ReplicaState
 }
 
-type pendingWrite struct {
-	last      position
-	startTick int64
-	// responses are released when the write is durable.
-	responses []*raftpb.Message
-}
-
-type pendingApply struct {
-	isInstall bool
-	byteCount int
-	responses []*raftpb.Message
-}
-
 func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
-	g := &group{node: node, id: id, logger: node.logger.With("group", id.String())}
+	g := &group{node: node, id: id, logger: node.logger.With("group", id.String()), tombstone: stored.Tombstone}
 	g.markChanged()
 	if stored.State == nil {
 		return g
@@ -261,8 +256,10 @@ func (g *group) dispatchMessage(message *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		g.releaseAfterSync(message.Responses...)
 	case raftpb.MsgStorageApply:
-		g.pendingApplies = append(g.pendingApplies, pendingApply{byteCount: sumEntrySizes(message.Entries), responses: message.Responses})
-		g.node.environment.Apply(ApplyTask{Group: g.id, Entries: message.Entries})
+		if slices.ContainsFunc(message.Entries, isConfigurationEntry) {
+			g.writeLog(0, nil) // A crash must not return the group to a configuration with fewer voters.
+		}
+		g.queueApply(pendingApply{task: ApplyTask{Group: g.id, Entries: message.Entries}, responses: message.Responses})
 	case raftpb.MsgVote:
 		// A voter that forgets its vote learns the term from the candidate's poll
 		// reply, so the candidate must not be able to forget the term in a crash.
@@ -292,65 +289,5 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 	g.noteResponse(message)
 	if member := g.findMember(message.GetTo()); member != "" {
 		g.node.environment.Send(member, Message{Group: g.id, Epoch: g.epoch, Raft: message})
-	}
-}
-
-func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
-	last := g.log.getLast()
-	g.pendingWrites = append(g.pendingWrites, pendingWrite{last: last, startTick: g.node.tickCount})
-	g.node.environment.WriteLog(LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
-		ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
-		Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex,
-	}})
-}
-
-func (g *group) finishLogWrite() {
-	write := g.pendingWrites[0]
-	g.pendingWrites[0] = pendingWrite{}
-	g.pendingWrites = g.pendingWrites[1:]
-	g.synced = write.last
-	for _, message := range write.responses {
-		g.deliverMessage(message)
-	}
-}
-
-func (g *group) finishApply(result ApplyResult) {
-	task := g.pendingApplies[0]
-	g.pendingApplies[0] = pendingApply{}
-	g.pendingApplies = g.pendingApplies[1:]
-	g.markChanged()
-	if task.isInstall {
-		g.finishInstallation()
-		return
-	}
-	previous := g.applied.Configuration
-	g.applied = result.State
-	g.unappliedBytes -= task.byteCount
-	g.node.adoptMembership(g.applied.Membership)
-	if g.raft == nil {
-		return
-	}
-	for _, configuration := range result.Configurations {
-		g.applyConfiguration(previous, configuration)
-		previous = configuration
-	}
-	for _, message := range task.responses {
-		g.step(message)
-	}
-	g.processReady()
-	g.completeProposals(result.Outcomes)
-	g.checkCaughtUp()
-	if g.role == raft.StateLeader && g.applied.Term == g.term {
-		g.noteLeaderProgress()
-	}
-}
-
-// truncateLog drops the flushed entries that no replica needs, and those beyond
-// the retention limit.
-func (g *group) truncateLog() {
-	index := min(g.flushedIndex, max(g.replicatedIndex, g.log.findTruncationIndex(g.node.retainedLogBytes)))
-	if g.installation == nil && index > g.log.base.index {
-		g.log.truncateThrough(index)
-		g.writeLog(index, nil)
 	}
 }

@@ -123,7 +123,7 @@ func (n *Node) Read(id ids.GroupID, complete Completion) { n.groups[id].read(com
 // FinishLogWrite reports that the oldest unfinished LogWrite of a group is durable.
 func (n *Node) FinishLogWrite(id ids.GroupID) { n.groups[id].finishLogWrite() }
 
-// FinishApply reports the result of the oldest unfinished ApplyTask of a group.
+// FinishApply reports the result of the ApplyTask of a group.
 // The result of an Install is ignored.
 func (n *Node) FinishApply(id ids.GroupID, result ApplyResult) { n.groups[id].finishApply(result) }
 

@@ -46,13 +46,13 @@ func (g *group) isHealthy(replica *pb.Replica, progress map[uint64]tracker.Progr
 // isLost reports whether the member of replica runs, but can never act as replica again.
 func (g *group) isLost(replica *pb.Replica) bool {
 	gossip := g.node.getGossip(replica.Member)
-	if gossip == nil {
-		return false
+	if gossip == nil || g.node.peers[replica.Member].lastGossipTick <= g.leadership.startTick {
+		return false // Older gossip may predate the replica.
 	}
-	if record := g.leadership.restarts[replica.Id]; record != nil && record.hasLostEntries {
-		return true
+	if report := gossip.Groups[g.id]; report.ReplicaId == replica.Id {
+		return report.LostEntriesTerm == g.term
 	}
-	return gossip.Groups[g.id].ReplicaId != replica.Id && gossip.Incarnation != replica.Incarnation
+	return gossip.Incarnation != replica.Incarnation
 }
 
 // reconfigure proposes the next step toward the membership. Each step adds or

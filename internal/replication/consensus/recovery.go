@@ -34,6 +34,8 @@ type recovery struct {
 	nonce      uint64
 	grantIndex uint64
 	bestLog    position
+	// lostEntriesTerm is the newest term whose Grant revealed lost entries.
+	lostEntriesTerm uint64
 
 	// A poll is complete when every member has answered two consecutive rounds. The
 	// first proves that the leaders from before the restart are gone, so the second
@@ -94,8 +96,7 @@ func (g *group) sendPolls() {
 		return
 	}
 	poll := &pb.Signal{Kind: &pb.Signal_Poll{Poll: &pb.Poll{
-		Nonce: r.nonce, Round: r.round, ReplicaId: g.replicaID,
-		LastIndex: g.synced.index, LastTerm: g.synced.term, NeedsGrant: r.phase == phaseSilent,
+		Nonce: r.nonce, Round: r.round, ReplicaId: g.replicaID, NeedsGrant: r.phase == phaseSilent,
 	}}}
 	for _, member := range g.node.peerNames {
 		g.sendSignal(member, poll)
@@ -126,13 +127,6 @@ func (g *group) receivePollReply(member string, reply *pb.PollReply) {
 	if r := g.recovery; r != nil && reply.Nonce == r.nonce && reply.Round == r.round {
 		r.replies[member] = reply
 		g.evaluatePoll()
-	}
-}
-
-func (g *group) receiveGrant(grant *pb.Grant) {
-	if r := g.recovery; r != nil && r.phase == phaseSilent && grant.Nonce == r.nonce && len(g.pendingApplies) == 0 {
-		r.phase, r.grantIndex = phaseGranted, grant.Index
-		g.startRaft(grant.Term)
 	}
 }
 

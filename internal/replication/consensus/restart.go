@@ -10,12 +10,8 @@ import (
 // restart is a leader's record of the latest restart of another replica.
 type restart struct {
 	nonce uint64
-	// hasLostEntries means that the replica may lack entries that it acknowledged in
-	// this term. Raft never lowers a follower's match index, so the replica must
-	// rejoin under a new ID.
-	hasLostEntries bool
-	// grant is set once an entry that was proposed after the poll is applied.
-	grant *pb.Signal
+	// grantIndex is set once an entry that was proposed after the poll is applied.
+	grantIndex uint64
 }
 
 // admitRestart answers the poll of a silent replica on the leader.
@@ -25,37 +21,51 @@ func (g *group) admitRestart(member string, poll *pb.Poll) {
 		return
 	}
 	if known := l.restarts[poll.ReplicaId]; known != nil && known.nonce == poll.Nonce {
-		if known.grant != nil {
-			g.sendSignal(member, known.grant)
-		}
+		g.sendGrant(member, poll.ReplicaId, known)
 		return
 	}
 	record := &restart{nonce: poll.Nonce}
 	l.restarts[poll.ReplicaId] = record
-	if !g.hasAcknowledgedEntries(poll) {
-		g.logger.Warn("replica may have lost acknowledged entries and will rejoin under a new ID", "member", member)
-		record.hasLostEntries = true
-		return
-	}
 	// The replica sends nothing until the grant, so the quorum of this entry excludes it.
 	g.propose(encodeEntry(kindTick, nil), func(_ any, err error) {
-		if err != nil {
+		if err != nil || g.leadership != l {
 			delete(l.restarts, poll.ReplicaId)
 			return
 		}
-		record.grant = &pb.Signal{Kind: &pb.Signal_Grant{Grant: &pb.Grant{Nonce: poll.Nonce, Term: l.term, Index: g.applied.Index}}}
-		g.sendSignal(member, record.grant)
+		record.grantIndex = g.applied.Index
+		g.sendGrant(member, poll.ReplicaId, record)
 	})
 }
 
-// hasAcknowledgedEntries reports whether the polling replica's log provably equals
-// the leader's through the replica's match index.
-func (g *group) hasAcknowledgedEntries(poll *pb.Poll) bool {
-	matchIndex := g.getProgress()[poll.ReplicaId].Match
-	if matchIndex == 0 {
-		return true
+func (g *group) sendGrant(member string, replicaID uint64, record *restart) {
+	progress, isMember := g.getProgress()[replicaID]
+	if record.grantIndex == 0 || !isMember {
+		return
 	}
-	return poll.LastIndex >= matchIndex && (poll.LastTerm == g.term || g.log.contains(position{poll.LastTerm, poll.LastIndex}))
+	matchTerm, _ := g.log.Term(progress.Match) // The term of a truncated entry is zero.
+	g.sendSignal(member, &pb.Signal{Kind: &pb.Signal_Grant{Grant: &pb.Grant{
+		Nonce: record.nonce, Term: g.term, Index: record.grantIndex, MatchIndex: progress.Match, MatchTerm: matchTerm,
+	}}})
+}
+
+// receiveGrant ends the silence, unless the log lacks entries that the leader
+// counts as acknowledged. Raft never lowers a match index within a term, so the
+// replica then asks, through gossip, to rejoin under a new ID.
+func (g *group) receiveGrant(grant *pb.Grant) {
+	r := g.recovery
+	if r == nil || r.phase != phaseSilent || grant.Nonce != r.nonce || len(g.pendingApplies) > 0 {
+		return
+	}
+	last := g.log.getLast()
+	isIntact := grant.MatchIndex <= g.commitIndex || g.log.contains(position{grant.MatchTerm, grant.MatchIndex}) ||
+		grant.MatchIndex <= last.index && last.term >= grant.Term
+	if isIntact {
+		r.phase, r.grantIndex = phaseGranted, grant.Index
+		g.startRaft(grant.Term)
+	} else if grant.Term > r.lostEntriesTerm {
+		g.logger.Warn("the log lacks acknowledged entries; rejoining under a new replica ID", "last_index", last.index, "acknowledged_index", grant.MatchIndex)
+		r.lostEntriesTerm, g.node.isGossipDue = grant.Term, true
+	}
 }
 
 // getProgress returns the leader's replication progress, keyed by replica ID.

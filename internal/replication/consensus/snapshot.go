@@ -93,17 +93,17 @@ func (n *Node) ReceiveSnapshot(member string, header *pb.SnapshotHeader, rows an
 	return true
 }
 
-func (g *group) deleteReplica() {
+func (g *group) deleteReplica(tombstone *pb.Configuration) {
 	g.logger.Info("deleting removed replica", "replica_id", g.replicaID)
 	g.recovery, g.isCurrent = nil, false
-	g.startInstallation(&installation{}, &Install{})
+	g.tombstone = tombstone
+	g.startInstallation(&installation{}, &Install{Tombstone: tombstone})
 }
 
 func (g *group) startInstallation(pending *installation, install *Install) {
 	g.stopRaft()
-	g.installation, g.removalNoticeCount = pending, 0
-	g.pendingApplies = append(g.pendingApplies, pendingApply{isInstall: true})
-	g.node.environment.Apply(ApplyTask{Group: g.id, Install: install})
+	g.installation, g.deletionTick = pending, 0
+	g.queueApply(pendingApply{task: ApplyTask{Group: g.id, Install: install}})
 }
 
 // finishInstallation runs after the store is durable, and only then resets the log.

@@ -134,11 +134,13 @@ func (s *State) Flush() ([]*pb.ReplicaRecord, error) {
 	return records, nil
 }
 
-// Replacement is the new content of a group. With only Group set, it deletes the replica.
+// Replacement is the new content of a group. With a Tombstone instead of the
+// other fields, it deletes the replica.
 type Replacement struct {
 	Group     ids.GroupID
 	ReplicaID uint64
 	State     *pb.AppliedState
+	Tombstone *pb.Configuration
 	// Rows is nil for an empty store.
 	Rows *StagedRows
 }
@@ -150,7 +152,7 @@ func (s *State) Install(replacements ...Replacement) error {
 	defer batch.Close()
 	records := make([]*pb.ReplicaRecord, len(replacements))
 	for index, replacement := range replacements {
-		record := &pb.ReplicaRecord{ReplicaId: replacement.ReplicaID, State: replacement.State}
+		record := &pb.ReplicaRecord{ReplicaId: replacement.ReplicaID, State: replacement.State, Tombstone: replacement.Tombstone}
 		if replacement.Rows != nil {
 			record.Generation = replacement.Rows.generation
 		} else if replacement.State != nil {

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+type pendingWrite struct {
+	last      position
+	startTick int64
+	// responses are released when the write is durable.
+	responses []*raftpb.Message
+}
+
+type pendingApply struct {
+	task      ApplyTask
+	responses []*raftpb.Message
+}
+
+func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
+	last := g.log.getLast()
+	g.pendingWrites = append(g.pendingWrites, pendingWrite{last: last, startTick: g.node.tickCount})
+	g.node.environment.WriteLog(LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
+		ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
+		Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex,
+	}})
+}
+
+func (g *group) finishLogWrite() {
+	write := g.pendingWrites[0]
+	g.pendingWrites[0] = pendingWrite{}
+	g.pendingWrites = g.pendingWrites[1:]
+	g.synced = write.last
+	for _, message := range write.responses {
+		g.deliverMessage(message)
+	}
+}
+
+// queueApply keeps one task in progress and merges the entries that wait behind it,
+// so that the cost per task does not limit the throughput.
+func (g *group) queueApply(next pendingApply) {
+	if count := len(g.pendingApplies); count > 1 && next.task.Install == nil {
+		last := &g.pendingApplies[count-1]
+		last.task.Entries = append(last.task.Entries, next.task.Entries...)
+		last.responses = append(last.responses, next.responses...)
+		return
+	}
+	next.task.Entries = slices.Clip(next.task.Entries)
+	if g.pendingApplies = append(g.pendingApplies, next); len(g.pendingApplies) == 1 {
+		g.node.environment.Apply(next.task)
+	}
+}
+
+func (g *group) finishApply(result ApplyResult) {
+	finished := g.pendingApplies[0]
+	g.pendingApplies[0] = pendingApply{}
+	g.pendingApplies = g.pendingApplies[1:]
+	if len(g.pendingApplies) > 0 {
+		g.node.environment.Apply(g.pendingApplies[0].task)
+	}
+	g.markChanged()
+	if finished.task.Install != nil {
+		g.finishInstallation()
+		return
+	}
+	previous := g.applied.Configuration
+	g.applied = result.State
+	g.unappliedBytes -= sumEntrySizes(finished.task.Entries)
+	g.node.adoptMembership(g.applied.Membership)
+	if g.raft == nil {
+		return
+	}
+	for _, configuration := range result.Configurations {
+		g.applyConfiguration(previous, configuration)
+		previous = configuration
+	}
+	for _, message := range finished.responses {
+		g.step(message)
+	}
+	g.processReady()
+	g.completeProposals(result.Outcomes)
+	g.checkCaughtUp()
+	if g.role == raft.StateLeader && g.applied.Term == g.term {
+		g.noteLeaderProgress()
+	}
+}
+
+// truncateLog drops the flushed entries that no replica needs, and those beyond
+// the retention limit.
+func (g *group) truncateLog() {
+	byteLimit := g.node.retainedLogBytes
+	if g.isServingCatchUp() {
+		byteLimit *= catchUpRetentionFactor
+	}
+	index := min(g.flushedIndex, g.applied.GetIndex(), max(g.replicatedIndex, g.log.findTruncationIndex(byteLimit)))
+	if g.installation == nil && index > g.log.base.index {
+		g.log.truncateThrough(index)
+		g.writeLog(index, nil)
+	}
+}
+
+// isServingCatchUp reports whether the replica leads a reachable replica that
+// needs entries beyond the retention limit.
+func (g *group) isServingCatchUp() bool {
+	if g.leadership == nil {
+		return false
+	}
+	limitIndex := g.log.findTruncationIndex(g.node.retainedLogBytes)
+	for id, progress := range g.getProgress() {
+		if progress.Match < limitIndex && g.node.IsReachable(g.findMember(id)) {
+			return true
+		}
+	}
+	return false
+}

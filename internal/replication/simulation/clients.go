@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+)
+
+func (s *simulation) listProcesses() (processes []*process) {
+	for _, member := range s.members {
+		if member.process != nil {
+			processes = append(processes, member.process)
+		}
+	}
+	return processes
+}
+
+// listLeaders includes the processes that wrongly believe that they still lead.
+func (s *simulation) listLeaders(group ids.GroupID) (leaders []*process) {
+	for _, process := range s.listProcesses() {
+		if process.views[group].LeaderTerm != 0 {
+			leaders = append(leaders, process)
+		}
+	}
+	return leaders
+}
+
+func (s *simulation) chooseGroup() ids.GroupID { return ids.GroupID(s.random.IntN(len(s.histories))) }
+
+func (s *simulation) submitRequest() {
+	group := s.chooseGroup()
+	targets := s.listLeaders(group)
+	if len(targets) == 0 || s.random.IntN(10) == 0 {
+		targets = s.listProcesses()
+	}
+	if len(targets) == 0 {
+		return
+	}
+	target := choose(s.random, targets...)
+	for range choose(s.random, 1, 1, 4) {
+		if s.random.IntN(3) == 0 {
+			target.read(group, func() {})
+		} else {
+			target.propose(group, func() {})
+		}
+	}
+}
+
+func (p *process) propose(group ids.GroupID, onSuccess func()) {
+	s, history := p.simulation, p.simulation.histories[group]
+	serial := uint64(len(history.commands))
+	history.commands = append(history.commands, commandProposed)
+	command := s.config.Workload.GenerateCommand(s.random, group, history.current.rows, clustertime.Time(history.current.state.Time))
+	proposal := consensus.NewProposal(append(binary.BigEndian.AppendUint64(nil, serial), command...))
+	p.run(func() {
+		p.node.Propose(group, proposal, func(result any, err error) {
+			switch {
+			case errors.Is(err, consensus.ErrOutcomeUnknown):
+				s.report["writes_unknown"]++
+			case errors.Is(err, consensus.ErrNotLeader):
+				history.setCommandState(serial, commandRefused)
+			case result != serial || history.commands[serial] != commandApplied:
+				failf("command %d of group %s completed with result %v and error %v", serial, group, result, err)
+			default:
+				s.report["writes_acknowledged"]++
+				onSuccess()
+			}
+		})
+	})
+}
+
+// read checks linearizability: the store must reflect everything that any replica
+// had applied, and so every write and read that had completed, at the invocation.
+func (p *process) read(group ids.GroupID, onSuccess func()) {
+	s := p.simulation
+	requiredIndex := s.histories[group].current.state.Index
+	p.run(func() {
+		p.node.Read(group, func(_ any, err error) {
+			if err != nil {
+				return
+			}
+			if index := p.stores[group].state.GetIndex(); index < requiredIndex {
+				failf("stale read of group %s on %s: index is %d, expected at least %d", group, p.member.name, index, requiredIndex)
+			}
+			s.report["reads"]++
+			onSuccess()
+		})
+	})
+}

@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// stragglerLatency is the mean delay of the messages that outlast elections and restarts.
+	stragglerLatency = 2 * time.Second
+	snapshotLatency  = 300 * time.Millisecond
+)
+
+type link struct{ from, to *member }
+
+type network struct {
+	latency                                                     time.Duration
+	lossProbability, duplicateProbability, stragglerProbability float64
+	// blockedUntil holds one-way partitions.
+	blockedUntil map[link]time.Duration
+}
+
+func newNetwork(random *rand.Rand) network {
+	return network{
+		latency:         choose(random, 200*time.Microsecond, 5*time.Millisecond, 40*time.Millisecond),
+		lossProbability: choose(random, 0, 0.01, 0.1), duplicateProbability: choose(random, 0, 0.05),
+		stragglerProbability: choose(random, 0, 0.01, 0.1), blockedUntil: map[link]time.Duration{},
+	}
+}
+
+func (s *simulation) isDelivered(route link) bool {
+	return route.to != nil && s.now >= s.network.blockedUntil[route] && s.random.Float64() >= s.network.lossProbability
+}
+
+// Send implements consensus.Environment.
+func (p *process) Send(name string, message consensus.Message) {
+	s := p.simulation
+	target := s.findMember(name)
+	for isPending := s.isDelivered(link{p.member, target}); isPending; isPending = s.random.Float64() < s.network.duplicateProbability {
+		latency := s.network.latency
+		if s.random.Float64() < s.network.stragglerProbability {
+			latency = stragglerLatency
+		}
+		copied := message
+		if len(message.Raft.GetEntries()) > 0 {
+			copied.Raft = proto.CloneOf(message.Raft)
+		}
+		s.schedule(s.drawDelay(latency), func() {
+			if receiver := target.process; receiver != nil {
+				receiver.run(func() { receiver.receive(p, copied) })
+			}
+		})
+	}
+}
+
+// receive provides the one ordering guarantee of the real transport.
+func (p *process) receive(sender *process, message consensus.Message) {
+	if sender.startNumber >= p.newestStartNumbers[sender.member] {
+		p.newestStartNumbers[sender.member] = sender.startNumber
+		p.node.Receive(sender.member.name, message)
+	}
+}
+
+// SendSnapshot implements consensus.Environment.
+func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
+	s := p.simulation
+	target := s.findMember(name)
+	p.schedule(s.drawDelay(s.parameters.applyLatency), func() {
+		source := p.stores[header.Group].clone()
+		header.State = source.state
+		s.schedule(s.drawDelay(snapshotLatency), func() {
+			receiver := target.process
+			isDelivered := receiver != nil && source.replicaID == header.FromReplicaId && s.isDelivered(link{p.member, target})
+			if isDelivered {
+				receiver.run(func() { receiver.node.ReceiveSnapshot(p.member.name, header, source.rows) })
+			}
+			isDelivered = isDelivered && s.isDelivered(link{target, p.member})
+			p.schedule(s.drawDelay(s.network.latency), func() { p.node.FinishSnapshotSend(header, isDelivered) })
+		})
+	})
+}

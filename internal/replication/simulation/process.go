@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+)
+
+// process is one run of a member. It implements consensus.Environment.
+type process struct {
+	simulation  *simulation
+	member      *member
+	startNumber int
+	startTime   time.Duration
+	node        *consensus.Node
+
+	newestStartNumbers map[*member]int
+	// stores, stateMachines and views are indexed by group.
+	stores        []store
+	stateMachines []replication.StateMachine
+	views         []consensus.View
+
+	queuedWrites, syncingWrites []consensus.LogWrite
+	diskStalledUntil            time.Duration
+	// A paused process loses its ticks and defers everything else.
+	isPaused bool
+	deferred []func()
+}
+
+func (m *member) start() {
+	if m.process != nil || m.isRetired {
+		return
+	}
+	s, groupCount := m.simulation, len(m.disk.stores)
+	m.startCount++
+	p := &process{
+		simulation: s, member: m, startNumber: m.startCount, startTime: s.now, newestStartNumbers: map[*member]int{},
+		views: make([]consensus.View, groupCount),
+	}
+	m.process = p
+	for group := range ids.GroupID(groupCount) {
+		p.stores = append(p.stores, m.disk.stores[group].clone())
+		p.stateMachines = append(p.stateMachines, s.config.Workload.NewStateMachine(group))
+		p.loadStateMachine(group)
+	}
+	var seeds []string
+	for _, other := range s.members {
+		if !other.isRetired {
+			seeds = append(seeds, other.name)
+		}
+	}
+	p.node = consensus.NewNode(consensus.Config{
+		Name: m.name, Seeds: seeds, Replicas: m.disk.loadReplicas(), FeatureVersion: 1, RetainedLogBytes: s.parameters.retainedLogBytes,
+		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Environment: p, Logger: s.logger.With("node", m.name),
+	})
+	if s.config.AfterStart != nil {
+		s.config.AfterStart(p.node)
+	}
+	p.node.Flush()
+	s.schedule(time.Duration(s.random.Int64N(int64(consensus.TickInterval))), p.tick)
+	p.scheduleFlush()
+}
+
+// run calls action on behalf of the process, unless it has crashed.
+func (p *process) run(action func()) {
+	switch {
+	case p.member.process != p:
+	case p.isPaused:
+		p.deferred = append(p.deferred, action)
+	default:
+		action()
+		p.node.Flush()
+	}
+}
+
+func (p *process) schedule(delay time.Duration, action func()) {
+	p.simulation.schedule(delay, func() { p.run(action) })
+}
+
+// resume runs the deferred actions in random order, as goroutines would.
+func (p *process) resume() {
+	deferred := p.deferred
+	p.isPaused, p.deferred = false, nil
+	for _, action := range deferred {
+		p.schedule(p.simulation.drawDelay(time.Millisecond), action)
+	}
+}
+
+func (p *process) tick() {
+	if p.member.process != p {
+		return
+	}
+	if !p.isPaused {
+		p.run(p.node.Tick)
+	}
+	p.simulation.schedule(consensus.TickInterval, p.tick)
+}
+
+func (p *process) GetElapsed() time.Duration { return p.simulation.now - p.startTime }
+
+func (p *process) Publish(group ids.GroupID, view consensus.View) {
+	if view.LeaderTerm != 0 && view.LeaderTerm != p.views[group].LeaderTerm {
+		p.simulation.report["leader_terms"]++
+		p.simulation.histories[group].recordLeader(p.stores[group].state.Configuration.Epoch, view.LeaderTerm, p.member.name)
+	}
+	p.views[group] = view
+}
+
+func (p *process) WriteLog(write consensus.LogWrite) {
+	p.queuedWrites = append(p.queuedWrites, write)
+	p.startSync()
+}
+
+func (p *process) startSync() {
+	if p.syncingWrites != nil || p.queuedWrites == nil {
+		return
+	}
+	s := p.simulation
+	p.syncingWrites, p.queuedWrites = p.queuedWrites, nil
+	p.schedule(max(0, p.diskStalledUntil-s.now)+s.drawDelay(s.parameters.syncLatency), func() {
+		writes := p.syncingWrites
+		p.member.disk.writeLog(writes)
+		for _, write := range writes {
+			p.node.FinishLogWrite(write.Group)
+		}
+		p.syncingWrites = nil
+		p.startSync()
+	})
+}
+
+func (p *process) scheduleFlush() {
+	p.schedule(p.simulation.drawDelay(p.simulation.parameters.flushInterval), func() {
+		p.flushStores()
+		for group, flushed := range p.stores {
+			p.schedule(p.simulation.drawDelay(p.simulation.parameters.syncLatency), func() {
+				p.node.NoteFlushed(ids.GroupID(group), flushed.replicaID, flushed.state.GetIndex())
+			})
+		}
+		p.scheduleFlush()
+	})
+}
+
+func (p *process) flushStores() {
+	for group, current := range p.stores {
+		p.member.disk.stores[group] = current.clone()
+	}
+}
+
+// Apply separates the effect of task from its report to the node.
+func (p *process) Apply(task consensus.ApplyTask) {
+	s := p.simulation
+	p.schedule(s.drawDelay(s.parameters.applyLatency), func() {
+		result := p.executeTask(task)
+		p.schedule(s.drawDelay(s.parameters.applyLatency/4), func() { p.node.FinishApply(task.Group, result) })
+	})
+}
+
+func (p *process) executeTask(task consensus.ApplyTask) (result consensus.ApplyResult) {
+	s, current := p.simulation, &p.stores[task.Group]
+	if install := task.Install; install != nil {
+		rows, _ := install.Rows.(*kv.Memory)
+		if install.ReplicaID == 0 {
+			s.report["replicas_deleted"]++
+		} else if s.report["snapshots_installed"]++; install.ReplicaID != current.replicaID {
+			s.report["replicas_created"]++
+		}
+		*current = store{replicaID: install.ReplicaID, state: install.State, tombstone: install.Tombstone, rows: rows}.clone()
+		p.flushStores()
+		p.loadStateMachine(task.Group)
+		return result
+	}
+	history := s.histories[task.Group]
+	history.recordEntries(p.member.name, task.Entries, startTime.Add(s.now))
+	result = applyEntries(p.stateMachines[task.Group], current.rows, current.state, task.Entries)
+	current.state = result.State
+	if s.random.IntN(16) == 0 {
+		history.checkStore(p.member.name, *current)
+	}
+	return result
+}
+
+func (p *process) loadStateMachine(group ids.GroupID) {
+	if err := p.stateMachines[group].Load(p.stores[group].rows); err != nil {
+		failf("load group %s on %s: %w", group, p.member.name, err)
+	}
+}
