@@ -19,6 +19,9 @@ import (
 	"github.com/nimbara/nimbara/internal/settings"
 )
 
+// orderLifetime equals that of a download's orders, so that a node cannot tell them apart.
+const orderLifetime = time.Hour
+
 // Holder is a node that is asked for its share.
 type Holder struct {
 	Alias  ids.NodeAlias
@@ -79,7 +82,7 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 		}
 		gets[index] = piecerpc.GetItem{FirstStripe: uint32(stripe.Index), StripeCount: 1, Order: order.Order{
 			Action: order.ActionGet, Piece: ids.PieceID{Segment: stripe.Segment, Number: holder.Number},
-			SizeLimit: uint32(stripe.Geometry.PieceLength), Expiry: now.Add(getOrderLifetime(view.Settings)), KeyVersion: node.KeyVersion,
+			SizeLimit: uint32(stripe.Geometry.PieceLength), Expiry: now.Add(orderLifetime), KeyVersion: node.KeyVersion,
 		}}
 		auditor.Keys.SignOrder(node.ID, &gets[index].Order)
 		calls[index].Node, calls[index].Gets = piecerpc.Node{ID: node.ID, Address: node.Address}, gets[index:index+1]
@@ -98,8 +101,6 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 	}
 	return JudgeStripe(stripe, answers)
 }
-
-func getOrderLifetime(settings.Values) time.Duration { return time.Hour }
 
 // Answer is what one holder returned: a GetResult, or the error of the call.
 type Answer struct {

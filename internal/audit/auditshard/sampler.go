@@ -41,6 +41,9 @@ func (server *Server) BeginScan(scan checker.Scan) checker.Pass {
 		return nil
 	}
 	samples := sample.NewSet(sample.NewSecureRandom(), scan.Fleet.Nodes.GetAliasLimit(), slices.Collect(maps.Keys(shard.escalated)))
+	if shard.samples != nil {
+		samples.InheritThresholds(shard.samples)
+	}
 	clear(shard.escalated)
 	return &samplingPass{shard: shard, samples: samples, time: scan.Time}
 }

@@ -13,6 +13,7 @@
 package sample
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -69,6 +70,20 @@ func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
 	return set
 }
 
+// InheritThresholds starts the empty set one level below the final thresholds of the
+// previous scan, which avoids most insertions. A node that has shrunk gets a smaller
+// sample, still unbiased, and then starts from level 0 again.
+func (set *Set) InheritThresholds(previous *Set) {
+	for alias := range min(len(set.thresholds), len(previous.thresholds)) {
+		for weighting, threshold := range previous.thresholds[alias] {
+			isDepleted := len(previous.entries[alias][weighting]) < NormalCapacity/4
+			if threshold > 0 && !isDepleted && !set.isLarge[alias] {
+				set.thresholds[alias][weighting] = threshold - 1
+			}
+		}
+	}
+}
+
 // drawLevel returns floor(log2(weight/u)) for a uniform u in (0, 1].
 func drawLevel(random *rand.Rand, weight uint32) uint8 {
 	mantissa := random.Uint64()>>1 + 1 // u * 2^63
@@ -92,18 +107,21 @@ func (set *Set) AddSegment(id ids.SegmentID, pieceSize uint32, holders *[ids.Tot
 		set.insertEntry(alias, shared)
 	}
 	thresholds := set.thresholds
-	if drawn.reaches(thresholds[AnyNode]) {
+	if drawn.reaches(&thresholds[AnyNode]) {
 		offer(AnyNode)
 	}
 	for _, alias := range holders {
-		if int(alias) < len(thresholds) && drawn.reaches(thresholds[alias]) && alias != AnyNode {
+		if int(alias) < len(thresholds) && drawn.reaches(&thresholds[alias]) && alias != AnyNode {
 			offer(alias)
 		}
 	}
 }
 
-func (drawn levels) reaches(threshold levels) bool {
-	return drawn[schedule.ByCount] >= threshold[schedule.ByCount] || drawn[schedule.ByBytes] >= threshold[schedule.ByBytes]
+// reaches reports whether either level is at least its threshold, with one branch.
+// Levels are below 128, so a byte keeps its top bit exactly if it needs no borrow.
+func (drawn *levels) reaches(threshold *levels) bool {
+	const topBits = 0x8080
+	return ((binary.LittleEndian.Uint16(drawn[:])|topBits)-binary.LittleEndian.Uint16(threshold[:]))&topBits != 0
 }
 
 func (set *Set) insertEntry(alias ids.NodeAlias, segment *entry) {

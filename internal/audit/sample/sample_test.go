@@ -43,8 +43,11 @@ func TestDrawsFollowTheWeighting(t *testing.T) {
 					totals[weighting] += weight
 				}
 			}
+			set := NewSet(random, 2, nil)
 			for range scanCount {
-				set := NewSet(random, 2, nil)
+				previous := set
+				set = NewSet(random, 2, nil)
+				set.InheritThresholds(previous)
 				for row := range rowCount {
 					set.AddSegment(makeSegmentID(row), getSize(row), &holders)
 				}
@@ -99,11 +102,17 @@ func BenchmarkScan(b *testing.B) {
 	for index := range aliases {
 		aliases[index] = ids.NodeAlias(1 + random.IntN(nodeCount))
 	}
-	for b.Loop() {
+	scanRows := func(previous *Set) *Set {
 		set := NewSet(random, nodeCount+1, nil)
+		set.InheritThresholds(previous)
 		for row := range rowCount {
 			set.AddSegment(makeSegmentID(row), 64<<(row%16), (*[ids.TotalPieces]ids.NodeAlias)(aliases[row*83%(1<<18):]))
 		}
+		return set
+	}
+	set := scanRows(&Set{})
+	for b.Loop() {
+		set = scanRows(set)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
 }

@@ -1,0 +1,62 @@
+// Package nodeadmin defines "nimbara admin node", which shows one node's audit
+// evidence and suspends or reinstates it.
+package nodeadmin
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+const nodeArgumentHelp = "\n\nNODE is a node ID from \"nimbara admin nodes\", or a unique prefix of at least 6 digits."
+
+// NewCommand returns the command to mount under "admin".
+func NewCommand() *cobra.Command {
+	show := admincmd.BindAction(newNodeCommand("show", "Show a node's audit score, owed challenges and failures"),
+		func(ctx context.Context, invocation admincmd.Invocation) (Report, error) {
+			return GetReport(ctx, invocation.Router, invocation.Arguments[0])
+		}, writeReport)
+	return admincmd.NewGroup("node", "Inspect, suspend or reinstate one storage node", show,
+		newSuspensionCommand("suspend", "Stop a node's uploads and pay, and repair its pieces, until it is reinstated", true),
+		newSuspensionCommand("reinstate", "End a node's suspension and reset its audit score", false))
+}
+
+func newNodeCommand(name, description string) *cobra.Command {
+	return &cobra.Command{Use: name + " NODE", Short: description, Long: description + "." + nodeArgumentHelp, Args: cobra.ExactArgs(1)}
+}
+
+func newSuspensionCommand(name, description string, suspend bool) *cobra.Command {
+	command := newNodeCommand(name, description)
+	reason := command.Flags().String("reason", "operator's command", "text to keep in the node's record")
+	return admincmd.BindAction(command, func(ctx context.Context, invocation admincmd.Invocation) (Report, error) {
+		report, err := GetReport(ctx, invocation.Router, invocation.Arguments[0])
+		if err != nil {
+			return report, err
+		}
+		request := &auditpb.ChangeSuspension{Alias: uint32(report.Alias), Suspend: suspend, Reason: *reason}
+		return callLeader(ctx, invocation.Router, request, auditpb.AuditAdminClient.SetSuspension)
+	}, writeReport)
+}
+
+// GetReport returns the report of the node whose ID starts with the digits in node.
+func GetReport(ctx context.Context, coordinators *router.Router, node string) (Report, error) {
+	return callLeader(ctx, coordinators, &auditpb.GetNodeAuditRequest{Node: node}, auditpb.AuditAdminClient.GetNodeAudit)
+}
+
+func callLeader[Request any](ctx context.Context, coordinators *router.Router, request Request,
+	method func(auditpb.AuditAdminClient, context.Context, Request, ...grpc.CallOption) (*auditpb.NodeAudit, error),
+) (Report, error) {
+	node, err := router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*auditpb.NodeAudit, error) {
+		return method(auditpb.NewAuditAdminClient(connection), ctx, request)
+	})
+	if err != nil {
+		return Report{}, err
+	}
+	return newReport(node)
+}
