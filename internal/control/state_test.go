@@ -98,8 +98,9 @@ func (f *fixture) expectRequestResult(expected error, requestID string, operatio
 	return value
 }
 
-func (f *fixture) replaceFacts(alias byte, facts fleet.Facts) {
-	if _, err := f.group.Propose(f.t.Context(), []byte{byte(TagAudit), alias, byte(facts)}); err != nil {
+// replaceFacts changes alias 1 through factModule.
+func (f *fixture) replaceFacts(facts fleet.Facts) {
+	if _, err := f.group.Propose(f.t.Context(), []byte{byte(TagAudit), 1, byte(facts)}); err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -147,7 +148,7 @@ func TestJoinIsIdempotentAndTokensAreLimited(t *testing.T) {
 	f.expectResult(nil, &pb.RevokeJoinToken{Digest: testDigest})
 	f.expectResult(rpcerror.ErrPermissionDenied, newJoin(4, testDigest))
 
-	f.replaceFacts(1, fleet.Disqualified)
+	f.replaceFacts(fleet.Disqualified)
 	f.expectResult(nil, newJoin(1, single))
 	f.expectFacts(1, fleet.Disqualified)
 }
@@ -213,14 +214,14 @@ func TestExitConditionsAreCheckedAtApply(t *testing.T) {
 	fence := uint64(f.getView().Nodes.GetEpoch())
 	f.expectResult(controlerror.ErrExitBlocked, &pb.MarkExited{Alias: 1, MinScanEpoch: fence - 1})
 	for _, blocker := range []fleet.Facts{fleet.Contained, fleet.Suspended} {
-		f.replaceFacts(1, blocker)
+		f.replaceFacts(blocker)
 		f.expectFacts(1, blocker|fleet.Exiting)
 		f.expectResult(controlerror.ErrExitBlocked, &pb.MarkExited{Alias: 1, MinScanEpoch: fence})
 	}
-	f.replaceFacts(1, 0)
+	f.replaceFacts(0)
 	f.expectResult(nil, &pb.MarkExited{Alias: 1, MinScanEpoch: fence})
 	f.expectResult(nil, &pb.MarkExited{Alias: 1, MinScanEpoch: fence})
-	f.replaceFacts(1, fleet.Disqualified)
+	f.replaceFacts(fleet.Disqualified)
 	expected := []fleet.Facts{
 		fleet.Unvetted, fleet.Unvetted | fleet.Exiting, fleet.Contained | fleet.Exiting,
 		fleet.Suspended | fleet.Exiting, fleet.Exiting, fleet.Exiting | fleet.Exited,

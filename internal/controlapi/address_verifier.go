@@ -161,7 +161,7 @@ func (verifier *addressVerifier) attemptChange(ctx context.Context, change *addr
 	if timeout := settings.NodeOfflineTimeout.Get(verifier.getSettings()); isOldAddressAlive && time.Since(change.requestedAt) < timeout {
 		return true, fmt.Errorf("this identity still answers at %s; the change takes effect within %s", change.node.Address, timeout)
 	}
-	_, err = verifier.replica.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeNodeAddress{
+	err = verifier.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeNodeAddress{
 		ChangeNodeAddress: &controlpb.ChangeNodeAddress{
 			Alias: change.node.Alias, ExpectedVersion: change.node.AddressVersion, Address: change.address, ObservedIp: change.observedIP.String(),
 		},

@@ -93,11 +93,10 @@ func (service peerService) GetReadIndex(ctx context.Context, _ *controlpb.GetRea
 }
 
 func (service peerService) ForwardCommand(ctx context.Context, command *controlpb.Command) (*controlpb.ForwardCommandResponse, error) {
-	value, err := control.ProposeCore(ctx, service.replica.group, command)
-	if err != nil {
+	if _, err := control.ProposeCore(ctx, service.replica.group, command); err != nil {
 		return nil, err
 	}
-	return &controlpb.ForwardCommandResponse{Value: value, AppliedIndex: service.replica.state.GetAppliedIndex()}, nil
+	return &controlpb.ForwardCommandResponse{AppliedIndex: service.replica.state.GetAppliedIndex()}, nil
 }
 
 func (service peerService) ForwardHeartbeats(_ context.Context, request *controlpb.ForwardHeartbeatsRequest) (*controlpb.ForwardHeartbeatsResponse, error) {

@@ -26,13 +26,17 @@ import (
 
 type fixture struct {
 	*controltest.Cluster
-	t        *testing.T
+	t        testing.TB
 	operator *admin.Client
 	buckets  controlpb.BucketsClient
 }
 
 func newFixture(t *testing.T, options controltest.Options) *fixture {
 	t.Parallel()
+	return startFixture(t, options)
+}
+
+func startFixture(t testing.TB, options controltest.Options) *fixture {
 	cluster := controltest.NewCluster(t, options)
 	return &fixture{
 		Cluster: cluster, t: t, operator: admin.New(cluster.NewRouter(pki.RoleAdmin)),
@@ -40,7 +44,7 @@ func newFixture(t *testing.T, options controltest.Options) *fixture {
 	}
 }
 
-func expectError(t *testing.T, operation string, err, expected error) {
+func expectError(t testing.TB, operation string, err, expected error) {
 	t.Helper()
 	if !errors.Is(rpcerror.FromStatus(err), expected) {
 		t.Fatalf("%s returned %v, expected %v", operation, err, expected)
@@ -214,5 +218,14 @@ func TestBucketDeletionIsUndoneOrResumed(t *testing.T) {
 	deleteBucket(nil)
 	if bucket := controltest.Must(f.buckets.ResolveBucket(f.newContext(key), &controlpb.ResolveBucketRequest{Name: "photos"})); bucket.Id != newID {
 		t.Fatalf("after a repeated deletion the name resolves to %d, expected %d", bucket.Id, newID)
+	}
+}
+
+func BenchmarkAuthorizeBucket(b *testing.B) {
+	f := startFixture(b, controltest.Options{})
+	key := f.createCustomer("acme")
+	bucket, ctx, authorizer := ids.BucketID(f.createBucket(key, "photos", nil)), f.newContext(key), f.Follower.Server.GetAuthorizer()
+	for b.Loop() {
+		controltest.Must(authorizer.AuthorizeBucket(ctx, bucket, controlapi.AccessUpload))
 	}
 }

@@ -113,11 +113,10 @@ func (service *nodeService) admitNode(ctx context.Context, caller peerauth.Peer,
 		return err
 	}
 	view, _ := service.replica.state.GetView()
-	_, err := service.replica.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
+	return service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
 		NodeId: caller.NodeID[:], TokenDigest: digest, Address: request.Address, ObservedIp: caller.Address.String(),
 		Full: clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
 	}}})
-	return err
 }
 
 func clampByteCount(count uint64) int64 { return int64(min(count, math.MaxInt64)) }
@@ -182,7 +181,7 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 func (service *nodeService) RequestExit(ctx context.Context, _ *nodepb.RequestExitRequest) (*nodepb.RequestExitResponse, error) {
 	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
 	if err == nil && !fleet.Facts(node.Facts).HasAny(fleet.Exiting) {
-		_, err = service.replica.propose(ctx, &controlpb.Command{Operation: &controlpb.Command_RequestExit{
+		err = service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_RequestExit{
 			RequestExit: &controlpb.RequestExit{Alias: node.Alias},
 		}})
 	}

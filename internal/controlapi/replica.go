@@ -136,21 +136,21 @@ func (replica *replica) confirmDenial(ctx context.Context, check func() error) e
 	return check()
 }
 
-// propose replicates an idempotent command through the leader, and returns once the
+// proposeCommand replicates an idempotent command through the leader, and returns once the
 // local state reflects it.
-func (replica *replica) propose(ctx context.Context, command *controlpb.Command) (uint64, error) {
+func (replica *replica) proposeCommand(ctx context.Context, command *controlpb.Command) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
 	defer cancel()
 	if replica.group.CheckLeader() == nil {
-		if value, err := control.ProposeCore(ctx, replica.group, command); err == nil || replica.group.CheckLeader() == nil {
-			return value, err
+		if _, err := control.ProposeCore(ctx, replica.group, command); err == nil || replica.group.CheckLeader() == nil {
+			return err
 		}
 	}
 	response, err := callPeer(ctx, replica.router, controlpb.ControlPeerClient.ForwardCommand, command)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return response.Value, replica.state.WaitForIndex(ctx, response.AppliedIndex)
+	return replica.state.WaitForIndex(ctx, response.AppliedIndex)
 }
 
 // callPeer calls a method of the ControlPeer service at the control leader.

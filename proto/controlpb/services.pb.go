@@ -896,9 +896,8 @@ func (x *GetReadIndexResponse) GetAppliedIndex() uint64 {
 
 type ForwardCommandResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Value uint64                 `protobuf:"varint,1,opt,name=value,proto3" json:"value,omitempty"`
 	// An applied index that covers the command.
-	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,13 +930,6 @@ func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ForwardCommandResponse.ProtoReflect.Descriptor instead.
 func (*ForwardCommandResponse) Descriptor() ([]byte, []int) {
 	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *ForwardCommandResponse) GetValue() uint64 {
-	if x != nil {
-		return x.Value
-	}
-	return 0
 }
 
 func (x *ForwardCommandResponse) GetAppliedIndex() uint64 {
@@ -1123,10 +1115,9 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x16MarkNodeExitedResponse\"\x15\n" +
 	"\x13GetReadIndexRequest\";\n" +
 	"\x14GetReadIndexResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"S\n" +
-	"\x16ForwardCommandResponse\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"\x95\x01\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"=\n" +
+	"\x16ForwardCommandResponse\x12#\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x95\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
 	"\n" +

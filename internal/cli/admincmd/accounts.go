@@ -14,15 +14,15 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	list := bindAction(&cobra.Command{Use: "list", Short: "List the accounts", Args: cobra.NoArgs},
-		func(ctx context.Context, run invocation) ([]admin.Account, error) {
-			return run.client.ListAccounts(ctx)
+	list := BindAction(&cobra.Command{Use: "list", Short: "List the accounts", Args: cobra.NoArgs},
+		func(ctx context.Context, run Invocation) ([]admin.Account, error) {
+			return run.Client.ListAccounts(ctx)
 		}, writeAccounts)
-	show := bindAction(&cobra.Command{Use: "show NAME", Short: "Show an account with its keys and buckets", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run invocation) (admin.AccountDetails, error) {
-			return run.client.GetAccount(ctx, run.arguments[0])
+	show := BindAction(&cobra.Command{Use: "show NAME", Short: "Show an account with its keys and buckets", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run Invocation) (admin.AccountDetails, error) {
+			return run.Client.GetAccount(ctx, run.Arguments[0])
 		}, writeAccountDetails)
-	return newGroup("account", "Manage customer accounts", newAccountCreateCommand(), newAccountLimitCommand(), list, show,
+	return NewGroup("account", "Manage customer accounts", newAccountCreateCommand(), newAccountLimitCommand(), list, show,
 		newSuspensionCommand("suspend NAME", "Refuse every request of an account, and keep its data", true),
 		newSuspensionCommand("resume NAME", "End the suspension of an account", false))
 }
@@ -47,12 +47,12 @@ func addLimitFlags(command *cobra.Command) func() (admin.AccountChanges, error) 
 func newAccountCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create NAME", Short: "Create an account", Args: cobra.ExactArgs(1)}
 	readLimits := addLimitFlags(command)
-	return bindAction(command, func(ctx context.Context, run invocation) (admin.Account, error) {
+	return BindAction(command, func(ctx context.Context, run Invocation) (admin.Account, error) {
 		limits, err := readLimits()
 		if err != nil {
 			return admin.Account{}, err
 		}
-		return run.client.CreateAccount(ctx, run.arguments[0], admin.AccountLimits{
+		return run.Client.CreateAccount(ctx, run.Arguments[0], admin.AccountLimits{
 			QuotaBytes: *cmp.Or(limits.QuotaBytes, new(int64)), RequestsPerSecond: *cmp.Or(limits.RequestsPerSecond, new(uint32)),
 		})
 	}, writeAccount)
@@ -62,19 +62,19 @@ func newAccountLimitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "limit NAME", Short: "Change an account's quota or rate limit", Args: cobra.ExactArgs(1)}
 	readLimits := addLimitFlags(command)
 	command.MarkFlagsOneRequired("quota", "rate")
-	return bindAction(command, func(ctx context.Context, run invocation) (admin.Account, error) {
+	return BindAction(command, func(ctx context.Context, run Invocation) (admin.Account, error) {
 		limits, err := readLimits()
 		if err != nil {
 			return admin.Account{}, err
 		}
-		return run.client.UpdateAccount(ctx, run.arguments[0], limits)
+		return run.Client.UpdateAccount(ctx, run.Arguments[0], limits)
 	}, writeAccount)
 }
 
 func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
-	return bindAction(&cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run invocation) (admin.Account, error) {
-			return run.client.UpdateAccount(ctx, run.arguments[0], admin.AccountChanges{Suspended: &isSuspended})
+	return BindAction(&cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run Invocation) (admin.Account, error) {
+			return run.Client.UpdateAccount(ctx, run.Arguments[0], admin.AccountChanges{Suspended: &isSuspended})
 		}, writeAccount)
 }
 
@@ -83,22 +83,22 @@ func writeAccount(output io.Writer, account admin.Account) {
 }
 
 func writeAccounts(output io.Writer, accounts []admin.Account) {
-	writeRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S")
+	WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S")
 	for _, account := range accounts {
 		quota := "unlimited"
 		if account.QuotaBytes != 0 {
 			quota = humanize.Bytes(uint64(account.QuotaBytes))
 		}
-		writeRow(output, account.Name, account.ID, formatBool(account.Suspended),
+		WriteRow(output, account.Name, account.ID, formatBool(account.Suspended),
 			humanize.Bytes(uint64(account.UsedBytes)), quota, formatLimit(account.RequestsPerSecond))
 	}
 }
 
 func writeAccountDetails(output io.Writer, details admin.AccountDetails) {
 	writeAccount(output, details.Account)
-	writeRow(output)
+	WriteRow(output)
 	writeKeys(output, details.Keys)
-	writeRow(output, "\nBuckets: "+cmp.Or(strings.Join(details.Buckets, ", "), "none"))
+	WriteRow(output, "\nBuckets: "+cmp.Or(strings.Join(details.Buckets, ", "), "none"))
 }
 
 func newKeyCommand() *cobra.Command {
@@ -106,41 +106,41 @@ func newKeyCommand() *cobra.Command {
 	var scope admin.KeyScope
 	create.Flags().BoolVar(&scope.ReadOnly, "read-only", false, "refuse writes and deletes")
 	create.Flags().StringArrayVar(&scope.Buckets, "bucket", nil, "allow only this bucket; may be repeated")
-	bindAction(create, func(ctx context.Context, run invocation) (admin.Key, error) {
-		return run.client.CreateKey(ctx, run.arguments[0], scope)
+	BindAction(create, func(ctx context.Context, run Invocation) (admin.Key, error) {
+		return run.Client.CreateKey(ctx, run.Arguments[0], scope)
 	}, writeNewKey)
 
 	rotate := &cobra.Command{Use: "rotate ACCESS_KEY", Short: "Create a key with the same scope, and let the old one expire", Args: cobra.ExactArgs(1)}
 	grace := rotate.Flags().String("grace", "24h", "time for which the old key remains valid, such as 0s, 24h or 7d")
-	bindAction(rotate, func(ctx context.Context, run invocation) (admin.Key, error) {
+	BindAction(rotate, func(ctx context.Context, run Invocation) (admin.Key, error) {
 		duration, err := settings.ParseDuration(*grace)
 		if err != nil {
 			return admin.Key{}, err
 		}
-		return run.client.RotateKey(ctx, run.arguments[0], duration)
+		return run.Client.RotateKey(ctx, run.Arguments[0], duration)
 	}, writeNewKey)
 
-	revoke := bindAction(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run invocation) (confirmation, error) {
-			return newConfirmation("Revoked access key %s.", run.arguments[0]), run.client.RevokeKey(ctx, run.arguments[0])
+	revoke := BindAction(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run Invocation) (confirmation, error) {
+			return newConfirmation("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
 		}, writeConfirmation)
-	list := bindAction(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run invocation) ([]admin.Key, error) {
-			details, err := run.client.GetAccount(ctx, run.arguments[0])
+	list := BindAction(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run Invocation) ([]admin.Key, error) {
+			details, err := run.Client.GetAccount(ctx, run.Arguments[0])
 			return details.Keys, err
 		}, writeKeys)
-	return newGroup("key", "Manage access keys", create, rotate, revoke, list)
+	return NewGroup("key", "Manage access keys", create, rotate, revoke, list)
 }
 
 func writeNewKey(output io.Writer, key admin.Key) {
-	writeRow(output, "Access key:", key.AccessKey)
-	writeRow(output, "Secret key:", key.SecretKey)
-	writeRow(output, "\nStore the secret key now. No command prints it again.")
+	WriteRow(output, "Access key:", key.AccessKey)
+	WriteRow(output, "Secret key:", key.SecretKey)
+	WriteRow(output, "\nStore the secret key now. No command prints it again.")
 }
 
 func writeKeys(output io.Writer, keys []admin.Key) {
-	writeRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES")
+	WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES")
 	for _, key := range keys {
-		writeRow(output, key.AccessKey, key.State, formatBool(key.ReadOnly), cmp.Or(strings.Join(key.Buckets, ","), "all"), formatExpiry(key.ExpiresAt))
+		WriteRow(output, key.AccessKey, key.State, formatBool(key.ReadOnly), cmp.Or(strings.Join(key.Buckets, ","), "all"), formatExpiry(key.ExpiresAt))
 	}
 }

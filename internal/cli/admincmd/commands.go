@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/router"
 )
 
 const defaultTimeout = 30 * time.Second
@@ -27,16 +28,17 @@ func NewCommands() []*cobra.Command {
 	}
 }
 
-// invocation is one run of a command against the cluster of $NIMBARA_CONFIG.
-type invocation struct {
-	client       *admin.Client
-	authorityPEM []byte
-	arguments    []string
+// Invocation is one run of a command against the cluster of $NIMBARA_CONFIG.
+type Invocation struct {
+	Client       *admin.Client
+	Router       *router.Router
+	AuthorityPEM []byte
+	Arguments    []string
 }
 
-// bindAction adds --json and --timeout to command, and makes it print the result of
+// BindAction adds --json and --timeout to command, and makes it print the result of
 // action, with writeText unless --json is set. writeText may use tab-separated columns.
-func bindAction[Result any](command *cobra.Command, action func(context.Context, invocation) (Result, error), writeText func(io.Writer, Result)) *cobra.Command {
+func BindAction[Result any](command *cobra.Command, action func(context.Context, Invocation) (Result, error), writeText func(io.Writer, Result)) *cobra.Command {
 	asJSON := command.Flags().Bool("json", false, "print one JSON document")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "stop retrying after this time")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -51,7 +53,7 @@ func bindAction[Result any](command *cobra.Command, action func(context.Context,
 		defer coordinators.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		result, err := action(ctx, invocation{client: admin.New(coordinators), authorityPEM: configuration.AuthorityPEM, arguments: arguments})
+		result, err := action(ctx, Invocation{Client: admin.New(coordinators), Router: coordinators, AuthorityPEM: configuration.AuthorityPEM, Arguments: arguments})
 		if err != nil {
 			return err
 		}
@@ -65,8 +67,8 @@ func bindAction[Result any](command *cobra.Command, action func(context.Context,
 	return command
 }
 
-// newGroup returns a command that only holds subcommands. An unknown one is an error.
-func newGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+// NewGroup returns a command that only holds subcommands. An unknown one is an error.
+func NewGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
@@ -84,10 +86,10 @@ func newConfirmation(format string, arguments ...any) confirmation {
 	return confirmation{fmt.Sprintf(format, arguments...)}
 }
 
-func writeConfirmation(output io.Writer, result confirmation) { writeRow(output, result.Result) }
+func writeConfirmation(output io.Writer, result confirmation) { WriteRow(output, result.Result) }
 
-// writeRow writes one line of tab-separated cells. The table's Flush reports errors.
-func writeRow(output io.Writer, cells ...any) {
+// WriteRow writes one line of tab-separated cells. The table's Flush reports errors.
+func WriteRow(output io.Writer, cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
 		texts[index] = fmt.Sprint(cell)

@@ -23,12 +23,12 @@ const histogramBarWidth = 40
 
 func newStatusCommand() *cobra.Command {
 	var isIncomplete bool
-	command := bindAction(&cobra.Command{
+	command := BindAction(&cobra.Command{
 		Use: "status", Short: "Show segment health, nodes, repair, coordinators and alerts", Args: cobra.NoArgs,
 		Long: "Show segment health, nodes, repair, coordinators and alerts.\n\n" +
 			"If a group has no leader, its part is printed as unknown (null in JSON) and the exit status is 1.",
-	}, func(ctx context.Context, run invocation) (admin.Status, error) {
-		status, err := run.client.GetStatus(ctx)
+	}, func(ctx context.Context, run Invocation) (admin.Status, error) {
+		status, err := run.Client.GetStatus(ctx)
 		isIncomplete = !status.IsComplete()
 		return status, err
 	}, writeStatus)
@@ -60,30 +60,30 @@ func writeStatus(output io.Writer, status admin.Status) {
 		repair = fmt.Sprintf("%d queued, %d deferred, %d repaired, %s read, %s written", summary.Queued, summary.Deferred,
 			summary.SegmentsRepaired, humanize.Bytes(summary.BytesRead), humanize.Bytes(summary.BytesWritten))
 	}
-	writeRow(output, "Segments:", segments)
-	writeRow(output, "Nodes:", nodes)
-	writeRow(output, "Repair:", repair)
+	WriteRow(output, "Segments:", segments)
+	WriteRow(output, "Nodes:", nodes)
+	WriteRow(output, "Repair:", repair)
 	if status.Segments != nil && status.Segments.Total > 0 {
 		writeHistogram(output, status.Segments.HealthHistogram)
 	}
-	writeRow(output, "\nCOORDINATOR", "ADDRESS", "STATE", "LEADS CONTROL", "SHARDS LED")
+	WriteRow(output, "\nCOORDINATOR", "ADDRESS", "STATE", "LEADS CONTROL", "SHARDS LED")
 	for _, coordinator := range status.Coordinators {
-		writeRow(output, coordinator.Name, coordinator.Address, coordinator.State, formatBool(coordinator.LeadsControl), coordinator.ShardsLed)
+		WriteRow(output, coordinator.Name, coordinator.Address, coordinator.State, formatBool(coordinator.LeadsControl), coordinator.ShardsLed)
 	}
 	if len(status.Alerts) > 0 {
-		writeRow(output, "\nALERT", "DETAILS")
+		WriteRow(output, "\nALERT", "DETAILS")
 	}
 	for _, alert := range status.Alerts {
-		writeRow(output, alert.Name, alert.Message)
+		WriteRow(output, alert.Name, alert.Message)
 	}
 }
 
 func writeHistogram(output io.Writer, histogram []uint64) {
-	writeRow(output, "\nHEALTH", "SEGMENTS", "")
+	WriteRow(output, "\nHEALTH", "SEGMENTS", "")
 	largestCount := slices.Max(histogram)
 	for health, count := range histogram {
 		if count > 0 {
-			writeRow(output, health, count, strings.Repeat("#", int(max(count*histogramBarWidth/largestCount, 1))))
+			WriteRow(output, health, count, strings.Repeat("#", int(max(count*histogramBarWidth/largestCount, 1))))
 		}
 	}
 }
@@ -92,41 +92,41 @@ func newNodesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "nodes", Short: "List the storage nodes", Args: cobra.NoArgs}
 	state := command.Flags().String("state", "", fmt.Sprintf("list only nodes in this state, one of %v", admin.NodeStates))
 	region := command.Flags().String("region", "", "list only nodes of this region")
-	bindAction(command, func(ctx context.Context, run invocation) ([]admin.Node, error) {
+	BindAction(command, func(ctx context.Context, run Invocation) ([]admin.Node, error) {
 		if *state != "" && !slices.Contains(admin.NodeStates, fleet.State(*state)) {
 			return nil, fmt.Errorf("--state is %q, expected one of %v", *state, admin.NodeStates)
 		}
-		nodes, err := run.client.ListNodes(ctx)
+		nodes, err := run.Client.ListNodes(ctx)
 		return slices.DeleteFunc(nodes, func(node admin.Node) bool {
 			return (*state != "" && string(node.State) != *state) || (*region != "" && node.Region != *region)
 		}), err
 	}, writeNodes)
-	command.AddCommand(bindAction(&cobra.Command{Use: "rotate-key NODE_ID", Short: "Replace a node's order key", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run invocation) (confirmation, error) {
+	command.AddCommand(BindAction(&cobra.Command{Use: "rotate-key NODE_ID", Short: "Replace a node's order key", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run Invocation) (confirmation, error) {
 			var id ids.NodeID
-			if err := id.UnmarshalText([]byte(run.arguments[0])); err != nil {
+			if err := id.UnmarshalText([]byte(run.Arguments[0])); err != nil {
 				return confirmation{}, err
 			}
-			return newConfirmation("Rotated the order key of node %s.", id), run.client.RotateNodeKey(ctx, id)
+			return newConfirmation("Rotated the order key of node %s.", id), run.Client.RotateNodeKey(ctx, id)
 		}, writeConfirmation))
 	return command
 }
 
 func writeNodes(output io.Writer, nodes []admin.Node) {
 	const idPrefixLength = 16
-	writeRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "PENDING")
+	WriteRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "PENDING")
 	for _, node := range nodes {
 		freeSpace := "unknown"
 		if node.Heartbeat != nil {
 			freeSpace = humanize.Bytes(uint64(node.Heartbeat.FreeBytes))
 		}
-		writeRow(output, node.NodeID.String()[:idPrefixLength], node.State, node.Region, node.Address, formatBool(node.Vetted),
+		WriteRow(output, node.NodeID.String()[:idPrefixLength], node.State, node.Region, node.Address, formatBool(node.Vetted),
 			freeSpace, node.PieceCount, node.AuditsPassed, node.AuditsFailed, node.AuditsPending)
 	}
 }
 
 func newSetCommand() *cobra.Command {
-	return bindAction(&cobra.Command{
+	return BindAction(&cobra.Command{
 		Use: "set KEY=VALUE...", Short: "Change live settings, all or none", Args: cobra.MinimumNArgs(1),
 		Example: "  nimbara admin set repair.bandwidth_limit=50MB repair.paused=false",
 		ValidArgsFunction: func(*cobra.Command, []string, string) (names []cobra.Completion, _ cobra.ShellCompDirective) {
@@ -135,28 +135,28 @@ func newSetCommand() *cobra.Command {
 			}
 			return names, cobra.ShellCompDirectiveNoSpace | cobra.ShellCompDirectiveNoFileComp
 		},
-	}, func(ctx context.Context, run invocation) (map[string]string, error) {
-		overrides, err := settings.ParseAssignments(run.arguments)
+	}, func(ctx context.Context, run Invocation) (map[string]string, error) {
+		overrides, err := settings.ParseAssignments(run.Arguments)
 		if err != nil {
 			return nil, err
 		}
-		return overrides, run.client.SetSettings(ctx, overrides)
+		return overrides, run.Client.SetSettings(ctx, overrides)
 	}, func(output io.Writer, overrides map[string]string) {
 		for _, name := range slices.Sorted(maps.Keys(overrides)) {
-			writeRow(output, name+"="+overrides[name])
+			WriteRow(output, name+"="+overrides[name])
 		}
 	})
 }
 
 func newSettingsCommand() *cobra.Command {
-	return bindAction(&cobra.Command{Use: "settings", Short: "List the settings with their values and defaults", Args: cobra.NoArgs},
-		func(ctx context.Context, run invocation) ([]admin.Setting, error) {
-			return run.client.ListSettings(ctx)
+	return BindAction(&cobra.Command{Use: "settings", Short: "List the settings with their values and defaults", Args: cobra.NoArgs},
+		func(ctx context.Context, run Invocation) ([]admin.Setting, error) {
+			return run.Client.ListSettings(ctx)
 		},
 		func(output io.Writer, list []admin.Setting) {
-			writeRow(output, "SETTING", "VALUE", "DEFAULT", "DESCRIPTION")
+			WriteRow(output, "SETTING", "VALUE", "DEFAULT", "DESCRIPTION")
 			for _, setting := range list {
-				writeRow(output, setting.Name, setting.Value, setting.Default, setting.Help)
+				WriteRow(output, setting.Name, setting.Value, setting.Default, setting.Help)
 			}
 		})
 }

@@ -47,7 +47,7 @@ type Cluster struct {
 	Authority pki.KeyPair
 	MasterKey [32]byte
 
-	t   *testing.T
+	t   testing.TB
 	log *delayedLog
 }
 
@@ -69,7 +69,7 @@ func Must[T any](value T, err error) T {
 }
 
 // NewCluster starts a cluster without accounts or nodes.
-func NewCluster(t *testing.T, options Options) *Cluster {
+func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	cluster := &Cluster{t: t, Authority: Must(pki.NewAuthority(time.Now())), MasterKey: [32]byte{1}}
 	cluster.Leader.State, cluster.Follower.State = control.NewState(), control.NewState()
@@ -144,7 +144,7 @@ func (cluster *Cluster) SetFollowerPaused(isPaused bool) {
 }
 
 // WaitUntil fails the test unless isDone becomes true within 30 seconds.
-func WaitUntil(t *testing.T, description string, isDone func() bool) {
+func WaitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(30 * time.Second); !isDone(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
