@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/nimbara/nimbara/internal/control/controlerror"
 	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
@@ -94,12 +95,13 @@ func wrapError(operation, bucket, key string, err error) error {
 			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}
-	switch {
-	case key != "":
-		return fmt.Errorf("%s %q: %w", operation, bucket+"/"+key, err)
-	case bucket != "":
-		return fmt.Errorf("%s %q: %w", operation, bucket, err)
-	default:
-		return fmt.Errorf("%s: %w", operation, err)
+	if key != "" {
+		operation = fmt.Sprintf("%s %q", operation, bucket+"/"+key)
+	} else if bucket != "" {
+		operation = fmt.Sprintf("%s %q", operation, bucket)
 	}
+	if strings.HasPrefix(err.Error(), operation+": ") { // The coordinator has named it.
+		return err
+	}
+	return fmt.Errorf("%s: %w", operation, err)
 }
