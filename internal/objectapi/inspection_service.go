@@ -3,9 +3,11 @@ package objectapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/control/controlerror"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
@@ -30,6 +32,17 @@ var errStopScan = errors.New("scan stopped")
 type inspectionService struct {
 	shardpb.UnimplementedInspectionServer
 	server *Server
+}
+
+func (service *inspectionService) ResolveBucket(ctx context.Context, request *shardpb.ResolveBucketRequest) (*shardpb.ResolveBucketResponse, error) {
+	config := &service.server.config
+	return readGroup(ctx, config.Groups.GetGroup(ids.ControlGroup), func(kv.Reader) (*shardpb.ResolveBucketResponse, error) {
+		bucket := config.Catalog.FindBucket(request.GetName())
+		if bucket == nil {
+			return nil, fmt.Errorf("bucket %q: %w", request.GetName(), controlerror.ErrBucketNotFound)
+		}
+		return &shardpb.ResolveBucketResponse{BucketId: bucket.GetId()}, nil
+	})
 }
 
 func exportRecord(view record.View) *shardpb.SegmentRecord {
@@ -130,6 +143,9 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 	response.NextCursor, err = metadata.ScanObjects(snapshot, request.GetCursor(), maxPageObjects, func(object metadata.Object) error {
 		atRisk, err := assessObject(object, facts)
 		if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
+			catalog := service.server.config.Catalog
+			bucket := catalog.GetBucket(object.Bucket)
+			atRisk.Bucket, atRisk.Account = bucket.GetName(), catalog.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
 			response.Objects = append(response.Objects, atRisk)
 		}
 		return err
@@ -139,7 +155,6 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 
 func assessObject(object metadata.Object, facts *record.DenseFacts) (*shardpb.AtRiskObject, error) {
 	assessed := &shardpb.AtRiskObject{
-		BucketId:       uint64(object.Bucket),
 		Key:            object.Info.GetKey(),
 		Size:           object.Info.GetSize(),
 		MinHealth:      ids.TotalPieces,
@@ -147,7 +162,6 @@ func assessObject(object metadata.Object, facts *record.DenseFacts) (*shardpb.At
 	}
 	return assessed, object.VisitSegments(func(view record.View) error {
 		counts := view.CountSlots(facts)
-		assessed.AccountId = uint64(view.GetAccount())
 		assessed.MinHealth = min(assessed.GetMinHealth(), uint32(counts.Healthy))
 		assessed.MinRetrievable = min(assessed.GetMinRetrievable(), uint32(counts.Retrievable))
 		return nil

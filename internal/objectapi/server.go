@@ -21,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpcerror"
 	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -31,12 +32,21 @@ type Authorizer interface {
 	AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access controlapi.Access) (ids.AccountID, error)
 }
 
+// Catalog is the part of control.State that gives administrators names. Its methods
+// return nil for an unknown record.
+type Catalog interface {
+	FindBucket(name string) *controlpb.Bucket
+	GetBucket(id ids.BucketID) *controlpb.Bucket
+	GetAccount(id ids.AccountID) *controlpb.Account
+}
+
 // Config holds the dependencies of a Server.
 type Config struct {
 	// Groups has a metadata.StateMachine in each shard group.
 	Groups     replication.Groups
 	Fleet      fleet.Source
 	Authorizer Authorizer
+	Catalog    Catalog
 	MasterKey  [32]byte
 	Logger     *slog.Logger
 	// ReportSuspect, if not nil, receives the pieces that customers report, within a

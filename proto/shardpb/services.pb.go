@@ -109,6 +109,94 @@ func (*SetBucketSealResponse) Descriptor() ([]byte, []int) {
 	return file_shardpb_services_proto_rawDescGZIP(), []int{1}
 }
 
+type ResolveBucketRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveBucketRequest) Reset() {
+	*x = ResolveBucketRequest{}
+	mi := &file_shardpb_services_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveBucketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveBucketRequest) ProtoMessage() {}
+
+func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveBucketRequest.ProtoReflect.Descriptor instead.
+func (*ResolveBucketRequest) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ResolveBucketRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ResolveBucketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveBucketResponse) Reset() {
+	*x = ResolveBucketResponse{}
+	mi := &file_shardpb_services_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveBucketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveBucketResponse) ProtoMessage() {}
+
+func (x *ResolveBucketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveBucketResponse.ProtoReflect.Descriptor instead.
+func (*ResolveBucketResponse) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResolveBucketResponse) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
 type SegmentRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SegmentId []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
@@ -120,7 +208,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_shardpb_services_proto_msgTypes[2]
+	mi := &file_shardpb_services_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +220,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[2]
+	mi := &file_shardpb_services_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +233,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{2}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SegmentRecord) GetSegmentId() []byte {
@@ -177,7 +265,7 @@ type ScanSegmentsRequest struct {
 
 func (x *ScanSegmentsRequest) Reset() {
 	*x = ScanSegmentsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[3]
+	mi := &file_shardpb_services_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +277,7 @@ func (x *ScanSegmentsRequest) String() string {
 func (*ScanSegmentsRequest) ProtoMessage() {}
 
 func (x *ScanSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[3]
+	mi := &file_shardpb_services_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +290,7 @@ func (x *ScanSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*ScanSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{3}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanSegmentsRequest) GetShard() uint32 {
@@ -244,7 +332,7 @@ type ScanSegmentsResponse struct {
 
 func (x *ScanSegmentsResponse) Reset() {
 	*x = ScanSegmentsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[4]
+	mi := &file_shardpb_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +344,7 @@ func (x *ScanSegmentsResponse) String() string {
 func (*ScanSegmentsResponse) ProtoMessage() {}
 
 func (x *ScanSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[4]
+	mi := &file_shardpb_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +357,7 @@ func (x *ScanSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*ScanSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{4}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanSegmentsResponse) GetSegments() []*SegmentRecord {
@@ -299,7 +387,7 @@ type GetObjectSegmentsRequest struct {
 
 func (x *GetObjectSegmentsRequest) Reset() {
 	*x = GetObjectSegmentsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[5]
+	mi := &file_shardpb_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +399,7 @@ func (x *GetObjectSegmentsRequest) String() string {
 func (*GetObjectSegmentsRequest) ProtoMessage() {}
 
 func (x *GetObjectSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[5]
+	mi := &file_shardpb_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +412,7 @@ func (x *GetObjectSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{5}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetObjectSegmentsRequest) GetBucketId() uint64 {
@@ -368,7 +456,7 @@ type GetObjectSegmentsResponse struct {
 
 func (x *GetObjectSegmentsResponse) Reset() {
 	*x = GetObjectSegmentsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[6]
+	mi := &file_shardpb_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +468,7 @@ func (x *GetObjectSegmentsResponse) String() string {
 func (*GetObjectSegmentsResponse) ProtoMessage() {}
 
 func (x *GetObjectSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[6]
+	mi := &file_shardpb_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +481,7 @@ func (x *GetObjectSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{6}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetObjectSegmentsResponse) GetVersion() []byte {
@@ -438,7 +526,7 @@ type FindAtRiskObjectsRequest struct {
 
 func (x *FindAtRiskObjectsRequest) Reset() {
 	*x = FindAtRiskObjectsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[7]
+	mi := &file_shardpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +538,7 @@ func (x *FindAtRiskObjectsRequest) String() string {
 func (*FindAtRiskObjectsRequest) ProtoMessage() {}
 
 func (x *FindAtRiskObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[7]
+	mi := &file_shardpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +551,7 @@ func (x *FindAtRiskObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAtRiskObjectsRequest.ProtoReflect.Descriptor instead.
 func (*FindAtRiskObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindAtRiskObjectsRequest) GetShard() uint32 {
@@ -495,11 +583,11 @@ func (x *FindAtRiskObjectsRequest) GetHealthThreshold() uint32 {
 }
 
 type AtRiskObject struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	AccountId uint64                 `protobuf:"varint,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	BucketId  uint64                 `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key       string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Size      uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key     string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Size    uint64                 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	// The minima over the object's segments.
 	MinHealth      uint32 `protobuf:"varint,5,opt,name=min_health,json=minHealth,proto3" json:"min_health,omitempty"`
 	MinRetrievable uint32 `protobuf:"varint,6,opt,name=min_retrievable,json=minRetrievable,proto3" json:"min_retrievable,omitempty"`
@@ -509,7 +597,7 @@ type AtRiskObject struct {
 
 func (x *AtRiskObject) Reset() {
 	*x = AtRiskObject{}
-	mi := &file_shardpb_services_proto_msgTypes[8]
+	mi := &file_shardpb_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +609,7 @@ func (x *AtRiskObject) String() string {
 func (*AtRiskObject) ProtoMessage() {}
 
 func (x *AtRiskObject) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[8]
+	mi := &file_shardpb_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,21 +622,21 @@ func (x *AtRiskObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AtRiskObject.ProtoReflect.Descriptor instead.
 func (*AtRiskObject) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *AtRiskObject) GetAccountId() uint64 {
+func (x *AtRiskObject) GetAccount() string {
 	if x != nil {
-		return x.AccountId
+		return x.Account
 	}
-	return 0
+	return ""
 }
 
-func (x *AtRiskObject) GetBucketId() uint64 {
+func (x *AtRiskObject) GetBucket() string {
 	if x != nil {
-		return x.BucketId
+		return x.Bucket
 	}
-	return 0
+	return ""
 }
 
 func (x *AtRiskObject) GetKey() string {
@@ -590,7 +678,7 @@ type FindAtRiskObjectsResponse struct {
 
 func (x *FindAtRiskObjectsResponse) Reset() {
 	*x = FindAtRiskObjectsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[9]
+	mi := &file_shardpb_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +690,7 @@ func (x *FindAtRiskObjectsResponse) String() string {
 func (*FindAtRiskObjectsResponse) ProtoMessage() {}
 
 func (x *FindAtRiskObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[9]
+	mi := &file_shardpb_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +703,7 @@ func (x *FindAtRiskObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAtRiskObjectsResponse.ProtoReflect.Descriptor instead.
 func (*FindAtRiskObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{9}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindAtRiskObjectsResponse) GetObjects() []*AtRiskObject {
@@ -640,7 +728,11 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x14SetBucketSealRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x04seal\x18\x02 \x01(\v2\x19.nimbara.shard.v1.SetSealR\x04seal\"\x17\n" +
-	"\x15SetBucketSealResponse\"F\n" +
+	"\x15SetBucketSealResponse\"*\n" +
+	"\x14ResolveBucketRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
+	"\x15ResolveBucketResponse\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\"F\n" +
 	"\rSegmentRecord\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x16\n" +
@@ -669,11 +761,10 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12'\n" +
 	"\x0foffline_regions\x18\x03 \x03(\rR\x0eofflineRegions\x12)\n" +
-	"\x10health_threshold\x18\x04 \x01(\rR\x0fhealthThreshold\"\xb8\x01\n" +
-	"\fAtRiskObject\x12\x1d\n" +
-	"\n" +
-	"account_id\x18\x01 \x01(\x04R\taccountId\x12\x1b\n" +
-	"\tbucket_id\x18\x02 \x01(\x04R\bbucketId\x12\x10\n" +
+	"\x10health_threshold\x18\x04 \x01(\rR\x0fhealthThreshold\"\xae\x01\n" +
+	"\fAtRiskObject\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
@@ -684,9 +775,10 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor2j\n" +
 	"\x06Shards\x12`\n" +
-	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse2\xc7\x02\n" +
+	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse2\xa9\x03\n" +
 	"\n" +
-	"Inspection\x12]\n" +
+	"Inspection\x12`\n" +
+	"\rResolveBucket\x12&.nimbara.shard.v1.ResolveBucketRequest\x1a'.nimbara.shard.v1.ResolveBucketResponse\x12]\n" +
 	"\fScanSegments\x12%.nimbara.shard.v1.ScanSegmentsRequest\x1a&.nimbara.shard.v1.ScanSegmentsResponse\x12l\n" +
 	"\x11GetObjectSegments\x12*.nimbara.shard.v1.GetObjectSegmentsRequest\x1a+.nimbara.shard.v1.GetObjectSegmentsResponse\x12l\n" +
 	"\x11FindAtRiskObjects\x12*.nimbara.shard.v1.FindAtRiskObjectsRequest\x1a+.nimbara.shard.v1.FindAtRiskObjectsResponseB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
@@ -703,35 +795,39 @@ func file_shardpb_services_proto_rawDescGZIP() []byte {
 	return file_shardpb_services_proto_rawDescData
 }
 
-var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_shardpb_services_proto_goTypes = []any{
 	(*SetBucketSealRequest)(nil),      // 0: nimbara.shard.v1.SetBucketSealRequest
 	(*SetBucketSealResponse)(nil),     // 1: nimbara.shard.v1.SetBucketSealResponse
-	(*SegmentRecord)(nil),             // 2: nimbara.shard.v1.SegmentRecord
-	(*ScanSegmentsRequest)(nil),       // 3: nimbara.shard.v1.ScanSegmentsRequest
-	(*ScanSegmentsResponse)(nil),      // 4: nimbara.shard.v1.ScanSegmentsResponse
-	(*GetObjectSegmentsRequest)(nil),  // 5: nimbara.shard.v1.GetObjectSegmentsRequest
-	(*GetObjectSegmentsResponse)(nil), // 6: nimbara.shard.v1.GetObjectSegmentsResponse
-	(*FindAtRiskObjectsRequest)(nil),  // 7: nimbara.shard.v1.FindAtRiskObjectsRequest
-	(*AtRiskObject)(nil),              // 8: nimbara.shard.v1.AtRiskObject
-	(*FindAtRiskObjectsResponse)(nil), // 9: nimbara.shard.v1.FindAtRiskObjectsResponse
-	(*SetSeal)(nil),                   // 10: nimbara.shard.v1.SetSeal
+	(*ResolveBucketRequest)(nil),      // 2: nimbara.shard.v1.ResolveBucketRequest
+	(*ResolveBucketResponse)(nil),     // 3: nimbara.shard.v1.ResolveBucketResponse
+	(*SegmentRecord)(nil),             // 4: nimbara.shard.v1.SegmentRecord
+	(*ScanSegmentsRequest)(nil),       // 5: nimbara.shard.v1.ScanSegmentsRequest
+	(*ScanSegmentsResponse)(nil),      // 6: nimbara.shard.v1.ScanSegmentsResponse
+	(*GetObjectSegmentsRequest)(nil),  // 7: nimbara.shard.v1.GetObjectSegmentsRequest
+	(*GetObjectSegmentsResponse)(nil), // 8: nimbara.shard.v1.GetObjectSegmentsResponse
+	(*FindAtRiskObjectsRequest)(nil),  // 9: nimbara.shard.v1.FindAtRiskObjectsRequest
+	(*AtRiskObject)(nil),              // 10: nimbara.shard.v1.AtRiskObject
+	(*FindAtRiskObjectsResponse)(nil), // 11: nimbara.shard.v1.FindAtRiskObjectsResponse
+	(*SetSeal)(nil),                   // 12: nimbara.shard.v1.SetSeal
 }
 var file_shardpb_services_proto_depIdxs = []int32{
-	10, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
-	2,  // 1: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	2,  // 2: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	8,  // 3: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
+	12, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
+	4,  // 1: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
+	4,  // 2: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
+	10, // 3: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
 	0,  // 4: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
-	3,  // 5: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
-	5,  // 6: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
-	7,  // 7: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
-	1,  // 8: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
-	4,  // 9: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
-	6,  // 10: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
-	9,  // 11: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	2,  // 5: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
+	5,  // 6: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
+	7,  // 7: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
+	9,  // 8: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
+	1,  // 9: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
+	3,  // 10: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
+	6,  // 11: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
+	8,  // 12: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
+	11, // 13: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -749,7 +845,7 @@ func file_shardpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_services_proto_rawDesc), len(file_shardpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -125,6 +125,7 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Inspection_ResolveBucket_FullMethodName     = "/nimbara.shard.v1.Inspection/ResolveBucket"
 	Inspection_ScanSegments_FullMethodName      = "/nimbara.shard.v1.Inspection/ScanSegments"
 	Inspection_GetObjectSegments_FullMethodName = "/nimbara.shard.v1.Inspection/GetObjectSegments"
 	Inspection_FindAtRiskObjects_FullMethodName = "/nimbara.shard.v1.Inspection/FindAtRiskObjects"
@@ -137,6 +138,8 @@ const (
 // Inspection is called by administrators. Each call goes to the leader of the
 // shard that it names, and changes nothing.
 type InspectionClient interface {
+	// ResolveBucket finds a bucket of any account, and goes to the control leader.
+	ResolveBucket(ctx context.Context, in *ResolveBucketRequest, opts ...grpc.CallOption) (*ResolveBucketResponse, error)
 	// ScanSegments returns one page of a shard's segment records, pending ones
 	// included, in ID order.
 	ScanSegments(ctx context.Context, in *ScanSegmentsRequest, opts ...grpc.CallOption) (*ScanSegmentsResponse, error)
@@ -152,6 +155,16 @@ type inspectionClient struct {
 
 func NewInspectionClient(cc grpc.ClientConnInterface) InspectionClient {
 	return &inspectionClient{cc}
+}
+
+func (c *inspectionClient) ResolveBucket(ctx context.Context, in *ResolveBucketRequest, opts ...grpc.CallOption) (*ResolveBucketResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResolveBucketResponse)
+	err := c.cc.Invoke(ctx, Inspection_ResolveBucket_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *inspectionClient) ScanSegments(ctx context.Context, in *ScanSegmentsRequest, opts ...grpc.CallOption) (*ScanSegmentsResponse, error) {
@@ -191,6 +204,8 @@ func (c *inspectionClient) FindAtRiskObjects(ctx context.Context, in *FindAtRisk
 // Inspection is called by administrators. Each call goes to the leader of the
 // shard that it names, and changes nothing.
 type InspectionServer interface {
+	// ResolveBucket finds a bucket of any account, and goes to the control leader.
+	ResolveBucket(context.Context, *ResolveBucketRequest) (*ResolveBucketResponse, error)
 	// ScanSegments returns one page of a shard's segment records, pending ones
 	// included, in ID order.
 	ScanSegments(context.Context, *ScanSegmentsRequest) (*ScanSegmentsResponse, error)
@@ -208,6 +223,9 @@ type InspectionServer interface {
 // pointer dereference when methods are called.
 type UnimplementedInspectionServer struct{}
 
+func (UnimplementedInspectionServer) ResolveBucket(context.Context, *ResolveBucketRequest) (*ResolveBucketResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResolveBucket not implemented")
+}
 func (UnimplementedInspectionServer) ScanSegments(context.Context, *ScanSegmentsRequest) (*ScanSegmentsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanSegments not implemented")
 }
@@ -236,6 +254,24 @@ func RegisterInspectionServer(s grpc.ServiceRegistrar, srv InspectionServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Inspection_ServiceDesc, srv)
+}
+
+func _Inspection_ResolveBucket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolveBucketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InspectionServer).ResolveBucket(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Inspection_ResolveBucket_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InspectionServer).ResolveBucket(ctx, req.(*ResolveBucketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Inspection_ScanSegments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -299,6 +335,10 @@ var Inspection_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "nimbara.shard.v1.Inspection",
 	HandlerType: (*InspectionServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ResolveBucket",
+			Handler:    _Inspection_ResolveBucket_Handler,
+		},
 		{
 			MethodName: "ScanSegments",
 			Handler:    _Inspection_ScanSegments_Handler,

@@ -1,0 +1,93 @@
+// Package inspect defines the subcommands of "nimbara admin" that examine stored
+// data: object, verify and at-risk.
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/fleetwatch"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/verify"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// connectTimeout bounds the first contact with the cluster. The commands have no
+// overall timeout, because their duration grows with the data.
+const connectTimeout = 30 * time.Second
+
+// NewCommands returns the commands to mount under "admin".
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{newObjectCommand(), newVerifyCommand(), newAtRiskCommand()}
+}
+
+// cluster is the connection of one command to the cluster of $NIMBARA_CONFIG.
+type cluster struct {
+	coordinators *router.Router
+	fleet        *fleetwatch.Watcher
+	shardCount   int
+}
+
+func newCluster(ctx context.Context, coordinators *router.Router) (connected cluster, err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connected.coordinators = coordinators
+	if connected.shardCount, err = coordinators.GetShardCount(ctx); err != nil {
+		return connected, err
+	}
+	connected.fleet, err = fleetwatch.New(ctx, coordinators, cli.NewLogger())
+	return connected, err
+}
+
+func (cluster cluster) resolveBucket(ctx context.Context, name string) (ids.BucketID, error) {
+	response, err := verify.CallInspection(ctx, cluster.coordinators, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, &shardpb.ResolveBucketRequest{Name: name})
+	return ids.BucketID(response.GetBucketId()), err
+}
+
+// bindAction adds --json to command, and makes it print the result of action, with
+// formatText unless --json is set. The text may have tab-separated columns.
+func bindAction[Result any](command *cobra.Command, action func(context.Context, cluster, []string) (Result, error), formatText func(Result) []string) *cobra.Command {
+	asJSON := command.Flags().Bool("json", false, "print one JSON document")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		configuration, err := config.LoadAdmin()
+		if err != nil {
+			return err
+		}
+		coordinators, err := configuration.NewRouter()
+		if err != nil {
+			return err
+		}
+		defer coordinators.Close()
+		connected, err := newCluster(command.Context(), coordinators)
+		if err != nil {
+			return err
+		}
+		result, err := action(command.Context(), connected, arguments)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return cli.WriteJSON(command.OutOrStdout(), result)
+		}
+		return writeTable(command.OutOrStdout(), formatText(result))
+	}
+	return command
+}
+
+func writeTable(output io.Writer, lines []string) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, line := range lines {
+		if _, err := fmt.Fprintln(table, line); err != nil {
+			return err
+		}
+	}
+	return table.Flush()
+}

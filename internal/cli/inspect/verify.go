@@ -1,0 +1,79 @@
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/verify"
+)
+
+type verifyOptions struct {
+	bucketName     string
+	sampleFraction float64
+	nodeTimeout    time.Duration
+}
+
+func newVerifyCommand() *cobra.Command {
+	var options verifyOptions
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Read every listed piece from its node and check it against the segment root",
+		Long: "Read every listed piece from its node and check it against the segment root.\n\n" +
+			"It penalises no node and changes no record. The exit status is 0 whenever the report is complete.",
+		Args: cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error {
+			if isInRange := options.sampleFraction > 0 && options.sampleFraction <= 1; !isInRange {
+				return fmt.Errorf("--sample is %v, expected above 0 and at most 1", options.sampleFraction)
+			}
+			if options.nodeTimeout <= 0 {
+				return fmt.Errorf("--node-timeout is %s, expected a positive duration", options.nodeTimeout)
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&options.bucketName, "bucket", "", "verify only this bucket")
+	command.Flags().Float64Var(&options.sampleFraction, "sample", 1, "verify this random fraction of the segments")
+	command.Flags().DurationVar(&options.nodeTimeout, "node-timeout", verify.DefaultNodeTimeout, "timeout of one read from a node")
+	return bindAction(command, options.verifyCluster, formatVerification)
+}
+
+func (options *verifyOptions) verifyCluster(ctx context.Context, cluster cluster, _ []string) (report verify.Report, err error) {
+	scope := verify.Scope{SampleFraction: options.sampleFraction}
+	if options.bucketName != "" {
+		if scope.Bucket, err = cluster.resolveBucket(ctx, options.bucketName); err != nil {
+			return report, err
+		}
+	}
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	defer pool.Close()
+	// A long run must learn of the nodes that join or move meanwhile.
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher errgroup.Group
+	watcher.Go(func() error { return cluster.fleet.Run(ctx) })
+	defer func() {
+		cancel()
+		_ = watcher.Wait() // Run ends only because it was canceled.
+	}()
+	config := verify.Config{Cluster: cluster.fleet, Pool: pool, NodeTimeout: options.nodeTimeout}
+	return verify.VerifySegments(ctx, config, verify.NewClusterSource(cluster.coordinators, scope))
+}
+
+func formatVerification(report verify.Report) []string {
+	lines := []string{
+		fmt.Sprintf("segments\t%d", report.Segments),
+		fmt.Sprintf("below threshold\t%d", report.BelowThreshold),
+		fmt.Sprintf("unrecoverable\t%d", report.Unrecoverable),
+		fmt.Sprintf("fewest verified pieces\t%d", report.MinVerifiedPieces),
+		fmt.Sprintf("pieces\t%d verified, %d missing, %d corrupt, %d unread", report.VerifiedPieces, report.MissingPieces, report.CorruptPieces, report.UnreadPieces),
+		fmt.Sprintf("unreachable nodes\t%d", report.UnreachableNodes),
+	}
+	for _, id := range report.UnrecoverableSegments {
+		lines = append(lines, fmt.Sprintf("unrecoverable segment\t%s", id))
+	}
+	return lines
+}
