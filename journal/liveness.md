@@ -1,0 +1,62 @@
+# Node liveness
+
+## Problem
+
+Repair starts when nodes are marked offline, so detection must be prompt. A false mark is expensive: each one advances the fleet
+epoch in every shard, and a fault on the coordinators' side could make most of the fleet look dead and stop all uploads.
+
+## Options
+
+| Option | Cost at 100,000 nodes | Result |
+|---|---|---|
+| Replicate every heartbeat | 16,700 log records a second (calculated, not built) | Rejected: the information is stale after 30 s. |
+| Nodes call only the leader | 100,000 TLS handshakes at each failover (calculated, not built) | Rejected. |
+| Any coordinator accepts, and forwards a batch every 100 ms; the leader replicates only transitions | below | Chosen. |
+
+Single runs on a shared 32-core EPYC at load average 13 (`BenchmarkTracker`, `BenchmarkApplyRegionLoss`). They exclude gRPC and TLS,
+which were not measured at this size.
+
+| Step | 20,000 nodes | 100,000 nodes |
+|---|---|---|
+| Record one heartbeat at the leader | 37 ns | 120 ns |
+| Evaluate the fleet, 5 times a second | 0.14 ms | 0.80 ms |
+| Apply one entry that changes 3,000 nodes (in-memory store) | 11.7 ms | |
+
+The full scan uses 0.4% of a core at 100,000 nodes, so a timer wheel was not built.
+
+## The mass-silence probe
+
+Two details decide whether the probe works.
+
+1. Heartbeats are spread over an interval, so timeouts expire over that interval too. Counting expired timeouts would mark the first
+   third offline before the rule engaged. The tracker counts nodes that have been silent for half of the timeout instead.
+2. A probe that starts at the timeout delays every large real outage. Starting at half of the timeout, a round of 0.3 timeouts ends
+   before the first node expires.
+
+Workers and the leader dial the same sample of 64, and a node counts as reachable if any of them reaches it. Workers cover a leader
+that is cut off from the nodes; the leader covers a cluster without workers. If over half answer, only nodes that failed a probe
+become offline, and `admin status` shows `mass_silence`.
+
+On a virtual clock, outages of 1 to 400 of 400 nodes are all detected within the timeout plus two 200 ms ticks. On real processes (3
+coordinators, 70 nodes, timeout 5 s, shared machine, one run each), timed by polling `admin status`:
+
+| Event | Time |
+|---|---|
+| 10 nodes frozen, until all are offline | 5.0 s |
+| 40 nodes frozen, with the probe | 5.4 s |
+| Resumed, until all are online | 0.4 s, 0.5 s |
+| Control leader frozen for 11 s | no node marked offline |
+
+## Other rules
+
+- A gap of a third of the timeout between evaluations is a stall of the leader, and restarts every timeout.
+- A coordinator whose last batch did not reach the leader refuses heartbeats. Otherwise its nodes would stay with it and go offline.
+- One return to an earlier instance ID does not prove a duplicate: a heartbeat from before a restart can arrive late through another
+  coordinator (A, B, A, B). Three returns are required.
+- `Full` is set at once and cleared after a whole timeout with space, so one node cannot advance the epoch on every heartbeat.
+- Disqualification for a long outage waits until at least half of the fleet has been online for an hour under the current leader.
+
+## Known limits
+
+- The 30 days of an outage include time during which most of the fleet was offline; only the disqualification itself is delayed.
+- After a key rotation the node refuses new orders until its next heartbeat.
