@@ -96,6 +96,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		},
 	})
 
+	controlServer.NodeHooks.AllowsDisqualification = auditService.AllowsDisqualification
 	controlServer.NodeHooks.MarkPiecesLost = auditService.ReportDamagedPieces
 	controlServer.NodeHooks.StatusProviders = append(controlServer.NodeHooks.StatusProviders,
 		func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
