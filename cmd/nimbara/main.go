@@ -8,7 +8,10 @@ import (
 	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/cli/admincmd"
 	"github.com/nimbara/nimbara/internal/cli/clustercmd"
+	"github.com/nimbara/nimbara/internal/cli/coordinatoradmin"
 	"github.com/nimbara/nimbara/internal/cli/devcmd"
+	"github.com/nimbara/nimbara/internal/cli/inspect"
+	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/cli/objects"
 	"github.com/nimbara/nimbara/internal/cli/servicecmd"
 )
@@ -16,6 +19,9 @@ import (
 func main() {
 	admin := &cobra.Command{Use: "admin", Short: "Inspect and operate a running cluster"}
 	admin.AddCommand(admincmd.NewCommands()...)
+	admin.AddCommand(inspect.NewCommands()...)
+	admin.AddCommand(coordinatoradmin.NewCommand())
+	admin.AddCommand(nodeadmin.NewCommand())
 
 	root := &cobra.Command{Use: "nimbara", Short: "Erasure-coded object storage on untrusted nodes"}
 	root.AddCommand(objects.NewCommands()...)

@@ -77,7 +77,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	suspects := suspect.NewReporter(peers, logger)
 	objectServer := objectapi.NewServer(objectapi.Config{
 		Groups: host, Fleet: state, Authorizer: controlServer.GetAuthorizer(), MasterKey: with.masterKey, Logger: logger,
-		ReportSuspect: suspects.ReportPiece,
+		Catalog: state, ReportSuspect: suspects.ReportPiece,
 	})
 	auditShards := auditshard.NewServer(host)
 	auditService := audit.NewService(audit.Config{
