@@ -23,12 +23,12 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 200)
 			h.runFor(2 * time.Minute)
-			h.setOffline(subject, isOfflineAtFirst)
+			h.setOffline(isOfflineAtFirst)
 			h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
 			h.runUntil("contained", 2*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Contained) })
 			owed := h.getStanding().Debts[0].Challenge
 
-			h.setOffline(subject, true)
+			h.setOffline(true)
 			h.runFor(30 * time.Minute)
 			before := h.getStanding()
 			h.failOver()
@@ -47,7 +47,7 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 				}
 				return reputation.OutcomePassed
 			}
-			h.setOffline(subject, false)
+			h.setOffline(false)
 			h.runFor(stepDuration)
 			if standing := h.getStanding(); standing.Failed != 1 || standing.Failures[0].Challenge != owed || len(standing.Debts) != 0 {
 				t.Fatalf("standing is %+v, expected no debt and one failure of %+v", standing, owed)
@@ -60,7 +60,7 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 func TestNodeThatNeverAnswersADebtIsDisqualified(t *testing.T) {
 	h := newHarness(t, 50)
 	h.setSetting("node.offline_disqualify_after", "2h")
-	h.setOffline(subject, true)
+	h.setOffline(true)
 	h.runFor(115 * time.Minute)
 	h.requireNoPenalty()
 	h.runUntil("disqualified", 30*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })

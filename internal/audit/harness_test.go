@@ -189,7 +189,10 @@ func (h *harness) startService() {
 	ctx, cancel := context.WithTimeout(h.t.Context(), 10*time.Minute)
 	done := make(chan error, 1)
 	go func() { done <- h.service.Run(ctx) }()
-	h.stop = func() { cancel(); <-done }
+	h.stop = func() {
+		cancel()
+		h.requireSuccess(<-done)
+	}
 	h.requireSuccess(poll.WaitUntil(ctx, time.Millisecond, func() error {
 		if current := h.service.term.Load(); current == nil || len(current.usage.Load().weights) == 0 {
 			return errors.New("the service has no piece counts")
@@ -224,9 +227,9 @@ func (h *harness) setSetting(name, value string) {
 	}})
 }
 
-// setOffline stops or resumes the heartbeats of alias. An offline node answers nothing.
-func (h *harness) setOffline(alias ids.NodeAlias, isOffline bool) {
-	update := &controlpb.UpdateLiveness{Online: []uint32{uint32(alias)}}
+// setOffline stops or resumes the heartbeats of subject. An offline node answers nothing.
+func (h *harness) setOffline(isOffline bool) {
+	update := &controlpb.UpdateLiveness{Online: []uint32{uint32(subject)}}
 	if isOffline {
 		update.Online, update.Offline = nil, update.Online
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/reputation"
 	"github.com/nimbara/nimbara/internal/rpcerror"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -69,10 +70,10 @@ func TestRecheckReinstatesANodeThatRestoredItsPieces(t *testing.T) {
 	h.setSetting("reputation.disqualify_delay", "10m")
 	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
 	h.runUntil("suspended", 5*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Suspended) })
-	h.setOffline(subject, true)
+	h.setOffline(true)
 	h.runFor(time.Hour)
 	delete(h.behaviors, subject)
-	h.setOffline(subject, false)
+	h.setOffline(false)
 	h.runUntil("reinstated", time.Minute, func() bool { return h.getFacts(subject).IsEligible() })
 	if lost, _ := h.listPieces(subject); len(lost) != 0 {
 		t.Fatalf("pieces %v are lost, expected valid proofs to have cleared them", lost)
@@ -146,6 +147,27 @@ func TestFailureCountsOnceAcrossACrash(t *testing.T) {
 	lost, _ := h.listPieces(subject)
 	if standing := h.getStanding(); standing.Failed != 1 || standing.Score != reputation.FailureWeight || !slices.Equal(lost, []ids.PieceID{challenge.Piece}) {
 		t.Fatalf("standing is %+v and lost pieces are %v, expected one failure of %v", standing, lost, challenge.Piece)
+	}
+}
+
+func TestInconsistentSegmentIsFlagged(t *testing.T) {
+	h := newHarness(t, 2)
+	report := h.answerRound(h.leaseRound())
+	report.InconsistentSegments = [][]byte{h.segments[1][:]}
+	h.reportRound(report)
+	if first, second := h.getSegment(h.segments[0]).Flags, h.getSegment(h.segments[1]).Flags; first != 0 || second != record.InconsistentCoding {
+		t.Fatalf("flags are %b and %b, expected 0 and %b", first, second, record.InconsistentCoding)
+	}
+}
+
+func TestPauseStopsChallengesAndKeepsDebts(t *testing.T) {
+	h := newHarness(t, 50)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	h.runUntil("a debt", 2*time.Minute, func() bool { return h.state.OwesAudit(subject) })
+	h.setSetting("audit.paused", "true")
+	h.groups.AdvanceTime(time.Hour)
+	if lease := h.leaseRound(); len(lease.Tasks) != 0 || !h.state.OwesAudit(subject) || h.service.AllowsDisqualification() {
+		t.Fatalf("lease has %d tasks and the standing is %+v, expected no task and a debt", len(lease.Tasks), h.getStanding())
 	}
 }
 

@@ -114,6 +114,6 @@ type Failure struct {
 	PieceCount int64
 	// Cleared is set by a later valid proof or by an operator.
 	Cleared bool
-	// RecheckAttempts counts toward recheckAttemptLimit during a suspension.
+	// RecheckAttempts counts the attempts of the current suspension's recheck.
 	RecheckAttempts uint32
 }

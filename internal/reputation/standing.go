@@ -139,9 +139,14 @@ func (standing *Standing) RecordRepeat(policy *Policy, id ChallengeID, attempt A
 		standing.advanceDebt(policy, debt, attempt)
 		return
 	}
-	challenge := debt.Challenge
+	challenge, passedNothing := debt.Challenge, debt.SelectiveAttempts == 0
 	standing.Debts = slices.DeleteFunc(standing.Debts, func(other Debt) bool { return other.ID == id })
 	standing.closeChallenge(policy, challenge, attempt)
+	// Exit and repair can remove a silent node's pieces before it owes enough
+	// challenges to violate another rule.
+	if attempt.Outcome == OutcomeDeadlineExceeded && passedNothing && standing.Status == StatusGood {
+		standing.setStatus(StatusSuspended, attempt.Time, "no challenge was answered during "+policy.Deadline.String()+" online")
+	}
 }
 
 func (standing *Standing) advanceDebt(policy *Policy, debt *Debt, attempt Attempt) {

@@ -108,6 +108,19 @@ func TestDeadlineCountsOnlyAttributableOnlineTime(t *testing.T) {
 	}
 }
 
+func TestSilentNodeWithOneDebtIsDisqualified(t *testing.T) {
+	node := &testNode{}
+	id := node.recordOutcomes(OutcomeUnanswered, 1).ID
+	node.RecordRepeat(policy, id, node.newAttempt(OutcomeDeadlineExceeded))
+	node.now = node.now.Add(policy.DisqualifyDelay)
+	for range recheckAttemptLimit {
+		node.RecordRepeat(policy, id, node.newAttempt(OutcomeUnanswered))
+	}
+	if node.Status != StatusDisqualified {
+		t.Fatalf("standing is %+v, expected disqualification", node.Standing)
+	}
+}
+
 func TestRecheckMustClearMostFailures(t *testing.T) {
 	for passedCount, expected := range map[int]Status{0: StatusDisqualified, 5: StatusDisqualified, 6: StatusGood, 11: StatusGood} {
 		node := &testNode{pieceCount: 1_000_000}

@@ -2,6 +2,7 @@ package reputation
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 )
@@ -88,9 +89,12 @@ func (standing *Standing) recordRecheck(policy *Policy, id ChallengeID, attempt 
 		return
 	}
 	// Half the limit, so that producing one of eleven pieces does not clear a node.
-	if reason := standing.findViolation(ScoreLimit/2, standing.StatusChangedAt); reason != "" {
+	switch reason := standing.findViolation(ScoreLimit/2, standing.StatusChangedAt); {
+	case !slices.ContainsFunc(standing.Failures, func(failure Failure) bool { return failure.Cleared && failure.RecheckAttempts > 0 }):
+		standing.Disqualify(attempt.Time, standing.StatusReason+", and no piece passed the recheck")
+	case reason != "":
 		standing.Disqualify(attempt.Time, reason+" after the recheck")
-	} else {
+	default:
 		standing.setStatus(StatusGood, attempt.Time, "the recheck of its failed pieces passed")
 	}
 }
@@ -99,6 +103,7 @@ func (standing *Standing) applyRecheck(failure *Failure, attempt Attempt) {
 	switch {
 	case attempt.Outcome == OutcomePassed:
 		failure.Cleared = true
+		failure.RecheckAttempts++
 		standing.Passed++
 		if !failure.Directed {
 			standing.Score = max(0, standing.Score-FailureWeight)

@@ -2,7 +2,6 @@ package sample
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -61,7 +60,7 @@ func TestDrawsFollowTheWeighting(t *testing.T) {
 				var chiSquared float64
 				for index, count := range observed[weighting] {
 					expected := scanCount * weights[weighting][index] / totals[weighting]
-					chiSquared += math.Pow(count-expected, 2) / expected
+					chiSquared += (count - expected) * (count - expected) / expected
 				}
 				if chiSquared > chiSquaredLimit {
 					t.Errorf("weighting %d: counts are %v, chi-squared %.1f, expected at most %.1f", weighting, observed[weighting], chiSquared, chiSquaredLimit)

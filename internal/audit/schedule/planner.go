@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/reputation"
 )
@@ -48,6 +49,7 @@ type nodeTimer struct {
 	jitter       float64
 	lastRepeatAt clustertime.Time
 	wasOnline    bool
+	wasExiting   bool
 	// probeCount is the number of remaining challenges triggered by a report.
 	probeCount  int
 	nextProbeAt clustertime.Time
@@ -98,6 +100,10 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 	visitNodes(func(node *Node, timer *nodeTimer) {
 		if timer.jitter == 0 && node.PieceCount > 0 {
 			timer.lastChallengeAt, timer.jitter = now, 1-planner.random.Float64()
+		}
+		// An exit can remove all of a small node's pieces within one coverage interval.
+		if node.Facts.HasAny(fleet.Exiting) && !timer.wasExiting {
+			timer.wasExiting, timer.probeCount = true, ProbeChallengeCount
 		}
 		planner.drawIfDue(&round, node, policy.CoverageInterval, now)
 	})

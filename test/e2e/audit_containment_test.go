@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/admin"
+	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/router"
+)
+
+// A wiped node stalls its audits and goes offline, and the control leader is killed. An
+// honest node's disk hangs during the same time.
+func TestAuditDebtsSurviveFailover(t *testing.T) {
+	t.Parallel()
+	const wipedIndex, hungIndex, operatorIndex = 0, 1, 2
+	cluster := startAuditCluster(t, map[string]string{"containment.deadline": "1h", "containment.overdue": "5s"})
+	cluster.restartNode(hungIndex, "stall")
+	cluster.restartNode(wipedIndex, "stall-missing", "--drop", "1")
+	owed := cluster.waitForNode(wipedIndex, "a debt", func(report nodeadmin.Report) bool { return len(report.Owed) > 0 }).Owed[0]
+	devtest.Check(t, cluster.Kill(cluster.nodes[wipedIndex].Name))
+	status := cluster.WaitForStatus(t, "an offline node", func(status admin.Status) bool { return status.Nodes[fleet.StateOffline] > 0 })
+	leader := status.Coordinators[slices.IndexFunc(status.Coordinators, func(coordinator router.Coordinator) bool { return coordinator.LeadsControl })]
+	devtest.Check(t, cluster.Kill(leader.Name))
+
+	hung := cluster.waitForNode(hungIndex, "an overdue debt", func(report nodeadmin.Report) bool { return report.State == fleet.StateContained && !report.Paid })
+	devtest.Check(t, cluster.putObject(t.Context(), auditObjectCount))
+	cluster.restartNode(wipedIndex, "")
+	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report nodeadmin.Report) bool {
+		return slices.ContainsFunc(report.Failures, func(failure nodeadmin.Failure) bool {
+			return failure.SegmentID == owed.SegmentID && failure.StripeIndex == owed.StripeIndex && failure.Cause == "not_found"
+		})
+	})
+	cluster.restartNode(hungIndex, "")
+	cluster.requireNoPenalty(wipedIndex)
+	if recovered := cluster.runNodeCommand("show", hungIndex); !recovered.Paid || recovered.PieceCount != hung.PieceCount {
+		t.Errorf("the recovered node is %+v, expected it to be paid for %d pieces", recovered, hung.PieceCount)
+	}
+	for _, step := range []struct {
+		action      string
+		isSuspended bool
+	}{{"suspend", true}, {"reinstate", false}} {
+		if report := cluster.runNodeCommand(step.action, operatorIndex); (report.State == fleet.StateSuspended) != step.isSuspended {
+			t.Errorf("state is %s after admin node %s", report.State, step.action)
+		}
+	}
+}
+
+func hasAlert(status admin.Status, text string) bool {
+	return slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool { return strings.Contains(alert.Message, text) })
+}
+
+// The worker reaches only a tenth of the nodes, then dies. Later the whole cluster
+// cold-starts, with the nodes joining in batches.
+func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
+	t.Parallel()
+	// Repair is paused so that any change to a piece count comes from an audit.
+	cluster := startAuditCluster(t, map[string]string{"containment.deadline": "25s", "repair.paused": "true"})
+	countPieces := func() (total uint64) {
+		for _, node := range cluster.requireNoPenalty() {
+			total += node.PieceCount
+		}
+		return total
+	}
+	expectedCount := countPieces()
+
+	unreachable := cluster.listNames(auditNodeCount/10, auditNodeCount)
+	devtest.Check(t, cluster.Pause(unreachable...))
+	cluster.WaitForStatus(t, "the brake alert", func(status admin.Status) bool { return hasAlert(status, "brake") })
+	devtest.Check(t, cluster.Kill("worker-0"))
+	cluster.WaitForStatus(t, "the alert about workers", func(status admin.Status) bool { return hasAlert(status, "no worker") })
+	devtest.Check(t, errors.Join(cluster.Resume(unreachable...), cluster.Start("worker-0")))
+	cluster.requireNoPenalty()
+	cluster.WaitForStatus(t, "no audit alert", func(status admin.Status) bool { return !hasAlert(status, "brake") && !hasAlert(status, "no worker") })
+
+	devtest.Check(t, cluster.Down())
+	services, err := cluster.ListNames(func(process devcluster.Process) bool { return process.Role != devcluster.RoleNode })
+	devtest.Check(t, errors.Join(err, cluster.Start(services...)))
+	const batchSize = 33
+	for firstIndex := 0; firstIndex < auditNodeCount; firstIndex += batchSize {
+		cluster.waitForNode(auditNodeCount-1, "a new debt", func(report nodeadmin.Report) bool { return len(report.Owed) > firstIndex/batchSize })
+		devtest.Check(t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...))
+	}
+	if count := countPieces(); count != expectedCount {
+		t.Errorf("the nodes hold %d pieces that are not lost, expected %d", count, expectedCount)
+	}
+}
