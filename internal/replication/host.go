@@ -120,6 +120,7 @@ func (h *Host) loadNode() error {
 // nimbara.replication.v1.CoordinatorAdmin (admin role) to registrar.
 func (h *Host) Register(registrar grpc.ServiceRegistrar) {
 	pb.RegisterReplicationServer(registrar, h.transport)
+	pb.RegisterCoordinatorAdminServer(registrar, adminServer{host: h})
 }
 
 // Run replicates until ctx is canceled, which returns nil, or until storage or a

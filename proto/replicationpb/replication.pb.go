@@ -429,9 +429,10 @@ type Gossip struct {
 	// Orders the reports of one incarnation.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The highest feature version that the sender can apply.
-	FeatureVersion    uint32 `protobuf:"varint,3,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	IsDraining        bool   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	MembershipVersion uint64 `protobuf:"varint,5,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	FeatureVersion uint32 `protobuf:"varint,3,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// The sender is shutting down, or its disk is behind.
+	DeclinesLeadership bool   `protobuf:"varint,4,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
+	MembershipVersion  uint64 `protobuf:"varint,5,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// Set if the receiver last reported an older version.
 	Membership *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Indexed by group.
@@ -491,9 +492,9 @@ func (x *Gossip) GetFeatureVersion() uint32 {
 	return 0
 }
 
-func (x *Gossip) GetIsDraining() bool {
+func (x *Gossip) GetDeclinesLeadership() bool {
 	if x != nil {
-		return x.IsDraining
+		return x.DeclinesLeadership
 	}
 	return false
 }
@@ -1618,13 +1619,12 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"poll_reply\x18\x03 \x01(\v2!.nimbara.replication.v1.PollReplyH\x00R\tpollReply\x125\n" +
 	"\x05grant\x18\x04 \x01(\v2\x1d.nimbara.replication.v1.GrantH\x00R\x05grantB\x06\n" +
-	"\x04kind\"\xc0\x02\n" +
+	"\x04kind\"\xd0\x02\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0ffeature_version\x18\x03 \x01(\rR\x0efeatureVersion\x12\x1f\n" +
-	"\vis_draining\x18\x04 \x01(\bR\n" +
-	"isDraining\x12-\n" +
+	"\x0ffeature_version\x18\x03 \x01(\rR\x0efeatureVersion\x12/\n" +
+	"\x13declines_leadership\x18\x04 \x01(\bR\x12declinesLeadership\x12-\n" +
 	"\x12membership_version\x18\x05 \x01(\x04R\x11membershipVersion\x12B\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\".nimbara.replication.v1.MembershipR\n" +

@@ -17,6 +17,10 @@ const (
 	// stalledWriteTicks is the age of an unsynced log write at which a leader hands
 	// over to a follower whose disk is ahead.
 	stalledWriteTicks = 20
+	// stepDownTicks is the age at which a leader that could not hand over becomes passive.
+	stepDownTicks = 2 * stalledWriteTicks
+	// slowWriteTicks is the age at which a node declines transfers.
+	slowWriteTicks = 5
 )
 
 // balanceLeaders transfers every leadership that this node must give up, and one
@@ -35,7 +39,7 @@ func (n *Node) balanceLeaders() {
 		if g.leadership == nil || !g.isLogOpen() {
 			continue
 		}
-		isRequired := n.isDraining || g.isLogStalled() || n.membership != nil && g.getIntendedRole(n.name) != roleVoter
+		isRequired := n.isDraining || g.isLogStalled(stalledWriteTicks) || n.membership != nil && g.getIntendedRole(n.name) != roleVoter
 		if !isRequired && (!mayBalance || n.tickCount-g.leadership.startTick < stableTicks) {
 			continue
 		}
@@ -53,8 +57,21 @@ func (n *Node) balanceLeaders() {
 	}
 }
 
-func (g *group) isLogStalled() bool {
-	return len(g.pendingWrites) > 0 && g.node.tickCount-g.pendingWrites[0].startTick >= stalledWriteTicks && g.commitIndex > g.synced.index
+func (g *group) getWriteAgeTicks() int64 {
+	if len(g.pendingWrites) == 0 {
+		return 0
+	}
+	return g.node.tickCount - g.pendingWrites[0].startTick
+}
+
+// isLogStalled reports whether a write is ageTicks old and a quorum is ahead without it.
+func (g *group) isLogStalled(ageTicks int64) bool {
+	return g.getWriteAgeTicks() >= ageTicks && g.commitIndex > g.synced.index
+}
+
+// isDiskBehind reports whether the replica would be slow to start a term as leader.
+func (g *group) isDiskBehind() bool {
+	return g.getWriteAgeTicks() >= slowWriteTicks || g.unappliedBytes > maxUnappliedBytes/2
 }
 
 // chooseSuccessor returns the healthy voter that leads the fewest groups, or nil.
@@ -62,7 +79,7 @@ func (g *group) chooseSuccessor(transferCounts map[string]int) (successor *pb.Re
 	progress := g.getProgress()
 	for _, replica := range g.applied.Configuration.Replicas {
 		gossip := g.node.getGossip(replica.Member)
-		if gossip == nil || gossip.IsDraining || !replica.IsVoter || !g.isHealthy(replica, progress) || g.getIntendedRole(replica.Member) != roleVoter {
+		if gossip == nil || gossip.DeclinesLeadership || !replica.IsVoter || !g.isHealthy(replica, progress) || g.getIntendedRole(replica.Member) != roleVoter {
 			continue
 		}
 		count := transferCounts[replica.Member]

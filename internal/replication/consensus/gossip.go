@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -55,10 +56,11 @@ func (n *Node) sendGossip() {
 		reports[id] = g.buildReport()
 	}
 	n.gossipSequence++
+	declinesLeadership := n.isDraining || slices.ContainsFunc(n.groups, (*group).isDiskBehind)
 	for _, member := range n.peerNames {
 		gossip := &pb.Gossip{
 			Incarnation: n.incarnation, Sequence: n.gossipSequence, FeatureVersion: n.featureVersion,
-			IsDraining: n.isDraining, MembershipVersion: n.membership.GetVersion(), Groups: reports,
+			DeclinesLeadership: declinesLeadership, MembershipVersion: n.membership.GetVersion(), Groups: reports,
 		}
 		if n.getGossip(member).GetMembershipVersion() < gossip.MembershipVersion {
 			gossip.Membership = n.membership

@@ -165,6 +165,9 @@ func (g *group) tick() {
 	g.tickRecovery()
 	switch {
 	case g.raft == nil:
+	case g.role == raft.StateLeader && g.isLogStalled(stepDownTicks):
+		g.logger.Warn("giving up the leadership because the log is not being synced")
+		g.becomePassive()
 	case g.role == raft.StateLeader:
 		g.raft.Tick()
 		g.tickLeader()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,7 +28,12 @@ func (o *override) excludes(member string) bool {
 // excluded members. If the other voters are no quorum, the replica with the best
 // log becomes the only voter. Entries that only the excluded members hold are lost.
 // It must be called on every remaining member, and returns the affected groups.
-func (n *Node) Override(excluded []string) (affected []ids.GroupID) {
+func (n *Node) Override(excluded []string) (affected []ids.GroupID, err error) {
+	for _, member := range excluded {
+		if n.IsReachable(member) {
+			return nil, fmt.Errorf("coordinator %q is reachable from %q; stop it before excluding it", member, n.name)
+		}
+	}
 	for _, g := range n.groups {
 		if g.replicaID == 0 || g.findLeader() != "" {
 			continue
@@ -40,7 +46,7 @@ func (n *Node) Override(excluded []string) (affected []ids.GroupID) {
 		g.logger.Warn("operator override of recovery", "excluded_members", excluded)
 		affected = append(affected, g.id)
 	}
-	return affected
+	return affected, nil
 }
 
 func (g *group) expireOverride() {

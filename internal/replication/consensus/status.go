@@ -11,51 +11,41 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// GroupStatus is a node's knowledge of one group.
-type GroupStatus struct {
-	Leader                        string
-	State                         pb.ReplicaState
-	WaitReason                    string
-	ReplicaID, Term, AppliedIndex uint64
-	FeatureVersion                uint32
-	Voters, Learners              []string
-	// ActiveVoters are the voters that are reachable and have recovered.
-	ActiveVoters []string
-	// IsSettled reports that the group has a leader and exactly its intended replicas.
-	IsSettled bool
-}
-
 // IsReachable reports whether member is the local node or was heard from recently.
 func (n *Node) IsReachable(member string) bool { return member == n.name || n.getGossip(member) != nil }
 
-// GetGroupStatus returns the status of group id.
-func (n *Node) GetGroupStatus(id ids.GroupID) GroupStatus {
+// GetGroupStatus returns the node's knowledge of group id.
+func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 	g := n.groups[id]
-	status := GroupStatus{
-		Leader: g.findLeader(), State: g.getState(), ReplicaID: g.replicaID, Term: g.term,
-		AppliedIndex: g.applied.GetIndex(), FeatureVersion: g.applied.GetFeatureVersion(),
+	leader, configuration := g.findLeader(), g.getKnownConfiguration()
+	local := findReplica(configuration, g.replicaID)
+	status := &pb.GroupStatus{
+		Leader: leader, Term: g.term, State: g.getState(), WaitReason: g.explainWait(leader), ReplicaId: g.replicaID,
+		AppliedIndex: g.applied.GetIndex(), IsActiveVoter: local.GetIsVoter() && g.isActive(local),
+		IsSettled: leader != "" && g.isAsIntended(configuration),
 	}
-	if status.Leader != "" && g.leaderID == raft.None {
+	if leader != "" && g.leaderID == raft.None {
 		status.Term = g.announcement.report.Term
 	}
-	configuration := g.getKnownConfiguration()
 	status.Voters, status.Learners = listMembers(configuration)
-	status.IsSettled = status.Leader != "" && n.membership != nil
-	for _, replica := range configuration.GetReplicas() {
-		if replica.IsVoter && g.isActive(replica) {
-			status.ActiveVoters = append(status.ActiveVoters, replica.Member)
-		}
-		if role := g.getIntendedRole(replica.Member); role == roleNone || replica.IsVoter != (role == roleVoter) {
-			status.IsSettled = false
-		}
-	}
-	for _, member := range n.membership.GetMembers() {
-		if g.getIntendedRole(member.Name) != roleNone && !hasMember(configuration, member.Name) {
-			status.IsSettled = false
-		}
-	}
-	status.WaitReason = g.explainWait(status)
 	return status
+}
+
+func (g *group) isAsIntended(configuration *pb.Configuration) bool {
+	for _, replica := range configuration.GetReplicas() {
+		if role := g.getIntendedRole(replica.Member); role == roleNone || replica.IsVoter != (role == roleVoter) || !g.isCreated(replica) {
+			return false
+		}
+	}
+	return g.node.membership != nil && !slices.ContainsFunc(g.node.membership.Members, func(member *pb.Member) bool {
+		return g.getIntendedRole(member.Name) != roleNone && !hasMember(configuration, member.Name)
+	})
+}
+
+// isCreated is false if the member of replica is known to lack it.
+func (g *group) isCreated(replica *pb.Replica) bool {
+	report := g.node.getReport(replica.Member, g.id)
+	return report == nil || report.ReplicaId == replica.Id
 }
 
 func (g *group) getKnownConfiguration() *pb.Configuration {
@@ -74,34 +64,36 @@ func (g *group) isActive(replica *pb.Replica) bool {
 	return replicaID == replica.Id && state != pb.ReplicaState_REPLICA_STATE_PASSIVE
 }
 
-func (g *group) explainWait(status GroupStatus) string {
+func (g *group) explainWait(leader string) string {
 	switch {
 	case g.installation != nil:
 		return "installing a snapshot"
 	case g.node.membership == nil:
 		return "the data directory is empty; waiting to be contacted by a member of the cluster"
-	case g.replicaID == 0 && status.Leader != "" && g.getIntendedRole(g.node.name) != roleNone:
-		return "waiting for a snapshot from " + status.Leader
-	case g.recovery != nil && status.Leader != "":
-		return "restarted; catching up from " + status.Leader
-	case status.Leader != "":
+	case g.replicaID == 0 && leader != "" && g.getIntendedRole(g.node.name) != roleNone:
+		return "waiting for a snapshot from " + leader
+	case g.recovery != nil && leader != "":
+		return "restarted; catching up from " + leader
+	case leader != "":
 		return ""
 	case g.recovery != nil && g.recovery.phase != phasePolled:
 		if members := g.listUnanswered(g.getPolledConfiguration(), g.recovery.replies); len(members) > 0 {
 			return "restarted without a leader; waiting for a poll reply from " + strings.Join(members, ", ")
 		}
 	}
-	if len(status.Voters) == 0 {
+	configuration := g.getKnownConfiguration()
+	if configuration == nil {
 		return "no leader is known"
 	}
 	var missing []string
-	for _, replica := range g.getKnownConfiguration().Replicas {
-		if replica.IsVoter && !slices.Contains(status.ActiveVoters, replica.Member) {
+	for _, replica := range configuration.Replicas {
+		if replica.IsVoter && !g.isActive(replica) {
 			missing = append(missing, replica.Member)
 		}
 	}
 	if len(missing) == 0 {
 		return "election in progress"
 	}
-	return fmt.Sprintf("no leader; %d of %d voters are unreachable, empty or recovering: %s", len(missing), len(status.Voters), strings.Join(missing, ", "))
+	return fmt.Sprintf("no leader; an election needs %d voters, and these are unreachable, empty or recovering: %s",
+		getQuorumSize(configuration), strings.Join(missing, ", "))
 }

@@ -151,7 +151,7 @@ func (m *member) hasRecovered(group ids.GroupID, replica *pb.Replica) bool {
 		return false
 	}
 	status := m.process.node.GetGroupStatus(group)
-	return status.ReplicaID == replica.Id && status.State != pb.ReplicaState_REPLICA_STATE_PASSIVE
+	return status.ReplicaId == replica.Id && status.State != pb.ReplicaState_REPLICA_STATE_PASSIVE
 }
 
 func (s *simulation) injectIsolation(target *member, duration time.Duration) bool {

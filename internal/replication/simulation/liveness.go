@@ -36,7 +36,7 @@ func (s *simulation) describeCluster() string {
 	for _, history := range s.histories {
 		fmt.Fprintf(&text, "%s: %v\n", history.group, history.current.state)
 		for _, process := range s.listProcesses() {
-			fmt.Fprintf(&text, "  %s: %+v\n", process.member.name, process.node.GetGroupStatus(history.group))
+			fmt.Fprintf(&text, "  %s: %v\n", process.member.name, process.node.GetGroupStatus(history.group))
 		}
 	}
 	return text.String()

@@ -94,8 +94,6 @@ type member struct {
 	startCount int
 	// isDamaged is set from a wipe or rollback until every replica has recovered.
 	isDamaged bool
-	// isRetired is set for a member that never starts again.
-	isRetired bool
 }
 
 func (s *simulation) addMember() *member {

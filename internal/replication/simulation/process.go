@@ -32,7 +32,7 @@ type process struct {
 }
 
 func (m *member) start() {
-	if m.process != nil || m.isRetired {
+	if m.process != nil {
 		return
 	}
 	s, groupCount := m.simulation, len(m.disk.stores)
@@ -49,9 +49,7 @@ func (m *member) start() {
 	}
 	var seeds []string
 	for _, other := range s.members {
-		if !other.isRetired {
-			seeds = append(seeds, other.name)
-		}
+		seeds = append(seeds, other.name)
 	}
 	p.node = consensus.NewNode(consensus.Config{
 		Name: m.name, Seeds: seeds, Replicas: m.disk.loadReplicas(), FeatureVersion: 1, RetainedLogBytes: s.parameters.retainedLogBytes,

@@ -18,7 +18,7 @@ var (
 )
 
 // runSeeds fails the test for every failing seed, and returns the sum of the reports.
-func runSeeds(t *testing.T, defaultCount uint64, run func(Config) (Report, error), newWorkload func() Workload) Report {
+func runSeeds(t *testing.T, defaultCount uint64, run func(Config) (Report, error)) Report {
 	count := *seedCount
 	if count == 0 {
 		count = defaultCount
@@ -29,7 +29,7 @@ func runSeeds(t *testing.T, defaultCount uint64, run func(Config) (Report, error
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for offset := range count {
 		runs.Go(func() error {
-			config := Config{Seed: *firstSeed + offset, Workload: newWorkload()}
+			config := Config{Seed: *firstSeed + offset, Workload: ChecksumWorkload{}}
 			if *isTraced {
 				config.Trace = os.Stderr
 			}
@@ -59,10 +59,8 @@ func expectCoverage(t *testing.T, total Report, names ...string) {
 	}
 }
 
-func newChecksumWorkload() Workload { return ChecksumWorkload{} }
-
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
-	total := runSeeds(t, 100, Run, newChecksumWorkload)
+	total := runSeeds(t, 100, Run)
 	expectCoverage(t, total, "writes_acknowledged", "writes_unknown", "reads", "snapshots_installed", "replicas_created", "replicas_deleted")
 	for _, fault := range faults {
 		expectCoverage(t, total, "fault_"+fault.name)

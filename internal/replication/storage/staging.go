@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nimbara/nimbara/internal/kv"
 )
 
-// StagedRows are durable rows that no group refers to yet. They must be passed to
-// State.Install or discarded.
+// StagedRows are rows that no group refers to yet. Unless they are passed to
+// State.Install, Discard or the next OpenState deletes them.
 type StagedRows struct {
 	state      *State
 	generation uint32
@@ -62,3 +65,17 @@ func (r *StagedRows) ingestTable(ctx context.Context, dump *DumpReader) (hasRow 
 
 // Discard deletes the rows.
 func (r *StagedRows) Discard() error { return r.state.deleteGenerations(r.generation, r.generation+1) }
+
+// Amend applies the writes of modify to the rows. State.Install makes them durable.
+func (r *StagedRows) Amend(modify func(kv.Transaction) error) error {
+	batch := r.state.database.NewIndexedBatch()
+	transaction := &Transaction{rowReader: rowReader{batch, r.generation}, batch: batch}
+	defer transaction.Close()
+	if err := modify(transaction); err != nil {
+		return err
+	}
+	if transaction.writeError != nil {
+		return transaction.writeError
+	}
+	return batch.Commit(pebble.NoSync)
+}

@@ -1,0 +1,153 @@
+// Package coordinatoradmin defines "nimbara admin coordinator".
+package coordinatoradmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/rpcerror"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// NewCommand returns the command to mount under "admin".
+func NewCommand() *cobra.Command {
+	return admincmd.NewGroup("coordinator", "List, add, remove and recover coordinators",
+		newListCommand(), newAddCommand(), newRemoveCommand(), newReplaceCommand(), newReplicasCommand(),
+		newWaitCommand(), newSafeToStopCommand(), newOverrideCommand())
+}
+
+type confirmation struct {
+	Result string `json:"result"`
+}
+
+func bindConfirmation(command *cobra.Command, action func(context.Context, admincmd.Invocation) (string, error)) *cobra.Command {
+	return admincmd.BindAction(command, func(ctx context.Context, run admincmd.Invocation) (confirmation, error) {
+		result, err := action(ctx, run)
+		return confirmation{result}, err
+	}, func(output io.Writer, result confirmation) { admincmd.WriteRow(output, result.Result) })
+}
+
+func changeMembership(ctx context.Context, coordinators *router.Router, request *pb.ChangeMembershipRequest) (string, error) {
+	_, err := router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ChangeMembershipResponse, error) {
+		return pb.NewCoordinatorAdminClient(connection).ChangeMembership(ctx, request)
+	})
+	return `The change is committed. Replicas move in the background; "nimbara admin coordinator wait" returns when they have.`, err
+}
+
+func newAddCommand() *cobra.Command {
+	command := &cobra.Command{Use: "add NAME HOST:PORT", Short: "Add a coordinator with an empty data directory, and spread replicas onto it", Args: cobra.ExactArgs(2)}
+	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Add_{
+			Add: &pb.ChangeMembershipRequest_Add{Name: run.Arguments[0], Address: run.Arguments[1]},
+		}})
+	})
+}
+
+func newRemoveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "remove NAME", Short: "Move a coordinator's replicas to the others, then drop it", Args: cobra.ExactArgs(1)}
+	allowFewerReplicas := command.Flags().Bool("allow-fewer-replicas", false, "proceed even if fewer coordinators than replicas remain")
+	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Remove_{
+			Remove: &pb.ChangeMembershipRequest_Remove{Name: run.Arguments[0], AllowFewerReplicas: *allowFewerReplicas},
+		}})
+	})
+}
+
+func newReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "replace OLD NEW HOST:PORT", Short: "Give the replicas of OLD to NEW; with equal names, change the address", Args: cobra.ExactArgs(3),
+	}
+	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Replace_{
+			Replace: &pb.ChangeMembershipRequest_Replace{OldName: run.Arguments[0], NewName: run.Arguments[1], Address: run.Arguments[2]},
+		}})
+	})
+}
+
+func newReplicasCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set-replicas COUNT", Short: "Change the number of voting replicas per group", Args: cobra.ExactArgs(1)}
+	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+		count, err := strconv.ParseUint(run.Arguments[0], 10, 32)
+		if err != nil {
+			return "", fmt.Errorf("COUNT is %q, expected a positive integer", run.Arguments[0])
+		}
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: uint32(count)}})
+	})
+}
+
+func newWaitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "wait", Short: "Wait until every coordinator runs and has its intended replicas, all recovered", Args: cobra.NoArgs}
+	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+		return "Every group has a leader and all of its replicas.", waitUntil(ctx, run.Router, survey.checkSettled)
+	})
+}
+
+func newSafeToStopCommand() *cobra.Command {
+	command := &cobra.Command{Use: "safe-to-stop NAME...", Short: "Succeed only if every group keeps a quorum without these coordinators", Args: cobra.MinimumNArgs(1)}
+	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+		current, err := takeSurvey(ctx, run.Router)
+		if err != nil {
+			return "", err
+		}
+		if err := current.checkMembers(run.Arguments); err != nil {
+			return "", err
+		}
+		names := strings.Join(run.Arguments, ", ")
+		if err := current.checkSafeToStop(run.Arguments); err != nil {
+			return "", fmt.Errorf("it is not safe to stop %s: %w", names, err)
+		}
+		return "It is safe to stop " + names + ".", nil
+	})
+}
+
+func newOverrideCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "override-recovery [NAME...]",
+		Short: "Make the groups without a leader recover without the named coordinators; can lose writes",
+		Long: `Make the groups without a leader recover without the named coordinators.
+
+Writes that only those coordinators hold are lost, so prefer restarting them. They
+must be stopped, not merely cut off from the network. Every other member must run.
+Give no name if all members run but most of them have lost their disks.`,
+	}
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
+	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+		if !*acceptsDataLoss {
+			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
+		}
+		return overrideRecovery(ctx, run.Router, run.Arguments)
+	})
+}
+
+func overrideRecovery(ctx context.Context, coordinators *router.Router, excluded []string) (string, error) {
+	current, err := takeSurvey(ctx, coordinators)
+	if err != nil {
+		return "", err
+	}
+	if err := current.checkOverride(excluded); err != nil {
+		return "", err
+	}
+	if current.checkLeaders() == nil {
+		return "Every group has a leader; nothing was overridden.", nil
+	}
+	for name := range current.reports {
+		connection, err := coordinators.GetConnection(ctx, name)
+		if err == nil {
+			_, err = pb.NewCoordinatorAdminClient(connection).OverrideRecovery(ctx, &pb.OverrideRecoveryRequest{ExcludedMembers: excluded})
+		}
+		if err != nil {
+			return "", fmt.Errorf("override on coordinator %s: %w", name, rpcerror.FromStatus(err))
+		}
+	}
+	return "Every group has a leader again. Restart, replace or remove the excluded coordinators.", waitUntil(ctx, coordinators, survey.checkLeaders)
+}

@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/transport"
+	"github.com/nimbara/nimbara/internal/rpcerror"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// adminServer implements pb.CoordinatorAdminServer.
+type adminServer struct {
+	pb.UnimplementedCoordinatorAdminServer
+	host *Host
+}
+
+func (s adminServer) GetReplicationStatus(context.Context, *pb.GetReplicationStatusRequest) (*pb.ReplicationStatus, error) {
+	h := s.host
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	membership := h.node.GetMembership()
+	status := &pb.ReplicationStatus{
+		Name: h.config.Name, FeatureVersion: h.config.FeatureVersion,
+		Membership: &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
+	}
+	for _, member := range h.listMembers() {
+		status.Membership.Members = append(status.Membership.Members, &pb.Member{
+			Name: member.Name, Address: member.Address, IsLeaving: consensus.FindMember(membership, member.Name).GetIsLeaving(),
+		})
+	}
+	for id := range ids.GroupID(len(h.groups)) {
+		status.Groups = append(status.Groups, h.node.GetGroupStatus(id))
+	}
+	return status, nil
+}
+
+func convertChange(request *pb.ChangeMembershipRequest) (consensus.MembershipChange, error) {
+	switch change := request.Change.(type) {
+	case *pb.ChangeMembershipRequest_Add_:
+		add := change.Add
+		return consensus.AddMember(add.Name, add.Address), checkMembers([]Member{{add.Name, add.Address}})
+	case *pb.ChangeMembershipRequest_Remove_:
+		return consensus.RemoveMember(change.Remove.Name, change.Remove.AllowFewerReplicas), nil
+	case *pb.ChangeMembershipRequest_Replace_:
+		replace := change.Replace
+		return consensus.ReplaceMember(replace.OldName, replace.NewName, replace.Address), checkMembers([]Member{{replace.NewName, replace.Address}})
+	case *pb.ChangeMembershipRequest_ReplicaCount:
+		return consensus.SetReplicaCount(int(change.ReplicaCount)), nil
+	default:
+		return nil, errors.New("the request has no change")
+	}
+}
+
+func (s adminServer) ChangeMembership(ctx context.Context, request *pb.ChangeMembershipRequest) (*pb.ChangeMembershipResponse, error) {
+	change, err := convertChange(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
+	}
+	control := s.host.groups[ids.ControlGroup]
+	for {
+		result, err := control.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) {
+			node.ChangeMembership(change, complete)
+		})
+		refusal, _ := result.(error)
+		switch {
+		case err != nil:
+			return nil, err
+		case refusal == nil:
+			s.host.config.Logger.Info("operator changed the coordinators", "change", request.String())
+			return &pb.ChangeMembershipResponse{Version: control.appliedState.Load().Membership.Version}, nil
+		case !errors.Is(refusal, consensus.ErrMembershipChanged):
+			return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, refusal)
+		}
+	}
+}
+
+func (s adminServer) OverrideRecovery(_ context.Context, request *pb.OverrideRecoveryRequest) (*pb.OverrideRecoveryResponse, error) {
+	var groups []ids.GroupID
+	var err error
+	s.host.updateNode(func(node *consensus.Node) { groups, err = node.Override(request.ExcludedMembers) })
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
+	}
+	response := &pb.OverrideRecoveryResponse{}
+	for _, group := range groups {
+		response.Groups = append(response.Groups, uint32(group))
+	}
+	return response, nil
+}
+
+func (s adminServer) DumpGroup(request *pb.DumpGroupRequest, stream pb.CoordinatorAdmin_DumpGroupServer) error {
+	if int(request.Group) >= len(s.host.groups) {
+		return fmt.Errorf("%w: group is %d, expected less than %d", rpcerror.ErrInvalidArgument, request.Group, len(s.host.groups))
+	}
+	return s.host.useStorage(func() error {
+		return s.host.groups[request.Group].writeDump(stream.Context(), transport.ChunkWriter(func(data []byte) error {
+			return stream.Send(&pb.DumpChunk{Data: data})
+		}))
+	})
+}

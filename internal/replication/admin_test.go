@@ -1,0 +1,181 @@
+package replication_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/replication"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+func (c *testCluster) connect(member *testMember) *grpc.ClientConn {
+	connection, err := grpc.NewClient(member.Address, grpc.WithTransportCredentials(credentials.NewTLS(c.clientTLS)), grpc.WithNoProxy())
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+// changeMembership retries while the error is not a refusal.
+func (c *testCluster) changeMembership(request *pb.ChangeMembershipRequest) (err error) {
+	c.waitUntil("the control leader answers", func() bool {
+		leader := c.findLeader(ids.ControlGroup)
+		if leader == nil {
+			return false
+		}
+		_, err = pb.NewCoordinatorAdminClient(c.connect(leader)).ChangeMembership(context.Background(), request)
+		return err == nil || !strings.Contains(err.Error(), "lead")
+	})
+	return err
+}
+
+func newAddRequest(name, address string) *pb.ChangeMembershipRequest {
+	return &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Add_{Add: &pb.ChangeMembershipRequest_Add{Name: name, Address: address}}}
+}
+
+func newRemoveRequest(name string) *pb.ChangeMembershipRequest {
+	return &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Remove_{Remove: &pb.ChangeMembershipRequest_Remove{Name: name}}}
+}
+
+func TestAddedMemberTakesOverFromRemovedOne(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 3, 3)
+	cluster.putAll("key", "value")
+	removed, added := cluster.members[0], cluster.newMember()
+	cluster.start(added)
+	requireNoError(t, cluster.changeMembership(newAddRequest(added.Name, added.Address)))
+	requireNoError(t, cluster.changeMembership(newRemoveRequest(removed.Name)))
+	cluster.waitUntil("the removed member has left", func() bool {
+		members := added.host.GetStatus().Members
+		return len(members) == 3 && members[2].Name == added.Name
+	})
+	for _, group := range removed.host.GetStatus().Groups {
+		if group.State != replication.ReplicaAbsent {
+			t.Errorf("the removed member's replica of %s is %s, expected %s", group.ID, group.State, replication.ReplicaAbsent)
+		}
+	}
+	cluster.stop(cluster.members...)
+	cluster.start(cluster.members[1:]...) // Their configuration files do not name the added member.
+	cluster.waitUntilRecovered()
+	cluster.expectAllOn(added, "key", "value")
+}
+
+func TestInvalidMembershipChangesAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 1, 3)
+	first, second := cluster.members[0], cluster.members[1]
+	for expected, request := range map[string]*pb.ChangeMembershipRequest{
+		"has no change":              {},
+		"does not match":             newAddRequest("two words", first.Address),
+		"HOST:PORT":                  newAddRequest("new", "localhost"),
+		"belongs to coordinator":     newAddRequest("new", first.Address),
+		"use replace":                newAddRequest(first.Name, second.Address),
+		"is not a member":            newRemoveRequest("unknown"),
+		"would leave 2 coordinators": newRemoveRequest(first.Name),
+		"replica count is 4":         {Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: 4}},
+	} {
+		if err := cluster.changeMembership(request); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("ChangeMembership(%v) returned %v, expected an error with %q", request, err, expected)
+		}
+	}
+}
+
+func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 2, 3)
+	survivor, lost := cluster.members[0], cluster.members[1:]
+	cluster.putAll("key", "old")
+	cluster.expectAllOn(survivor, "key", "old")
+	client := pb.NewCoordinatorAdminClient(cluster.connect(survivor))
+	request := &pb.OverrideRecoveryRequest{ExcludedMembers: []string{lost[0].Name, lost[1].Name}}
+	if _, err := client.OverrideRecovery(t.Context(), request); err == nil || !strings.Contains(err.Error(), "is reachable") {
+		t.Errorf("excluding running members returned %v, expected a refusal", err)
+	}
+	cluster.stop(lost...)
+	cluster.waitUntil("the survivor accepts the override", func() bool {
+		if countLedGroups(survivor) > 0 {
+			return false
+		}
+		_, err := client.OverrideRecovery(t.Context(), request)
+		return err == nil
+	})
+	cluster.expectAll("key", "old")
+	cluster.putAll("key", "new")
+	cluster.start(lost...)
+	cluster.waitUntilRecovered()
+	cluster.expectAllOn(lost[0], "key", "new")
+}
+
+func (c *testCluster) downloadDumps() (dumps [][]byte, infos []replication.DumpInfo) {
+	for id := range ids.GroupID(c.config.ShardCount + 1) {
+		c.waitUntil("the leader sends a dump", func() bool {
+			leader := c.findLeader(id)
+			if leader == nil {
+				return false
+			}
+			var dump bytes.Buffer
+			info, err := replication.DownloadDump(context.Background(), c.connect(leader), id, &dump)
+			if err == nil {
+				dumps, infos = append(dumps, dump.Bytes()), append(infos, info)
+			}
+			return err == nil
+		})
+	}
+	return dumps, infos
+}
+
+func newRestoreConfig(cluster *testCluster, dumps [][]byte) replication.RestoreConfig {
+	return replication.RestoreConfig{
+		BootstrapConfig: cluster.config,
+		OpenDump:        func(id ids.GroupID) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(dumps[id])), nil },
+		Amend: func(id ids.GroupID, transaction kv.Transaction, _ clustertime.Time) error {
+			value, _, err := transaction.Get([]byte("key"))
+			transaction.Set([]byte("copy"), value)
+			transaction.Set([]byte("key"), fmt.Appendf(nil, "amended in %s", id))
+			return err
+		},
+	}
+}
+
+func TestRestoredClusterContinuesFromDumps(t *testing.T) {
+	t.Parallel()
+	original := startCluster(t, 1, 2, 1)
+	value := strings.Repeat("x", 1<<20)
+	original.putAll("key", value)
+	dumps, infos := original.downloadDumps()
+
+	restored := newEmptyCluster(t, 3, 2, 3)
+	restored.config.StartTime = testStartTime.Add(-time.Hour)
+	first := restored.members[0]
+	truncated := [][]byte{dumps[0], dumps[1], dumps[2][:len(dumps[2])-1]}
+	if err := replication.Restore(t.Context(), first.directory, first.Name, newRestoreConfig(restored, truncated)); !errors.Is(err, replication.ErrCorruptDump) {
+		t.Errorf("Restore from a truncated dump returned %v, expected %v", err, replication.ErrCorruptDump)
+	}
+	swapped := [][]byte{dumps[0], dumps[2], dumps[1]}
+	if err := replication.Restore(t.Context(), first.directory, first.Name, newRestoreConfig(restored, swapped)); err == nil || !strings.Contains(err.Error(), "is of group shard-1") {
+		t.Errorf("Restore from swapped dumps returned %v, expected a refusal", err)
+	}
+	for _, member := range restored.members {
+		requireNoError(t, replication.Restore(t.Context(), member.directory, member.Name, newRestoreConfig(restored, dumps)))
+	}
+	restored.start(restored.members...)
+	restored.expectAll("key", "amended")
+	restored.expectAll("copy", value)
+	_, restoredInfos := restored.downloadDumps()
+	for id, actual := range restoredInfos {
+		if dumped := infos[id]; actual.RowCount != 2 || actual.Index <= dumped.Index || actual.Time < dumped.Time || actual.ClusterID == dumped.ClusterID {
+			t.Errorf("restored group is %+v, expected 2 rows and a new cluster that continues from %+v", actual, dumped)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package replication_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/replication"
+)
+
+func readProcessCPU(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// runClients reports closed-loop throughput, latency, and the CPU of all three replicas.
+func runClients(b *testing.B, cluster *testCluster, clientCount int, request func(context.Context, replication.Group, int64) error) {
+	var nextIndex atomic.Int64
+	latencies := make([]time.Duration, b.N)
+	startCPU := readProcessCPU(b)
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(b.N); index = nextIndex.Add(1) - 1 {
+				start, id := time.Now(), ids.ShardID(index%replication.DefaultShardCount).Group()
+				for attempt := int(id); request(b.Context(), cluster.members[attempt%len(cluster.members)].host.GetGroup(id), index) != nil; {
+					attempt++
+				}
+				latencies[index] = time.Since(start)
+			}
+		})
+	}
+	clients.Wait()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "ops/s")
+	b.ReportMetric(float64((readProcessCPU(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
+	b.ReportMetric(latencies[b.N/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
+}
+
+func BenchmarkThreeReplicas(b *testing.B) {
+	cluster := startCluster(b, 3, replication.DefaultShardCount, 3)
+	value := strings.Repeat("x", 600)
+	for _, clientCount := range []int{1, 32, 1024} {
+		b.Run(fmt.Sprintf("propose/clients=%d", clientCount), func(b *testing.B) {
+			runClients(b, cluster, clientCount, func(ctx context.Context, group replication.Group, index int64) error {
+				_, err := group.Propose(ctx, fmt.Appendf(nil, "%016d=%s", index, value))
+				return err
+			})
+		})
+		b.Run(fmt.Sprintf("read/clients=%d", clientCount), func(b *testing.B) {
+			runClients(b, cluster, clientCount, func(ctx context.Context, group replication.Group, index int64) error {
+				return group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
+					_, _, err := store.Get(fmt.Appendf(nil, "%016d", index%1024))
+					return err
+				})
+			})
+		})
+	}
+}

@@ -1,0 +1,236 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+)
+
+// runScenario runs scenario on a settled cluster with a reliable network.
+func runScenario(t *testing.T, memberCount, replicaCount, groupCount int, scenario func(*simulation)) Report {
+	return runSeeds(t, 20, func(config Config) (Report, error) {
+		s := newSimulation(config)
+		s.parameters = parameters{
+			replicaCount: replicaCount, groupCount: groupCount, retainedLogBytes: 1 << 20, requestInterval: 20 * time.Millisecond,
+			syncLatency: 2 * time.Millisecond, applyLatency: time.Millisecond, flushInterval: 5 * time.Second,
+		}
+		s.network = network{latency: time.Millisecond, blockedUntil: s.network.blockedUntil}
+		return s.execute(func() {
+			s.foundCluster(memberCount)
+			s.checkLiveness()
+			s.advance(s.drawDelay(time.Second))
+			scenario(s)
+		})
+	})
+}
+
+func (s *simulation) expectNoLeaderFor(duration time.Duration, reason string) {
+	s.advance(4 * time.Second) // A leader without a quorum steps down.
+	termCount := s.report["leader_terms"]
+	s.advance(duration)
+	if len(s.listLeaders(ids.ControlGroup)) > 0 || s.report["leader_terms"] != termCount {
+		failf("a group has a leader, expected none")
+	}
+	if description := s.describeCluster(); !strings.Contains(description, reason) {
+		failf("no wait reason contains %q:\n%s", reason, description)
+	}
+}
+
+func (s *simulation) overrideRecovery(excluded ...string) {
+	for _, process := range s.listProcesses() {
+		process.run(func() {
+			if _, err := process.node.Override(excluded); err != nil {
+				failf("%w", err)
+			}
+		})
+	}
+}
+
+func (s *simulation) waitUntilAllServed(timeout time.Duration) {
+	for _, history := range s.histories {
+		s.waitUntilServed(history.group, timeout, (*process).propose)
+	}
+}
+
+func (s *simulation) changeMembership(change consensus.MembershipChange) {
+	isCommitted := false
+	s.waitUntil("the membership change is committed", healingTimeout, func() bool {
+		for _, leader := range s.listLeaders(ids.ControlGroup) {
+			if !isCommitted {
+				leader.run(func() {
+					leader.node.ChangeMembership(change, func(result any, err error) { isCommitted = isCommitted || result == nil && err == nil })
+				})
+			}
+		}
+		return isCommitted
+	})
+}
+
+func (s *simulation) expectEvenLeaders() {
+	s.waitUntil("the leaders are spread evenly", healingTimeout, func() bool {
+		counts := make([]int, len(s.members))
+		for _, history := range s.histories {
+			for _, leader := range s.listLeaders(history.group) {
+				counts[slices.Index(s.members, leader.member)]++
+			}
+		}
+		return s.isSettled() && slices.Max(counts)-slices.Min(counts) <= 1
+	})
+}
+
+func TestWritesResumeWithinTwoSecondsOfLeaderFreeze(t *testing.T) {
+	runScenario(t, 3, 3, 17, func(s *simulation) {
+		frozenAt := s.now
+		s.injectPause(s.members[0], time.Hour)
+		for _, history := range s.histories {
+			s.waitUntil("another member leads", 2*time.Second, func() bool {
+				return slices.ContainsFunc(s.listLeaders(history.group), func(leader *process) bool { return !leader.isPaused })
+			})
+		}
+		if stall := s.now - frozenAt; stall > 2*time.Second {
+			failf("the last group had a leader after %s, expected at most 2s", stall)
+		}
+	})
+}
+
+func TestShortPausesCauseNoElection(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		termCount := s.report["leader_terms"]
+		for range 30 {
+			s.injectPause(choose(s.random, s.members...), 600*time.Millisecond)
+			s.advance(800 * time.Millisecond)
+		}
+		for _, member := range s.members {
+			s.injectPause(member, 10*time.Second)
+		}
+		s.advance(15 * time.Second)
+		if added := s.report["leader_terms"] - termCount; added != 0 {
+			failf("there were %d elections, expected none", added)
+		}
+	})
+}
+
+func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		s.injectDiskStall(s.members[0], time.Hour)
+		s.waitUntilAllServed(6 * time.Second)
+	})
+}
+
+func TestDrainMovesLeadersWithoutElectionTimeout(t *testing.T) {
+	runScenario(t, 3, 3, 17, func(s *simulation) {
+		draining := s.members[0].process
+		s.advance(time.Second)
+		draining.run(draining.node.Drain)
+		s.waitUntil("the node has handed over", 300*time.Millisecond, func() bool { return !draining.node.CanHandOver() })
+		s.members[0].crash()
+		s.waitUntilAllServed(300 * time.Millisecond)
+	})
+}
+
+func TestAddedMembersReceiveReplicasAndLeaders(t *testing.T) {
+	runScenario(t, 3, 3, 17, func(s *simulation) {
+		for range 2 {
+			added := s.addMember()
+			added.start()
+			s.changeMembership(consensus.AddMember(added.name, added.name))
+		}
+		s.expectEvenLeaders()
+		s.changeMembership(consensus.SetReplicaCount(5))
+		s.checkLiveness()
+		s.members[0].crash()
+		s.members[3].crash()
+		s.waitUntilAllServed(5 * time.Second)
+	})
+}
+
+func TestDeadMemberIsReplaced(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		s.members[0].crash()
+		added := s.addMember()
+		added.start()
+		s.changeMembership(consensus.ReplaceMember(s.members[0].name, added.name, added.name))
+		s.checkLiveness()
+		s.members[1].crash()
+		s.waitUntilAllServed(5 * time.Second)
+	})
+}
+
+func TestIntactRestartKeepsReplicaID(t *testing.T) {
+	total := runScenario(t, 3, 3, 3, func(s *simulation) {
+		for _, member := range s.members {
+			s.injectCrash(member, s.drawDelay(time.Second))
+			s.checkLiveness()
+		}
+	})
+	if total["replicas_created"] != 0 {
+		t.Errorf("%d replicas were created, expected none", total["replicas_created"])
+	}
+}
+
+func TestEmptyDisksNeverBootstrap(t *testing.T) {
+	runScenario(t, 3, 3, 2, func(s *simulation) {
+		for _, member := range s.members {
+			s.injectCrash(member, 0)
+			member.disk = newDisk(len(s.histories))
+		}
+		s.expectNoLeaderFor(10*time.Second, "the data directory is empty")
+		s.overrideRecovery()
+		s.expectNoLeaderFor(10*time.Second, "the data directory is empty")
+	})
+}
+
+func TestColdStartWithDeadMemberWaitsForOverride(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		s.members[2].crash()
+		s.injectCrash(s.members[0], 0)
+		s.injectCrash(s.members[1], 0)
+		s.expectNoLeaderFor(20*time.Second, "waiting for a poll reply from member-2")
+		s.overrideRecovery("member-2")
+		s.waitUntilAllServed(5 * time.Second)
+		s.heal()
+		s.checkLiveness()
+	})
+}
+
+// waitUntilLogsAreEqual precedes the loss of a majority, because an override may
+// lose the entries that the survivors lack.
+func (s *simulation) waitUntilLogsAreEqual() {
+	s.waitUntil("the logs are equal", healingTimeout, func() bool {
+		return !slices.ContainsFunc(s.histories, func(h *history) bool { return !s.hasConverged(h, h.current.state) })
+	})
+}
+
+func TestOverrideRecoversFromLostMajority(t *testing.T) {
+	runScenario(t, 5, 5, 3, func(s *simulation) {
+		s.waitUntilLogsAreEqual()
+		for _, member := range s.members[:3] {
+			member.crash()
+		}
+		if s.random.IntN(2) == 0 {
+			s.injectCrash(s.members[3], 0)
+		}
+		s.expectNoLeaderFor(5*time.Second, "member-0, member-1, member-2")
+		s.overrideRecovery("member-0", "member-1", "member-2")
+		s.waitUntilAllServed(5 * time.Second)
+		s.heal() // The returning majority of the old configuration must not elect a leader.
+		s.checkLiveness()
+	})
+}
+
+func TestOverrideRecoversFromTwoEmptyDisks(t *testing.T) {
+	runScenario(t, 3, 3, 3, func(s *simulation) {
+		s.waitUntilLogsAreEqual()
+		for _, member := range s.members[:2] {
+			s.injectCrash(member, 0)
+			member.disk = newDisk(len(s.histories))
+		}
+		s.expectNoLeaderFor(5*time.Second, "an election needs 2 voters")
+		s.overrideRecovery()
+		s.checkLiveness()
+	})
+}
