@@ -93,8 +93,8 @@ func (apply *applier) deleteObject(rowKey []byte, conditions *metadatapb.Conditi
 	if err != nil || row == nil {
 		return metadatapb.DeleteOutcome_DELETE_OUTCOME_NOT_FOUND, err
 	}
-	if isRejected := checkConditions(conditions, row.GetObject()) != nil; isRejected {
-		return metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED, nil
+	if checkConditions(conditions, row.GetObject()) != nil {
+		return metadatapb.DeleteOutcome_DELETE_OUTCOME_PRECONDITION_FAILED, nil //nolint:nilerr // The rejection is this key's outcome.
 	}
 	apply.store.Delete(rowKey)
 	return metadatapb.DeleteOutcome_DELETE_OUTCOME_DELETED, apply.deleteContent(row.GetContent())
