@@ -2,7 +2,6 @@ package piecestore
 
 import (
 	"hash/maphash"
-	"math/bits"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -43,13 +42,15 @@ const (
 	minSlotCount = 16
 )
 
-// pieceIndex is a hash table of 46 to 52 bytes a piece, several times smaller than
-// a map (journal/piece-store.md). The entries are dense, in chunks that are never
+// pieceIndex is a hash table of about 50 bytes a piece; a map takes 73 to 117
+// (journal/piece-store.md). The entries are dense, in chunks that are never
 // copied. Only the 4-byte slots are sparse, and they are probed linearly.
 type pieceIndex struct {
 	chunks []*[chunkLength]entry
 	count  int
-	// slots holds 0, or 1 plus the position of an entry. At most 3/4 are in use.
+	// slots has a power of two as its length, and at most 3/4 are in use. The bits
+	// below that length hold 0, or 1 plus the position of an entry. The other bits
+	// hold a tag from the hash, which saves a cache miss for most collisions.
 	slots []uint32
 }
 
@@ -60,18 +61,25 @@ func (index *pieceIndex) getEntry(position int) *entry {
 	return &index.chunks[position/chunkLength][position%chunkLength]
 }
 
-func (index *pieceIndex) getHomeSlot(id ids.PieceID) int {
-	slot, _ := bits.Mul64(maphash.Comparable(hashSeed, id), uint64(len(index.slots)))
-	return int(slot)
+func (index *pieceIndex) getMask() uint32 { return uint32(len(index.slots) - 1) }
+
+func (index *pieceIndex) getSlotEntry(slot uint32) *entry {
+	return index.getEntry(int(index.slots[slot]&index.getMask()) - 1)
+}
+
+func (index *pieceIndex) hashPiece(id ids.PieceID) (homeSlot, tag uint32) {
+	hash := uint32(maphash.Comparable(hashSeed, id))
+	return hash & index.getMask(), hash &^ index.getMask()
 }
 
 // findSlot returns the slot of id, or the empty slot at which it would be inserted.
-func (index *pieceIndex) findSlot(id ids.PieceID) int {
-	slot := index.getHomeSlot(id)
-	for index.slots[slot] != 0 && index.getEntry(int(index.slots[slot]-1)).getID() != id {
-		slot = (slot + 1) & (len(index.slots) - 1)
+func (index *pieceIndex) findSlot(id ids.PieceID) (slot, tag uint32) {
+	mask := index.getMask()
+	slot, tag = index.hashPiece(id)
+	for index.slots[slot] != 0 && (index.slots[slot]&^mask != tag || index.getSlotEntry(slot).getID() != id) {
+		slot = (slot + 1) & mask
 	}
-	return slot
+	return slot, tag
 }
 
 // findEntry returns the entry of id, or nil. It is valid until the next removal.
@@ -79,8 +87,8 @@ func (index *pieceIndex) findEntry(id ids.PieceID) *entry {
 	if index.count == 0 {
 		return nil
 	}
-	if reference := index.slots[index.findSlot(id)]; reference != 0 {
-		return index.getEntry(int(reference - 1))
+	if slot, _ := index.findSlot(id); index.slots[slot] != 0 {
+		return index.getSlotEntry(slot)
 	}
 	return nil
 }
@@ -90,15 +98,15 @@ func (index *pieceIndex) setEntry(value entry) (previous entry, replaced bool) {
 	if index.count >= len(index.slots)/4*3 {
 		index.resizeSlots(max(2*len(index.slots), minSlotCount))
 	}
-	slot := index.findSlot(value.getID())
+	slot, tag := index.findSlot(value.getID())
 	if replaced = index.slots[slot] != 0; !replaced {
 		if index.count == len(index.chunks)*chunkLength {
 			index.chunks = append(index.chunks, new([chunkLength]entry))
 		}
 		index.count++
-		index.slots[slot] = uint32(index.count)
+		index.slots[slot] = tag | uint32(index.count)
 	}
-	target := index.getEntry(int(index.slots[slot] - 1))
+	target := index.getSlotEntry(slot)
 	previous, *target = *target, value
 	return previous, replaced
 }
@@ -106,22 +114,19 @@ func (index *pieceIndex) setEntry(value entry) (previous entry, replaced bool) {
 func (index *pieceIndex) resizeSlots(slotCount int) {
 	index.slots = make([]uint32, slotCount)
 	for position := range index.count {
-		slot := index.getHomeSlot(index.getEntry(position).getID())
-		for index.slots[slot] != 0 {
-			slot = (slot + 1) & (slotCount - 1)
-		}
-		index.slots[slot] = uint32(position + 1)
+		slot, tag := index.findSlot(index.getEntry(position).getID())
+		index.slots[slot] = tag | uint32(position+1)
 	}
 }
 
 // removeEntry removes id, which must be present, and moves the last entry into its
 // position. An iteration in descending order therefore skips no entry.
 func (index *pieceIndex) removeEntry(id ids.PieceID) {
-	mask := len(index.slots) - 1
-	vacant := index.findSlot(id)
-	reference := index.slots[vacant]
+	mask := index.getMask()
+	vacant, _ := index.findSlot(id)
+	reference := index.slots[vacant] & mask
 	for slot := (vacant + 1) & mask; index.slots[slot] != 0; slot = (slot + 1) & mask {
-		home := index.getHomeSlot(index.getEntry(int(index.slots[slot] - 1)).getID())
+		home, _ := index.hashPiece(index.getSlotEntry(slot).getID())
 		if (slot-home)&mask >= (slot-vacant)&mask {
 			index.slots[vacant], vacant = index.slots[slot], slot
 		}
@@ -129,7 +134,8 @@ func (index *pieceIndex) removeEntry(id ids.PieceID) {
 	index.slots[vacant] = 0
 
 	if last := index.getEntry(index.count - 1); int(reference) != index.count {
-		index.slots[index.findSlot(last.getID())] = reference
+		slot, tag := index.findSlot(last.getID())
+		index.slots[slot] = tag | reference
 		*index.getEntry(int(reference - 1)) = *last
 	}
 	index.count--

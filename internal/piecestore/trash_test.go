@@ -143,3 +143,22 @@ func TestCompactionReportsPieceWithDamagedHeader(t *testing.T) {
 	requireReadError(t, store, ErrCorrupt, pieces[1])
 	requireStored(t, store, pieces[3])
 }
+
+func TestCompactionCopyNeverSupersedesLaterPut(t *testing.T) {
+	for _, isInSameGroup := range []bool{false, true} {
+		store, piece := openTestStore(t, newMemoryDirectory(), smallAllocation), newPiece(1, 100)
+		putEachPiece(t, store, piece)
+		stored, log, _ := store.lookUpPiece(piece.ID)
+		staleCopy, err := store.readForCopy(&stored, log)
+		requireNoError(t, err)
+		piece.CommitDeadline++
+		records := []pendingRecord{{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}}, staleCopy}
+		if !isInSameGroup {
+			putEachPiece(t, store, piece)
+			records = records[1:]
+		}
+		requireNoError(t, store.commitCopies(records))
+		requireStored(t, store, piece)
+		requireStored(t, restartAfterPowerLoss(t, store), piece)
+	}
+}

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// defaultMaxProcessors serves several Gbit/s. Each further processor adds idle
-	// memory, threads and wake-ups (journal/piece-store.md). Set GOMAXPROCS to
-	// override it on a faster link.
+	// defaultMaxProcessors serves small pieces as fast as 32 processors do, with half
+	// the idle memory (journal/piece-store.md). GOMAXPROCS overrides it; raise it if
+	// the node keeps two cores busy.
 	defaultMaxProcessors = 2
 
 	memoryTuningInterval = 10 * time.Second
