@@ -1,0 +1,132 @@
+package checker
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/repair/queue"
+	"github.com/nimbara/nimbara/internal/repair/ranking"
+	"github.com/nimbara/nimbara/internal/replication/storage"
+	"github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// The benchmarks compare the scan with a node-to-segment index, which the product does
+// not have. journal/scan-versus-reverse-index.md has the results.
+const (
+	benchmarkNodeCount    = 20_000
+	benchmarkOfflineCount = 3000
+	benchmarkRowCount     = 400_000
+	// The index is built for fewer rows, because it takes 80 writes a row.
+	indexedRowCount = 50_000
+)
+
+func makeIndexPrefix(alias ids.NodeAlias) []byte {
+	return binary.BigEndian.AppendUint32([]byte{'x'}, uint32(alias))
+}
+
+// loadStore returns a flushed store of rowCount segments and the time that it took to write.
+func loadStore(b *testing.B, rowCount, holderCount int, hasIndex bool) (kv.Reader, time.Duration) {
+	state, err := storage.OpenState(vfs.Default, b.TempDir(), 1, 64<<20, slog.New(slog.DiscardHandler))
+	requireSuccess(b, err)
+	b.Cleanup(func() { requireSuccess(b, state.Close()) })
+	requireSuccess(b, state.Install(storage.Replacement{ReplicaID: 1, State: &replicationpb.AppliedState{}}))
+	random := rand.New(rand.NewPCG(1, 2))
+	var writeTime time.Duration
+	const rowsPerTransaction = 100
+	for start := 0; start < rowCount; start += rowsPerTransaction {
+		rows := make([]record.View, rowsPerTransaction)
+		for index := range rows {
+			segment := newRandomSegment(random, benchmarkNodeCount, holderCount, 60_000)
+			binary.BigEndian.PutUint64(segment.ID[:], uint64(start+index))
+			rows[index] = encodeView(b, segment)
+		}
+		startedAt := time.Now()
+		transaction := state.GetGroup(0).Begin()
+		for _, row := range rows {
+			id := row.GetID()
+			transaction.Set(makeSegmentKey(id), row.GetBytes())
+			for number := ids.PieceNumber(0); hasIndex && number < ids.TotalPieces; number++ {
+				if slot := row.GetSlot(number); !slot.IsEmpty() {
+					transaction.Set(append(makeIndexPrefix(slot.Alias), id[:]...), nil)
+				}
+			}
+		}
+		requireSuccess(b, transaction.Commit(&replicationpb.AppliedState{}))
+		transaction.Close()
+		writeTime += time.Since(startedAt)
+	}
+	startedAt := time.Now()
+	_, err = state.Flush()
+	requireSuccess(b, err)
+	view := state.GetGroup(0).OpenView()
+	b.Cleanup(func() { _ = view.Close() })
+	return view, writeTime + time.Since(startedAt)
+}
+
+func BenchmarkScan(b *testing.B) {
+	view := fleet.View{Nodes: newOfflineTable(benchmarkNodeCount, benchmarkOfflineCount)}
+	for _, fleetAge := range []struct {
+		name        string
+		holderCount int
+	}{{"new", 80}, {"aged", 64}} {
+		store, writeTime := loadStore(b, benchmarkRowCount, fleetAge.holderCount, false)
+		runScans := func(b *testing.B, newVisitor func() func(record.View)) {
+			for b.Loop() {
+				visit := newVisitor()
+				requireSuccess(b, metadata.ScanSegments(store, func(segment record.View) error {
+					visit(segment)
+					return nil
+				}))
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/benchmarkRowCount, "ns/row")
+			b.ReportMetric(float64(writeTime)/benchmarkRowCount, "write-ns/row")
+		}
+		b.Run(fleetAge.name+"/iterate", func(b *testing.B) {
+			runScans(b, func() func(record.View) { return func(record.View) {} })
+		})
+		b.Run(fleetAge.name+"/census", func(b *testing.B) {
+			runScans(b, func() func(record.View) {
+				return newCensus(Scan{Fleet: view}, queue.New(DefaultQueueCapacity, time.Now())).observeSegment
+			})
+		})
+	}
+}
+
+func BenchmarkReverseIndex(b *testing.B) {
+	store, writeTime := loadStore(b, indexedRowCount, ids.TotalPieces, true)
+	for name, offlineCount := range map[string]int{"node": 1, "region": benchmarkOfflineCount} {
+		assessor := ranking.NewAssessor(fleet.View{Nodes: newOfflineTable(benchmarkNodeCount, offlineCount)})
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				isAssessed := map[ids.SegmentID]bool{}
+				for alias := range ids.NodeAlias(offlineCount) {
+					prefix := makeIndexPrefix(alias + 1)
+					requireSuccess(b, kv.ScanPrefix(store, prefix, func(key, _ []byte) error {
+						id := ids.SegmentID(key[len(prefix):])
+						if isAssessed[id] {
+							return nil
+						}
+						isAssessed[id] = true
+						stored, err := metadata.ReadSegmentView(store, id)
+						if err == nil {
+							assessor.AssessSegment(stored)
+						}
+						return err
+					}))
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/indexedRowCount, "ns/row")
+			b.ReportMetric(float64(writeTime)/indexedRowCount, "write-ns/row")
+		})
+	}
+}
