@@ -80,6 +80,23 @@ func (body *wireBody) prepareForReuse(isSuccess bool) bool {
 	return errors.Is(body.err, io.EOF) || (body.err == nil && body.declaredSize > 0)
 }
 
+// signedChunkSource never returns io.EOF, so that only a verified final chunk ends
+// the data. versitygw's decoder checks a chunk's signature when the next chunk
+// starts, and would accept a body that ends with an unverified one.
+type signedChunkSource struct{ body *wireBody }
+
+func (source signedChunkSource) Read(destination []byte) (int, error) {
+	readCount, err := source.body.Read(destination)
+	switch {
+	case !errors.Is(err, io.EOF):
+		return readCount, err
+	case readCount > 0:
+		return readCount, nil
+	default:
+		return 0, errIncompleteBody
+	}
+}
+
 // responseBody streams an object after the handler has returned. fasthttp closes
 // the connection after an error, so the client sees a short body, never wrong bytes.
 type responseBody struct {

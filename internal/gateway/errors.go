@@ -4,8 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
+	"os"
 
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/nimbara/nimbara/client"
@@ -90,4 +95,22 @@ func findS3Error(err error) s3err.S3Error {
 		return newAPIError(http.StatusBadRequest, "InvalidArgument", err.Error())
 	}
 	return s3err.GetAPIError(s3err.ErrInternalError)
+}
+
+// newReadErrorHandler answers a request that ended or stalled before its handler
+// started. versitygw, the fallback, would log it and report an internal error.
+func newReadErrorHandler(fallback func(*fasthttp.RequestCtx, error)) func(*fasthttp.RequestCtx, error) {
+	return func(exchange *fasthttp.RequestCtx, err error) {
+		response := errIncompleteBody
+		if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.ErrUnexpectedEOF) {
+			fallback(exchange, err)
+			return
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			response = errRequestTimeout
+		}
+		exchange.SetStatusCode(response.StatusCode())
+		exchange.SetContentType(fiber.MIMEApplicationXML)
+		exchange.SetBody(response.XMLBody("", ""))
+	}
 }

@@ -139,6 +139,7 @@ func newApp(settings Config, filter *requestFilter, credentials *credentialCache
 	// Otherwise a multipart/form-data object would be spooled to temporary files
 	// before authentication.
 	server.DisablePreParseMultipartForm = true
+	server.ErrorHandler = newReadErrorHandler(server.ErrorHandler)
 	return app, nil
 }
 
@@ -166,6 +167,8 @@ func serve(ctx context.Context, app *fiber.App, settings Config) error {
 	}
 	// The shutdown misses a listener that the server has not registered yet.
 	_ = listener.Close()
-	<-served
+	if err := <-served; err != nil {
+		return fmt.Errorf("serve S3 requests: %w", err)
+	}
 	return nil
 }

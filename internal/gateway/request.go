@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -128,7 +129,11 @@ func (filter *requestFilter) serve(ctx fiber.Ctx, current *request, body *wireBo
 		return err
 	}
 	if current.route.hasObjectData {
-		utils.ContextKeyBodyReader.Set(ctx, io.Reader(body))
+		var data io.Reader = body
+		if strings.HasPrefix(current.getHeader("X-Amz-Content-Sha256"), "STREAMING-AWS4-") {
+			data = signedChunkSource{body}
+		}
+		utils.ContextKeyBodyReader.Set(ctx, data)
 		return ctx.Next()
 	}
 	if body.declaredSize == 0 {

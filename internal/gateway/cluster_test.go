@@ -1,0 +1,174 @@
+package gateway_test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	mathrand "math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/gateway"
+	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+)
+
+// testSegmentSize makes objects of a few megabytes span several segments.
+const testSegmentSize = 1 << 20
+
+func TestMain(m *testing.M) { devtest.RunMain(m) }
+
+// TestGateway shares one cluster between its subtests. Each has its own bucket.
+func TestGateway(t *testing.T) {
+	shape := devtest.NewShape(42)
+	shape.CoordinatorCount = 1
+	cluster := devtest.Start(t, shape, nil)
+	useSmallSegments := func(settings *gateway.Config) { settings.Client.SegmentSize = testSegmentSize }
+
+	for _, scheme := range gatewaytest.Schemes {
+		t.Run(scheme, func(t *testing.T) {
+			server := gatewaytest.Start(t, cluster, scheme, useSmallSegments)
+			for name, test := range map[string]func(*testing.T, *fixture){
+				"ObjectsRoundTrip":                   testObjectsRoundTrip,
+				"RangesSelectExactBytes":             testRangesSelectExactBytes,
+				"AttributesAreStored":                testAttributesAreStored,
+				"ConditionsAreEnforced":              testConditionsAreEnforced,
+				"ListingsPageThroughAllKeys":         testListingsPageThroughAllKeys,
+				"CopiesPreserveBytes":                testCopiesPreserveBytes,
+				"MultipartUploadsCombineChecksums":   testMultipartUploadsCombineChecksums,
+				"PresignedAndVirtualHostedRequests":  testPresignedAndVirtualHostedRequests,
+				"UnsupportedFeaturesAreRefused":      testUnsupportedFeaturesAreRefused,
+				"DamagedBodyStoresNoObject":          testDamagedBodyStoresNoObject,
+				"TruncatedBodyStoresNoObject":        testTruncatedBodyStoresNoObject,
+				"BatchDeleteVerifiesEitherChecksum":  testBatchDeleteVerifiesEitherChecksum,
+				"KeysAndLimitsOfAccountsAreEnforced": testKeysAndLimitsOfAccountsAreEnforced,
+			} {
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					test(t, newFixture(t, cluster, server))
+				})
+			}
+		})
+	}
+	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
+	t.Run("UnreachableDataIsUnavailable", func(t *testing.T) {
+		testUnreachableDataIsUnavailable(t, newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", useSmallSegments)))
+	})
+}
+
+type fixture struct {
+	*gatewaytest.Gateway
+	cluster *devtest.Cluster
+	key     client.Credentials
+	s3      *s3.Client
+	bucket  *string
+}
+
+func newFixture(t *testing.T, cluster *devtest.Cluster, server *gatewaytest.Gateway) *fixture {
+	return (&fixture{Gateway: server, cluster: cluster}).withKey(cluster.GetCredentials()).withNewBucket(t)
+}
+
+func (f fixture) withKey(key client.Credentials) *fixture {
+	f.key, f.s3 = key, f.NewS3Client(key)
+	return &f
+}
+
+func (f fixture) withNewBucket(t *testing.T) *fixture {
+	t.Helper()
+	f.bucket = new(strings.ToLower(rand.Text()))
+	_, err := f.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
+	devtest.Check(t, err)
+	return &f
+}
+
+func (f *fixture) tryPut(t *testing.T, key string, content []byte) error {
+	_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: bytes.NewReader(content)})
+	return err
+}
+
+func (f *fixture) put(t *testing.T, key string, content []byte) {
+	t.Helper()
+	devtest.Check(t, f.tryPut(t, key, content))
+}
+
+func (f *fixture) tryGet(t *testing.T, key string, input s3.GetObjectInput) (*s3.GetObjectOutput, []byte, error) {
+	input.Bucket, input.Key = f.bucket, &key
+	output, err := f.s3.GetObject(t.Context(), &input)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer output.Body.Close()
+	content, err := io.ReadAll(output.Body)
+	return output, content, err
+}
+
+// checkContent also lets the SDK validate the checksum in the response.
+func (f *fixture) checkContent(t *testing.T, key string, input s3.GetObjectInput, expected []byte) *s3.GetObjectOutput {
+	t.Helper()
+	output, actual, err := f.tryGet(t, key, input)
+	devtest.Check(t, err)
+	if !bytes.Equal(actual, expected) {
+		t.Errorf("GET %q returned %d bytes that differ from the expected %d", key, len(actual), len(expected))
+	}
+	return output
+}
+
+func (f *fixture) checkGetError(t *testing.T, key string, input s3.GetObjectInput, expectedCode string) {
+	t.Helper()
+	_, _, err := f.tryGet(t, key, input)
+	checkErrorCode(t, err, expectedCode)
+}
+
+func (f *fixture) checkAbsent(t *testing.T, key string) {
+	t.Helper()
+	f.checkGetError(t, key, s3.GetObjectInput{}, "NoSuchKey")
+}
+
+func getErrorCode(err error) string {
+	if apiError, found := errors.AsType[smithy.APIError](err); found {
+		return apiError.ErrorCode()
+	}
+	return ""
+}
+
+func checkErrorCode(t *testing.T, err error, expected string) {
+	t.Helper()
+	if getErrorCode(err) != expected {
+		t.Errorf("error is %v, expected code %s", err, expected)
+	}
+}
+
+func checkEqual[T any](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%s is %#v, expected %#v", name, actual, expected)
+	}
+}
+
+func newContent(size int) []byte {
+	content := make([]byte, size)
+	_, _ = mathrand.NewChaCha8([32]byte{byte(size), byte(size >> 8), byte(size >> 16)}).Read(content)
+	return content
+}
+
+func computeETag(content []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(content)) }
+
+func computeMD5(content []byte) string {
+	digest := md5.Sum(content)
+	return base64.StdEncoding.EncodeToString(digest[:])
+}
+
+func computeCRC32(content []byte) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(content)))
+}

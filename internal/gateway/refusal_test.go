@@ -1,0 +1,145 @@
+package gateway_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/admin"
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/gateway"
+	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+)
+
+func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
+	for _, refused := range [][]string{
+		{http.MethodPut, "?versioning"},
+		{http.MethodPut, "?policy"},
+		{http.MethodPut, "?object-lock"},
+		{http.MethodDelete, "?metadataTable"},
+		{http.MethodDelete, "//"},
+		{http.MethodPost, ""},
+		{http.MethodPut, "/object?renameObject"},
+		{http.MethodPut, "/object?x-amz-acl=public-read"},
+		{http.MethodPut, "/object", "X-Amz-Server-Side-Encryption-Customer-Algorithm", "AES256"},
+		{http.MethodPut, "/object", "X-Amz-Server-Side-Encryption", "aws:kms"},
+		{http.MethodPut, "/object", "X-Amz-Object-Lock-Legal-Hold", "ON"},
+		{http.MethodPut, "/object", "X-Amz-Acl", "public-read"},
+		{http.MethodPut, "/object", "X-Amz-Storage-Class", "GLACIER"},
+		{http.MethodPut, "/object", "X-Amz-Write-Offset-Bytes", "1"},
+	} {
+		status, _ := f.send(t, f.newRequest(t, refused[0], refused[1], []byte("<a/>"), refused[2:]...))
+		checkEqual(t, fmt.Sprint("status of ", refused), status, http.StatusNotImplemented)
+		f.checkAbsent(t, "object")
+	}
+	oversized := make([]byte, 5<<20)
+	connection := f.sendPrefix(t, f.newRequest(t, http.MethodPost, "?delete", nil), oversized, 16<<10)
+	checkEqual(t, "status of an oversized document", readStatus(t, connection), http.StatusBadRequest)
+}
+
+func (f *fixture) withNewKey(t *testing.T, account string, scope admin.KeyScope) *fixture {
+	t.Helper()
+	key, err := f.cluster.Admin.CreateKey(t.Context(), account, scope)
+	devtest.Check(t, err)
+	return f.withKey(client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey})
+}
+
+func (f *fixture) waitForPutError(t *testing.T, expectedCode string) {
+	t.Helper()
+	devtest.WaitUntil(t, func(context.Context) (err error) {
+		for range 10 {
+			if err = f.tryPut(t, "object", []byte("content")); getErrorCode(err) == expectedCode {
+				return nil
+			}
+		}
+		return errors.Join(fmt.Errorf("expected code %s", expectedCode), err)
+	})
+}
+
+func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
+	content, account := []byte("content"), *f.bucket
+	f.put(t, "object", content)
+	f.withKey(client.Credentials{AccessKey: "UNKNOWN", SecretKey: "secret"}).checkGetError(t, "object", s3.GetObjectInput{}, "InvalidAccessKeyId")
+	f.withKey(client.Credentials{AccessKey: f.key.AccessKey, SecretKey: "wrong"}).checkGetError(t, "object", s3.GetObjectInput{}, "SignatureDoesNotMatch")
+
+	readOnly := f.withNewKey(t, devcluster.AccountName, admin.KeyScope{ReadOnly: true})
+	readOnly.checkContent(t, "object", s3.GetObjectInput{}, content)
+	checkErrorCode(t, readOnly.tryPut(t, "object", nil), "AccessDenied")
+	_, err := readOnly.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("object")})
+	checkErrorCode(t, err, "AccessDenied")
+
+	other := f.withNewBucket(t)
+	scoped := other.withNewKey(t, devcluster.AccountName, admin.KeyScope{Buckets: []string{*other.bucket}})
+	scoped.put(t, "object", content)
+	f.withKey(scoped.key).checkGetError(t, "object", s3.GetObjectInput{}, "AccessDenied")
+	_, err = scoped.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/object")})
+	checkErrorCode(t, err, "AccessDenied")
+	devtest.Check(t, f.cluster.Admin.RevokeKey(t.Context(), scoped.key.AccessKey))
+	scoped.checkGetError(t, "object", s3.GetObjectInput{}, "InvalidAccessKeyId")
+
+	_, err = f.cluster.Admin.CreateAccount(t.Context(), account, admin.AccountLimits{})
+	devtest.Check(t, err)
+	stranger := f.withNewKey(t, account, admin.KeyScope{})
+	stranger.checkGetError(t, "object", s3.GetObjectInput{}, "AccessDenied")
+	_, err = stranger.s3.GetBucketAcl(t.Context(), &s3.GetBucketAclInput{Bucket: f.bucket})
+	checkErrorCode(t, err, "AccessDenied")
+
+	limited := stranger.withNewBucket(t)
+	limited.put(t, "object", content)
+	for _, step := range []struct {
+		changes      admin.AccountChanges
+		expectedCode string
+	}{
+		{admin.AccountChanges{RequestsPerSecond: new(uint32(1))}, "SlowDown"},
+		{admin.AccountChanges{Suspended: new(true)}, "AccountProblem"},
+	} {
+		_, err = f.cluster.Admin.UpdateAccount(t.Context(), account, step.changes)
+		devtest.Check(t, err)
+		limited.waitForPutError(t, step.expectedCode)
+	}
+}
+
+func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", nil))
+	stalled := *f
+	stalled.Gateway = gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) { settings.StallTimeout = time.Second })
+
+	silent, err := net.Dial("tcp", stalled.Address)
+	devtest.Check(t, err)
+	defer silent.Close()
+	devtest.Check(t, silent.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
+	connection := stalled.sendPrefix(t, stalled.newRequest(t, http.MethodPut, "/object", nil), newContent(1<<20), 100<<10)
+	f.checkRejected(t, "stalled body", "object", readStatus(t, connection))
+	_, err = io.Copy(io.Discard, silent)
+	devtest.Check(t, err)
+}
+
+func testUnreachableDataIsUnavailable(t *testing.T, f *fixture) {
+	// The socket buffers and the gateway's read-ahead hold only a part of it.
+	content := newContent(48 << 20)
+	f.put(t, "object", content)
+	open, err := f.s3.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("object")})
+	devtest.Check(t, err)
+	defer open.Body.Close()
+
+	nodes, err := f.cluster.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleNode })
+	devtest.Check(t, err)
+	devtest.Check(t, f.cluster.Kill(nodes[20:]...))
+	received, err := io.ReadAll(open.Body)
+	if !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.HasPrefix(content, received) {
+		t.Errorf("read %d bytes with error %v, expected a prefix of the object and an aborted connection", len(received), err)
+	}
+	f.checkGetError(t, "object", s3.GetObjectInput{}, "ServiceUnavailable")
+	checkErrorCode(t, f.tryPut(t, "other", []byte("content")), "ServiceUnavailable")
+	f.checkAbsent(t, "other")
+}
