@@ -10,7 +10,7 @@ build:
 	go build -o bin/ ./cmd/...
 
 demo: build
-	bin/nimbara-lab demo
+	bin/nimbara-lab demo --source "$$(go env GOROOT)/src/go"
 
 test:
 	go test -timeout 60m ./...

@@ -5,11 +5,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/lab/demo"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
+	"github.com/nimbara/nimbara/internal/lab/load"
+	"github.com/nimbara/nimbara/internal/lab/storm"
 )
 
 func main() {
 	root := &cobra.Command{Use: "nimbara-lab", Short: "Benchmarks, simulation and fault injection for Nimbara"}
 	root.AddCommand(faultynode.NewCommands()...)
+	root.AddCommand(demo.NewCommand(), load.NewCommand(), storm.NewCommand())
 	cli.Execute(root)
 }

@@ -30,20 +30,28 @@ type Rules struct {
 // node, so callers keep the result until the view changes.
 //
 // A region is usable if it has a selectable node. When the usable regions cannot
-// hold ids.TotalPieces under the configured cap, the cap becomes an even split.
+// hold ids.TotalPieces under the configured cap, the cap becomes an even split. If
+// small regions then keep a segment below repair.threshold, the cap rises further,
+// by no more than is needed to reach the threshold.
 func NewRules(view fleet.View) Rules {
-	var usableRegions keySet
+	nodeCounts := map[fleet.RegionID]int{}
 	for node := range view.Nodes.AllNodes() {
 		if node.Facts.IsSelectable() {
-			usableRegions.add(uint64(node.Region))
+			nodeCounts[node.Region]++
 		}
 	}
-	regionCount := max(usableRegions.size, 1)
-	evenSplit := (ids.TotalPieces + regionCount - 1) / regionCount
-	return Rules{
-		RegionCap:       max(settings.PlacementRegionCap.Get(view.Settings), evenSplit),
-		DistinctSubnets: settings.PlacementDistinctSubnets.Get(view.Settings),
+	countPieces := func(regionCap int) (pieceCount int) {
+		for _, nodeCount := range nodeCounts {
+			pieceCount += min(nodeCount, regionCap)
+		}
+		return pieceCount
 	}
+	regionCount := max(len(nodeCounts), 1)
+	regionCap := max(settings.PlacementRegionCap.Get(view.Settings), (ids.TotalPieces+regionCount-1)/regionCount)
+	for countPieces(regionCap) < min(settings.RepairThreshold.Get(view.Settings), countPieces(ids.TotalPieces)) {
+		regionCap++
+	}
+	return Rules{RegionCap: regionCap, DistinctSubnets: settings.PlacementDistinctSubnets.Get(view.Settings)}
 }
 
 // Occupancy records the nodes, subnets and regions that one segment uses. It does

@@ -53,6 +53,9 @@ func ParseDuration(text string) (time.Duration, error) {
 		if err != nil {
 			return 0, fmt.Errorf("parse day count: %w", err)
 		}
+		if dayCount > uint64(maxDuration/day) {
+			return 0, fmt.Errorf("%d days is too long, expected at most %d", dayCount, maxDuration/day)
+		}
 		return time.Duration(dayCount) * day, nil
 	}
 	return time.ParseDuration(text)

@@ -1,0 +1,180 @@
+// Package storm is the benchmark of the main job: one region freezes while customers
+// keep working, and the cluster repairs the segments that fall below the threshold.
+package storm
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/lab/workload"
+	"github.com/nimbara/nimbara/internal/settings"
+)
+
+const (
+	lostRegion         = "region-0"
+	lostRegionFraction = 0.15
+	// window is the interval of the worst p99 and of the peak repair rate.
+	window = 10 * time.Second
+	// warmUpDuration lets the gateways connect to the nodes before the calm is measured.
+	warmUpDuration = 2 * time.Second
+	// Preloading keeps this many bytes in progress, up to maxConcurrency objects, so
+	// that many puts share each node's fsync.
+	concurrentBytes = 256 << 20
+	maxConcurrency  = 1024
+)
+
+// Options configures Run.
+type Options struct {
+	testbed.Options
+	workload.TrafficOptions
+	SegmentCount                int
+	ObjectSize, BandwidthLimit  testbed.ByteSize
+	MinHealth, MaxHealth        int
+	CalmDuration, RepairTimeout time.Duration
+	KillsLeader                 bool
+	SecondLossFraction          float64
+	CheaterCount                int
+}
+
+// run is the state of one benchmark run.
+type run struct {
+	*testbed.Testbed
+	options Options
+	objects *workload.Objects
+	// lostNodes, secondLoss and cheaters are disjoint.
+	lostNodes, secondLoss, cheaters []devcluster.Process
+	result                          Result
+}
+
+// Run executes the benchmark. The caller must still call Result.Check.
+func Run(ctx context.Context, options Options) (Result, error) {
+	if options.SegmentCount < 1 || options.ObjectSize < 1 || options.ObjectSize > ids.MaxSegmentSize ||
+		min(options.WriteRate, options.ReadRate, options.SecondLossFraction, float64(options.CheaterCount)) < 0 || options.CalmDuration <= 0 {
+		return Result{}, fmt.Errorf("expected at least 1 segment of 1 to %d bytes, a positive --calm, and no negative rate or count", ids.MaxSegmentSize)
+	}
+	lostCount := int(lostRegionFraction * float64(options.NodeCount))
+	secondLossEnd := lostCount + int(options.SecondLossFraction*float64(options.NodeCount))
+	if remainingCount := options.NodeCount - secondLossEnd - options.CheaterCount; remainingCount < ids.TotalPieces {
+		return Result{}, fmt.Errorf("%d honest nodes would remain, expected at least %d: raise --nodes", remainingCount, ids.TotalPieces)
+	}
+	options.GetRegionIndex = func(nodeIndex int) int {
+		if nodeIndex < lostCount {
+			return 0
+		}
+		return 1 + nodeIndex%(options.RegionCount-1)
+	}
+	overrides := map[string]string{settings.RepairBandwidthLimit.GetName(): strconv.FormatInt(int64(options.BandwidthLimit), 10)}
+	maps.Copy(overrides, options.Settings)
+	options.Settings = overrides
+
+	objects, err := workload.NewObjects(testbed.Bucket, int(options.ObjectSize))
+	if err != nil {
+		return Result{}, err
+	}
+	storm := &run{options: options, objects: objects}
+	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) error {
+		nodes, err := bed.ListProcesses(devcluster.RoleNode)
+		if err != nil {
+			return err
+		}
+		storm.Testbed = bed
+		storm.lostNodes, storm.secondLoss, storm.cheaters = nodes[:lostCount], nodes[lostCount:secondLossEnd], nodes[len(nodes)-options.CheaterCount:]
+		for _, step := range []func(context.Context) error{storm.preload, storm.plantCheaters, storm.measure, storm.checkNodes, storm.checkData} {
+			if err := step(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return storm.result, err
+}
+
+func (storm *run) getConcurrency() int {
+	return min(maxConcurrency, concurrentBytes/int(storm.options.ObjectSize))
+}
+
+func (storm *run) preload(ctx context.Context) error {
+	options := storm.options
+	storm.Logf("Preloading %d segments with health %d to %d", options.SegmentCount, options.MinHealth, options.MaxHealth)
+	var doneCount atomic.Int64
+	return workload.ForEachIndex(options.SegmentCount, storm.getConcurrency(), func(int) error {
+		index := storm.objects.AddKey()
+		health := options.MinHealth + rand.New(rand.NewPCG(options.Seed, uint64(index))).IntN(options.MaxHealth-options.MinHealth+1)
+		if count := int(doneCount.Add(1)); count%max(options.SegmentCount/4, 1) == 0 {
+			storm.Logf("  %d segments", count)
+		}
+		return storm.objects.Put(ctx, workload.ClientStore{Client: storm.Client, MaxPieces: health}, index)
+	})
+}
+
+// measure runs the traffic through the calm and the loss.
+func (storm *run) measure(ctx context.Context) error {
+	var stores []workload.Store
+	for _, gateway := range storm.Gateways {
+		stores = append(stores, gateway)
+	}
+	traffic := workload.StartTraffic(ctx, storm.objects, stores, storm.options.TrafficOptions)
+	defer traffic.Stop()
+	storm.Logf("Running calm traffic for %s", storm.options.CalmDuration)
+	calm, err := storm.observeCalm(ctx)
+	if err != nil {
+		return err
+	}
+	frozenAt, err := storm.observeLoss(ctx, calm)
+	if err != nil {
+		return err
+	}
+	// A storm shorter than the window is followed by enough traffic to fill it.
+	if err := sleep(ctx, time.Until(frozenAt.Add(window))); err != nil {
+		return err
+	}
+	endedAt := time.Now()
+	traffic.Stop()
+
+	samples := traffic.GetSamples()
+	calmSamples, stormSamples := samples.SelectInterval(calm.start, calm.end), samples.SelectInterval(frozenAt, endedAt)
+	result := &storm.result
+	result.CalmP99Milliseconds = calmSamples.GetQuantileMilliseconds(0.99)
+	result.StormP99Milliseconds = stormSamples.GetWorstQuantileMilliseconds(0.99, frozenAt, endedAt, window)
+	result.Latency = map[string]Quantiles{
+		"calm_read": summarizeLatency(calmSamples, false), "calm_write": summarizeLatency(calmSamples, true),
+		"storm_read": summarizeLatency(stormSamples, false), "storm_write": summarizeLatency(stormSamples, true),
+	}
+	failures := samples.Select(func(sample measure.Sample) bool { return sample.HasFailed })
+	result.ErrorFraction = float64(len(failures)) / float64(max(len(samples), 1))
+	result.WrongObjects = int(traffic.WrongAnswerCount.Load())
+	if firstError := traffic.FirstError.Load(); firstError != nil {
+		storm.Logf("%d of %d requests failed, first: %v", len(failures), len(samples), *firstError)
+	}
+	return nil
+}
+
+func summarizeLatency(samples measure.Samples, isWrite bool) Quantiles {
+	samples = samples.Select(func(sample measure.Sample) bool { return sample.IsWrite == isWrite })
+	return Quantiles{samples.GetQuantileMilliseconds(0.5), samples.GetQuantileMilliseconds(0.99), samples.GetQuantileMilliseconds(0.999)}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func listNames(processes []devcluster.Process) (names []string) {
+	for _, process := range processes {
+		names = append(names, process.Name)
+	}
+	return names
+}

@@ -1,0 +1,69 @@
+package storm
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// observation sums the reports of all shards at one time.
+type observation struct {
+	time time.Time
+	// fleetEpoch is the oldest epoch among the shards' scans.
+	fleetEpoch                      fleet.Epoch
+	belowFloor, belowThreshold      uint64
+	queued, repaired, transferBytes uint64
+}
+
+func newObservation(reports []*repairpb.ShardReport) observation {
+	sum := observation{time: time.Now(), fleetEpoch: fleet.Epoch(reports[0].GetFleetEpoch())}
+	for _, report := range reports {
+		sum.fleetEpoch = min(sum.fleetEpoch, fleet.Epoch(report.GetFleetEpoch()))
+		for health, count := range report.GetHealthHistogram() {
+			if health < ids.MinimumCommitPieces {
+				sum.belowFloor += count
+			}
+		}
+		sum.belowThreshold += report.GetBelowThreshold()
+		sum.queued += report.GetRepair().GetQueued()
+		sum.repaired += report.GetRepair().GetSegmentsRepaired()
+		sum.transferBytes += report.GetRepair().GetBytesRead() + report.GetRepair().GetBytesWritten()
+	}
+	return sum
+}
+
+// timeline is a non-empty list of observations in time order.
+type timeline []observation
+
+func (line timeline) getLast() observation { return line[len(line)-1] }
+
+// getPeakBytesPerSecond returns the highest rate over the shortest intervals between
+// observations that last at least window, or the mean rate of a shorter timeline.
+func (line timeline) getPeakBytesPerSecond(window time.Duration) float64 {
+	getRate := func(from, to observation) float64 {
+		return float64(to.transferBytes-from.transferBytes) / to.time.Sub(from.time).Seconds()
+	}
+	peak, end := getRate(line[0], line.getLast()), 0
+	for _, from := range line {
+		for end < len(line) && line[end].time.Sub(from.time) < window {
+			end++
+		}
+		if end < len(line) {
+			peak = max(peak, getRate(from, line[end]))
+		}
+	}
+	return peak
+}
+
+// getSecondsToFloor returns the time from start to the observation that follows the
+// last one with a segment below the floor, or 0 if there is none.
+func (line timeline) getSecondsToFloor(start time.Time) float64 {
+	for index := len(line) - 2; index >= 0; index-- {
+		if line[index].belowFloor > 0 {
+			return line[index+1].time.Sub(start).Seconds()
+		}
+	}
+	return 0
+}

@@ -1,0 +1,31 @@
+package testbed
+
+import (
+	"context"
+	"sync"
+
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/verify"
+)
+
+// VisitSegments calls visit, never concurrently, for every segment record. visit may
+// retain the view.
+func (bed *Testbed) VisitSegments(ctx context.Context, visit func(record.View)) error {
+	var mutex sync.Mutex
+	return verify.NewClusterSource(bed.Router, verify.Scope{})(ctx, func(page []record.View) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, segment := range page {
+			visit(segment)
+		}
+		return nil
+	})
+}
+
+// VerifyPieces reads every listed piece from its node.
+func (bed *Testbed) VerifyPieces(ctx context.Context) (verify.Report, error) {
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	defer pool.Close()
+	return verify.VerifySegments(ctx, verify.Config{Cluster: bed.Fleet, Pool: pool}, verify.NewClusterSource(bed.Router, verify.Scope{}))
+}

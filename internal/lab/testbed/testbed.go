@@ -1,0 +1,111 @@
+// Package testbed provides the temporary cluster that a lab command runs on.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/fleetwatch"
+	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/lab/s3client"
+)
+
+// Bucket exists in every Testbed.
+const Bucket = "lab"
+
+// Options configures Run.
+type Options struct {
+	// ParentDirectory selects the disk. The default is the temporary directory.
+	ParentDirectory string
+	// KeepDirectory leaves the data and the logs in place.
+	KeepDirectory bool
+	devcluster.Launch
+	devcluster.Shape
+	Settings map[string]string
+	// Progress receives one line per step.
+	Progress io.Writer
+}
+
+// Testbed is a running cluster with every kind of client.
+type Testbed struct {
+	*devcluster.Cluster
+	*devcluster.Clients
+	Client *client.Client
+	// Gateways has one S3 client per gateway.
+	Gateways []*s3client.Client
+	Fleet    *fleetwatch.Watcher
+	CPU      *measure.CPUMeter
+
+	progress  io.Writer
+	startedAt time.Time
+}
+
+// Logf reports progress.
+func (bed *Testbed) Logf(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(bed.progress, "[%5.1fs] %s\n", time.Since(bed.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// Run starts a cluster, calls use, and then stops the cluster and removes its directory.
+func Run(ctx context.Context, options Options, use func(*Testbed) error) (err error) {
+	directory, err := os.MkdirTemp(options.ParentDirectory, "nimbara-lab-")
+	if err != nil {
+		return err
+	}
+	if !options.KeepDirectory {
+		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	}
+	bed := &Testbed{progress: options.Progress, startedAt: time.Now()}
+	bed.Logf("Starting %d nodes in %d regions, %d coordinators, %d worker(s) and %d gateway(s) in %s",
+		options.NodeCount, options.RegionCount, options.CoordinatorCount, options.WorkerCount, options.GatewayCount, directory)
+	bed.Cluster, err = devcluster.Up(ctx, devcluster.Options{
+		Directory: filepath.Join(directory, "cluster"), Launch: options.Launch, Shape: options.Shape, Settings: options.Settings,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, bed.Down(), bed.Cluster.Close()) }()
+	bed.CPU = measure.NewCPUMeter(bed.Cluster)
+	return bed.useClients(ctx, use)
+}
+
+func (bed *Testbed) useClients(ctx context.Context, use func(*Testbed) error) (err error) {
+	if bed.Clients, err = bed.Connect(); err != nil {
+		return err
+	}
+	defer bed.Clients.Close()
+	if bed.Client, err = bed.NewClient(); err != nil {
+		return err
+	}
+	defer bed.Client.Close()
+	endpoints, err := bed.ListEndpoints()
+	if err != nil {
+		return err
+	}
+	for _, endpoint := range endpoints {
+		gateway := s3client.New(endpoint, bed.GetCredentials().AccessKey, bed.GetCredentials().SecretKey)
+		defer gateway.Close()
+		bed.Gateways = append(bed.Gateways, gateway)
+	}
+	if err := bed.Gateways[0].CreateBucket(ctx, Bucket); err != nil {
+		return err
+	}
+
+	watchContext, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	if bed.Fleet, err = fleetwatch.New(watchContext, bed.Router, slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	watchResult := make(chan error)
+	go func() { watchResult <- bed.Fleet.Run(watchContext) }()
+	err = use(bed)
+	stopWatching()
+	return errors.Join(err, <-watchResult)
+}

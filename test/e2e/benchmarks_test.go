@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/lab/load"
+	"github.com/nimbara/nimbara/internal/lab/storm"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/lab/workload"
+)
+
+func TestStormRepairsEveryInjuredSegment(t *testing.T) {
+	t.Parallel()
+	result, err := storm.Run(t.Context(), storm.Options{
+		Options:        testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(112), Progress: t.Output()},
+		TrafficOptions: workload.TrafficOptions{WriteRate: 3, ReadRate: 10},
+		SegmentCount:   300, ObjectSize: 29 << 10, MinHealth: 52, MaxHealth: 60,
+		CalmDuration: time.Second, RepairTimeout: devtest.WaitTimeout, KillsLeader: true,
+	})
+	devtest.Check(t, err)
+	devtest.Check(t, result.Check())
+	if result.InjuredSegments < 200 || result.BytesMoved < result.MinimumBytes/2 || result.MinVerifiedPieces < 52 {
+		t.Errorf("the storm reported %+v, expected at least 200 injured segments, all repaired", result)
+	}
+}
+
+func TestLoadChecksEachOperation(t *testing.T) {
+	for _, operation := range []load.Operation{load.Upload, load.Download, load.Audit} {
+		t.Run(string(operation), func(t *testing.T) {
+			t.Parallel()
+			result, err := load.Run(t.Context(), load.Options{
+				Options:   testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(40), Progress: t.Output()},
+				Operation: operation, UsesS3: true, ObjectSize: 1 << 10, MaxUploadBytes: 1 << 20, Concurrency: 2, Duration: time.Second,
+			})
+			devtest.Check(t, err)
+			if result.Operations == 0 || result.CPUMillisecondsPerOperation <= 0 {
+				t.Errorf("load reported %+v, expected operations that cost CPU time", result)
+			}
+		})
+	}
+}
