@@ -12,9 +12,14 @@ import (
 	"github.com/nimbara/nimbara/client"
 )
 
-const defaultContentType = "binary/octet-stream"
+const (
+	defaultContentType = "binary/octet-stream"
+	// redirectHeader is stored and returned. As in S3, it has no other effect in a
+	// bucket without a website configuration.
+	redirectHeader = "X-Amz-Website-Redirect-Location"
+)
 
-var contentHeaderNames = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires"}
+var contentHeaderNames = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires", redirectHeader}
 
 // parseAttributes returns the content headers and tags of the request, with userMetadata.
 func (request *request) parseAttributes(userMetadata map[string]string) (client.Attributes, error) {

@@ -45,6 +45,7 @@ func TestGateway(t *testing.T) {
 				"AttributesAreStored":                testAttributesAreStored,
 				"ConditionsAreEnforced":              testConditionsAreEnforced,
 				"ListingsPageThroughAllKeys":         testListingsPageThroughAllKeys,
+				"BucketListingPages":                 testBucketListingPages,
 				"CopiesPreserveBytes":                testCopiesPreserveBytes,
 				"MultipartUploadsCombineChecksums":   testMultipartUploadsCombineChecksums,
 				"PresignedAndVirtualHostedRequests":  testPresignedAndVirtualHostedRequests,

@@ -110,6 +110,7 @@ func (cluster *clusterBackend) CopyObject(ctx context.Context, input s3response.
 func (cluster *clusterBackend) copyToOtherKey(request *request, source copySource, destination objectName, changes client.UpdateOptions) (object client.Object, err error) {
 	err = cluster.readSource(request, source, func(reader *client.Reader) error {
 		attributes := reader.Object.Attributes
+		delete(attributes.ContentHeaders, redirectHeader) // S3 never copies it.
 		if changes.ReplaceMetadata {
 			attributes.ContentHeaders, attributes.UserMetadata = changes.Attributes.ContentHeaders, changes.Attributes.UserMetadata
 		}

@@ -48,7 +48,7 @@ var errorMappings = []struct {
 	{client.ErrMetadataTooLarge, s3err.GetAPIError(s3err.ErrMetadataTooLarge)},
 	{client.ErrInvalidTags, newAPIError(http.StatusBadRequest, "InvalidTag", "The tags exceed a count or length limit.")},
 	{client.ErrInvalidRange, s3err.GetAPIError(s3err.ErrInvalidRange)},
-	{client.ErrBodySize, errIncompleteBody},
+	{client.ErrBodySize, s3err.GetAPIError(s3err.ErrContentLengthMismatch)},
 	{client.ErrInvalidPart, s3err.GetAPIError(s3err.ErrInvalidPart)},
 	{client.ErrInvalidPartOrder, s3err.GetAPIError(s3err.ErrInvalidPartOrder)},
 	{client.ErrPartTooSmall, s3err.GetAPIError(s3err.ErrEntityTooSmall)},

@@ -125,6 +125,8 @@ func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) 
 		ContentLanguage:    getContentHeader(object, "Content-Language"),
 		ContentType:        getContentHeader(object, "Content-Type"),
 		ExpiresString:      getContentHeader(object, "Expires"),
+
+		WebsiteRedirectLocation: getContentHeader(object, redirectHeader),
 	}
 	setChecksumField(output, checksum)
 	return output, nil
@@ -198,6 +200,8 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 		ContentLanguage:    getContentHeader(object, "Content-Language"),
 		ContentType:        getContentHeader(object, "Content-Type"),
 		ExpiresString:      getContentHeader(object, "Expires"),
+
+		WebsiteRedirectLocation: getContentHeader(object, redirectHeader),
 	}
 	setChecksumField(output, checksum)
 	return output, nil

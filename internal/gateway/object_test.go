@@ -172,6 +172,25 @@ func testListingsPageThroughAllKeys(t *testing.T, f *fixture) {
 	}
 }
 
+func testBucketListingPages(t *testing.T, f *fixture) {
+	expected := []string{*f.bucket, *f.bucket + "-a", *f.bucket + "-b"}
+	for _, name := range expected[1:] {
+		_, err := f.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name})
+		devtest.Check(t, err)
+	}
+	var actual [][]string
+	for pages := s3.NewListBucketsPaginator(f.s3, &s3.ListBucketsInput{Prefix: f.bucket, MaxBuckets: new(int32(2))}); pages.HasMorePages(); {
+		page, err := pages.NextPage(t.Context())
+		devtest.Check(t, err)
+		var names []string
+		for _, bucket := range page.Buckets {
+			names = append(names, *bucket.Name)
+		}
+		actual = append(actual, names)
+	}
+	checkEqual(t, "pages", actual, [][]string{expected[:2], expected[2:]})
+}
+
 func testCopiesPreserveBytes(t *testing.T, f *fixture) {
 	content, metadata := newContent(testSegmentSize+7), map[string]string{"a": "1"}
 	f.put(t, "a b", content)

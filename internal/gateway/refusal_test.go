@@ -27,7 +27,6 @@ func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
 		{http.MethodPut, "?policy"},
 		{http.MethodPut, "?object-lock"},
 		{http.MethodDelete, "?metadataTable"},
-		{http.MethodDelete, "//"},
 		{http.MethodPost, ""},
 		{http.MethodPut, "/object?renameObject"},
 		{http.MethodPut, "/object?x-amz-acl=public-read"},
@@ -42,6 +41,10 @@ func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
 		checkEqual(t, fmt.Sprint("status of ", refused), status, http.StatusNotImplemented)
 		f.checkAbsent(t, "object")
 	}
+	status, _ := f.send(t, f.newRequest(t, http.MethodDelete, "/%2F", nil))
+	checkEqual(t, "status of deleting the key /", status, http.StatusBadRequest)
+	f.checkAbsent(t, "object")
+
 	oversized := make([]byte, 5<<20)
 	connection := f.sendPrefix(t, f.newRequest(t, http.MethodPost, "?delete", nil), oversized, 16<<10)
 	checkEqual(t, "status of an oversized document", readStatus(t, connection), http.StatusBadRequest)

@@ -89,13 +89,17 @@ func parseKey(host, escapedPath, domain string) (string, error) {
 	}
 	// The router trims slashes, and would apply the request to the bucket.
 	if key != "" && strings.Trim(key, "/") == "" {
-		return "", newNotImplementedError("A key that consists only of slashes")
+		return "", s3err.GetAPIError(s3err.ErrBadRequest)
 	}
 	return key, nil
 }
 
 func isParameterAccepted(target resource, name string, hasValue bool) bool {
 	if slices.Contains(supportedParameters[target], name) {
+		return true
+	}
+	// versitygw refuses signature version 2 with an explanation.
+	if name == "AWSAccessKeyId" || name == "Signature" || name == "Expires" {
 		return true
 	}
 	// These carry signatures and annotations, and never select an operation.
@@ -123,7 +127,6 @@ var unsupportedHeaders = []unsupportedHeader{
 	{"x-amz-acl", "An ACL other than private", []string{"private", "bucket-owner-read", "bucket-owner-full-control"}},
 	{"x-amz-grant-", "An ACL other than private", nil},
 	{"x-amz-storage-class", "A storage class other than " + storageClass, []string{storageClass}},
-	{"x-amz-website-redirect-location", "Website hosting", nil},
 	{"x-amz-write-offset-bytes", "Appending to an object", nil},
 }
 
