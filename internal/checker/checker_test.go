@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/merkle"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/repair/queue"
 	"github.com/nimbara/nimbara/internal/repair/ranking"
@@ -83,7 +85,7 @@ func TestCensusMatchesAssessorAndSlotCounts(t *testing.T) {
 	counter := newCensus(Scan{Fleet: view}, repairQueue)
 	expected := Summary{Nodes: make([]NodeUsage, nodeCount+1)}
 	var expectedRanks [ranking.RankCount]int64
-	var expectedAccount AccountUsage
+	expectedAccount := AccountUsage{Account: 2}
 	for range 2000 {
 		segment := newRandomSegment(random, nodeCount, 25+random.IntN(56), 3)
 		segment.ID = ids.NewSegmentID(0, 0)
@@ -114,9 +116,9 @@ func TestCensusMatchesAssessorAndSlotCounts(t *testing.T) {
 		}
 	}
 	summary := counter.completeSummary()
-	if summary.HealthHistogram != expected.HealthHistogram || summary.UnrecoverableCount != expected.UnrecoverableCount || *summary.Accounts[2] != expectedAccount {
+	if summary.HealthHistogram != expected.HealthHistogram || summary.UnrecoverableCount != expected.UnrecoverableCount || summary.Accounts[1] != expectedAccount {
 		t.Errorf("histogram %v, %d unrecoverable and account %v, expected %v, %d and %v", summary.HealthHistogram, summary.UnrecoverableCount,
-			*summary.Accounts[2], expected.HealthHistogram, expected.UnrecoverableCount, expectedAccount)
+			summary.Accounts[1], expected.HealthHistogram, expected.UnrecoverableCount, expectedAccount)
 	}
 	for alias, usage := range summary.Nodes {
 		if usage.BlockedCount = 0; usage != expected.Nodes[alias] {
@@ -127,6 +129,22 @@ func TestCensusMatchesAssessorAndSlotCounts(t *testing.T) {
 		if load.SegmentCount != expectedRanks[rank] {
 			t.Errorf("rank %d has %d segments, expected %d", rank, load.SegmentCount, expectedRanks[rank])
 		}
+	}
+}
+
+func TestNodeCounterDoesNotOverflow(t *testing.T) {
+	const rowCount, pieceSize = 3*rowsPerFlush + 5, merkle.MaxPieceLength
+	segment := &record.Segment{ShareSize: 4096, PlaintextSize: ids.MaxSegmentSize, PieceSize: pieceSize}
+	segment.Slots[7].Alias = 1
+	counter, stored := newNodeCounter(newOfflineTable(2, 0)), encodeView(t, segment)
+	for range rowCount {
+		if counts := counter.countSlots(stored); counts.Health != 1 {
+			t.Fatalf("health is %d, expected 1", counts.Health)
+		}
+	}
+	counter.flushWords()
+	if expected := []NodeUsage{{}, {PieceCount: rowCount, PieceBytes: rowCount * pieceSize}, {}}; !slices.Equal(counter.usage, expected) {
+		t.Fatalf("usage is %v, expected %v", counter.usage, expected)
 	}
 }
 

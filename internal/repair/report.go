@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -67,10 +66,10 @@ func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRe
 	}
 	if request.IncludeAccounts {
 		accounts := &repairpb.AccountUsage{}
-		for _, id := range slices.Sorted(maps.Keys(summary.Accounts)) {
-			accounts.AccountIds = append(accounts.AccountIds, uint64(id))
-			accounts.SegmentCounts = append(accounts.SegmentCounts, summary.Accounts[id].SegmentCount)
-			accounts.PlaintextBytes = append(accounts.PlaintextBytes, summary.Accounts[id].PlaintextBytes)
+		for _, usage := range summary.Accounts {
+			accounts.AccountIds = append(accounts.AccountIds, uint64(usage.Account))
+			accounts.SegmentCounts = append(accounts.SegmentCounts, usage.SegmentCount)
+			accounts.PlaintextBytes = append(accounts.PlaintextBytes, usage.PlaintextBytes)
 		}
 		report.Accounts = accounts
 	}
