@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/demo"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
 	"github.com/nimbara/nimbara/internal/lab/load"
+	"github.com/nimbara/nimbara/internal/lab/simulate"
 	"github.com/nimbara/nimbara/internal/lab/storm"
 )
 
@@ -15,5 +16,6 @@ func main() {
 	root := &cobra.Command{Use: "nimbara-lab", Short: "Benchmarks, simulation and fault injection for Nimbara"}
 	root.AddCommand(faultynode.NewCommands()...)
 	root.AddCommand(demo.NewCommand(), load.NewCommand(), storm.NewCommand())
+	root.AddCommand(simulate.NewCommand())
 	cli.Execute(root)
 }

@@ -1,0 +1,75 @@
+package detection
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/audit/schedule"
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/lab/simulate/population"
+	"github.com/nimbara/nimbara/internal/reputation"
+)
+
+// HonestResult sums the histories of honest nodes.
+type HonestResult struct {
+	NodeYears         float64 `json:"node_years"`
+	Outages           int     `json:"outages"`
+	FailedChallenges  uint64  `json:"failed_challenges"`
+	Suspensions       int     `json:"suspensions"`
+	Disqualifications int     `json:"disqualifications"`
+	MaxScore          float64 `json:"max_score"`
+}
+
+// Add merges other into result.
+func (result *HonestResult) Add(other HonestResult) {
+	result.NodeYears += other.NodeYears
+	result.Outages += other.Outages
+	result.FailedChallenges += other.FailedChallenges
+	result.Suspensions += other.Suspensions
+	result.Disqualifications += other.Disqualifications
+	result.MaxScore = max(result.MaxScore, other.MaxScore)
+}
+
+// SimulateHonestNode audits one node that has outages and no scrub, and that fails
+// each challenge with probability bitRotFraction.
+//
+// While the node is online with no score and no debt, a pass changes nothing that a
+// verdict reads. The clock then advances directly to the next failure or outage.
+func (model *Model) SimulateHonestNode(duration time.Duration, bitRotFraction float64, random *rand.Rand) (result HonestResult) {
+	drawPassCount := func() int64 { return int64(random.ExpFloat64() / bitRotFraction) }
+	passesUntilFailure := drawPassCount()
+	node := &modelNode{response: RespondNotFound, drawPiece: func(schedule.Weighting) bool {
+		if passesUntilFailure--; passesUntilFailure >= 0 {
+			return false
+		}
+		passesUntilFailure = drawPassCount()
+		return true
+	}}
+	audits := model.newSingleAuditor(node, model.drawPieceCount(random), random)
+	standing, end := audits.nodes[0].Standing, clustertime.Time(duration)
+	var now clustertime.Time
+	for ; now < end && standing.Status != reputation.StatusDisqualified; now = audits.getNextRoundTime(now) {
+		if now >= node.silentUntil {
+			delay, outageDuration := population.DrawOutage(random)
+			node.silentFrom, node.silentUntil = now.Add(delay), now.Add(delay+outageDuration)
+			result.Outages++
+		}
+		if standing.Score == 0 && len(standing.Debts) == 0 && !standing.IsSuspended() && now < node.silentFrom {
+			interval := time.Duration(schedule.DrawJitter(random) * float64(audits.policy.CoverageInterval))
+			skippedCount := min(passesUntilFailure, int64(node.silentFrom.Sub(now)/interval))
+			passesUntilFailure -= skippedCount
+			now = now.Add(time.Duration(skippedCount) * interval)
+		}
+		wasSuspended := standing.IsSuspended()
+		audits.runRound(now)
+		if standing.IsSuspended() && !wasSuspended {
+			result.Suspensions++
+		}
+		result.MaxScore = max(result.MaxScore, standing.Score.ToFloat())
+	}
+	if standing.Status == reputation.StatusDisqualified {
+		result.Disqualifications++
+	}
+	result.NodeYears, result.FailedChallenges = float64(min(now, end))/float64(population.Year), standing.Failed
+	return result
+}

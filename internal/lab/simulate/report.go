@@ -1,0 +1,72 @@
+package simulate
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/nimbara/nimbara/internal/lab/simulate/detection"
+	"github.com/nimbara/nimbara/internal/lab/simulate/population"
+)
+
+func formatSeconds(seconds float64) string {
+	switch duration := time.Duration(seconds * float64(time.Second)); {
+	case duration < 0:
+		return "not reached"
+	case duration < 2*time.Hour:
+		return fmt.Sprintf("%.0f min", duration.Minutes())
+	case duration < 3*population.Day:
+		return fmt.Sprintf("%.1f h", duration.Hours())
+	default:
+		return fmt.Sprintf("%.1f d", duration.Hours()/24)
+	}
+}
+
+func formatTrialSeconds(seconds float64, limit time.Duration) string {
+	if seconds >= limit.Seconds() {
+		return "over " + formatSeconds(limit.Seconds())
+	}
+	return formatSeconds(seconds)
+}
+
+func formatBytes(count float64) string { return humanize.SIWithDigits(count, 2, "B") }
+
+// WriteText writes the result as tables.
+func (result *Result) WriteText(output io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "All figures are simulated (seed %d).\n\np99 of %d trials, from the loss of pieces:\n", result.Seed, result.TrialCount)
+	text.WriteString("DROPPED\tRESPONSE\tNODE\tPIECES\tUNPAID\tSUSPENDED\tTARGET\tMET\tNAIVE\n")
+	for _, row := range result.Detection {
+		naive := "-"
+		if row.NaiveSeconds != nil {
+			naive = formatTrialSeconds(row.NaiveSeconds.P99, detection.NaiveTrialLimit)
+		}
+		fmt.Fprintf(&text, "%d%% %s\t%s\t%s\t%d\t%s\t%s\t%s\t%t\t%s\n", row.DroppedPercent, row.Selection, row.Response, row.Node, row.PieceCount,
+			formatTrialSeconds(row.SecondsToUnpaid.P99, detection.TrialLimit), formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
+			formatSeconds(row.TargetSeconds), row.MeetsTarget, naive)
+	}
+	traffic, honest, first := result.Traffic, result.Honest, result.Durability[0]
+	fmt.Fprintf(&text, "\nAudit traffic with %d cheaters (%d suspended in %s): mean %s/s, peak %s/s\n", traffic.Cheaters, traffic.CheatersSuspended,
+		formatSeconds(traffic.Seconds), formatBytes(traffic.MeanBytesPerSecond), formatBytes(traffic.PeakBytesPerSecond))
+	fmt.Fprintf(&text, "Honest nodes: %.0f node-years, %d outages, %d failed challenges, highest score %.1f, %d suspended, %d disqualified\n",
+		honest.NodeYears, honest.Outages, honest.FailedChallenges, honest.MaxScore, honest.Suspensions, honest.Disqualifications)
+	fmt.Fprintf(&text, "\nDurability of %d sampled segments, with %d departures, %d cheaters and a regional loss of %d nodes:\n",
+		first.SampledSegments, first.DepartedNodes, first.Cheaters, first.Storm.LostNodes)
+	text.WriteString("POLICY\tSAMPLE LOST\tEXPECTED LOST\tMIN HEALTH\tINJURED\tTO FLOOR\tTO NOT URGENT\tTO SAFE\tSTORM BYTES\tALL BYTES\tCALM RATE\tSECOND LOSS AT 0h, 1h, 6h, 24h\n")
+	for _, row := range result.Durability {
+		storm := row.Storm
+		fmt.Fprintf(&text, "%s\t%d\t%.2g\t%d\t%.3g\t%s\t%s\t%s\t%s\t%s\t%s/s\t%.3g, %.3g, %.3g, %.3g\n", row.Policy, row.SampledSegmentsLost, row.ExpectedSegmentsLost,
+			row.MinSampledHealth, storm.InjuredSegments, formatSeconds(storm.SecondsToFloor), formatSeconds(storm.SecondsToNotUrgent), formatSeconds(storm.SecondsToSafe),
+			formatBytes(storm.BytesMoved), formatBytes(row.BytesMoved), formatBytes(row.CalmBytesPerSecond),
+			storm.SecondLossSegments["0h"], storm.SecondLossSegments["1h"], storm.SecondLossSegments["6h"], storm.SecondLossSegments["24h"])
+	}
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if _, err := io.WriteString(writer, text.String()); err != nil {
+		return err
+	}
+	return writer.Flush()
+}
