@@ -79,8 +79,11 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 	if network.State == string(fleet.StateExited) {
 		rows.addRow("Exit", "complete; the node can be stopped and its data deleted")
 	} else if exit := network.Exit; exit != nil {
-		rows.addRow("Exit", "%d of %d pieces remain (requested at %s)", exit.RemainingPieceCount,
-			max(exit.InitialPieceCount, exit.RemainingPieceCount), exit.RequestedAt.Format(time.RFC3339))
+		remaining := fmt.Sprint(exit.RemainingPieceCount)
+		if exit.InitialPieceCount > 0 {
+			remaining += fmt.Sprintf(" of %d", exit.InitialPieceCount)
+		}
+		rows.addRow("Exit", "%s pieces remain (requested at %s)", remaining, exit.RequestedAt.Format(time.RFC3339))
 		if exit.Blocker != "" {
 			rows.addRow("Exit blocker", "%s", exit.Blocker)
 		}
