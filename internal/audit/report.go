@@ -222,7 +222,7 @@ func (service *Service) logOutcomes(attempts []reportedAttempt, changedAliases [
 	view, _ := service.config.Control.GetView()
 	for _, attempt := range attempts {
 		attemptsTotal.WithLabelValues(attempt.Outcome.String()).Inc()
-		if attempt.Outcome.IsFailure() {
+		if attempt.Outcome.IsFailure() && attempt.kind != kindRecheck {
 			service.config.Logger.Info("audit failed", "node", view.Nodes.GetNode(attempt.alias).ID,
 				"piece", attempt.challenge.Piece, "stripe", attempt.challenge.StripeIndex, "cause", attempt.Outcome)
 		}

@@ -34,16 +34,19 @@ func (table *usageTable) getPieceCount(alias ids.NodeAlias) int64 {
 
 // refreshUsage keeps the term's usage table current until ctx ends.
 func (service *Service) refreshUsage(ctx context.Context, current *term) {
+	ticker := time.NewTicker(minUsageInterval)
+	defer ticker.Stop()
+	var fetchedAt time.Time
 	for {
-		interval := minUsageInterval
-		if service.fetchUsage(ctx, current) {
-			policy, _ := service.getPolicy()
-			interval = min(max(policy.CoverageInterval/2, minUsageInterval), maxUsageInterval)
+		// The interval is evaluated on every tick, so a changed setting applies at once.
+		policy, _ := service.getPolicy()
+		if time.Since(fetchedAt) >= min(policy.CoverageInterval/2, maxUsageInterval) && service.fetchUsage(ctx, current) {
+			fetchedAt = time.Now()
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-ticker.C:
 		}
 	}
 }

@@ -1,13 +1,16 @@
 package audit
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/reputation"
 	"github.com/nimbara/nimbara/internal/rpcerror"
@@ -148,6 +151,21 @@ func TestFailureCountsOnceAcrossACrash(t *testing.T) {
 	if standing := h.getStanding(); standing.Failed != 1 || standing.Score != reputation.FailureWeight || !slices.Equal(lost, []ids.PieceID{challenge.Piece}) {
 		t.Fatalf("standing is %+v and lost pieces are %v, expected one failure of %v", standing, lost, challenge.Piece)
 	}
+}
+
+func TestShorterCoverageIntervalRefreshesPieceCounts(t *testing.T) {
+	h := newHarness(t, 2)
+	h.deleteSegment(h.segments[0])
+	h.setSetting("audit.challenges_per_day", "86400")
+	// The default interval would refresh the counts only after 43 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	h.requireSuccess(poll.WaitUntil(ctx, 10*time.Millisecond, func() error {
+		if count := h.service.term.Load().usage.Load().getPieceCount(subject); count != 1 {
+			return fmt.Errorf("piece count is %d, expected 1", count)
+		}
+		return nil
+	}))
 }
 
 func TestInconsistentSegmentIsFlagged(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 )
 
 // Nodes cheat in different ways, one of them wiped and exiting, while honest nodes are
-// killed or paused for longer than every audit deadline, and objects are overwritten
-// between sampling and verdict.
+// killed or paused for longer than every audit deadline, order keys are rotated, and
+// objects are overwritten between sampling and verdict.
 func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	t.Parallel()
 	cluster := startAuditCluster(t, map[string]string{"audit.challenges_per_day": "43200", "containment.deadline": "25s"})
@@ -39,6 +39,12 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	for index, cheater := range cheaters {
 		cluster.restartNode(index, cheater.behavior, cheater.damage...)
 		cheaterIndexes = append(cheaterIndexes, index)
+	}
+	// Orders under a new key are rejected until the node's next heartbeat.
+	for _, node := range cluster.nodes[10:20] {
+		var id ids.NodeID
+		devtest.Check(t, id.UnmarshalText([]byte(node.NodeID)))
+		devtest.Check(t, cluster.Admin.RotateNodeKey(t.Context(), id))
 	}
 	startTime := time.Now()
 	cluster.Run(t, "nimbara-node", "exit", "--data-dir", cluster.nodes[exitingIndex].DataDirectory)
