@@ -68,7 +68,7 @@ func TestAddedMemberTakesOverFromRemovedOne(t *testing.T) {
 	cluster.stop(cluster.members...)
 	cluster.start(cluster.members[1:]...) // Their configuration files do not name the added member.
 	cluster.waitUntilRecovered()
-	cluster.expectAllOn(added, "key", "value")
+	cluster.expectAllOn(added, "value")
 }
 
 func TestInvalidMembershipChangesAreRefused(t *testing.T) {
@@ -96,7 +96,7 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 	cluster := startCluster(t, 3, 2, 3)
 	survivor, lost := cluster.members[0], cluster.members[1:]
 	cluster.putAll("key", "old")
-	cluster.expectAllOn(survivor, "key", "old")
+	cluster.expectAllOn(survivor, "old")
 	client := pb.NewCoordinatorAdminClient(cluster.connect(survivor))
 	request := &pb.OverrideRecoveryRequest{ExcludedMembers: []string{lost[0].Name, lost[1].Name}}
 	if _, err := client.OverrideRecovery(t.Context(), request); err == nil || !strings.Contains(err.Error(), "is reachable") {
@@ -114,7 +114,7 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 	cluster.putAll("key", "new")
 	cluster.start(lost...)
 	cluster.waitUntilRecovered()
-	cluster.expectAllOn(lost[0], "key", "new")
+	cluster.expectAllOn(lost[0], "new")
 }
 
 func (c *testCluster) downloadDumps() (dumps [][]byte, infos []replication.DumpInfo) {

@@ -68,3 +68,13 @@ func BenchmarkThreeReplicas(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkIdle reports the share of a core that one idle host with 17 groups uses.
+func BenchmarkIdle(b *testing.B) {
+	cluster := startCluster(b, 3, replication.DefaultShardCount, 3)
+	startCPU := readProcessCPU(b)
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric(100*(readProcessCPU(b)-startCPU).Seconds()/b.Elapsed().Seconds()/float64(len(cluster.members)), "cpu-%/host")
+}

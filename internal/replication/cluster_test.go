@@ -175,7 +175,8 @@ func (c *testCluster) start(members ...*testMember) {
 	for _, member := range members {
 		host, err := replication.Open(c.newConfig(member))
 		requireNoError(c.t, err)
-		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(c.serverTLS)), grpc.MaxRecvMsgSize(replication.MaxMessageSize))
+		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(c.serverTLS)), grpc.MaxRecvMsgSize(replication.MaxMessageSize),
+			grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))
 		host.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
 		listener := &channelListener{Listener: member.listener, accepted: make(chan net.Conn), ctx: ctx, cancel: cancel}
@@ -279,8 +280,8 @@ func (c *testCluster) expectAll(key, value string) {
 	}
 }
 
-// expectAllOn verifies the data of member by making it the leader of every group.
-func (c *testCluster) expectAllOn(member *testMember, key, value string) {
+// expectAllOn verifies the row "key" on member by making it the leader of every group.
+func (c *testCluster) expectAllOn(member *testMember, value string) {
 	c.t.Helper()
 	for _, other := range c.listRunning() {
 		if other != member {
@@ -288,7 +289,7 @@ func (c *testCluster) expectAllOn(member *testMember, key, value string) {
 		}
 	}
 	c.waitUntil(member.Name+" leads every group", func() bool { return countLedGroups(member) == c.config.ShardCount+1 })
-	c.expectAll(key, value)
+	c.expectAll("key", value)
 }
 
 func countLedGroups(member *testMember) (count int) {

@@ -97,7 +97,7 @@ func TestMemberWithEmptyDiskRejoins(t *testing.T) {
 	requireNoError(t, os.RemoveAll(member.directory))
 	cluster.start(member)
 	cluster.waitUntilRecovered()
-	cluster.expectAllOn(member, "key", value)
+	cluster.expectAllOn(member, value)
 }
 
 func TestRolledBackMemberWaitsForTheOnlyOtherCopy(t *testing.T) {
@@ -130,7 +130,7 @@ func TestRolledBackMemberWaitsForTheOnlyOtherCopy(t *testing.T) {
 	}
 	cluster.start(holder)
 	cluster.waitUntilRecovered()
-	cluster.expectAllOn(rolledBack, "key", "new")
+	cluster.expectAllOn(rolledBack, "new")
 }
 
 func TestFeatureVersionRisesWithLastUpgradeAndBlocksDowngrade(t *testing.T) {

@@ -12,8 +12,12 @@ const (
 	// is below electionTicks so that the first campaign succeeds. Reads never
 	// depend on it.
 	leaderLeaseTicks = 8
-	// A follower campaigns after electionTicks plus less than electionJitterTicks.
-	electionTicks       = 10
+	// The followers of a silent leader campaign in turn: the first after electionTicks,
+	// and the others at intervals of successionTicks. Random timeouts in so narrow a
+	// range split the vote too often.
+	electionTicks   = 10
+	successionTicks = 2
+	// electionJitterTicks bounds the random part of all other election timeouts.
 	electionJitterTicks = 4
 	// campaignRetryTicks is the shortest interval between campaigns.
 	campaignRetryTicks = 2
@@ -77,6 +81,7 @@ func (g *group) tickElection() {
 	}
 	g.election.silentTicks++
 	if g.election.silentTicks >= leaderLeaseTicks && g.leaderID != raft.None {
+		g.election.remainingTicks = electionTicks - leaderLeaseTicks + 1 + g.getSuccessionRank()*successionTicks
 		_ = g.raft.ForgetLeader() // A follower never returns an error.
 	}
 	if g.leaderID == raft.None && len(g.pendingWrites) > 0 && g.pendingWrites[len(g.pendingWrites)-1].responses != nil {
@@ -85,6 +90,21 @@ func (g *group) tickElection() {
 	if g.election.remainingTicks--; g.election.remainingTicks <= 0 {
 		g.campaign()
 	}
+}
+
+// getSuccessionRank returns the replica's index among the voters other than the
+// leader, rotated by group so that the groups of a failed member spread evenly.
+func (g *group) getSuccessionRank() int {
+	index, count := 0, 0
+	for _, replica := range g.applied.Configuration.Replicas {
+		if replica.Id == g.replicaID {
+			index = count
+		}
+		if replica.IsVoter && replica.Id != g.leaderID {
+			count++
+		}
+	}
+	return (index + int(g.id)) % max(count, 1)
 }
 
 func (g *group) campaign() {

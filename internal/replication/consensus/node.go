@@ -143,7 +143,7 @@ func (n *Node) Drain() {
 
 // Flush issues the requests that the preceding calls have produced.
 func (n *Node) Flush() {
-	for index := 0; index < len(n.changedGroups); index++ {
+	for index := 0; index < len(n.changedGroups); index++ { //nolint:intrange // A completion can change another group.
 		group := n.changedGroups[index]
 		group.flush()
 		group.isChanged = false

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -46,6 +47,13 @@ func newSender(transport *Transport, name, address string) *sender {
 	return &sender{transport: transport, name: name, address: address, ctx: ctx, cancel: cancel, wake: make(chan struct{}, 1)}
 }
 
+// isDeferrable reports whether message may wait for the next batch, which is at most
+// one heartbeat away. An empty append only tells a follower the commit index, and
+// nothing reads a shard's followers. See journal/metadata-replication.md.
+func isDeferrable(message consensus.Message) bool {
+	return message.Group != ids.ControlGroup && message.Raft.GetType() == raftpb.MsgApp && len(message.Raft.Entries) == 0
+}
+
 func (s *sender) enqueue(message consensus.Message) {
 	s.mutex.Lock()
 	queue := &s.urgent
@@ -57,6 +65,9 @@ func (s *sender) enqueue(message consensus.Message) {
 	}
 	*queue = append(*queue, message)
 	s.mutex.Unlock()
+	if isDeferrable(message) {
+		return
+	}
 	select {
 	case s.wake <- struct{}{}:
 	default:

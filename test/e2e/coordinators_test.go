@@ -1,0 +1,101 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/clustersetup"
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/pki"
+)
+
+func runCoordinatorAdmin(t *testing.T, cluster *devtest.Cluster, arguments ...string) []byte {
+	t.Helper()
+	return cluster.Run(t, "nimbara", append(append([]string{"admin", "coordinator"}, arguments...), "--timeout", devtest.WaitTimeout.String())...)
+}
+
+// waitForCoordinatorAdminFailure repeats a command until it fails with expected in its output.
+func waitForCoordinatorAdminFailure(t *testing.T, cluster *devtest.Cluster, expected string, arguments ...string) {
+	t.Helper()
+	devtest.WaitUntil(t, func(context.Context) error {
+		output, err := cluster.NewCommand(t, "nimbara", append([]string{"admin", "coordinator"}, arguments...)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), expected) {
+			return fmt.Errorf("%v printed %q, expected a failure with %q", arguments, output, expected)
+		}
+		return nil
+	})
+}
+
+// startExtraCoordinator runs a coordinator that is not a member yet, and returns its address.
+func startExtraCoordinator(t *testing.T, cluster *devtest.Cluster, name string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	devtest.Check(t, err)
+	address := listener.Addr().String()
+	authority, err := clustersetup.LoadAuthority(cluster.Options.Directory)
+	devtest.Check(t, err)
+	directory := filepath.Join(t.TempDir(), name)
+	bundle := clustersetup.Bundle{Role: pki.RoleCoordinator, Name: name, Listen: address, MetricsListen: "127.0.0.1:0"}
+	devtest.Check(t, errors.Join(authority.SetMember(name, address), authority.WriteBundle(directory, bundle), listener.Close()))
+	command := cluster.NewCommand(t, "nimbara", "coordinator", "--config", filepath.Join(directory, clustersetup.ConfigFileName))
+	devtest.Check(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Kill() // The end of the test's context may have killed it already.
+		_ = command.Wait()         // Wait reports the signal.
+	})
+	return address
+}
+
+func TestCoordinatorsAreReplacedWithoutLosingObjects(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.NewShape(ids.MinimumCommitPieces), nil)
+	bucket := newCheckedBucket(t, cluster, "replaced", 1000, 20)
+	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
+	devtest.Check(t, err)
+	runCoordinatorAdmin(t, cluster, "wait")
+	runCoordinatorAdmin(t, cluster, "safe-to-stop", "coordinator-0")
+
+	devtest.Check(t, errors.Join(cluster.Kill("coordinator-0"), os.RemoveAll(coordinators[0].DataDirectory)))
+	waitForCoordinatorAdminFailure(t, cluster, "would keep 1", "safe-to-stop", "coordinator-1")
+	devtest.Check(t, cluster.Start("coordinator-0"))
+	runCoordinatorAdmin(t, cluster, "wait")
+
+	devtest.Check(t, cluster.Kill("coordinator-1"))
+	waitForCoordinatorAdminFailure(t, cluster, "would leave 2 coordinators", "remove", "coordinator-1")
+	runCoordinatorAdmin(t, cluster, "replace", "coordinator-1", "coordinator-3", startExtraCoordinator(t, cluster, "coordinator-3"))
+	runCoordinatorAdmin(t, cluster, "wait")
+
+	// Both remaining coordinators have all of their data from snapshots.
+	devtest.Check(t, cluster.Terminate("coordinator-2"))
+	bucket.requireAllReadable(t)
+	var listing struct {
+		Coordinators []struct{ Name, State string }
+	}
+	devtest.Check(t, json.Unmarshal(runCoordinatorAdmin(t, cluster, "list", "--json"), &listing))
+	if actual, expected := fmt.Sprint(listing.Coordinators), "[{coordinator-0 active} {coordinator-2 down} {coordinator-3 active}]"; actual != expected {
+		t.Errorf("coordinators are %s, expected %s", actual, expected)
+	}
+}
+
+func TestColdStartWithoutOneCoordinatorNeedsOverride(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.NewShape(ids.MinimumCommitPieces), nil)
+	bucket := newCheckedBucket(t, cluster, "overridden", 1000, 20)
+	devtest.Check(t, errors.Join(cluster.Kill("coordinator-0", "coordinator-1", "coordinator-2"), cluster.Start("coordinator-0", "coordinator-1")))
+	waitForCoordinatorAdminFailure(t, cluster, "waiting for a poll reply from coordinator-2", "safe-to-stop", "coordinator-0")
+	waitForCoordinatorAdminFailure(t, cluster, "--accept-data-loss", "override-recovery", "coordinator-2")
+	waitForCoordinatorAdminFailure(t, cluster, "coordinator-1 is running", "override-recovery", "coordinator-1", "coordinator-2", "--accept-data-loss")
+	runCoordinatorAdmin(t, cluster, "override-recovery", "coordinator-2", "--accept-data-loss")
+	waitForOfflineCount(t, cluster, 0)
+	bucket.requireAllReadable(t)
+	devtest.Check(t, cluster.Start("coordinator-2"))
+	runCoordinatorAdmin(t, cluster, "wait")
+}
