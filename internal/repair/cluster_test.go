@@ -162,10 +162,10 @@ func (cluster *testCluster) addNodes(count int) {
 	cluster.publishView(rows, nil)
 }
 
-// setFacts replaces the facts of the aliases from first to last.
-func (cluster *testCluster) setFacts(first, last int, facts fleet.Facts) {
+// setFacts replaces the facts of the aliases from 1 to lastAlias.
+func (cluster *testCluster) setFacts(lastAlias int, facts fleet.Facts) {
 	var rows []fleet.Node
-	for _, node := range cluster.nodes[first : last+1] {
+	for _, node := range cluster.nodes[1 : lastAlias+1] {
 		rows = append(rows, node.row)
 		rows[len(rows)-1].Facts = facts
 	}

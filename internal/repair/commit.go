@@ -159,13 +159,17 @@ func convertSlot(slot workwire.Slot) metadata.SlotRef {
 // be repaired does not occupy the workers.
 func (entry *commitEntry) updateQueue(ctx context.Context, hasProgressed map[ids.SegmentID]bool) error {
 	leaseID, now := queue.LeaseID(entry.request.Lease.GetLeaseId()), time.Now()
+	var finished []ids.SegmentID
+	for index, result := range entry.results {
+		if !result.IsPartial {
+			finished = append(finished, entry.segmentIDs[index])
+		}
+	}
 	assessor := entry.service.config.Checker.GetAssessor()
-	_, err := visitSegments(ctx, entry.shard, entry.queue, entry.segmentIDs, assessor, func(index int, _ record.View, item queue.Item) {
-		switch {
-		case entry.results[index].IsPartial:
-		case hasProgressed[item.ID]:
+	_, err := visitSegments(ctx, entry.shard, entry.queue, finished, assessor, func(_ record.View, item queue.Item) {
+		if hasProgressed[item.ID] {
 			entry.queue.Requeue(leaseID, item)
-		default:
+		} else {
 			entry.queue.Defer(leaseID, item, now)
 		}
 	})

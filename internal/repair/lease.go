@@ -66,7 +66,7 @@ func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.Lea
 
 	// The queue may be as old as the last scan, so each entry is judged again.
 	var byteCount int64
-	now, err := visitSegments(ctx, current, repairQueue, segmentIDs, assessor, func(_ int, stored record.View, item queue.Item) {
+	now, err := visitSegments(ctx, current, repairQueue, segmentIDs, assessor, func(stored record.View, item queue.Item) {
 		if isMove := item.Rank == ranking.RankMove; uint32(item.Rank) > request.MaxRank || (!isMove && request.MaxRank == uint32(ranking.RankMove)) {
 			repairQueue.Requeue(leaseID, item)
 			return
@@ -95,11 +95,11 @@ func getCommitWindow(byteCount, bandwidthLimit int64) time.Duration {
 // visitSegments reads segments in one linearizable view, whose time it returns. It calls
 // visit for those that need work, and removes the others from the queue.
 func visitSegments(ctx context.Context, current *shardTerm, repairQueue *queue.Queue, segmentIDs []ids.SegmentID,
-	assessor *ranking.Assessor, visit func(index int, stored record.View, item queue.Item),
+	assessor *ranking.Assessor, visit func(stored record.View, item queue.Item),
 ) (readTime clustertime.Time, err error) {
 	err = current.group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
 		readTime = now
-		for index, id := range segmentIDs {
+		for _, id := range segmentIDs {
 			stored, err := metadata.ReadSegmentView(store, id)
 			if errors.Is(err, objecterror.ErrSegmentNotFound) {
 				repairQueue.Remove(id)
@@ -109,7 +109,7 @@ func visitSegments(ctx context.Context, current *shardTerm, repairQueue *queue.Q
 				return err
 			}
 			if counts, action := assessor.AssessSegment(stored); action.IsQueued() {
-				visit(index, stored, checker.NewItem(stored, counts, action))
+				visit(stored, checker.NewItem(stored, counts, action))
 			} else {
 				repairQueue.Remove(id)
 			}

@@ -24,7 +24,7 @@ func TestRepairRestoresEverySlotWithBatchedPuts(t *testing.T) {
 	cluster.addSegments(200, smallSize, 60)
 	cluster.addSegments(1, 1, 60)
 	cluster.addSegments(1, 3<<20, 60)
-	cluster.setFacts(1, 10, offlineBeyondGrace)
+	cluster.setFacts(10, offlineBeyondGrace)
 	cluster.waitUntil("all are queued", func(sum totals) bool { return sum.queued == 202 })
 	cluster.startWorker()
 	sum := cluster.waitUntilRepaired()
@@ -98,8 +98,8 @@ func TestStalledAndForgingNodesDoNotPreventRepair(t *testing.T) {
 		t.Errorf("%d repairs were counted, expected 20", sum.repaired)
 	}
 	for _, uploaded := range cluster.uploads {
-		if health, err := cluster.verifySegment(uploaded); err != nil || health < 78 {
-			t.Errorf("segment %s has health %d and error %v, expected at least 78", uploaded.id, health, err)
+		if health, err := cluster.verifySegment(uploaded); err != nil || health != 80 {
+			t.Errorf("segment %s has health %d and error %v, expected 80", uploaded.id, health, err)
 		}
 		// A timeout is no evidence of loss.
 		for alias := range ids.NodeAlias(8) {
@@ -148,7 +148,7 @@ func TestOfflineGraceAndReturningNodes(t *testing.T) {
 		{"returning nodes empty the queue", 32, 0, 0, 0},
 		{"the end of the grace queues", 9, offlineBeyondGrace, 4, 0},
 	} {
-		cluster.setFacts(1, step.lastAlias, step.facts)
+		cluster.setFacts(step.lastAlias, step.facts)
 		cluster.waitUntil(step.description, func(sum totals) bool { return sum.queued == step.queued && sum.unrecoverable == step.unrecoverable })
 	}
 }
@@ -288,7 +288,7 @@ func TestCappedRepairLeasesLowestHealthFirst(t *testing.T) {
 func TestExitCopiesEachPieceWithOneRead(t *testing.T) {
 	cluster := startCluster(t, 100, 0)
 	cluster.addSegments(20, smallSize, 60)
-	cluster.setFacts(1, 2, fleet.Exiting)
+	cluster.setFacts(2, fleet.Exiting)
 	cluster.startWorker()
 	sum := cluster.waitUntilRepaired()
 	cluster.checkPieces(60)
@@ -302,7 +302,7 @@ func TestExitRebuildsPiecesThatCannotBeCopied(t *testing.T) {
 	cluster.addSegments(10, smallSize, 60)
 	cluster.nodes[1].setBehavior(behaviorMissing)
 	cluster.nodes[2].setBehavior(behaviorCorrupt)
-	cluster.setFacts(1, 3, fleet.Exiting)
+	cluster.setFacts(3, fleet.Exiting)
 	cluster.startWorker()
 	cluster.waitUntilRepaired()
 	cluster.checkPieces(60)
@@ -311,7 +311,7 @@ func TestExitRebuildsPiecesThatCannotBeCopied(t *testing.T) {
 func TestExitIsBlockedUntilASpareNodeJoins(t *testing.T) {
 	cluster := startCluster(t, 60, 0)
 	cluster.addSegments(4, 100, 60)
-	cluster.setFacts(1, 1, fleet.Exiting)
+	cluster.setFacts(1, fleet.Exiting)
 	cluster.startWorker()
 	cluster.waitUntil("the exit is blocked", func(sum totals) bool { return sum.remainingExitPieces == 4 && sum.blockedExitPieces == 4 })
 	cluster.addNodes(1)

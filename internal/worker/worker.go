@@ -4,6 +4,8 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"os"
+	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +18,19 @@ import (
 	"github.com/nimbara/nimbara/internal/repair/rebuild"
 )
 
+// runtimeMemoryLimit makes the garbage collector keep the process below 1 GiB.
+const runtimeMemoryLimit = 2 * rebuild.DefaultMemoryLimit
+
 // Run works until ctx is canceled. It waits for the coordinators without a time limit.
 func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) error {
+	return RunWithPool(ctx, settings, piecerpc.PoolConfig{}, logger)
+}
+
+// RunWithPool is Run with a configuration for the connections to the nodes.
+func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecerpc.PoolConfig, logger *slog.Logger) error {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(runtimeMemoryLimit)
+	}
 	coordinators, err := settings.NewRouter()
 	if err != nil {
 		return err
@@ -27,7 +40,7 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 	if err != nil {
 		return err
 	}
-	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	pool := piecerpc.NewPool(poolConfig)
 	defer pool.Close()
 
 	suspects := suspect.NewReporter(coordinators, logger)
