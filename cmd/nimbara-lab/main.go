@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/demo"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
+	"github.com/nimbara/nimbara/internal/lab/fleetbench"
 	"github.com/nimbara/nimbara/internal/lab/load"
 	"github.com/nimbara/nimbara/internal/lab/simulate"
 	"github.com/nimbara/nimbara/internal/lab/storm"
@@ -17,5 +18,6 @@ func main() {
 	root.AddCommand(faultynode.NewCommands()...)
 	root.AddCommand(demo.NewCommand(), load.NewCommand(), storm.NewCommand())
 	root.AddCommand(simulate.NewCommand())
+	root.AddCommand(fleetbench.NewCommand())
 	cli.Execute(root)
 }

@@ -61,7 +61,12 @@ func (cluster *Cluster) ListEnvironment() ([]string, error) {
 
 // Connect returns an operator's connection, which the caller must close.
 func (cluster *Cluster) Connect() (*Clients, error) {
-	clientConfig, err := config.LoadClientFile(cluster.GetClientConfigPath())
+	return NewClients(cluster.GetClientConfigPath())
+}
+
+// NewClients is Connect for any cluster, given an operator's configuration file.
+func NewClients(configPath string) (*Clients, error) {
+	clientConfig, err := config.LoadClientFile(configPath)
 	if err != nil {
 		return nil, err
 	}

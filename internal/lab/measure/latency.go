@@ -41,7 +41,13 @@ func (recorder *Recorder) GetSamples() Samples {
 
 // Select returns the samples that match.
 func (samples Samples) Select(matches func(Sample) bool) Samples {
-	return slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return !matches(sample) })
+	var selected Samples
+	for _, sample := range samples {
+		if matches(sample) {
+			selected = append(selected, sample)
+		}
+	}
+	return selected
 }
 
 // SelectInterval returns the samples scheduled at or after start and before end.
@@ -77,3 +83,13 @@ func (samples Samples) GetWorstQuantileMilliseconds(quantile float64, start, end
 
 // ToMilliseconds converts duration for a report.
 func ToMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
+
+// SelectOperation returns the writes or the reads.
+func (samples Samples) SelectOperation(isWrite bool) Samples {
+	return samples.Select(func(sample Sample) bool { return sample.IsWrite == isWrite })
+}
+
+// CountFailures returns the number of failed requests.
+func (samples Samples) CountFailures() int {
+	return len(samples.Select(func(sample Sample) bool { return sample.HasFailed }))
+}

@@ -11,9 +11,9 @@ import (
 
 // VisitSegments calls visit, never concurrently, for every segment record. visit may
 // retain the view.
-func (bed *Testbed) VisitSegments(ctx context.Context, visit func(record.View)) error {
+func (session *Session) VisitSegments(ctx context.Context, visit func(record.View)) error {
 	var mutex sync.Mutex
-	return verify.NewClusterSource(bed.Router, verify.Scope{})(ctx, func(page []record.View) error {
+	return verify.NewClusterSource(session.Router, verify.Scope{})(ctx, func(page []record.View) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, segment := range page {
@@ -24,8 +24,8 @@ func (bed *Testbed) VisitSegments(ctx context.Context, visit func(record.View)) 
 }
 
 // VerifyPieces reads every listed piece from its node.
-func (bed *Testbed) VerifyPieces(ctx context.Context) (verify.Report, error) {
+func (session *Session) VerifyPieces(ctx context.Context) (verify.Report, error) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	defer pool.Close()
-	return verify.VerifySegments(ctx, verify.Config{Cluster: bed.Fleet, Pool: pool}, verify.NewClusterSource(bed.Router, verify.Scope{}))
+	return verify.VerifySegments(ctx, verify.Config{Cluster: session.Fleet, Pool: pool}, verify.NewClusterSource(session.Router, verify.Scope{}))
 }

@@ -4,16 +4,12 @@ package testbed
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/fleetwatch"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 )
@@ -37,20 +33,11 @@ type Options struct {
 // Testbed is a running cluster with every kind of client.
 type Testbed struct {
 	*devcluster.Cluster
-	*devcluster.Clients
+	*Session
 	Client *client.Client
 	// Gateways has one S3 client per gateway.
 	Gateways []*s3client.Client
-	Fleet    *fleetwatch.Watcher
 	CPU      *measure.CPUMeter
-
-	progress  io.Writer
-	startedAt time.Time
-}
-
-// Logf reports progress.
-func (bed *Testbed) Logf(format string, arguments ...any) {
-	_, _ = fmt.Fprintf(bed.progress, "[%5.1fs] %s\n", time.Since(bed.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // Run starts a cluster, calls use, and then stops the cluster and removes its directory.
@@ -62,7 +49,7 @@ func Run(ctx context.Context, options Options, use func(*Testbed) error) (err er
 	if !options.KeepDirectory {
 		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	}
-	bed := &Testbed{progress: options.Progress, startedAt: time.Now()}
+	bed := &Testbed{Session: newSession(options.Progress)}
 	bed.Logf("Starting %d nodes in %d regions, %d coordinators, %d worker(s) and %d gateway(s) in %s",
 		options.NodeCount, options.RegionCount, options.CoordinatorCount, options.WorkerCount, options.GatewayCount, directory)
 	bed.Cluster, err = devcluster.Up(ctx, devcluster.Options{
@@ -97,15 +84,5 @@ func (bed *Testbed) useClients(ctx context.Context, use func(*Testbed) error) (e
 	if err := bed.Gateways[0].CreateBucket(ctx, Bucket); err != nil {
 		return err
 	}
-
-	watchContext, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	if bed.Fleet, err = fleetwatch.New(watchContext, bed.Router, slog.New(slog.DiscardHandler)); err != nil {
-		return err
-	}
-	watchResult := make(chan error)
-	go func() { watchResult <- bed.Fleet.Run(watchContext) }()
-	err = use(bed)
-	stopWatching()
-	return errors.Join(err, <-watchResult)
+	return bed.watchFleet(ctx, func() error { return use(bed) })
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type Objects struct {
 	size          int
 	contentCipher cipher.Block
 	buffers       sync.Pool
+	// log, if not nil, receives every write before it is sent and once it is acknowledged.
+	log io.Writer
 
 	mutex sync.Mutex
 	keys  []keyState
@@ -50,9 +53,17 @@ type keyState struct {
 
 // NewObjects returns the model of an empty bucket. Its content differs on every call.
 func NewObjects(bucket string, size int) (*Objects, error) {
+	return newObjectsWithKey(bucket, size, newContentKey())
+}
+
+func newContentKey() []byte {
 	key := make([]byte, aes.BlockSize)
 	_, _ = rand.Read(key) // crypto/rand.Read never returns an error.
-	contentCipher, err := aes.NewCipher(key)
+	return key
+}
+
+func newObjectsWithKey(bucket string, size int, contentKey []byte) (*Objects, error) {
+	contentCipher, err := aes.NewCipher(contentKey)
 	objects := &Objects{bucket: bucket, size: size, contentCipher: contentCipher}
 	objects.buffers.New = func() any { return bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead)) }
 	return objects, err
@@ -112,12 +123,19 @@ func (objects *Objects) writeVersion(index int, isDelete bool, write func(versio
 	state.isWriting = true
 	state.startedVersion++
 	version := state.startedVersion
+	event := putEvent
 	if isDelete {
-		state.deleteVersions = append(state.deleteVersions, version)
+		event, state.deleteVersions = deleteEvent, append(state.deleteVersions, version)
 	}
 	objects.mutex.Unlock()
 
-	err := write(version)
+	err := objects.logEvent(event, index, version)
+	if err == nil {
+		err = write(version)
+	}
+	if err == nil {
+		err = objects.logEvent(acknowledgementEvent, index, version)
+	}
 
 	objects.mutex.Lock()
 	defer objects.mutex.Unlock()
