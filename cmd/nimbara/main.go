@@ -7,10 +7,14 @@ import (
 
 	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli/backupadmin"
 	"github.com/nimbara/nimbara/internal/cli/clustercmd"
 	"github.com/nimbara/nimbara/internal/cli/coordinatoradmin"
+	"github.com/nimbara/nimbara/internal/cli/dashboardcmd"
 	"github.com/nimbara/nimbara/internal/cli/devcmd"
+	"github.com/nimbara/nimbara/internal/cli/gcadmin"
 	"github.com/nimbara/nimbara/internal/cli/inspect"
+	"github.com/nimbara/nimbara/internal/cli/ledgeradmin"
 	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/cli/objects"
 	"github.com/nimbara/nimbara/internal/cli/servicecmd"
@@ -22,10 +26,12 @@ func main() {
 	admin.AddCommand(inspect.NewCommands()...)
 	admin.AddCommand(coordinatoradmin.NewCommand())
 	admin.AddCommand(nodeadmin.NewCommand())
+	admin.AddCommand(gcadmin.NewCommand(), ledgeradmin.NewCommand(), backupadmin.NewCommand())
 
 	root := &cobra.Command{Use: "nimbara", Short: "Erasure-coded object storage on untrusted nodes"}
 	root.AddCommand(objects.NewCommands()...)
 	root.AddCommand(servicecmd.NewCommands()...)
 	root.AddCommand(admin, clustercmd.NewCommand(), devcmd.NewCommand())
+	root.AddCommand(dashboardcmd.NewCommand())
 	cli.Execute(root)
 }

@@ -96,6 +96,16 @@ func New(config Config) *Server {
 // GetAuthorizer returns the authorizer for the handlers of customer requests.
 func (server *Server) GetAuthorizer() *Authorizer { return server.authorizer }
 
+// Synchronize returns nil once the local control state has every command that was
+// acknowledged before the call. It works on any coordinator.
+func (server *Server) Synchronize(ctx context.Context) error { return server.replica.synchronize(ctx) }
+
+// ListNodes returns every node with its last heartbeat. It fails unless this coordinator
+// leads the control group.
+func (server *Server) ListNodes(ctx context.Context) (*adminpb.ListNodesResponse, error) {
+	return adminService{Server: server}.ListNodes(ctx, &adminpb.ListNodesRequest{})
+}
+
 // Register adds the services. Their .proto files say which roles may call each.
 func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	controlpb.RegisterBucketsServer(registrar, &bucketService{Server: server})

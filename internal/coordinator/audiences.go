@@ -32,11 +32,15 @@ var audiences = map[string]audience{
 	"nimbara.admin.v1.Admin":                  forRoles(pki.RoleAdmin),
 	"nimbara.audit.v1.AuditAdmin":             forRoles(pki.RoleAdmin),
 	"nimbara.replication.v1.CoordinatorAdmin": forRoles(pki.RoleAdmin),
+	"nimbara.gc.v1.GarbageAdmin":              forRoles(pki.RoleAdmin),
+	"nimbara.ledger.v1.Ledger":                forRoles(pki.RoleAdmin),
+	"nimbara.restore.v1.Reconciliation":       forRoles(pki.RoleAdmin),
 	"nimbara.shard.v1.Inspection":             forRoles(pki.RoleAdmin),
 
 	"nimbara.audit.v1.AuditScrub":        forRoles(pki.RoleCoordinator),
 	"nimbara.audit.v1.AuditShard":        forRoles(pki.RoleCoordinator),
 	"nimbara.control.v1.ControlPeer":     forRoles(pki.RoleCoordinator),
 	"nimbara.replication.v1.Replication": forRoles(pki.RoleCoordinator),
+	"nimbara.gc.v1.FilterBuilder":        forRoles(pki.RoleCoordinator),
 	"nimbara.shard.v1.Shards":            forRoles(pki.RoleCoordinator),
 }

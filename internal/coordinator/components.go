@@ -5,18 +5,23 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/accounting"
 	"github.com/nimbara/nimbara/internal/audit"
 	"github.com/nimbara/nimbara/internal/audit/auditshard"
 	"github.com/nimbara/nimbara/internal/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/audit/suspect"
+	"github.com/nimbara/nimbara/internal/backup"
 	"github.com/nimbara/nimbara/internal/checker"
 	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/controlapi"
 	"github.com/nimbara/nimbara/internal/exit"
+	"github.com/nimbara/nimbara/internal/gc"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/monitoring/coordinatormetrics"
 	"github.com/nimbara/nimbara/internal/objectapi"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/record"
@@ -32,13 +37,15 @@ import (
 type stateMachines struct {
 	control *control.State
 	audits  *auditstate.State
+	ledger  *accounting.State
+	garbage *gc.State
 	// checker is nil until the components exist. Its first scan covers earlier changes.
 	checker atomic.Pointer[checker.Checker]
 }
 
 func newStateMachines() *stateMachines {
 	state := control.NewState()
-	return &stateMachines{control: state, audits: auditstate.Register(state)}
+	return &stateMachines{control: state, audits: auditstate.Register(state), ledger: accounting.Register(state), garbage: gc.Register(state)}
 }
 
 func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.StateMachine {
@@ -54,11 +61,12 @@ func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.St
 
 // dependencies is what the components are built from.
 type dependencies struct {
-	machines  *stateMachines
-	host      *replication.Host
-	peers     *router.Router
-	masterKey [32]byte
-	logger    *slog.Logger
+	machines      *stateMachines
+	host          *replication.Host
+	peers         *router.Router
+	masterKey     [32]byte
+	dataDirectory string
+	logger        *slog.Logger
 }
 
 // registerComponents registers every service, and returns the loops to run.
@@ -89,14 +97,19 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: order.NewKeyring(order.DeriveRootKey(with.masterKey)),
 		SyncFleet: metadata.NewMaintainer(host, state, logger).SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 	})
-	exits := exit.NewMonitor(exit.Config{
-		Groups: host, Fleet: state, Logger: logger,
-		FetchReports: func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
-			return checker.FetchReports(ctx, peers, request)
-		},
+	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
+		return checker.FetchReports(ctx, peers, request)
+	}
+	exits := exit.NewMonitor(exit.Config{Groups: host, Fleet: state, FetchReports: fetchReports, Logger: logger})
+	ledger := accounting.NewService(accounting.Config{Groups: host, State: with.machines.ledger, FetchReports: fetchReports, Logger: logger})
+	collector := gc.NewService(gc.Config{
+		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
+		AllowsCollection: with.machines.audits.AllowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
+		SpoolDirectory: with.dataDirectory, Logger: logger,
 	})
 
 	controlServer.NodeHooks.AllowsDisqualification = auditService.AllowsDisqualification
+	controlServer.NodeHooks.GetFilterGeneration = with.machines.garbage.GetFilterGeneration
 	controlServer.NodeHooks.MarkPiecesLost = auditService.ReportDamagedPieces
 	controlServer.NodeHooks.StatusProviders = append(controlServer.NodeHooks.StatusProviders,
 		func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
@@ -107,15 +120,23 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 			progress, err := exits.GetProgress(ctx, alias)
 			status.Exit.RemainingPieceCount, status.Exit.Blocker = progress.RemainingPieces, progress.BlockingReason
 			return err
+		},
+		func(_ context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
+			with.machines.ledger.FillNodeStatus(alias, status)
+			return nil
 		})
 
+	prometheus.MustRegister(&coordinatormetrics.Collector{
+		GetReplicationStatus: host.GetStatus, Fleet: state, GetShardReport: repairService.GetShardReport,
+		ListNodes: controlServer.ListNodes, GetGarbageStatus: collector.GetStatus,
+	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
-		host, controlServer, objectServer, auditShards, auditService, repairService,
+		host, controlServer, objectServer, auditShards, auditService, repairService, ledger, collector, &backup.Server{Groups: host, Fleet: state},
 	} {
 		component.Register(registrar)
 	}
 	return []func(context.Context) error{
-		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, segmentChecker.Run, repairService.Run, exits.Run,
+		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run,
 	}
 }

@@ -52,7 +52,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
-	loops := registerComponents(grpcServer, dependencies{machines: machines, host: host, peers: peers, masterKey: settings.MasterKey, logger: logger})
+	loops := registerComponents(grpcServer, dependencies{machines: machines, host: host, peers: peers, masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger})
 
 	// The loops outlive ctx, because draining needs replication and the server.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -47,7 +47,7 @@ func (run *verifier) readNode(ctx context.Context, node *fleet.Node, reads []pie
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	for len(reads) > 0 && !state.isUnreachable {
-		count, byteCount := measureBatch(reads)
+		count, byteCount := run.measureBatch(reads)
 		err := run.readBatch(ctx, node, reads[:count], byteCount)
 		if err != nil && ctx.Err() == nil && node.Facts.IsReachable() {
 			time.Sleep(retryDelay)
@@ -66,9 +66,13 @@ func (run *verifier) readNode(ctx context.Context, node *fleet.Node, reads []pie
 }
 
 // measureBatch returns the number of reads in the next call, and their size.
-func measureBatch(reads []pieceRead) (count int, byteCount int64) {
+func (run *verifier) measureBatch(reads []pieceRead) (count int, byteCount int64) {
 	for count < min(len(reads), piecerpc.MaxItems) && byteCount < batchBytes {
-		byteCount += int64(reads[count].segment.GetPieceSize()) + merkle.PathSize
+		size := reads[count].segment.GetPieceSize()
+		if run.config.FirstShareOnly {
+			size = min(size, reads[count].segment.GetShareSize()+merkle.MaxProofSize)
+		}
+		byteCount += int64(size) + merkle.PathSize
 		count++
 	}
 	return count, byteCount
@@ -95,6 +99,9 @@ func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pi
 			Expiry:     expiry,
 			KeyVersion: node.KeyVersion,
 		}
+		if run.config.FirstShareOnly {
+			call.Gets[index].StripeCount = 1
+		}
 		keys.SignOrder(node.ID, &call.Gets[index].Order)
 	}
 	callContext, cancel := context.WithTimeout(ctx, run.config.NodeTimeout)
@@ -104,7 +111,7 @@ func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pi
 	}
 	defer call.Release()
 	for index, read := range reads {
-		*read.outcome = classifyResult(read, call.GetResults[index])
+		*read.outcome = run.classifyResult(read, call.GetResults[index])
 	}
 	return nil
 }
@@ -119,11 +126,15 @@ func (run *verifier) connectNode(ctx context.Context, node piecerpc.Node, facts 
 	return run.config.Pool.Connect(ctx, node)
 }
 
-func classifyResult(read pieceRead, result piecerpc.GetResult) pieceOutcome {
+func (run *verifier) classifyResult(read pieceRead, result piecerpc.GetResult) pieceOutcome {
 	switch result.Status {
 	case piecerpc.StatusOK:
 		geometry := merkle.Geometry{PieceLength: int(read.segment.GetPieceSize()), ShareSize: int(read.segment.GetShareSize())}
-		if merkle.VerifyRange(read.segment.GetRoot(), geometry, read.number, geometry.GetFullRange(), result.Data, result.Proof) != nil {
+		stripes := geometry.GetFullRange()
+		if run.config.FirstShareOnly {
+			stripes.Count = 1
+		}
+		if merkle.VerifyRange(read.segment.GetRoot(), geometry, read.number, stripes, result.Data, result.Proof) != nil {
 			return pieceCorrupt
 		}
 		return pieceVerified

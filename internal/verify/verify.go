@@ -51,6 +51,18 @@ type Config struct {
 	// NodeTimeout limits one call to a node. A node is skipped for the rest of the run
 	// after two consecutive calls fail, or one if the cluster considers it offline.
 	NodeTimeout time.Duration
+	// FirstShareOnly reads one share of each piece, which shows that the node holds it.
+	FirstShareOnly bool
+	// ReportDefects, if set, is called concurrently, once per page, with the segments
+	// that have a listed piece that did not verify. Its error ends the run.
+	ReportDefects func(ctx context.Context, defects []Defects) error
+}
+
+// Defects lists the pieces of one segment that did not verify.
+type Defects struct {
+	Segment record.View
+	// Invalid pieces are missing or corrupt.
+	Invalid, Unread []ids.PieceNumber
 }
 
 // Report is the result of a verification. Every count is of verified pieces: a piece
@@ -157,6 +169,11 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 	if err := nodes.Wait(); err != nil {
 		return err
 	}
+	if reportDefects := run.config.ReportDefects; reportDefects != nil {
+		if err := reportDefects(ctx, listDefects(page, outcomes)); err != nil {
+			return err
+		}
+	}
 	threshold := settings.RepairThreshold.Get(view.Settings)
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
@@ -164,6 +181,25 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 		run.report.addSegment(page[index].GetID(), &outcomes[index], threshold)
 	}
 	return nil
+}
+
+func listDefects(page []record.View, outcomes [][ids.TotalPieces]pieceOutcome) (list []Defects) {
+	for index, segment := range page {
+		defects := Defects{Segment: segment}
+		for number, outcome := range outcomes[index] {
+			switch outcome {
+			case pieceMissing, pieceCorrupt:
+				defects.Invalid = append(defects.Invalid, ids.PieceNumber(number))
+			case pieceUnread:
+				defects.Unread = append(defects.Unread, ids.PieceNumber(number))
+			case slotEmpty, pieceVerified:
+			}
+		}
+		if len(defects.Invalid)+len(defects.Unread) > 0 {
+			list = append(list, defects)
+		}
+	}
+	return list
 }
 
 func (report *Report) addSegment(id ids.SegmentID, outcomes *[ids.TotalPieces]pieceOutcome, threshold int) {

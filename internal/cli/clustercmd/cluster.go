@@ -3,15 +3,20 @@
 package clustercmd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/atomicfile"
 	"github.com/nimbara/nimbara/internal/clustersetup"
+	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/replication"
 )
@@ -23,7 +28,13 @@ var defaultMetricsListen = map[pki.Role]string{
 	pki.RoleGateway:     "127.0.0.1:7112",
 }
 
-const defaultGatewayListen = ":7180"
+// A gateway listens on other interfaces than loopback by default only with HTTPS.
+const (
+	defaultGatewayListen = "127.0.0.1:7180"
+	defaultHTTPSListen   = ":7180"
+)
+
+const metricsListenHelp = "HOST:PORT for /metrics and /ready (default: loopback, port 7110 for a coordinator, 7111 for a worker, 7112 for a gateway)"
 
 // NewCommand returns the "cluster" command.
 func NewCommand() *cobra.Command {
@@ -31,7 +42,7 @@ func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Create a cluster's secrets, configuration files and certificates"}
 	command.PersistentFlags().StringVar(&directory, "dir", "", "directory of the cluster's secrets and bundles")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
-	command.AddCommand(newInitCommand(&directory), newJoinCommand(&directory), newRenewCommand(&directory))
+	command.AddCommand(newInitCommand(&directory), newJoinCommand(&directory), newRenewCommand(&directory), newRestoreCommand(&directory))
 	return command
 }
 
@@ -45,7 +56,8 @@ func newBundle(authority *clustersetup.Authority, role pki.Role, name string) cl
 }
 
 func newInitCommand(directory *string) *cobra.Command {
-	var members map[string]string
+	var assignments []string
+	var metricsListen string
 	var shardCount, replicaCount int
 	command := &cobra.Command{
 		Use:     "init",
@@ -53,6 +65,10 @@ func newInitCommand(directory *string) *cobra.Command {
 		Example: "  nimbara cluster init --dir cluster --coordinator a=host-a:7100 --coordinator b=host-b:7100 --coordinator c=host-c:7100",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			members, err := parseMembers(assignments)
+			if err = errors.Join(err, checkOptionalAddress("--metrics-listen", metricsListen)); err != nil {
+				return err
+			}
 			authority, err := clustersetup.NewAuthority(members, shardCount, replicaCount)
 			if err != nil {
 				return err
@@ -71,17 +87,24 @@ func newInitCommand(directory *string) *cobra.Command {
 			}
 			for _, member := range clustersetup.ListMembers(members) {
 				bundleDirectory := filepath.Join(*directory, member.Name)
-				if err := authority.WriteFounderBundle(bundleDirectory, newBundle(authority, pki.RoleCoordinator, member.Name)); err != nil {
+				bundle := newBundle(authority, pki.RoleCoordinator, member.Name)
+				bundle.MetricsListen = cmp.Or(metricsListen, bundle.MetricsListen)
+				if err := authority.WriteFounderBundle(bundleDirectory, bundle); err != nil {
 					return err
 				}
 				command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
 			}
+			absoluteDirectory, err := filepath.Abs(adminDirectory)
+			if err != nil {
+				return err
+			}
 			command.Printf("For admin commands: export NIMBARA_CONFIG=%s\nKeep an offline copy of %s: no object can be decrypted without it.\n",
-				filepath.Join(adminDirectory, clustersetup.ConfigFileName), filepath.Join(*directory, clustersetup.AuthorityFileName))
+				filepath.Join(absoluteDirectory, clustersetup.ConfigFileName), filepath.Join(*directory, clustersetup.AuthorityFileName))
 			return nil
 		},
 	}
-	command.Flags().StringToStringVar(&members, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5)")
+	command.Flags().StringSliceVar(&assignments, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5)")
+	command.Flags().StringVar(&metricsListen, "metrics-listen", "", metricsListenHelp)
 	command.Flags().IntVar(&shardCount, "shards", replication.DefaultShardCount, "number of metadata shards, fixed for the life of the cluster")
 	command.Flags().IntVar(&replicaCount, "replicas", 0, "voters per group (default: 5, or 3 with fewer than 5 coordinators)")
 	cobra.CheckErr(command.MarkFlagRequired("coordinator"))
@@ -94,36 +117,23 @@ func addIdentityFlags(command *cobra.Command, role *pki.Role, name *string) {
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name")))
 }
 
-func newJoinCommand(directory *string) *cobra.Command {
-	var role pki.Role
-	var name, address string
-	command := &cobra.Command{
-		Use:   "join",
-		Short: "Write the bundle of an additional coordinator, worker, gateway or operator to DIR/NAME",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			authority, err := clustersetup.LoadAuthority(*directory)
-			if err != nil {
-				return err
-			}
-			if role == pki.RoleCoordinator {
-				if err := authority.SetMember(name, address); err != nil {
-					return fmt.Errorf("--address: %w", err)
-				}
-			} else if address != "" {
-				return fmt.Errorf("--address applies only to a coordinator, and --role is %q", role)
-			}
-			bundleDirectory := filepath.Join(*directory, name)
-			if err := authority.WriteBundle(bundleDirectory, newBundle(authority, role, name)); err != nil {
-				return err
-			}
-			command.Printf("Move %s to its host.\n", bundleDirectory)
-			return authority.Save(*directory)
-		},
+func parseMembers(assignments []string) (map[string]string, error) {
+	members := map[string]string{}
+	for _, assignment := range assignments {
+		name, address, found := strings.Cut(assignment, "=")
+		if _, isDuplicate := members[name]; isDuplicate || !found {
+			return nil, fmt.Errorf("--coordinator is %q, expected NAME=HOST:PORT with a unique NAME", assignment)
+		}
+		members[name] = address
 	}
-	addIdentityFlags(command, &role, &name)
-	command.Flags().StringVar(&address, "address", "", "HOST:PORT of a coordinator")
-	return command
+	return members, nil
+}
+
+func checkOptionalAddress(flagName, address string) error {
+	if address == "" {
+		return nil
+	}
+	return config.CheckAddress(flagName, address)
 }
 
 func newRenewCommand(directory *string) *cobra.Command {
@@ -137,6 +147,9 @@ func newRenewCommand(directory *string) *cobra.Command {
 			authority, err := clustersetup.LoadAuthority(*directory)
 			if err != nil {
 				return err
+			}
+			if _, isMember := authority.Members[name]; role == pki.RoleCoordinator && !isMember {
+				return fmt.Errorf("--name is %q, expected one of the coordinators %v", name, slices.Sorted(maps.Keys(authority.Members)))
 			}
 			certificate, err := authority.IssueCertificate(role, name)
 			if err != nil {

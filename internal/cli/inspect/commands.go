@@ -1,5 +1,5 @@
 // Package inspect defines the subcommands of "nimbara admin" that examine stored
-// data: object, verify and at-risk.
+// data: object, verify, at-risk and reconcile.
 package inspect
 
 import (
@@ -26,7 +26,7 @@ const connectTimeout = 30 * time.Second
 
 // NewCommands returns the commands to mount under "admin".
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newObjectCommand(), newVerifyCommand(), newAtRiskCommand()}
+	return []*cobra.Command{newObjectCommand(), newVerifyCommand(), newAtRiskCommand(), newReconcileCommand()}
 }
 
 // cluster is the connection of one command to the cluster of $NIMBARA_CONFIG.

@@ -49,18 +49,23 @@ func (options *verifyOptions) verifyCluster(ctx context.Context, cluster cluster
 			return report, err
 		}
 	}
+	config, stop := cluster.startVerifier(ctx, options.nodeTimeout)
+	defer stop()
+	return verify.VerifySegments(ctx, config, verify.NewClusterSource(cluster.coordinators, scope))
+}
+
+// startVerifier returns the dependencies of a verification, which are valid until stop.
+func (cluster cluster) startVerifier(ctx context.Context, nodeTimeout time.Duration) (config verify.Config, stop func()) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
-	defer pool.Close()
 	// A long run must learn of the nodes that join or move meanwhile.
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher errgroup.Group
 	watcher.Go(func() error { return cluster.fleet.Run(ctx) })
-	defer func() {
+	return verify.Config{Cluster: cluster.fleet, Pool: pool, NodeTimeout: nodeTimeout}, func() {
 		cancel()
 		_ = watcher.Wait() // Run ends only because it was canceled.
-	}()
-	config := verify.Config{Cluster: cluster.fleet, Pool: pool, NodeTimeout: options.nodeTimeout}
-	return verify.VerifySegments(ctx, config, verify.NewClusterSource(cluster.coordinators, scope))
+		pool.Close()
+	}
 }
 
 func formatVerification(report verify.Report) []string {
