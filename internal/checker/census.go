@@ -37,13 +37,13 @@ type census struct {
 	policy   ranking.Policy
 	queue    *queue.Queue
 	nodes    *nodeCounter
-	accounts accountCounter
+	accounts *accountCounter
 }
 
 func newCensus(scan Scan, repairQueue *queue.Queue) *census {
 	return &census{
 		summary: Summary{Scan: scan}, policy: ranking.NewPolicy(scan.Fleet), queue: repairQueue,
-		nodes: newNodeCounter(scan.Fleet.Nodes), accounts: accountCounter{},
+		nodes: newNodeCounter(scan.Fleet.Nodes), accounts: newAccountCounter(),
 	}
 }
 

@@ -107,23 +107,49 @@ const accountsPerPage = 1024
 
 type accountPage [accountsPerPage]struct{ segmentCount, plaintextBytes uint64 }
 
-// accountCounter is a sparse array. Account IDs are consecutive, so the map stays small.
-type accountCounter map[ids.AccountID]*accountPage
-
-func (counter accountCounter) countSegment(account ids.AccountID, plaintextSize uint32) {
-	page := counter[account/accountsPerPage]
-	if page == nil {
-		page = new(accountPage)
-		counter[account/accountsPerPage] = page
-	}
-	totals := &page[account%accountsPerPage]
-	totals.segmentCount++
-	totals.plaintextBytes += uint64(plaintextSize)
+type accountRow struct {
+	account       ids.AccountID
+	plaintextSize uint32
 }
 
-func (counter accountCounter) listUsage() (usage []AccountUsage) {
-	for _, pageIndex := range slices.Sorted(maps.Keys(counter)) {
-		for offset, totals := range counter[pageIndex] {
+// accountCounter sums rows by account.
+type accountCounter struct {
+	// pages is a sparse array. Account IDs are consecutive, so the map stays small.
+	pages map[ids.AccountID]*accountPage
+	// unflushed rows are added in one loop, in which their cache misses overlap.
+	unflushed []accountRow
+}
+
+func newAccountCounter() *accountCounter {
+	const rowsPerAccountFlush = 1024
+	return &accountCounter{pages: map[ids.AccountID]*accountPage{}, unflushed: make([]accountRow, 0, rowsPerAccountFlush)}
+}
+
+func (counter *accountCounter) countSegment(account ids.AccountID, plaintextSize uint32) {
+	counter.unflushed = append(counter.unflushed, accountRow{account, plaintextSize})
+	if len(counter.unflushed) == cap(counter.unflushed) {
+		counter.flushRows()
+	}
+}
+
+func (counter *accountCounter) flushRows() {
+	for _, row := range counter.unflushed {
+		page := counter.pages[row.account/accountsPerPage]
+		if page == nil {
+			page = new(accountPage)
+			counter.pages[row.account/accountsPerPage] = page
+		}
+		totals := &page[row.account%accountsPerPage]
+		totals.segmentCount++
+		totals.plaintextBytes += uint64(row.plaintextSize)
+	}
+	counter.unflushed = counter.unflushed[:0]
+}
+
+func (counter *accountCounter) listUsage() (usage []AccountUsage) {
+	counter.flushRows()
+	for _, pageIndex := range slices.Sorted(maps.Keys(counter.pages)) {
+		for offset, totals := range counter.pages[pageIndex] {
 			if totals.segmentCount > 0 {
 				usage = append(usage, AccountUsage{
 					Account: pageIndex*accountsPerPage + ids.AccountID(offset), SegmentCount: totals.segmentCount, PlaintextBytes: totals.plaintextBytes,

@@ -1,0 +1,47 @@
+# The cluster-wide bandwidth cap
+
+## Problem
+
+Repair must stay below `repair.bandwidth_limit` in every 10 s window, over any number of workers and
+across a change of leader, and still finish within 1.15 times minimum bytes / limit.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Give each worker or shard a fixed share | An idle or dead holder wastes its share, and nothing orders work across shards |
+| Charge a batch when it is leased | A batch runs as a burst, hedges and retries are unknown then, and one 64 MiB segment is 130 MB |
+| Lease a stock of bytes that a worker spends over time | What expires unspent is lost, and what is hoarded becomes a burst |
+| Lease the exact bytes of calls that already wait | Chosen |
+
+A worker asks for at most 50 ms of the limit at a time, and must start those calls within 250 ms on
+its own monotonic clock. The control leader spaces the leases with a token bucket at 95% of the
+limit, and confirms its leadership with a quorum after each. A new leader waits 400 ms.
+
+The bucket alone admits 0.95 x (10 + 0.25 + 0.1) s of the limit plus one lease in a window, which
+is 98.8%. That bound fails when one piece exceeds 50 ms of the limit. I first planned to pace inside
+a piece, but a paused message would block the other large messages of its connection. So the leader
+also keeps a sliding window of its leases, and refuses one that would exceed it. A new leader does
+not inherit that window; docs/repair.md states the resulting limit.
+
+Order is separate from bytes. Under a limit a batch is 250 ms of it, and a worker takes another only
+when less than one batch waits for leases, so little work is leased ahead of more urgent work.
+
+Only piece bytes are counted. Merkle paths and orders add about a quarter to a 1 KiB piece; counting
+them would make a ratio of 1.15 to the piece bytes impossible.
+
+## Measurement
+
+A development cluster with 210 nodes and one worker on a shared machine, 9,912 segments of 29 KiB,
+limit 30 MB/s. The peak is from the byte counters of `admin status`, sampled several times a second;
+it is not an independent count at the nodes. Each row is a single run.
+
+| Run | Load average | Time | Time / (minimum bytes / limit) | Peak 10 s / limit |
+|---|---|---|---|---|
+| Undisturbed | 140 | 28.6 s | 1.056 | 0.961 |
+| Control leader killed after 6 s | 64 | 28.2 s | 1.137 | 0.959 |
+
+In the second run the counters ended 1% below the minimum bytes. That coordinator also led shards,
+and a new shard leader does not count the bytes that a lease had reported before it took over.
