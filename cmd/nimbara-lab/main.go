@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/demo"
+	"github.com/nimbara/nimbara/internal/lab/faults"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
 	"github.com/nimbara/nimbara/internal/lab/fleetbench"
 	"github.com/nimbara/nimbara/internal/lab/load"
@@ -19,5 +20,6 @@ func main() {
 	root.AddCommand(demo.NewCommand(), load.NewCommand(), storm.NewCommand())
 	root.AddCommand(simulate.NewCommand())
 	root.AddCommand(fleetbench.NewCommand())
+	root.AddCommand(faults.NewCommand())
 	cli.Execute(root)
 }

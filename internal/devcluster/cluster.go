@@ -32,10 +32,11 @@ type Cluster struct {
 	// Directory is absolute.
 	Directory string
 
-	state           state
-	binaryDirectory string
-	isDetached      bool
-	portLock        *os.File
+	state                state
+	binaryDirectory      string
+	isDetached           bool
+	getCustomCommandLine func(Process) []string
+	portLock             *os.File
 }
 
 // state is the content of cluster.json, which is written last during creation.
@@ -52,6 +53,9 @@ type Launch struct {
 	BinaryDirectory string
 	// Detach lets the processes outlive the calling process.
 	Detach bool
+	// GetCommandLine, if set, replaces the command line of every process. Its first
+	// word is a program in BinaryDirectory, and it runs in the cluster's directory.
+	GetCommandLine func(Process) []string
 }
 
 // Open returns a handle on the existing cluster in directory.
@@ -89,7 +93,10 @@ func newHandle(directory string, launch Launch) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Cluster{Directory: directory, binaryDirectory: launch.BinaryDirectory, isDetached: launch.Detach, portLock: portLock}, nil
+	return &Cluster{
+		Directory: directory, binaryDirectory: launch.BinaryDirectory, isDetached: launch.Detach,
+		getCustomCommandLine: launch.GetCommandLine, portLock: portLock,
+	}, nil
 }
 
 // Close releases the handle. It does not stop the processes.
@@ -160,6 +167,11 @@ func (cluster *Cluster) Pause(names ...string) error {
 // Resume sends SIGCONT to the named processes.
 func (cluster *Cluster) Resume(names ...string) error {
 	return cluster.updateProcesses(names, cluster.newSignalStep(syscall.SIGCONT))
+}
+
+// Signal sends signal to those of the named processes that are running.
+func (cluster *Cluster) Signal(signal syscall.Signal, names ...string) error {
+	return cluster.updateProcesses(names, cluster.newSignalStep(signal))
 }
 
 // Down kills every process and keeps the data. Every process recovers from SIGKILL.

@@ -83,6 +83,9 @@ func (cluster *Cluster) IsRunning(name string) (bool, error) {
 }
 
 func (cluster *Cluster) getCommandLine(process *Process) []string {
+	if cluster.getCustomCommandLine != nil {
+		return cluster.getCustomCommandLine(*process)
+	}
 	if process.Role == RoleNode {
 		return []string{"nimbara-node", "run", "--data-dir", process.DataDirectory}
 	}

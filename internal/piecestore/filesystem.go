@@ -16,7 +16,7 @@ import (
 type directory interface {
 	// OpenFile opens name for reading and writing. If create is set, the file is
 	// created or emptied.
-	OpenFile(name string, create bool) (file, error)
+	OpenFile(name string, create bool) (File, error)
 	Remove(name string) error
 	// ListFiles returns the size of each file by name.
 	ListFiles() (map[string]int64, error)
@@ -27,7 +27,8 @@ type directory interface {
 	Close() error
 }
 
-type file interface {
+// File is an open log or derived file of a Store.
+type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
@@ -83,7 +84,7 @@ func IsLocked(path string) (bool, error) {
 	return false, err
 }
 
-func (d *osDirectory) OpenFile(name string, create bool) (file, error) {
+func (d *osDirectory) OpenFile(name string, create bool) (File, error) {
 	flags := os.O_RDWR
 	if create {
 		flags |= os.O_CREATE | os.O_TRUNC
@@ -127,5 +128,19 @@ func (d *osDirectory) GetAvailableBytes() (int64, error) {
 func (d *osDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
 func (d *osDirectory) Sync() error              { return d.handle.Sync() }
 func (d *osDirectory) Close() error             { return d.handle.Close() }
+
+// wrappedDirectory applies Options.WrapFile to every file that it opens.
+type wrappedDirectory struct {
+	directory
+	wrapFile func(name string, opened File) File
+}
+
+func (d wrappedDirectory) OpenFile(name string, create bool) (File, error) {
+	opened, err := d.directory.OpenFile(name, create)
+	if err != nil {
+		return nil, err
+	}
+	return d.wrapFile(name, opened), nil
+}
 
 type osFile struct{ *os.File }

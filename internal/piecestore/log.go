@@ -33,7 +33,7 @@ type logFile struct {
 	indexFileSize int64 // 0 if the log has no valid index file.
 
 	// These fields are guarded by fileCache.mutex.
-	handle    file
+	handle    File
 	userCount int
 	removed   bool
 }
@@ -60,7 +60,7 @@ type fileCache struct {
 
 // acquireFile returns the log's file, which stays open until releaseFile. Unless
 // mayBlock is set it returns ErrWouldBlock for a log that is not open.
-func (cache *fileCache) acquireFile(log *logFile, mayBlock bool) (file, error) {
+func (cache *fileCache) acquireFile(log *logFile, mayBlock bool) (File, error) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if log.handle == nil {

@@ -93,7 +93,7 @@ func (d *memoryDirectory) getUsedBytes() (size int64) {
 	return size
 }
 
-func (d *memoryDirectory) OpenFile(name string, create bool) (opened file, err error) {
+func (d *memoryDirectory) OpenFile(name string, create bool) (opened File, err error) {
 	err = d.runOperation("open", func() error {
 		if create {
 			d.files[name] = &memoryFile{directory: d}

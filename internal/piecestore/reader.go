@@ -20,7 +20,7 @@ type Reader struct {
 	header header
 	files  *fileCache
 	log    *logFile
-	handle file
+	handle File
 	offset int64
 	// prefix holds the first bytes of the record.
 	prefix []byte

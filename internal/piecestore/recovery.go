@@ -105,7 +105,7 @@ func (store *Store) recoverLog(log *logFile, fileSizes map[string]int64) error {
 
 // scanLog adds the records of log to the index, and sets log.size to the end of the
 // last intact one. It skips damaged regions, since intact records may follow them.
-func (store *Store) scanLog(log *logFile, handle file) error {
+func (store *Store) scanLog(log *logFile, handle File) error {
 	input := bufio.NewReaderSize(io.NewSectionReader(pageSkippingReader{handle, log}, 0, log.fileSize), scanBufferSize)
 	// damaged holds the records with a wrong body checksum since the last intact one.
 	var damaged []entry
@@ -172,7 +172,7 @@ func readBodyChecksum(input *bufio.Reader, bodySize int) (checksum uint32, err e
 // pageSkippingReader reads unreadable pages as zeros, so that a bad sector costs
 // the records on it and does not prevent the start.
 type pageSkippingReader struct {
-	handle file
+	handle File
 	log    *logFile
 }
 

@@ -45,6 +45,8 @@ type Options struct {
 	// Allocation is the number of bytes that the store's files may occupy.
 	Allocation int64
 	Logger     *slog.Logger
+	// WrapFile, if set, decorates every file that the store opens.
+	WrapFile func(name string, opened File) File
 }
 
 // shardState holds the pieces of one metadata shard.
@@ -118,6 +120,9 @@ func Open(path string, options Options) (*Store, error) {
 }
 
 func openDirectory(root directory, options Options) (*Store, error) {
+	if options.WrapFile != nil {
+		root = wrappedDirectory{directory: root, wrapFile: options.WrapFile}
+	}
 	store := &Store{
 		directory:         root,
 		files:             fileCache{directory: root},

@@ -32,7 +32,7 @@ var (
 type logWriter struct {
 	// log and handle are nil if the next append must start a new log.
 	log    *logFile
-	handle file
+	handle File
 }
 
 func (store *Store) attachWriter(log *logFile) error {
@@ -125,7 +125,7 @@ func (store *Store) abortAppend() {
 }
 
 // writeRecords writes records at the end of log and sets their locations.
-func writeRecords(handle file, log *logFile, records []*pendingRecord) error {
+func writeRecords(handle File, log *logFile, records []*pendingRecord) error {
 	storage := writeBuffers.Get().(*[writeBufferSize]byte)
 	defer writeBuffers.Put(storage)
 	buffer, offset := storage[:0], log.size

@@ -30,6 +30,8 @@ type Options struct {
 	ScrubInterval time.Duration
 	// WrapHandler, if set, decorates the handler of piece requests.
 	WrapHandler func(piecerpc.Handler) piecerpc.Handler
+	// WrapFile, if set, decorates every file of the piece store.
+	WrapFile func(name string, opened piecestore.File) piecestore.File
 	// TuneRuntime lets the node set the Go runtime's parameters. It suits only a
 	// process that runs nothing else.
 	TuneRuntime bool
@@ -65,7 +67,7 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 	if n.member, err = loadMember(dataDirectory); err != nil {
 		return err
 	}
-	if n.store, err = OpenStore(dataDirectory, n.logger); err != nil {
+	if n.store, err = openStore(dataDirectory, piecestore.Options{Logger: n.logger, WrapFile: options.WrapFile}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
@@ -81,15 +83,19 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 
 // OpenStore opens the piece store of the node in dataDirectory, which must be stopped.
 func OpenStore(dataDirectory string, logger *slog.Logger) (*piecestore.Store, error) {
+	return openStore(dataDirectory, piecestore.Options{Logger: logger})
+}
+
+// openStore takes options.Allocation from the node's configuration.
+func openStore(dataDirectory string, options piecestore.Options) (*piecestore.Store, error) {
 	config, err := LoadConfig(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	allocation, err := config.parseAllocation()
-	if err != nil {
+	if options.Allocation, err = config.parseAllocation(); err != nil {
 		return nil, err
 	}
-	return piecestore.Open(GetPieceDirectory(dataDirectory), piecestore.Options{Allocation: allocation, Logger: logger})
+	return piecestore.Open(GetPieceDirectory(dataDirectory), options)
 }
 
 func (n *node) serveRequests(ctx context.Context) error {

@@ -1,0 +1,62 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/storagenode"
+)
+
+const (
+	// stopDelay lets the threads of a process finish their system calls after SIGSTOP.
+	stopDelay   = 50 * time.Millisecond
+	copyTimeout = 30 * time.Second
+)
+
+// getDiskPath returns the directory that a disk fault affects. A node keeps its
+// identity, because it does not start without one.
+func (r *run) getDiskPath(name string) string {
+	process := r.environment.processes[name]
+	if process.Role == devcluster.RoleNode {
+		return storagenode.GetPieceDirectory(process.DataDirectory)
+	}
+	return process.DataDirectory
+}
+
+func (r *run) getDiskCopyPath(name string) string {
+	return filepath.Join(r.environment.directory, name+".disk")
+}
+
+func (r *run) wipeDisks(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(r.getDiskPath(name)), os.Mkdir(r.getDiskPath(name), 0o700))
+	}
+	return err
+}
+
+// saveDisks copies the disks of running processes, as a snapshot of a virtual machine would.
+func (r *run) saveDisks(names ...string) error {
+	err := r.Pause(names...)
+	time.Sleep(stopDelay)
+	ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
+	defer cancel()
+	for _, name := range names {
+		// A copy fails if a file is removed meanwhile.
+		err = errors.Join(err, poll.WaitUntil(ctx, stopDelay, func() error {
+			return errors.Join(os.RemoveAll(r.getDiskCopyPath(name)), os.CopyFS(r.getDiskCopyPath(name), os.DirFS(r.getDiskPath(name))))
+		}))
+	}
+	return errors.Join(err, r.Resume(names...))
+}
+
+func (r *run) restoreDisks(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(r.getDiskPath(name)), os.Rename(r.getDiskCopyPath(name), r.getDiskPath(name)))
+	}
+	return err
+}

@@ -1,0 +1,150 @@
+package faults
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/verify"
+	"github.com/nimbara/nimbara/proto/repairpb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	observationInterval = 200 * time.Millisecond
+	observationTimeout  = 3 * time.Second
+)
+
+// shardScan is a linearizable read of a shard's records, between two readings of the fleet.
+type shardScan struct {
+	// fleetEpoch had been applied by the shard before the read.
+	fleetEpoch fleet.Epoch
+	// nodesAfter has every fact that the shard had applied at the read.
+	nodesBefore, nodesAfter *fleet.Table
+	segments                map[ids.SegmentID]*record.Segment
+}
+
+// shardObserver checks each change between consecutive scans of one shard.
+type shardObserver struct {
+	report *report
+	// isDamaged has the nodes that may lack pieces.
+	isDamaged map[ids.NodeAlias]bool
+	previous  shardScan
+	// sizes has the plaintext size of every segment that any scan listed.
+	sizes map[ids.SegmentID]int
+}
+
+func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan, err error) {
+	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
+	defer cancel()
+	shardReport, err := router.Call(ctx, r.Router, shard.Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (*repairpb.ShardReport, error) {
+		return repairpb.NewReportServiceClient(connection).GetShardReport(ctx, &repairpb.GetShardReportRequest{Shard: uint32(shard)})
+	})
+	if err != nil {
+		return scan, err
+	}
+	view, _ := r.Fleet.GetView()
+	scan = shardScan{fleetEpoch: fleet.Epoch(shardReport.GetFleetEpoch()), nodesBefore: view.Nodes, segments: map[ids.SegmentID]*record.Segment{}}
+	for request, isFirst := (&shardpb.ScanSegmentsRequest{Shard: uint32(shard), SampleFraction: 1}), true; isFirst || len(request.Cursor) > 0; isFirst = false {
+		response, err := verify.CallInspection(ctx, r.Router, shard.Group(), shardpb.InspectionClient.ScanSegments, request)
+		if err != nil {
+			return scan, err
+		}
+		page, err := verify.ParseRecords(response.GetSegments())
+		if err != nil {
+			return scan, err
+		}
+		for _, segment := range page {
+			scan.segments[segment.GetID()] = segment.ToSegment()
+		}
+		request.Cursor = response.GetNextCursor()
+	}
+	err = r.Fleet.Refresh(ctx)
+	view, _ = r.Fleet.GetView()
+	scan.nodesAfter = view.Nodes
+	return scan, err
+}
+
+// observeShard skips the scans that a fault makes fail.
+func (r *run) observeShard(ctx context.Context, shard ids.ShardID) {
+	for sleepFor(ctx, observationInterval) == nil {
+		if scan, err := r.scanShard(ctx, shard); err == nil {
+			r.shards[shard].checkScan(scan)
+		}
+	}
+}
+
+func (observer *shardObserver) checkScan(scan shardScan) {
+	for id := range observer.previous.segments {
+		if scan.segments[id] == nil {
+			observer.report.countCases(CheckNoRevival, 1)
+		}
+	}
+	for id, segment := range scan.segments {
+		before := observer.previous.segments[id]
+		if _, wasListed := observer.sizes[id]; wasListed && before == nil {
+			observer.report.expect(CheckNoRevival, false, "segment %s (size %d) is listed again after a scan without it", id, segment.PlaintextSize)
+		}
+		observer.sizes[id] = int(segment.PlaintextSize)
+		if before == nil {
+			before = &record.Segment{}
+		}
+		for number, slot := range segment.Slots {
+			if previous := before.Slots[number]; slot != previous {
+				observer.checkSlotChange(scan, ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}, previous, slot)
+			}
+		}
+	}
+	observer.checkExits(scan)
+	observer.previous = scan
+}
+
+// getConstantFacts returns the node's facts if the shard saw no others between the scans.
+func (observer *shardObserver) getConstantFacts(scan shardScan, alias ids.NodeAlias) (facts fleet.Facts, isConstant bool) {
+	node := scan.nodesAfter.GetNode(alias)
+	if node == nil {
+		return 0, false
+	}
+	return node.Facts, node.ChangedAt <= observer.previous.fleetEpoch
+}
+
+func (observer *shardObserver) checkSlotChange(scan shardScan, piece ids.PieceID, before, after record.Slot) {
+	report := observer.report
+	if after.Lost && !observer.isDamaged[after.Alias] {
+		report.expect(CheckGoodPieceKept, false, "piece %s on the honest node with alias %d is marked lost", piece, after.Alias)
+	}
+	if before.Alias == after.Alias && before.Generation == after.Generation {
+		return
+	}
+	if facts, isConstant := observer.getConstantFacts(scan, after.Alias); isConstant {
+		report.expect(CheckFence, facts.IsEligible(), "piece %s was placed on alias %d, which the shard knew to be %s", piece, after.Alias, facts.Summarize())
+	}
+	if before.IsEmpty() {
+		return
+	}
+	facts, isConstant := observer.getConstantFacts(scan, before.Alias)
+	wasGood := isConstant && facts.IsHealthy() && !before.Lost && !observer.isDamaged[before.Alias]
+	report.expect(CheckGoodPieceKept, !wasGood && !after.IsEmpty() && after.Generation > before.Generation,
+		"the slot of piece %s changed from %+v to %+v; its holder was healthy throughout: %t", piece, before, after, wasGood)
+}
+
+// checkExits needs no check of the replacements, because a slot is never emptied.
+func (observer *shardObserver) checkExits(scan shardScan) {
+	for node := range scan.nodesBefore.AllNodes() {
+		if !node.Facts.HasAny(fleet.Exited) {
+			continue
+		}
+		slotCount := 0
+		for _, segment := range scan.segments {
+			if _, found := segment.FindSlot(node.Alias); found {
+				slotCount++
+			}
+		}
+		observer.report.expect(CheckExit, slotCount == 0, "the exited node with alias %d holds %d slots", node.Alias, slotCount)
+	}
+}

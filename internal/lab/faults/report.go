@@ -1,0 +1,141 @@
+package faults
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
+)
+
+// Check names a property. docs/fault-testing.md describes each.
+type Check string
+
+// The checks.
+const (
+	CheckLinearizable  Check = "linearizable"
+	CheckExactBytes    Check = "exact_bytes"
+	CheckDurableAtAck  Check = "durable_at_ack"
+	CheckSyncedReceipt Check = "synced_receipt"
+	CheckNoRevival     Check = "no_revival"
+	CheckGoodPieceKept Check = "good_piece_kept"
+	CheckPiecesPresent Check = "pieces_present"
+	CheckFence         Check = "fence"
+	CheckExit          Check = "exit_after_replacement"
+	CheckDebtKept      Check = "debt_kept"
+	CheckHonestNode    Check = "honest_node"
+	CheckCheaterCaught Check = "cheater_caught"
+	CheckRepairCap     Check = "repair_cap"
+	CheckRepairOrder   Check = "repair_order"
+	CheckLiveness      Check = "liveness"
+	CheckNoCrash       Check = "no_crash"
+)
+
+var allChecks = []Check{
+	CheckLinearizable, CheckExactBytes, CheckDurableAtAck, CheckSyncedReceipt, CheckNoRevival, CheckGoodPieceKept, CheckPiecesPresent, CheckFence,
+	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
+}
+
+// maxExamples bounds the messages that are kept for one check.
+const maxExamples = 5
+
+// Violation summarizes the failures of one check.
+type Violation struct {
+	Count    int      `json:"count"`
+	Examples []string `json:"examples"`
+}
+
+// Result describes one run.
+type Result struct {
+	Seed             uint64              `json:"seed"`
+	CoordinatorCount int                 `json:"coordinators"`
+	Seconds          float64             `json:"seconds"`
+	Violations       map[Check]Violation `json:"violations"`
+	// Checked counts the cases that each check examined.
+	Checked map[Check]int `json:"checked"`
+	// Faults is keyed by ROLE/KIND, and Operations by method.
+	Faults           map[string]int `json:"faults"`
+	Operations       map[string]int `json:"operations"`
+	FailedOperations int            `json:"failed_operations"`
+	// MinDurablePieces is the fewest synced pieces of a segment at its acknowledgement.
+	MinDurablePieces int `json:"min_durable_pieces"`
+	// PeakRepairRate is the highest rate over the cap's window, as a fraction of the cap.
+	PeakRepairRate   float64 `json:"peak_repair_rate"`
+	SegmentsRepaired uint64  `json:"segments_repaired"`
+	PiecesTrashed    int     `json:"pieces_trashed"`
+	PiecesPurged     int     `json:"pieces_purged"`
+	// HealSeconds is the time from the end of the last fault to full health.
+	HealSeconds float64 `json:"heal_seconds"`
+	// Directory has the logs, the schedule and the history, if they were kept.
+	Directory string `json:"directory,omitempty"`
+}
+
+// GetError returns an error that names the seed if any check failed.
+func (result Result) GetError() error {
+	if len(result.Violations) == 0 {
+		return nil
+	}
+	text := ""
+	for _, check := range slices.Sorted(maps.Keys(result.Violations)) {
+		text += fmt.Sprintf("\n  %s (%d): %s", check, result.Violations[check].Count, result.Violations[check].Examples[0])
+	}
+	return fmt.Errorf("seed %d has violations; its logs and history are in %s:%s", result.Seed, result.Directory, text)
+}
+
+// report collects a Result. Its methods are safe for concurrent use.
+type report struct {
+	mutex sync.Mutex
+	Result
+	logf func(format string, arguments ...any)
+}
+
+func newReport(logf func(string, ...any)) *report {
+	collected := &report{logf: logf, Result: Result{
+		Violations: map[Check]Violation{}, Checked: map[Check]int{}, Faults: map[string]int{}, Operations: map[string]int{},
+	}}
+	for _, check := range allChecks {
+		collected.Checked[check] = 0
+	}
+	return collected
+}
+
+// expect counts one case of check, and records a violation unless holds.
+func (r *report) expect(check Check, holds bool, format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.Checked[check]++
+	if holds {
+		return
+	}
+	violation := r.Violations[check]
+	if violation.Count++; violation.Count <= maxExamples {
+		message := fmt.Sprintf(format, arguments...)
+		violation.Examples = append(violation.Examples, message)
+		r.logf("VIOLATION of %s: %s", check, message)
+	}
+	r.Violations[check] = violation
+}
+
+// countCases adds cases that check examined in bulk.
+func (r *report) countCases(check Check, caseCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.Checked[check] += caseCount
+}
+
+func (r *report) countFault(fault schedule.Fault) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.Faults[string(fault.Role)+"/"+string(fault.Kind)]++
+}
+
+func (r *report) countOperation(method string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err != nil {
+		r.FailedOperations++
+	} else {
+		r.Operations[method]++
+	}
+}

@@ -1,0 +1,296 @@
+// Package faults checks the promises of the system on real processes: it runs clients
+// under a seeded fault schedule, records what happens, and checks the record.
+// docs/fault-testing.md describes the faults and the checks.
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/lab/faults/history"
+	"github.com/nimbara/nimbara/internal/lab/faults/host"
+	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
+	"github.com/nimbara/nimbara/internal/lab/faults/trace"
+	"github.com/nimbara/nimbara/internal/lab/faults/wallclock"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+const (
+	// repairCap is in bytes per second. The preload alone is 11 s of work at this rate.
+	repairCap = 1_000_000
+	// calmDuration precedes the first fault. The order of repair is checked in it,
+	// because a shard without a leader rightly does not hold back the others.
+	calmDuration = 6 * time.Second
+	// queueDelay lets every shard scan the preload and report its queue.
+	queueDelay           = 2 * time.Second
+	pollInterval         = 500 * time.Millisecond
+	linearizationTimeout = time.Minute
+)
+
+// clusterSettings compress every cycle of the system into one run.
+var clusterSettings = map[string]string{
+	"repair.paused":          "true",
+	"repair.bandwidth_limit": strconv.Itoa(repairCap),
+	// An outage of a dozen nodes causes repair.
+	"repair.threshold": "70",
+	// Only repair that is not urgent is distinguishable at the nodes, by its priority.
+	"repair.urgent_threshold":  strconv.Itoa(ids.MinimumCommitPieces),
+	"node.offline_timeout":     "3s",
+	"audit.challenges_per_day": "86400",
+	"audit.timeout":            "2s",
+	"upload.commit_timeout":    "12s",
+	"gc.interval":              "4s",
+	"gc.trash_retention":       "2s",
+}
+
+// Options configures Run.
+type Options struct {
+	// A CoordinatorCount of 0 selects 3 for an even seed and 5 for an odd one.
+	testbed.Options
+	Seed uint64
+	// Duration is the time in which faults begin.
+	Duration    time.Duration
+	HealTimeout time.Duration
+	// Kinds restricts the faults unless it is empty.
+	Kinds []schedule.Kind
+}
+
+// NewOptions returns the defaults.
+func NewOptions() Options {
+	return Options{
+		Options: testbed.Options{Shape: devcluster.Shape{NodeCount: schedule.MinNodeCount, RegionCount: 7, WorkerCount: 2, GatewayCount: 2, ShardCount: 4}},
+		Seed:    1, Duration: 35 * time.Second, HealTimeout: 2 * time.Minute,
+	}
+}
+
+func (options Options) validate() error {
+	if options.NodeCount < schedule.MinNodeCount || options.CoordinatorCount < 3 || min(options.WorkerCount, options.GatewayCount) < 1 {
+		return fmt.Errorf("%d nodes, %d coordinators, %d workers and %d gateways: expected at least %d, 3, 1 and 1",
+			options.NodeCount, options.CoordinatorCount, options.WorkerCount, options.GatewayCount, schedule.MinNodeCount)
+	}
+	if options.Duration <= 0 || options.Duration > maxDuration || options.HealTimeout <= 0 {
+		return fmt.Errorf("duration is %s and heal timeout %s, expected positive values and a duration of at most %s", options.Duration, options.HealTimeout, maxDuration)
+	}
+	for _, kind := range options.Kinds {
+		if !slices.Contains(schedule.ListKinds(), kind) {
+			return fmt.Errorf("fault kind is %q, expected one of %v", kind, schedule.ListKinds())
+		}
+	}
+	return nil
+}
+
+// maxDuration keeps the write count below the distance between two size classes.
+const maxDuration = 20 * time.Minute
+
+// run is the state of one seed.
+type run struct {
+	*testbed.Testbed
+	options     Options
+	schedule    schedule.Schedule
+	environment *environment
+	report      *report
+	history     history.Recorder
+	gateways    []store
+	nodes       map[ids.NodeAlias]devcluster.Process
+	// isDamaged has the cheaters and the nodes that lose their disk at any time in the run.
+	isDamaged map[ids.NodeAlias]bool
+	shards    []*shardObserver
+	audits    *auditObserver
+	// preloadedHealth is keyed by segment size.
+	preloadedHealth map[int]int
+	// faultsStartedAt and capRemovedAt are trace.GetTime values.
+	faultsStartedAt, capRemovedAt time.Duration
+
+	// mutex guards the remaining fields.
+	mutex            sync.Mutex
+	writeCount       int
+	acknowledgements []acknowledgement
+	releases         []release
+}
+
+// Run runs one seed. The error reports a failure of the harness; violations are in the
+// result. Either keeps the directory of the run.
+func Run(ctx context.Context, options Options) (Result, error) {
+	if options.CoordinatorCount == 0 {
+		options.CoordinatorCount = 3 + 2*int(options.Seed%2)
+	}
+	options.ReplicaCount = options.CoordinatorCount
+	if err := options.validate(); err != nil {
+		return Result{}, err
+	}
+	if err := wallclock.CheckSupport(); err != nil && len(options.Kinds) == 0 {
+		_, _ = fmt.Fprintf(options.Progress, "Omitting clock jumps: %v\n", err)
+		options.Kinds = slices.DeleteFunc(schedule.ListKinds(), func(kind schedule.Kind) bool { return kind == schedule.KindClockJump })
+	}
+	directory, err := os.MkdirTemp(options.ParentDirectory, fmt.Sprintf("nimbara-faults-%d-", options.Seed))
+	if err == nil {
+		directory, err = filepath.Abs(directory)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	r := &run{
+		options: options, preloadedHealth: map[int]int{},
+		schedule:    schedule.Generate(schedule.Options{Seed: options.Seed, Duration: options.Duration, Shape: options.Shape, Kinds: options.Kinds}),
+		environment: &environment{directory: filepath.Join(directory, "hosts"), conditions: map[string]host.Conditions{}, holdCounts: map[flow]int{}},
+	}
+	r.report = newReport(func(format string, arguments ...any) { r.Logf(format, arguments...) })
+	startedAt := time.Now()
+	err = r.runInDirectory(ctx, directory)
+	result := r.report.Result
+	result.Seed, result.CoordinatorCount, result.Seconds = options.Seed, options.CoordinatorCount, time.Since(startedAt).Seconds()
+	if ctx.Err() != nil || (err == nil && len(result.Violations) == 0 && !options.KeepDirectory) {
+		return result, errors.Join(ctx.Err(), os.RemoveAll(directory))
+	}
+	result.Directory = directory
+	if err != nil {
+		err = fmt.Errorf("seed %d, with logs in %s: %w", options.Seed, directory, err)
+	}
+	return result, errors.Join(err, history.SaveOperations(filepath.Join(directory, "history.jsonl"), r.history.ListOperations()),
+		saveJSON(filepath.Join(directory, "schedule.json"), r.schedule), saveJSON(filepath.Join(directory, "result.json"), result))
+}
+
+func saveJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	return errors.Join(err, os.WriteFile(path, content, 0o600))
+}
+
+func (r *run) runInDirectory(ctx context.Context, directory string) error {
+	timeline, err := os.Create(filepath.Join(directory, "timeline.log"))
+	if err != nil {
+		return err
+	}
+	defer timeline.Close()
+	err = os.Mkdir(r.environment.directory, 0o700)
+	for index, cheat := range [schedule.CheaterCount]host.Cheat{host.CheatDrop, host.CheatStall, host.CheatCorrupt} {
+		name := r.schedule.Cheaters[index]
+		r.environment.conditions[name] = host.Conditions{Cheat: cheat}
+		err = errors.Join(err, host.SaveConditions(r.environment.directory, name, r.environment.conditions[name]))
+	}
+	if err != nil {
+		return err
+	}
+	options := r.options.Options
+	options.ParentDirectory, options.KeepDirectory, options.Progress = directory, true, io.MultiWriter(timeline, options.Progress)
+	options.GetCommandLine = func(process devcluster.Process) []string {
+		return host.GetCommandLine(r.environment.directory, process)
+	}
+	options.Settings = maps.Clone(clusterSettings)
+	maps.Copy(options.Settings, r.options.Settings)
+	return testbed.Run(ctx, options, func(bed *testbed.Testbed) error {
+		r.Testbed = bed
+		return runSteps(r.indexProcesses, func() error { return r.runPhases(ctx) }, r.checkRecords)
+	})
+}
+
+func (r *run) indexProcesses() error {
+	processes, err := r.ListProcesses()
+	r.environment.cluster, r.environment.processes = r.Cluster, map[string]devcluster.Process{}
+	byNodeID := map[string]devcluster.Process{}
+	for _, process := range processes {
+		r.environment.processes[process.Name], byNodeID[process.NodeID] = process, process
+		if process.Role == devcluster.RoleGateway {
+			r.gateways = append(r.gateways, newS3Store("http://"+process.Address, r.GetCredentials()))
+		}
+	}
+	damagedNames := append(r.schedule.ListTargets(schedule.KindWipe, schedule.KindRollBack), r.schedule.Cheaters...)
+	r.nodes, r.isDamaged = map[ids.NodeAlias]devcluster.Process{}, map[ids.NodeAlias]bool{}
+	view, _ := r.Fleet.GetView()
+	for node := range view.Nodes.AllNodes() {
+		r.nodes[node.Alias] = byNodeID[node.ID.String()]
+		r.isDamaged[node.Alias] = slices.Contains(damagedNames, r.nodes[node.Alias].Name)
+	}
+	for range r.options.ShardCount {
+		r.shards = append(r.shards, &shardObserver{report: r.report, isDamaged: r.isDamaged, sizes: map[ids.SegmentID]int{}})
+	}
+	r.audits = &auditObserver{run: r, debtors: map[ids.NodeAlias]*auditpb.NodeAudit{}}
+	return err
+}
+
+// startTasks runs tasks concurrently until the returned function, which waits for them.
+func startTasks(ctx context.Context, tasks ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for _, task := range tasks {
+		group.Go(func() { task(ctx) })
+	}
+	return func() { cancel(); group.Wait() }
+}
+
+func (r *run) setSetting(ctx context.Context, name, value string) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+	defer cancel()
+	return r.Admin.SetSettings(ctx, map[string]string{name: value})
+}
+
+func (r *run) runPhases(ctx context.Context) error {
+	observers := []func(context.Context){r.audits.observeDebts}
+	for shard := range ids.ShardID(len(r.shards)) {
+		observers = append(observers, func(ctx context.Context) { r.observeShard(ctx, shard) })
+	}
+	defer startTasks(ctx, observers...)()
+
+	r.Logf("Seed %d at %s (trace time %d): the cheaters are %v", r.options.Seed, time.Now().Format(time.RFC3339Nano), trace.GetTime(), r.schedule.Cheaters)
+	if err := errors.Join(r.preloadSegments(ctx), sleepFor(ctx, queueDelay), r.setSetting(ctx, "repair.paused", "false")); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	stopCustomers := startTasks(ctx, r.runCustomers)
+	err := sleepFor(ctx, calmDuration)
+	r.faultsStartedAt = trace.GetTime()
+	err = errors.Join(err, r.injectFaults(ctx))
+	stopCustomers()
+	if err != nil {
+		return err
+	}
+
+	r.Logf("All faults have ended")
+	r.capRemovedAt = trace.GetTime()
+	err = runSteps(
+		func() error { return r.checkRunning(slices.Collect(maps.Keys(r.environment.processes))...) },
+		func() error { return r.setSetting(ctx, "repair.bandwidth_limit", "0") },
+		func() error { r.waitForHealth(ctx); r.checkAvailability(ctx); return r.checkPieces(ctx) },
+		func() error { return r.checkVerdicts(ctx) },
+	)
+	r.report.expect(CheckLiveness, err == nil, "an operator's call failed after healing: %v", err)
+	return ctx.Err()
+}
+
+// checkRecords runs the checks that need only what has been recorded.
+func (r *run) checkRecords() error {
+	verdict := history.CheckOperations(r.history.ListOperations(), linearizationTimeout)
+	r.report.countCases(CheckLinearizable, verdict.CheckedCount)
+	for _, key := range verdict.IllegalKeys {
+		r.report.expect(CheckLinearizable, false, "the history of key %s has no linearization", key)
+	}
+	traces, err := r.readTraces()
+	if err != nil {
+		return err
+	}
+	segmentSizes, preloadedHealth := map[ids.SegmentID]int{}, map[ids.SegmentID]int{}
+	for _, shard := range r.shards {
+		for id, size := range shard.sizes {
+			segmentSizes[id], preloadedHealth[id] = size, r.preloadedHealth[size]
+		}
+	}
+	checkDurability(r.report, traces, segmentSizes, r.acknowledgements)
+	checkRepairCap(r.report, listRepairTransfers(traces, r.capRemovedAt, r.releases), repairCap)
+	checkRepairOrder(r.report, listRepairTransfers(traces, r.faultsStartedAt, nil), preloadedHealth)
+	r.audits.checkPassedDebts(traces)
+	if len(verdict.UndecidedKeys) > 0 {
+		err = fmt.Errorf("the search for a linearization of keys %v exceeded %s", verdict.UndecidedKeys, linearizationTimeout)
+	}
+	return errors.Join(err, r.checkLogs())
+}

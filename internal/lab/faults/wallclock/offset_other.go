@@ -1,0 +1,5 @@
+//go:build !(linux && amd64)
+
+package wallclock
+
+func storeOffset(int64) error { return ErrUnsupported }

@@ -1,0 +1,154 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/ids"
+)
+
+const (
+	// clientsPerStore applies to the Go client and to each gateway.
+	clientsPerStore = 4
+	// maxThinkTime keeps a run at about 80 calls a second.
+	maxThinkTime   = 250 * time.Millisecond
+	coldGroupCount = 20
+	// maxCommitDelay keeps an upload between its pieces and its commit across exits,
+	// outages and garbage collection.
+	maxCommitDelay = 8 * time.Second
+	// bulkConcurrency applies to the preload and to the final reads.
+	bulkConcurrency = 8
+
+	// The preloaded segments alternate between two levels of health.
+	lowHealth, highHealth = 40, 60
+	agedSize              = 60 << 10
+)
+
+// keyGroup is the keys that one listing covers.
+type keyGroup struct {
+	prefix   string
+	keyCount int
+}
+
+func (group keyGroup) getKey(index int) string { return fmt.Sprintf("%s%d", group.prefix, index) }
+
+var (
+	hotKeys  = keyGroup{prefix: "hot/", keyCount: 3}
+	agedKeys = keyGroup{prefix: "aged/", keyCount: 80}
+)
+
+func getColdGroup(index int) keyGroup {
+	return keyGroup{prefix: fmt.Sprintf("cold/%d/", index), keyCount: 10}
+}
+
+func (r *run) newGoCustomer(name string) customer {
+	return customer{run: r, name: name, store: goStore{r.Client}}
+}
+
+// preloadSegments stores the repair backlog, and notes the health of each segment size.
+func (r *run) preloadSegments(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(bulkConcurrency)
+	for index := range agedKeys.keyCount {
+		size, health := r.allocateSize(agedSize), []int{lowHealth, highHealth}[index%2]
+		r.preloadedHealth[size] = health
+		group.Go(func() error {
+			return r.newGoCustomer("preload").runPut(ctx, agedKeys.getKey(index), size, client.PutOptions{MaxPieces: health})
+		})
+	}
+	return group.Wait()
+}
+
+// runCustomers makes calls until ctx ends. Failed calls are part of the history.
+func (r *run) runCustomers(ctx context.Context) {
+	var loops sync.WaitGroup
+	loopCount := uint64(0)
+	startLoop := func(call func(context.Context, *rand.Rand) error) {
+		loopCount++
+		random := rand.New(rand.NewPCG(r.options.Seed, loopCount))
+		loops.Go(func() {
+			for sleepFor(ctx, time.Duration(random.Int64N(int64(maxThinkTime)))) == nil {
+				_ = call(context.WithoutCancel(ctx), random)
+			}
+		})
+	}
+	for index := range clientsPerStore {
+		startLoop(r.newGoCustomer(fmt.Sprintf("go-%d", index)).runRandomCall)
+		for gatewayIndex, gateway := range r.gateways {
+			startLoop(customer{run: r, name: fmt.Sprintf("s3-%d-%d", gatewayIndex, index), store: gateway}.runRandomCall)
+		}
+		startLoop(func(callContext context.Context, random *rand.Rand) error {
+			group, delay := getColdGroup(random.IntN(coldGroupCount)), time.Duration(random.Int64N(int64(maxCommitDelay)))
+			return r.newGoCustomer(fmt.Sprintf("slow-%d", index)).runPut(callContext, group.getKey(random.IntN(group.keyCount)), r.allocateSize(smallSize),
+				client.PutOptions{Finalize: func(*client.PutOptions) error { return sleepFor(ctx, delay) }})
+		})
+	}
+	loops.Wait()
+}
+
+func (c customer) runRandomCall(ctx context.Context, random *rand.Rand) error {
+	group, isHot := hotKeys, random.IntN(100) < 65
+	if !isHot {
+		group = getColdGroup(random.IntN(coldGroupCount))
+	}
+	key := group.getKey(random.IntN(group.keyCount))
+	switch percentile := random.IntN(100); {
+	case percentile < 25:
+		var options client.PutOptions
+		if !isHot {
+			// Few pieces put the segment at the limit of the promise, and keep repair busy.
+			options.MaxPieces = ids.MinimumCommitPieces + random.IntN(3)*random.IntN(20)
+		}
+		return c.runPut(ctx, key, c.run.allocateSize([]int{smallSize, smallSize, largeSize}[random.IntN(3)]), options)
+	case percentile < 30:
+		return c.runMultipart(ctx, key, isHot && random.IntN(20) == 0)
+	case percentile < 40:
+		return c.runDelete(ctx, key)
+	case percentile < 60:
+		return c.runGet(ctx, key, nil)
+	case percentile < 68:
+		return c.runGet(ctx, key, &client.Range{Offset: random.Int64N(smallSize), Length: 1 + random.Int64N(largeSize)})
+	case percentile < 75:
+		return c.runGet(ctx, key, &client.Range{Offset: -1 - random.Int64N(16<<10)})
+	case percentile < 88:
+		return c.runHead(ctx, key)
+	default:
+		return c.runList(ctx, group)
+	}
+}
+
+// checkAvailability runs on the healed cluster, where every call must succeed.
+func (r *run) checkAvailability(ctx context.Context) {
+	groups := []keyGroup{hotKeys, agedKeys}
+	for index := range coldGroupCount {
+		groups = append(groups, getColdGroup(index))
+	}
+	var calls errgroup.Group
+	calls.SetLimit(bulkConcurrency)
+	startCall := func(call func() error) {
+		calls.Go(func() error {
+			err := call()
+			r.report.expect(CheckLiveness, err == nil, "a call failed after healing: %v", err)
+			return nil
+		})
+	}
+	reader := r.newGoCustomer("final")
+	for _, group := range groups {
+		startCall(func() error { return reader.runList(ctx, group) })
+		for index := range group.keyCount {
+			startCall(func() error { return reader.runGet(ctx, group.getKey(index), nil) })
+		}
+	}
+	for _, gateway := range r.gateways {
+		startCall(func() error {
+			return customer{run: r, name: "final-s3", store: gateway}.runPut(ctx, hotKeys.getKey(0), r.allocateSize(smallSize), client.PutOptions{})
+		})
+	}
+	_ = calls.Wait() // Failures are violations.
+}
