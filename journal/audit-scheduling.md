@@ -16,6 +16,8 @@ rejected because half of all days would then fall below the floor of 1,000. Pred
 offline at that moment is a debt. 20,000 nodes x 1,111 a day, plus one stripe a second, is 337 challenges or 1.7 MB/s at 5 KiB each.
 Planning one round over 20,000 nodes takes 0.5 ms, so a heap was not worth having.
 
+The figures in this file are for a floor of 1,000. It was later raised to 1,500: see [detection-simulation.md](detection-simulation.md).
+
 ## The sequential test alone misses small nodes
 
 A failed piece is marked lost and leaves the sample; otherwise one rotted piece of 1,000 would be failed daily. But then a node

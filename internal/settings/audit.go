@@ -12,7 +12,7 @@ var (
 		Help: "Stops challenges, containment deadlines and verdicts. Debts remain.",
 	})
 	AuditChallengesPerDay = defineInt(Definition{
-		Name: "audit.challenges_per_day", Default: "1000", Development: "14400",
+		Name: "audit.challenges_per_day", Default: "1500", Development: "14400",
 		Help: "Minimum number of challenges a day for every node that holds a piece.",
 	}, 1, 864_000)
 	AuditEscalatedInterval = defineDuration(Definition{

@@ -40,7 +40,7 @@ func TestEveryNodeWithAPieceGetsTheCoverageFloor(t *testing.T) {
 	nodes[0].PieceCount = 0
 	drawCounts, _ := planFor(reputation.NewPolicy(settings.Values{}), nodes, 24*time.Hour)
 	for _, node := range nodes {
-		if count := drawCounts[node.Alias]; (node.PieceCount > 0) != (count >= 1000) || count > 1200 {
+		if count := drawCounts[node.Alias]; (node.PieceCount > 0) != (count >= 1500) || count > 1800 {
 			t.Errorf("node %d with %d pieces got %d challenges in a day", node.Alias, node.PieceCount, count)
 		}
 	}

@@ -75,7 +75,6 @@ func newDetectionPlot(rows []DetectionRow) (*plot.Plot, error) {
 			addSeries(name+" node, naive sampling", naive[index], draw.GlyphStyle{Color: seriesColors[index], Radius: 3.5, Shape: draw.RingGlyph{}}))
 	}
 	figure.NominalY(labels...)
-	figure.Legend.Top, figure.Legend.Left = false, true
 	var ticks plot.ConstantTicks
 	for _, tick := range []struct {
 		label    string
@@ -87,6 +86,7 @@ func newDetectionPlot(rows []DetectionRow) (*plot.Plot, error) {
 		ticks = append(ticks, plot.Tick{Value: tick.duration.Seconds(), Label: tick.label})
 	}
 	figure.X.Scale, figure.X.Tick.Marker, figure.X.Max = plot.LogScale{}, ticks, 1.5*detection.NaiveTrialLimit.Seconds()
+	figure.Legend.Padding, figure.Legend.YOffs = 3, -1.8*vg.Inch
 	figure.Y.Min, figure.Y.Max = -0.6, float64(len(labels))-0.4
 	return figure, err
 }

@@ -39,14 +39,14 @@ func formatBytes(count float64) string { return humanize.SIWithDigits(count, 2, 
 func (result *Result) WriteText(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "All figures are simulated (seed %d).\n\np99 of %d trials, from the loss of pieces:\n", result.Seed, result.TrialCount)
-	text.WriteString("DROPPED\tRESPONSE\tNODE\tPIECES\tUNPAID\tSUSPENDED\tTARGET\tMET\tNAIVE\n")
+	text.WriteString("DROPPED\tRESPONSE\tNODE\tPIECES\tPAID FOR\tSUSPENDED\tTARGET\tMET\tNAIVE\n")
 	for _, row := range result.Detection {
 		naive := "-"
 		if row.NaiveSeconds != nil {
 			naive = formatTrialSeconds(row.NaiveSeconds.P99, detection.NaiveTrialLimit)
 		}
 		fmt.Fprintf(&text, "%d%% %s\t%s\t%s\t%d\t%s\t%s\t%s\t%t\t%s\n", row.DroppedPercent, row.Selection, row.Response, row.Node, row.PieceCount,
-			formatTrialSeconds(row.SecondsToUnpaid.P99, detection.TrialLimit), formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
+			formatTrialSeconds(row.PaidSeconds.P99, detection.TrialLimit), formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
 			formatSeconds(row.TargetSeconds), row.MeetsTarget, naive)
 	}
 	traffic, honest, first := result.Traffic, result.Honest, result.Durability[0]

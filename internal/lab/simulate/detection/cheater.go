@@ -65,9 +65,9 @@ func computeQuantiles(values []float64) Quantiles {
 // Detection is the result of the trials of one Cheater.
 type Detection struct {
 	SecondsToSuspension Quantiles `json:"seconds_to_suspension"`
-	// SecondsToUnpaid ends at a suspension or an overdue debt. Either stops pay and
-	// makes the node's pieces unhealthy.
-	SecondsToUnpaid Quantiles `json:"seconds_to_unpaid"`
+	// PaidSeconds is the part of that time in which the node is paid and its pieces
+	// count as healthy. Being offline and an overdue debt also stop both.
+	PaidSeconds Quantiles `json:"paid_seconds"`
 	// Challenges counts the passed and the failed ones.
 	Challenges Quantiles `json:"challenges"`
 }
@@ -88,7 +88,7 @@ func (model *Model) newSingleAuditor(node *modelNode, pieceCount int64, random *
 
 // MeasureDetection runs trialCount independent trials. trialCount must be positive.
 func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *rand.Rand) Detection {
-	var suspensionSeconds, unpaidSeconds, challengeCounts []float64
+	var suspensionSeconds, paidSeconds, challengeCounts []float64
 	for range trialCount {
 		audits := model.newSingleAuditor(model.newCheaterNode(cheater, random), cheater.PieceCount, random)
 		standing := audits.nodes[0].Standing
@@ -97,22 +97,24 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 		if cheater.Response == RespondNotFound {
 			reportDelay = 0
 		}
-		suspension, unpaid := TrialLimit, TrialLimit
-		for now := clustertime.Time(0); now.Sub(0) < suspension; now = audits.getNextRoundTime(now) {
+		now, paid := clustertime.Time(0), reportDelay
+		for now.Sub(0) < TrialLimit {
 			audits.runRound(now)
-			facts := standing.GetFacts()
-			if !facts.IsPaid() {
-				unpaid = min(unpaid, now.Sub(0)+reportDelay)
-			}
+			facts := standing.GetFacts() | audits.nodes[0].Facts
 			if facts.HasAny(fleet.Suspended | fleet.Disqualified) {
-				suspension = now.Sub(0) + reportDelay
 				break
 			}
+			next := audits.getNextRoundTime(now)
+			if facts.IsPaid() {
+				paid += next.Sub(now)
+			}
+			now = next
 		}
-		suspensionSeconds, unpaidSeconds = append(suspensionSeconds, suspension.Seconds()), append(unpaidSeconds, unpaid.Seconds())
+		suspension := min(now.Sub(0)+reportDelay, TrialLimit)
+		suspensionSeconds, paidSeconds = append(suspensionSeconds, suspension.Seconds()), append(paidSeconds, paid.Seconds())
 		challengeCounts = append(challengeCounts, float64(standing.Passed+standing.Failed))
 	}
-	return Detection{computeQuantiles(suspensionSeconds), computeQuantiles(unpaidSeconds), computeQuantiles(challengeCounts)}
+	return Detection{computeQuantiles(suspensionSeconds), computeQuantiles(paidSeconds), computeQuantiles(challengeCounts)}
 }
 
 // MeasureNaiveDetection returns the seconds to suspension when all of the budget goes

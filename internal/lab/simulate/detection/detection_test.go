@@ -48,8 +48,8 @@ func TestEvasionEndsPayWithinTheTarget(t *testing.T) {
 	model, random := newTestModel()
 	for _, response := range []Response{RespondNotFound, RespondStall, RespondOffline} {
 		result := model.MeasureDetection(Cheater{360_000, 10, SelectRandom, response}, 100, random)
-		if result.SecondsToUnpaid.P99 > (3*time.Hour).Seconds() || result.SecondsToSuspension.P99 >= TrialLimit.Seconds() {
-			t.Errorf("response %s gives %+v, expected no pay after 3 hours and a suspension within %s", response, result, TrialLimit)
+		if result.PaidSeconds.P99 > (3*time.Hour).Seconds() || result.SecondsToSuspension.P99 >= TrialLimit.Seconds() {
+			t.Errorf("response %s gives %+v, expected at most 3 hours of pay and a suspension within %s", response, result, TrialLimit)
 		}
 	}
 }
@@ -71,8 +71,8 @@ func TestHonestModelDisqualifiesOnlyHeavyLoss(t *testing.T) {
 		light.Add(model.SimulateHonestNode(population.Year, population.BitRotFraction, random))
 		heavy.Add(model.SimulateHonestNode(population.Year, 0.02, random))
 	}
-	// A node answers at least 1,000 challenges on each day that it is online.
-	minimumFailures := nodeCount * 365 * 1000 * population.Uptime * population.BitRotFraction
+	// A node answers at least 1,500 challenges on each day that it is online.
+	minimumFailures := nodeCount * 365 * 1500 * population.Uptime * population.BitRotFraction
 	if light.Suspensions+light.Disqualifications > 0 || float64(light.FailedChallenges) < minimumFailures {
 		t.Errorf("0.01%% bit rot gives %+v, expected no verdict and at least %.0f failed challenges", light, minimumFailures)
 	}

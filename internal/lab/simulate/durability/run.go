@@ -76,7 +76,8 @@ type Result struct {
 	SampledSegments     int `json:"sampled_segments"`
 	SampledSegmentsLost int `json:"sampled_segments_lost"`
 	MinSampledHealth    int `json:"min_sampled_health"`
-	// ExpectedSegmentsLost adds to the sampled losses the binomial tail of every step.
+	// ExpectedSegmentsLost adds to the sampled losses the binomial tail of every step. It
+	// overestimates near health 29, where offline holders count as destroyed in each step.
 	ExpectedSegmentsLost float64 `json:"expected_segments_lost"`
 	DepartedNodes        int     `json:"departed_nodes"`
 	Cheaters             int     `json:"cheaters"`
@@ -204,12 +205,16 @@ func (run *simulation) observeStorm(elapsed time.Duration) {
 	}
 	recordTime(&storm.SecondsToFloor, histogram.GetQuantile(0) >= ids.MinimumCommitPieces)
 	recordTime(&storm.SecondsToNotUrgent, histogram.GetQuantile(0) >= policy.UrgentThreshold)
-	// Outages of other nodes injure segments in every step, so the storm ends when the
-	// queue is no longer than what one step can repair.
-	recordTime(&storm.SecondsToSafe, elapsed > settings.RepairOfflineGrace.Get(run.options.Settings) && run.isBacklogCleared())
+	recordTime(&storm.SecondsToSafe, run.isBacklogCleared())
 }
 
-// isBacklogCleared reports whether the previous step left bandwidth unused.
+// isBacklogCleared reports whether the previous step was after the offline grace and
+// emptied the queue. Outages of other nodes add segments to the queue in every step,
+// so unused bandwidth also counts as proof.
 func (run *simulation) isBacklogCleared() bool {
+	timeline := run.result.Storm.Timeline
+	if len(timeline) < 2 || timeline[len(timeline)-2].Seconds < settings.RepairOfflineGrace.Get(run.options.Settings).Seconds() {
+		return false
+	}
 	return run.segments.waiting == ranking.Histogram{} || run.pieceCredit > 2*ids.TotalPieces
 }
