@@ -16,7 +16,7 @@ func TestStormRepairsEveryInjuredSegment(t *testing.T) {
 	result, err := storm.Run(t.Context(), storm.Options{
 		Options:        testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(112), Progress: t.Output()},
 		TrafficOptions: workload.TrafficOptions{WriteRate: 3, ReadRate: 10},
-		SegmentCount:   300, ObjectSize: 29 << 10, MinHealth: 52, MaxHealth: 60,
+		SegmentCount:   300, ObjectSize: 29 << 10, Health: workload.HealthRange{Min: 52, Max: 60},
 		CalmDuration: time.Second, RepairTimeout: devtest.WaitTimeout, KillsLeader: true,
 	})
 	devtest.Check(t, err)

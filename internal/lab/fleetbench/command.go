@@ -17,7 +17,8 @@ func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "fleet", Short: "Load, observe and check a cluster that runs on separate hosts"}
 	command.PersistentFlags().String("config", os.Getenv(config.ClientVariable), "configuration file of an admin bundle (default: $"+config.ClientVariable+")")
 	command.PersistentFlags().Bool("json", false, "print the result as JSON")
-	command.AddCommand(newNodesCommand(), newPreloadCommand(), newTrafficCommand(), newCheckCommand())
+	command.AddCommand(newNodesCommand(), newPreloadCommand(), newTrafficCommand(), newCheckCommand(),
+		newObserveCommand(), newKillLeaderCommand(), newVerifyCommand(), newMergeCommand())
 	return command
 }
 

@@ -4,22 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/poll"
-	"github.com/nimbara/nimbara/internal/record"
-	"github.com/nimbara/nimbara/internal/settings"
 )
 
 const (
 	cheaterDropFraction = 0.5
-	// verdictTimeout bounds the wait for the cheaters' suspension.
-	verdictTimeout = 5 * time.Minute
+	// DefaultVerdictTimeout bounds the wait for the cheaters' suspension.
+	DefaultVerdictTimeout = 5 * time.Minute
 )
 
 // plantCheaters restarts each cheater with part of its pieces removed.
@@ -43,36 +40,14 @@ func (storm *run) plantCheaters(ctx context.Context) error {
 	return nil
 }
 
-// countInjuries derives the expected work from the segment records, for all nodes
-// that the run freezes.
-func (storm *run) countInjuries(ctx context.Context) error {
-	view, _ := storm.Fleet.GetView()
-	frozenIDs := newNodeIDSet(slices.Concat(storm.lostNodes, storm.secondLoss))
-	var changes []fleet.Node
-	for node := range view.Nodes.AllNodes() {
-		if frozenIDs[node.ID.String()] {
-			changes = append(changes, fleet.Node{Alias: node.Alias, Facts: fleet.Offline})
-		}
-	}
-	facts := record.NewDenseFacts(view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes))
-	threshold := settings.RepairThreshold.Get(view.Settings)
-	return storm.VisitSegments(ctx, func(segment record.View) {
-		if health := segment.CountSlots(facts).Healthy; health < threshold {
-			storm.result.InjuredSegments++
-			storm.result.MinimumBytes += uint64(ids.RequiredPieces+ids.TotalPieces-health) * uint64(segment.GetPieceSize())
-		}
-	})
-}
-
-// checkNodes waits for the verdicts on the cheaters and for the repair that follows
+// CheckNodes waits for the verdicts on the cheaters and for the repair that follows
 // them, and counts the other nodes that have a failed audit or a verdict.
-func (storm *run) checkNodes(ctx context.Context) error {
-	cheaterIDs, result := newNodeIDSet(storm.cheaters), &storm.result
+func (result *NodeFigures) CheckNodes(ctx context.Context, session *testbed.Session, cheaterIDs NodeIDSet, verdictTimeout, repairTimeout time.Duration) error {
 	errCheaterActive := errors.New("a cheater has no verdict")
 	verdictContext, cancel := context.WithTimeout(ctx, verdictTimeout)
 	defer cancel()
 	err := poll.WaitUntil(verdictContext, time.Second, func() error {
-		nodes, err := storm.Admin.ListNodes(ctx)
+		nodes, err := session.Admin.ListNodes(ctx)
 		if err != nil {
 			return poll.NewPermanentError(err)
 		}
@@ -93,16 +68,20 @@ func (storm *run) checkNodes(ctx context.Context) error {
 	if err != nil && !errors.Is(err, errCheaterActive) {
 		return err
 	}
-	repairContext, cancel := context.WithTimeout(ctx, storm.options.RepairTimeout)
+	repairContext, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	return poll.WaitUntil(repairContext, time.Second, func() error {
-		view, _ := storm.Fleet.GetView()
-		current, err := storm.observe(repairContext, true)
+		view, _ := session.Fleet.GetView()
+		current, err := observe(repairContext, session, true)
 		if err == nil && (current.belowThreshold > 0 || current.fleetEpoch < view.Nodes.GetEpoch()) {
 			err = fmt.Errorf("%d segments are below the threshold at fleet epoch %d", current.belowThreshold, current.fleetEpoch)
 		}
 		return err
 	})
+}
+
+func (storm *run) checkNodes(ctx context.Context) error {
+	return storm.result.CheckNodes(ctx, storm.Session, newNodeIDSet(storm.cheaters), DefaultVerdictTimeout, storm.options.RepairTimeout)
 }
 
 // checkData runs while the lost nodes are still frozen.

@@ -2,31 +2,25 @@ package storm
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/lab/workload"
 )
 
 // NewCommand returns the "storm" command.
 func NewCommand() *cobra.Command {
-	options := Options{ObjectSize: 29 << 10}
+	options := Options{ObjectSize: 29 << 10, Health: workload.HealthRange{Min: 52, Max: 60}}
 	options.Shape = devcluster.DefaultShape
 	options.NodeCount = 400
-	var healthRange string
 	command := &cobra.Command{
 		Use:   "storm",
 		Short: "Freeze one region under customer traffic and measure the repair",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Sscanf(healthRange+"\n", "%d-%d\n", &options.MinHealth, &options.MaxHealth)
-			if err != nil || options.MinHealth < ids.MinimumCommitPieces || options.MinHealth > options.MaxHealth || options.MaxHealth > ids.TotalPieces {
-				return fmt.Errorf("--health is %q, expected MIN-MAX between %d and %d", healthRange, ids.MinimumCommitPieces, ids.TotalPieces)
-			}
 			result, err := Run(command.Context(), options)
 			if err != nil {
 				return err
@@ -38,7 +32,7 @@ func NewCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.SegmentCount, "segments", 100_000, "number of preloaded objects, one segment each")
 	flags.Var(&options.ObjectSize, "size", "size of every object")
-	flags.StringVar(&healthRange, "health", "52-60", "range of the preloaded segments' health")
+	flags.Var(&options.Health, "health", "range of the preloaded segments' health")
 	flags.Float64Var(&options.WriteRate, "uploads", 100, "S3 writes per second: 45% new keys, 45% overwrites, 10% deletes")
 	flags.Float64Var(&options.ReadRate, "downloads", 300, "S3 reads per second")
 	flags.Var(&options.BandwidthLimit, "bandwidth-limit", "repair.bandwidth_limit in bytes per second (0 is unlimited)")

@@ -2,44 +2,80 @@ package storm
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/lab/measure"
 )
 
-// Result is the report of one run. Times to the floor and to safety count from the
-// moment at which the first frozen node is marked offline.
+// Result is the report of one run.
 type Result struct {
+	RepairFigures
+	DetectionSeconds          float64                     `json:"detection_seconds"`
+	CPUMillisecondsPerSegment float64                     `json:"cpu_ms_per_segment"`
+	CPUMillisecondsByRole     map[devcluster.Role]float64 `json:"cpu_ms_per_segment_by_role"`
+
+	TrafficFigures
+	MeanPiecesAtAck float64 `json:"mean_pieces_at_ack"`
+
+	NodeFigures
+	// The figures of verification come from the pieces on the nodes.
+	MinVerifiedPieces      int `json:"min_verified_pieces"`
+	VerifiedBelowThreshold int `json:"verified_below_threshold"`
+	LostObjects            int `json:"lost_objects"`
+	WrongObjects           int `json:"wrong_objects"`
+}
+
+// RepairFigures describes one repair. Times to the floor and to safety count from the
+// moment at which the first lost node is marked offline.
+type RepairFigures struct {
 	// InjuredSegments is the number of segments that the loss takes below the threshold.
 	InjuredSegments   int     `json:"injured_segments"`
-	DetectionSeconds  float64 `json:"detection_seconds"`
 	SecondsToFloor    float64 `json:"seconds_to_floor"`
 	SecondsToSafe     float64 `json:"seconds_to_safe"`
 	SegmentsPerSecond float64 `json:"segments_per_second"`
-
-	CPUMillisecondsPerSegment float64                     `json:"cpu_ms_per_segment"`
-	CPUMillisecondsByRole     map[devcluster.Role]float64 `json:"cpu_ms_per_segment_by_role"`
 
 	BytesMoved         uint64  `json:"bytes_moved"`
 	MinimumBytes       uint64  `json:"minimum_bytes"`
 	PeakBytesPerSecond float64 `json:"peak_bytes_per_second"`
 	// TimeOverMinimum is SecondsToSafe over MinimumBytes at the bandwidth limit.
 	TimeOverMinimum float64 `json:"time_over_minimum,omitempty"`
+}
 
+// NodeFigures counts the verdicts.
+type NodeFigures struct {
+	CheatersCaught       int `json:"cheaters_caught"`
+	CheatersMissed       int `json:"cheaters_missed"`
+	HonestNodesPenalised int `json:"honest_nodes_penalised"`
+}
+
+// TrafficFigures describes the customers' requests.
+type TrafficFigures struct {
 	CalmP99Milliseconds  float64 `json:"calm_p99_ms"`
 	StormP99Milliseconds float64 `json:"storm_p99_ms"`
 	// Latency splits the calm and the whole storm by operation.
-	Latency         map[string]Quantiles `json:"latency"`
-	ErrorFraction   float64              `json:"error_fraction"`
-	MeanPiecesAtAck float64              `json:"mean_pieces_at_ack"`
+	Latency       map[string]Quantiles `json:"latency"`
+	ErrorFraction float64              `json:"error_fraction"`
+}
 
-	// The figures of verification come from the pieces on the nodes.
-	MinVerifiedPieces      int `json:"min_verified_pieces"`
-	VerifiedBelowThreshold int `json:"verified_below_threshold"`
-	CheatersCaught         int `json:"cheaters_caught"`
-	CheatersMissed         int `json:"cheaters_missed"`
-	LostObjects            int `json:"lost_objects"`
-	WrongObjects           int `json:"wrong_objects"`
-	HonestNodesPenalised   int `json:"honest_nodes_penalised"`
+// SummarizeTraffic computes the latencies of the calm and of the storm, and the error
+// fraction of all samples.
+func SummarizeTraffic(samples measure.Samples, calmStart, calmEnd, stormStart, stormEnd time.Time) TrafficFigures {
+	calmSamples, stormSamples := samples.SelectInterval(calmStart, calmEnd), samples.SelectInterval(stormStart, stormEnd)
+	return TrafficFigures{
+		CalmP99Milliseconds:  calmSamples.GetQuantileMilliseconds(0.99),
+		StormP99Milliseconds: stormSamples.GetWorstQuantileMilliseconds(0.99, stormStart, stormEnd, Window),
+		Latency: map[string]Quantiles{
+			"calm_read": summarizeLatency(calmSamples, false), "calm_write": summarizeLatency(calmSamples, true),
+			"storm_read": summarizeLatency(stormSamples, false), "storm_write": summarizeLatency(stormSamples, true),
+		},
+		ErrorFraction: float64(samples.CountFailures()) / float64(max(len(samples), 1)),
+	}
+}
+
+func summarizeLatency(samples measure.Samples, isWrite bool) Quantiles {
+	samples = samples.SelectOperation(isWrite)
+	return Quantiles{samples.GetQuantileMilliseconds(0.5), samples.GetQuantileMilliseconds(0.99), samples.GetQuantileMilliseconds(0.999)}
 }
 
 // Quantiles summarizes request latencies.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/settings"
@@ -22,8 +21,8 @@ import (
 const (
 	lostRegion         = "region-0"
 	lostRegionFraction = 0.15
-	// window is the interval of the worst p99 and of the peak repair rate.
-	window = 10 * time.Second
+	// Window is the interval of the worst p99 and of the peak repair rate.
+	Window = 10 * time.Second
 	// warmUpDuration lets the gateways connect to the nodes before the calm is measured.
 	warmUpDuration = 2 * time.Second
 	// Preloading keeps this many bytes in progress, up to maxConcurrency objects, so
@@ -38,7 +37,7 @@ type Options struct {
 	workload.TrafficOptions
 	SegmentCount                int
 	ObjectSize, BandwidthLimit  testbed.ByteSize
-	MinHealth, MaxHealth        int
+	Health                      workload.HealthRange
 	CalmDuration, RepairTimeout time.Duration
 	KillsLeader                 bool
 	SecondLossFraction          float64
@@ -104,11 +103,11 @@ func (storm *run) getConcurrency() int {
 
 func (storm *run) preload(ctx context.Context) error {
 	options := storm.options
-	storm.Logf("Preloading %d segments with health %d to %d", options.SegmentCount, options.MinHealth, options.MaxHealth)
+	storm.Logf("Preloading %d segments with health %d to %d", options.SegmentCount, options.Health.Min, options.Health.Max)
 	var doneCount atomic.Int64
 	return workload.ForEachIndex(options.SegmentCount, storm.getConcurrency(), func(int) error {
 		index := storm.objects.AddKey()
-		health := options.MinHealth + rand.New(rand.NewPCG(options.Seed, uint64(index))).IntN(options.MaxHealth-options.MinHealth+1)
+		health := options.Health.Draw(rand.New(rand.NewPCG(options.Seed, uint64(index))).IntN)
 		if count := int(doneCount.Add(1)); count%max(options.SegmentCount/4, 1) == 0 {
 			storm.Logf("  %d segments", count)
 		}
@@ -134,33 +133,19 @@ func (storm *run) measure(ctx context.Context) error {
 		return err
 	}
 	// A storm shorter than the window is followed by enough traffic to fill it.
-	if err := sleep(ctx, time.Until(frozenAt.Add(window))); err != nil {
+	if err := sleep(ctx, time.Until(frozenAt.Add(Window))); err != nil {
 		return err
 	}
 	endedAt := time.Now()
 	traffic.Stop()
 
 	samples := traffic.GetSamples()
-	calmSamples, stormSamples := samples.SelectInterval(calm.start, calm.end), samples.SelectInterval(frozenAt, endedAt)
-	result := &storm.result
-	result.CalmP99Milliseconds = calmSamples.GetQuantileMilliseconds(0.99)
-	result.StormP99Milliseconds = stormSamples.GetWorstQuantileMilliseconds(0.99, frozenAt, endedAt, window)
-	result.Latency = map[string]Quantiles{
-		"calm_read": summarizeLatency(calmSamples, false), "calm_write": summarizeLatency(calmSamples, true),
-		"storm_read": summarizeLatency(stormSamples, false), "storm_write": summarizeLatency(stormSamples, true),
-	}
-	failures := samples.Select(func(sample measure.Sample) bool { return sample.HasFailed })
-	result.ErrorFraction = float64(len(failures)) / float64(max(len(samples), 1))
-	result.WrongObjects = int(traffic.WrongAnswerCount.Load())
+	storm.result.TrafficFigures = SummarizeTraffic(samples, calm.start, calm.end, frozenAt, endedAt)
+	storm.result.WrongObjects = int(traffic.WrongAnswerCount.Load())
 	if firstError := traffic.FirstError.Load(); firstError != nil {
-		storm.Logf("%d of %d requests failed, first: %v", len(failures), len(samples), *firstError)
+		storm.Logf("%d of %d requests failed, first: %v", samples.CountFailures(), len(samples), *firstError)
 	}
 	return nil
-}
-
-func summarizeLatency(samples measure.Samples, isWrite bool) Quantiles {
-	samples = samples.Select(func(sample measure.Sample) bool { return sample.IsWrite == isWrite })
-	return Quantiles{samples.GetQuantileMilliseconds(0.5), samples.GetQuantileMilliseconds(0.99), samples.GetQuantileMilliseconds(0.999)}
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

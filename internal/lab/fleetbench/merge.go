@@ -1,0 +1,83 @@
+package fleetbench
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/lab/storm"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+)
+
+// mergedResult has the keys of storm.Result that do not need access to the processes.
+type mergedResult struct {
+	observation
+	DetectionSeconds float64 `json:"detection_seconds"`
+	storm.TrafficFigures
+	// The rates are those of the requests scheduled from the loss until safety.
+	UploadsPerSecond   float64 `json:"uploads_per_second"`
+	DownloadsPerSecond float64 `json:"downloads_per_second"`
+	WrongAnswerCount   int64   `json:"wrong_answers"`
+}
+
+func newMergeCommand() *cobra.Command {
+	var observationPath string
+	var lossUnixSeconds float64
+	var calmDuration time.Duration
+	command := &cobra.Command{
+		Use:   "merge SAMPLES...",
+		Short: "Combine an observation with the samples of every traffic generator",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, samplePaths []string) error {
+			result, err := mergeFiles(observationPath, samplePaths, time.UnixMilli(int64(lossUnixSeconds*1000)), calmDuration)
+			if err != nil {
+				return err
+			}
+			return testbed.PrintResult(command, result)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&observationPath, "observation", "", `output of "fleet observe --json"`)
+	flags.Float64Var(&lossUnixSeconds, "loss-time", 0, "Unix time in seconds at which the region began to be cut off")
+	flags.DurationVar(&calmDuration, "calm", 15*time.Second, "duration before the loss that counts as calm; earlier requests are warm-up")
+	return requireFlags(command, "observation", "loss-time")
+}
+
+func mergeFiles(observationPath string, samplePaths []string, lostAt time.Time, calmDuration time.Duration) (result mergedResult, err error) {
+	content, err := os.ReadFile(observationPath)
+	if err != nil {
+		return result, err
+	}
+	if err := json.Unmarshal(content, &result.observation); err != nil {
+		return result, fmt.Errorf("parse %s: %w", observationPath, err)
+	}
+	if !lostAt.Before(result.DetectedAt) {
+		return result, fmt.Errorf("--loss-time is %s, expected a time before the detection at %s", lostAt, result.DetectedAt)
+	}
+	calmStart := lostAt.Add(-calmDuration)
+	stormDuration := max(result.DetectedAt.Sub(lostAt)+time.Duration(result.SecondsToSafe*float64(time.Second)), storm.Window)
+	stormEnd := lostAt.Add(stormDuration)
+
+	var samples measure.Samples
+	for _, path := range samplePaths {
+		hostSamples, wrongAnswerCount, err := loadSamples(path)
+		if err != nil {
+			return result, err
+		}
+		if len(hostSamples) == 0 || hostSamples[0].ScheduledAt.After(calmStart) || hostSamples[len(hostSamples)-1].ScheduledAt.Before(stormEnd) {
+			return result, fmt.Errorf("the %d samples of %s do not cover %s to %s", len(hostSamples), path, calmStart, stormEnd)
+		}
+		samples = append(samples, hostSamples.SelectInterval(calmStart, stormEnd)...)
+		result.WrongAnswerCount += wrongAnswerCount
+	}
+	stormSamples := samples.SelectInterval(lostAt, stormEnd)
+	result.DetectionSeconds = result.DetectedAt.Sub(lostAt).Seconds()
+	result.TrafficFigures = storm.SummarizeTraffic(samples, calmStart, lostAt, lostAt, stormEnd)
+	result.UploadsPerSecond = float64(len(stormSamples.SelectOperation(true))) / stormDuration.Seconds()
+	result.DownloadsPerSecond = float64(len(stormSamples.SelectOperation(false))) / stormDuration.Seconds()
+	return result, nil
+}

@@ -1,0 +1,59 @@
+package fleetbench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/lab/storm"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/verify"
+)
+
+type verifyResult struct {
+	storm.NodeFigures
+	verify.Report
+}
+
+func newVerifyCommand() *cobra.Command {
+	var cheaters []string
+	var verdictTimeout time.Duration
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Wait for verdicts and repair, then check the nodes' audit records and every listed piece",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cheaterIDs := storm.NodeIDSet{}
+			for _, id := range cheaters {
+				cheaterIDs[id] = true
+			}
+			return runSession(command, func(session *testbed.Session) (err error) {
+				var result verifyResult
+				if err := result.CheckNodes(command.Context(), session, cheaterIDs, verdictTimeout, defaultRepairTimeout); err != nil {
+					return err
+				}
+				session.Logf("%d cheaters caught, %d honest nodes penalised; verifying every piece", result.CheatersCaught, result.HonestNodesPenalised)
+				if result.Report, err = session.VerifyPieces(command.Context()); err != nil {
+					return err
+				}
+				return errors.Join(testbed.PrintResult(command, result), result.check())
+			})
+		},
+	}
+	command.Flags().StringSliceVar(&cheaters, "cheaters", nil, "IDs of the nodes whose pieces you damaged")
+	command.Flags().DurationVar(&verdictTimeout, "verdict-timeout", storm.DefaultVerdictTimeout, "time after which a cheater without a verdict is missed")
+	return command
+}
+
+func (result verifyResult) check() error {
+	if result.Unrecoverable+result.BelowThreshold+result.HonestNodesPenalised+result.CheatersMissed > 0 {
+		return fmt.Errorf("%d segments unrecoverable, %d below the threshold, %d honest nodes penalised and %d cheaters missed, expected 0 of each",
+			result.Unrecoverable, result.BelowThreshold, result.HonestNodesPenalised, result.CheatersMissed)
+	}
+	if result.CheatersCaught == 0 && result.MissingPieces+result.CorruptPieces > 0 {
+		return fmt.Errorf("%d receipted pieces are missing and %d corrupt, expected 0 without cheaters", result.MissingPieces, result.CorruptPieces)
+	}
+	return nil
+}

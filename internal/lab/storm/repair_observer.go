@@ -1,0 +1,172 @@
+package storm
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/checker"
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	observationInterval = 100 * time.Millisecond
+	// maxScanAge keeps the observations from driving the checker: scans are demanded
+	// only to confirm that an empty queue means safety.
+	maxScanAge = time.Second
+)
+
+// NodeIDSet holds node IDs in their text form.
+type NodeIDSet map[string]bool
+
+// Loss names the nodes that a run makes unreachable.
+type Loss struct {
+	// AllNodes is FirstNodes and those of the second fault.
+	FirstNodes, AllNodes NodeIDSet
+	// InjectSecondFault, if not nil, is called when a third of the segments are repaired.
+	InjectSecondFault func(context.Context) error
+}
+
+// RepairObserver measures the repair of one Loss through the coordinators alone.
+type RepairObserver struct {
+	// Figures has InjuredSegments and MinimumBytes from the start, and the rest after FollowRepair.
+	Figures RepairFigures
+
+	session *testbed.Session
+	loss    Loss
+	first   observation
+}
+
+// NewRepairObserver must return before the loss begins.
+func NewRepairObserver(ctx context.Context, session *testbed.Session, loss Loss) (observer *RepairObserver, err error) {
+	observer = &RepairObserver{session: session, loss: loss}
+	if err = observer.countInjuries(ctx); err == nil {
+		observer.first, err = observe(ctx, session, false)
+	}
+	return observer, err
+}
+
+func observe(ctx context.Context, session *testbed.Session, isFresh bool) (observation, error) {
+	reports, err := checker.FetchReports(ctx, session.Router, &repairpb.GetShardReportRequest{Fresh: isFresh, MaxAgeMs: uint32(maxScanAge.Milliseconds())})
+	if err != nil {
+		return observation{}, err
+	}
+	return newObservation(reports), nil
+}
+
+// CountRepairedSegments returns the number of repairs since the cluster was created.
+func CountRepairedSegments(ctx context.Context, session *testbed.Session) (uint64, error) {
+	current, err := observe(ctx, session, false)
+	return current.repaired, err
+}
+
+// countInjuries derives the expected work from the segment records.
+func (observer *RepairObserver) countInjuries(ctx context.Context) error {
+	view, _ := observer.session.Fleet.GetView()
+	var changes []fleet.Node
+	for node := range view.Nodes.AllNodes() {
+		if observer.loss.AllNodes[node.ID.String()] {
+			changes = append(changes, fleet.Node{Alias: node.Alias, Facts: fleet.Offline})
+		}
+	}
+	facts := record.NewDenseFacts(view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes))
+	threshold := settings.RepairThreshold.Get(view.Settings)
+	return observer.session.VisitSegments(ctx, func(segment record.View) {
+		if health := segment.CountSlots(facts).Healthy; health < threshold {
+			observer.Figures.InjuredSegments++
+			observer.Figures.MinimumBytes += uint64(ids.RequiredPieces+ids.TotalPieces-health) * uint64(segment.GetPieceSize())
+		}
+	})
+}
+
+// FollowRepair waits until the loss is detected and the cluster is safe again.
+func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt time.Time, err error) {
+	view, err := observer.waitForOffline(ctx, observer.loss.FirstNodes, 1)
+	if err != nil {
+		return detectedAt, err
+	}
+	detectedAt = time.Now()
+	observer.session.Logf("The first lost node is offline")
+	observer.first.time = detectedAt
+	line, err := observer.recordTimeline(ctx)
+	if err != nil {
+		return detectedAt, err
+	}
+	figures := &observer.Figures
+	figures.SecondsToFloor = line.getSecondsToFloor(detectedAt)
+	figures.SecondsToSafe = line.getLast().time.Sub(detectedAt).Seconds()
+	figures.SegmentsPerSecond = float64(figures.InjuredSegments) / figures.SecondsToSafe
+	figures.BytesMoved = line.getLast().transferBytes - observer.first.transferBytes
+	figures.PeakBytesPerSecond = line.getPeakBytesPerSecond(Window)
+	if figures.MinimumBytes > 0 {
+		figures.TimeOverMinimum = figures.SecondsToSafe * float64(settings.RepairBandwidthLimit.Get(view.Settings)) / float64(figures.MinimumBytes)
+	}
+	observer.session.Logf("Safe %.1f s after detection", figures.SecondsToSafe)
+	return detectedAt, nil
+}
+
+// waitForOffline returns the view in which at least count of nodeIDs are offline.
+func (observer *RepairObserver) waitForOffline(ctx context.Context, nodeIDs NodeIDSet, count int) (fleet.View, error) {
+	for {
+		view, changed := observer.session.Fleet.GetView()
+		offlineCount := 0
+		for node := range view.Nodes.AllNodes() {
+			if node.Facts.HasAny(fleet.Offline) && nodeIDs[node.ID.String()] {
+				offlineCount++
+			}
+		}
+		if offlineCount >= count {
+			return view, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return view, fmt.Errorf("%d lost nodes are offline, expected %d: %w", offlineCount, count, ctx.Err())
+		}
+	}
+}
+
+// recordTimeline observes until a scan that knows of every lost node finds no segment
+// below the threshold.
+func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, error) {
+	line, loggedAt := timeline{observer.first}, time.Now()
+	hasSecondFault := observer.loss.InjectSecondFault != nil
+	for {
+		if err := sleep(ctx, observationInterval); err != nil {
+			return line, fmt.Errorf("%d segments are still below the threshold: %w", line.getLast().belowThreshold, err)
+		}
+		current, err := observe(ctx, observer.session, false)
+		if err != nil {
+			return line, err
+		}
+		repairedCount := int(current.repaired - line[0].repaired)
+		if hasSecondFault && (3*repairedCount >= observer.Figures.InjuredSegments || (repairedCount > 0 && current.queued == 0)) {
+			hasSecondFault = false
+			if err := observer.loss.InjectSecondFault(ctx); err != nil {
+				return line, err
+			}
+		}
+		if current.queued == 0 && !hasSecondFault {
+			view, err := observer.waitForOffline(ctx, observer.loss.AllNodes, len(observer.loss.AllNodes))
+			if err != nil {
+				return line, err
+			}
+			if current, err = observe(ctx, observer.session, true); err != nil {
+				return line, err
+			}
+			if current.fleetEpoch >= view.Nodes.GetEpoch() && current.belowThreshold == 0 {
+				return append(line, current), nil
+			}
+		}
+		line = append(line, current)
+		if time.Since(loggedAt) >= 2*time.Second {
+			loggedAt = time.Now()
+			observer.session.Logf("  %d repaired, %d queued", repairedCount, current.queued)
+		}
+	}
+}
