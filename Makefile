@@ -4,10 +4,25 @@ TOOLS = bin/tools/.installed
 # PROTO restricts "make generate" to one directory, such as proto/metadatapb.
 PROTO = proto
 
-.PHONY: build demo test test-race lint generate clean
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+DIST_ARCHITECTURES = amd64 arm64
+
+.PHONY: build dist demo test test-race lint generate clean
 
 build:
 	go build -o bin/ ./cmd/...
+
+dist:
+	rm -rf dist
+	set -e; for architecture in $(DIST_ARCHITECTURES); do \
+		name=nimbara-$(VERSION)-linux-$$architecture; \
+		GOOS=linux GOARCH=$$architecture go build -trimpath -o dist/$$name/bin/ \
+			-ldflags '-s -w -X github.com/nimbara/nimbara/internal/cli.version=$(VERSION)' ./cmd/...; \
+		cp -R LICENSE README.md deploy docs dist/$$name/; \
+		tar -C dist --owner=0 --group=0 -czf dist/$$name.tar.gz $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
 demo: build
 	bin/nimbara-lab demo --source "$$(go env GOROOT)/src/go"

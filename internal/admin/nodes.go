@@ -86,11 +86,12 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 	return members
 }
 
-func (client *Client) fetchReports(ctx context.Context, includeNodes bool) ([]*repairpb.ShardReport, error) {
+// fetchReports accepts the last scan of each shard if maxAge is 0.
+func (client *Client) fetchReports(ctx context.Context, maxAge time.Duration, includeNodes bool) ([]*repairpb.ShardReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
 	defer cancel()
 	return checker.FetchReports(ctx, client.router, &repairpb.GetShardReportRequest{
-		MaxAgeMs: uint32(maxReportAge.Milliseconds()), IncludeNodes: includeNodes,
+		MaxAgeMs: uint32(maxAge.Milliseconds()), IncludeNodes: includeNodes,
 	})
 }
 
@@ -103,7 +104,7 @@ func (client *Client) ListNodes(ctx context.Context) ([]Node, error) {
 		audits               *auditpb.ListNodeAuditsResponse
 		reportsErr, auditErr error
 	)
-	calls.Go(func() { reports, reportsErr = client.fetchReports(ctx, true) })
+	calls.Go(func() { reports, reportsErr = client.fetchReports(ctx, maxReportAge, true) })
 	calls.Go(func() {
 		audits, auditErr = callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.ListNodeAudits, &auditpb.ListNodeAuditsRequest{})
 	})

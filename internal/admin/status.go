@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -76,11 +77,21 @@ type statusSources struct {
 	reportsErr error
 	audit      *auditpb.AuditStatus
 	auditErr   error
+	// settings is nil if they could not be read.
+	settings *settings.Values
 }
 
 // GetStatus fails only if no coordinator answers. Check IsComplete before reading
 // Segments or Repair.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
+	sources, err := client.fetchStatusSources(ctx, maxReportAge)
+	if err != nil {
+		return Status{}, err
+	}
+	return composeStatus(sources), nil
+}
+
+func (client *Client) fetchStatusSources(ctx context.Context, maxAge time.Duration) (statusSources, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var (
@@ -90,15 +101,21 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 	)
 	calls.Go(func() { sources.topology, err = client.router.GetTopology(ctx) })
 	calls.Go(func() { sources.nodes, sources.nodesErr = client.fetchNodes(ctx) })
-	calls.Go(func() { sources.reports, sources.reportsErr = client.fetchReports(ctx, false) })
+	calls.Go(func() { sources.reports, sources.reportsErr = client.fetchReports(ctx, maxAge, false) })
 	calls.Go(func() {
 		sources.audit, sources.auditErr = callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.GetAuditStatus, &auditpb.GetAuditStatusRequest{})
 	})
+	calls.Go(func() {
+		response, callErr := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetSettings, &adminpb.GetSettingsRequest{})
+		if values, parseErr := (settings.Values{}).WithOverrides(response.GetOverrides()); callErr == nil && parseErr == nil {
+			sources.settings = &values
+		}
+	})
 	calls.Wait()
 	if err != nil {
-		return Status{}, fmt.Errorf("get status: %w", err)
+		return statusSources{}, fmt.Errorf("get status: %w", err)
 	}
-	return composeStatus(sources), nil
+	return sources, nil
 }
 
 // IsComplete reports whether Segments, Nodes and Repair are all present.
@@ -118,7 +135,7 @@ func composeStatus(sources statusSources) Status {
 	if sources.nodesErr != nil {
 		status.addAlert("control_unavailable", "node states are unknown: %v", sources.nodesErr)
 	} else {
-		status.addNodes(sources.nodes)
+		status.addNodes(sources.nodes, sources.settings != nil && settings.PlacementDistinctSubnets.Get(*sources.settings))
 	}
 	if sources.auditErr != nil {
 		status.addAlert("audit_status_missing", "the state of audits is unknown: %v", sources.auditErr)
@@ -171,24 +188,39 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	}
 }
 
-func (status *Status) addNodes(response *adminpb.ListNodesResponse) {
+// CountUploadTargets returns the number of nodes that accept new pieces, or, with
+// distinctSubnets, the number of their subnets. An upload needs ids.MinimumCommitPieces.
+func CountUploadTargets(nodes []*adminpb.NodeStatus, distinctSubnets bool) int {
+	nodeCount, subnets := 0, map[uint64]struct{}{}
+	for _, node := range nodes {
+		if fleet.Facts(node.Record.GetFacts()).IsSelectable() {
+			nodeCount++
+			subnets[node.Record.GetSubnet()] = struct{}{}
+		}
+	}
+	if distinctSubnets {
+		return len(subnets)
+	}
+	return nodeCount
+}
+
+func (status *Status) addNodes(response *adminpb.ListNodesResponse, distinctSubnets bool) {
 	status.Nodes = map[fleet.State]int{}
 	for _, state := range NodeStates {
 		status.Nodes[state] = 0
 	}
-	selectableCount, duplicateCount := 0, 0
+	duplicateCount := 0
 	for _, node := range response.Nodes {
-		facts := fleet.Facts(node.Record.GetFacts())
-		status.Nodes[facts.Summarize()]++
-		if facts.IsSelectable() {
-			selectableCount++
-		}
+		status.Nodes[fleet.Facts(node.Record.GetFacts()).Summarize()]++
 		if node.DuplicateInstance {
 			duplicateCount++
 		}
 	}
-	if selectableCount < ids.MinimumCommitPieces {
+	if selectableCount := CountUploadTargets(response.Nodes, false); selectableCount < ids.MinimumCommitPieces {
 		status.addAlert("uploads_refused", "%d nodes accept new pieces, and an upload needs %d", selectableCount, ids.MinimumCommitPieces)
+	} else if subnetCount := CountUploadTargets(response.Nodes, distinctSubnets); subnetCount < ids.MinimumCommitPieces {
+		status.addAlert("uploads_refused", "the %d nodes that accept new pieces connect from %d subnets, and an upload needs %d while %s is true",
+			selectableCount, subnetCount, ids.MinimumCommitPieces, settings.PlacementDistinctSubnets.GetName())
 	}
 	if response.MassSilence {
 		status.addAlert("mass_silence", "over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")

@@ -8,14 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/tomlfile"
@@ -93,7 +94,7 @@ func (authority *Authority) SetMember(name, address string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+	if config.CheckAddress(name, address) != nil || strings.HasPrefix(address, ":") {
 		return fmt.Errorf("coordinator %s has the address %q, expected HOST:PORT", name, address)
 	}
 	for otherName, otherAddress := range authority.Members {

@@ -23,6 +23,8 @@ const (
 	DataDirectoryName   = "data"
 	authorityFileName   = "authority.pem"
 	masterKeyFileName   = "master.key"
+	httpsChainFileName  = "https-certificate.pem"
+	httpsKeyFileName    = "https-key.pem"
 )
 
 // Bundle describes the self-contained directory of one process or operator.
@@ -32,6 +34,10 @@ type Bundle struct {
 	// Listen is the service address of a coordinator or gateway.
 	Listen        string
 	MetricsListen string
+	// Domain enables a gateway's virtual-hosted requests.
+	Domain string
+	// HTTPS is the certificate chain and key of a gateway, or nil for plain HTTP.
+	HTTPS *pki.KeyPair
 }
 
 // WriteBundle creates directory. A coordinator starts from it without replicas.
@@ -59,7 +65,13 @@ func (authority *Authority) WriteBundle(directory string, bundle Bundle) error {
 	case pki.RoleWorker:
 		content = config.Worker{Service: service}
 	case pki.RoleGateway:
-		content = config.Gateway{Service: service, Listen: bundle.Listen, Region: config.DefaultRegion}
+		gateway := config.Gateway{Service: service, Listen: bundle.Listen, Region: config.DefaultRegion, Domain: bundle.Domain}
+		if bundle.HTTPS != nil {
+			gateway.TLSCertificateFile, gateway.TLSKeyFile = httpsChainFileName, httpsKeyFileName
+			err = errors.Join(atomicfile.Write(filepath.Join(directory, httpsChainFileName), bundle.HTTPS.CertificatePEM),
+				atomicfile.Write(filepath.Join(directory, httpsKeyFileName), bundle.HTTPS.KeyPEM))
+		}
+		content = gateway
 	case pki.RoleAdmin:
 		content = config.Client{Connection: service.Connection}
 	}

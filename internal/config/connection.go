@@ -4,11 +4,15 @@ package config
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/router"
@@ -58,14 +62,15 @@ func (connection *Connection) loadFiles(directory string) (err error) {
 		return errors.New(`coordinators is empty, expected a list such as ["host-a:7100"]`)
 	}
 	for _, address := range connection.Coordinators {
-		if err := checkAddress("coordinators", address); err != nil {
+		if err := CheckAddress("coordinators", address); err != nil {
 			return err
 		}
 	}
 	if connection.AuthorityPEM, err = readFile("authority_file", directory, &connection.AuthorityFile); err != nil {
 		return err
 	}
-	if _, err := pki.ParseAuthority(connection.AuthorityPEM); err != nil {
+	authority, err := pki.ParseAuthority(connection.AuthorityPEM)
+	if err != nil {
 		return fmt.Errorf("authority_file %s: %w", connection.AuthorityFile, err)
 	}
 	if connection.CertificateFile == "" {
@@ -78,6 +83,10 @@ func (connection *Connection) loadFiles(directory string) (err error) {
 	certificate, err := tls.X509KeyPair(content, content)
 	if err != nil {
 		return fmt.Errorf("certificate_file %s: %w", connection.CertificateFile, err)
+	}
+	// A coordinator would refuse such a certificate in the TLS handshake, without giving the cause.
+	if _, err := pki.IdentifyClient(authority, tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}}); err != nil {
+		return fmt.Errorf("certificate_file %s is expired or belongs to another cluster (\"nimbara cluster renew\" issues a new one): %w", connection.CertificateFile, err)
 	}
 	connection.Certificate = &certificate
 	return nil
@@ -115,8 +124,10 @@ func readFile(key, directory string, path *string) ([]byte, error) {
 	return content, nil
 }
 
-func checkAddress(key, address string) error {
-	if _, _, err := net.SplitHostPort(address); err != nil {
+// CheckAddress returns an error that names key unless address is HOST:PORT. HOST may be empty.
+func CheckAddress(key, address string) error {
+	_, port, splitErr := net.SplitHostPort(address)
+	if _, portErr := strconv.ParseUint(port, 10, 16); splitErr != nil || portErr != nil || strings.ContainsFunc(address, unicode.IsSpace) {
 		return fmt.Errorf("%s has the value %q, expected HOST:PORT", key, address)
 	}
 	return nil

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"crypto/x509"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -56,6 +57,9 @@ type Service struct {
 	MetricsListen string `toml:"metrics_listen,omitempty" comment:"HOST:PORT for /metrics and /ready, without authentication."`
 }
 
+// GetCertificate returns the role certificate of a loaded file.
+func (service *Service) GetCertificate() *x509.Certificate { return service.Certificate.Leaf }
+
 // Coordinator configures a coordinator. Its name is that in its certificate.
 type Coordinator struct {
 	Service
@@ -81,7 +85,7 @@ func LoadCoordinator(path string) (*Coordinator, error) {
 		if err := coordinator.loadFiles(directory); err != nil {
 			return err
 		}
-		err := errors.Join(coordinator.CheckRole(pki.RoleCoordinator), checkAddress("listen", coordinator.Listen),
+		err := errors.Join(coordinator.CheckRole(pki.RoleCoordinator), CheckAddress("listen", coordinator.Listen),
 			resolvePath("data_dir", directory, &coordinator.DataDirectory))
 		if err != nil {
 			return err
@@ -136,7 +140,7 @@ func LoadGateway(path string) (*Gateway, error) {
 		if err := gateway.loadFiles(directory); err != nil {
 			return err
 		}
-		err := errors.Join(gateway.CheckRole(pki.RoleGateway), checkAddress("listen", gateway.Listen))
+		err := errors.Join(gateway.CheckRole(pki.RoleGateway), CheckAddress("listen", gateway.Listen))
 		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
 			err = errors.Join(err, resolvePath("tls_certificate_file", directory, &gateway.TLSCertificateFile),
 				resolvePath("tls_key_file", directory, &gateway.TLSKeyFile))

@@ -23,6 +23,10 @@ var (
 		Help:    "Confirmed pieces of a non-empty object's weakest segment when its PUT was acknowledged.",
 		Buckets: prometheus.LinearBuckets(ids.MinimumCommitPieces, 5, 10),
 	})
+	rateLimitedCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "nimbara_gateway_rate_limited_total",
+		Help: "S3 requests that received status 503 because their account exceeded its rate limit.",
+	})
 	abortedResponseCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "nimbara_gateway_aborted_responses_total",
 		Help: "GET responses that were aborted because the object became unreadable after the headers.",

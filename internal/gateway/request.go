@@ -108,6 +108,9 @@ func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 	}
 
 	requestCounter.WithLabelValues(current.operation, strconv.Itoa(status)).Inc()
+	if errors.Is(current.failure, client.ErrRateLimited) {
+		rateLimitedCounter.Inc()
+	}
 	requestSeconds.WithLabelValues(current.operation).Observe(time.Since(start).Seconds())
 	if current.failure != nil {
 		filter.logFailure("request failed", current.failure, "operation", current.operation, "status", status, "request_id", requestID)

@@ -22,6 +22,9 @@ func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logg
 	if err != nil {
 		return err
 	}
+	if gatewayConfig.Certificate != nil {
+		monitoring.PublishCertificate(monitoring.HTTPSCertificate, gatewayConfig.Certificate.Leaf)
+	}
 	debug.SetMemoryLimit(gatewayConfig.Client.GetRuntimeMemoryLimit())
 	var isListening atomic.Bool
 	gatewayConfig.OnListen = func(net.Addr) { isListening.Store(true) }

@@ -3,6 +3,7 @@ package servicecmd
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/coordinator"
+	"github.com/nimbara/nimbara/internal/monitoring"
 	"github.com/nimbara/nimbara/internal/worker"
 )
 
@@ -24,7 +26,7 @@ func NewCommands() []*cobra.Command {
 }
 
 // newCommand returns a command that loads --config and calls run until a signal arrives.
-func newCommand[C any](name, help string, load func(path string) (C, error), run func(context.Context, C, *slog.Logger) error) *cobra.Command {
+func newCommand[C interface{ GetCertificate() *x509.Certificate }](name, help string, load func(path string) (C, error), run func(context.Context, C, *slog.Logger) error) *cobra.Command {
 	var path string
 	command := &cobra.Command{
 		Use: name, Short: help, Args: cobra.NoArgs,
@@ -33,6 +35,8 @@ func newCommand[C any](name, help string, load func(path string) (C, error), run
 			if err != nil {
 				return err
 			}
+			monitoring.PublishBuild(name, cli.GetVersion())
+			monitoring.PublishCertificate(monitoring.RoleCertificate, settings.GetCertificate())
 			err = run(command.Context(), settings, cli.NewLogger())
 			if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil

@@ -1,0 +1,71 @@
+# Run with: promtool test rules rules_test.yml
+rule_files: [rules.yml]
+
+tests:
+  - name: a shard that two coordinators report is counted once
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_shard_segments_unrecoverable{instance="a",shard="0"}', values: 3+0x5}
+      - {series: 'nimbara_shard_segments_unrecoverable{instance="b",shard="0"}', values: 3+0x5}
+      - {series: 'nimbara_shard_segments_unrecoverable{instance="b",shard="1"}', values: 4+0x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: SegmentsUnrecoverable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: 7 segments have fewer than 29 retrievable pieces.
+              runbook: docs/runbooks.md#segmentsunrecoverable
+
+  - name: a cluster in which no shard reports raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_raft_shards{instance="a"}', values: 2+0x15}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: ShardReportMissing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Only 0 shards report their health.
+              runbook: docs/runbooks.md#shardreportmissing
+
+  - name: repair is stalled only after its traffic has stopped
+    interval: 15s
+    input_series:
+      - {series: 'nimbara_shard_repair_queued_segments{instance="a",shard="0"}', values: 9+0x140}
+      - {series: 'nimbara_shard_repair_bytes_total{instance="a",shard="0",direction="read"}', values: 0+100x60 6000+0x80}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: RepairStalled, exp_alerts: []}
+      - eval_time: 30m
+        alertname: RepairStalled
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: 9 segments are queued, and repair transfers nothing.
+              runbook: docs/runbooks.md#repairstalled
+
+  - name: one isolated coordinator does not make a group leaderless
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_raft_groups_without_leader{instance="a"}', values: 0+0x5}
+      - {series: 'nimbara_raft_groups_without_leader{instance="b"}', values: 17+0x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: GroupWithoutLeader, exp_alerts: []}
+
+  - name: a rate-limited customer does not page the operator
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_gateway_requests_total{instance="a",status="503"}', values: 0+50x15}
+      - {series: 'nimbara_gateway_rate_limited_total{instance="a"}', values: 0+50x15}
+      - {series: 'nimbara_gateway_requests_total{instance="b",status="503"}', values: 0+50x15}
+      - {series: 'nimbara_gateway_requests_total{instance="b",status="200"}', values: 0+150x15}
+      - {series: 'nimbara_gateway_rate_limited_total{instance="b"}', values: 0+0x15}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: GatewayErrors
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations:
+              summary: b answers 25% of requests with a server error.
+              runbook: docs/runbooks.md#gatewayerrors

@@ -1,0 +1,82 @@
+package dashboard
+
+import (
+	"bytes"
+	"embed"
+	"fmt"
+	"html/template"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+var (
+	//go:embed assets/*.html
+	templateFiles embed.FS
+	//go:embed assets/style.css
+	styleSheet string
+
+	templates = template.Must(template.New("").Funcs(template.FuncMap{
+		"getStyleSheet": func() template.CSS { return template.CSS(styleSheet) },
+		"formatCount":   formatCount[uint64],
+		"formatInt":     formatCount[int],
+		"formatBytes":   formatBytes[int64],
+		"formatSeconds": formatSeconds,
+		"formatTime":    func(at time.Time) string { return at.UTC().Format(time.DateTime) + " UTC" },
+	}).ParseFS(templateFiles, "assets/*.html"))
+)
+
+// page is the data of layout.html.
+type page struct {
+	Title string
+	// ReceivedAt is the time of the data, or zero if there is none.
+	ReceivedAt time.Time
+	// RefreshSeconds is 0 for a page that does not reload.
+	RefreshSeconds int
+	Error          error
+	Content        any
+}
+
+func (latest *snapshot) newPage(title string, content any) page {
+	result := page{Title: title, ReceivedAt: latest.receivedAt, Error: latest.pollErr, Content: content}
+	if latest.pollErr != nil && !latest.receivedAt.IsZero() {
+		result.Error = fmt.Errorf("this page shows outdated data: %w", latest.pollErr)
+	}
+	return result
+}
+
+func writePage(response http.ResponseWriter, statusCode int, templateName string, data page) {
+	var body bytes.Buffer
+	if err := templates.ExecuteTemplate(&body, templateName, data); err != nil {
+		http.Error(response, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	response.Header().Set("Content-Type", "text/html; charset=utf-8")
+	response.WriteHeader(statusCode)
+	_, _ = body.WriteTo(response) // It fails only if the client has disconnected.
+}
+
+func formatCount[Number int | uint64 | float64](count Number) string {
+	return humanize.Comma(int64(count))
+}
+
+func formatBytes[Number int64 | uint64 | float64](byteCount Number) string {
+	return humanize.Bytes(uint64(max(0, byteCount)))
+}
+
+func formatRate(bytesPerSecond float64) string { return formatBytes(bytesPerSecond) + "/s" }
+
+func formatSeconds(seconds float64) string {
+	const minute, hour, day = 60, 3600, 86400
+	switch whole := int64(seconds + 0.5); {
+	case whole < minute:
+		return fmt.Sprintf("%d s", whole)
+	case whole < hour:
+		return fmt.Sprintf("%d min %d s", whole/minute, whole%minute)
+	case whole < day:
+		return fmt.Sprintf("%d h %d min", whole/hour, whole%hour/minute)
+	default:
+		return fmt.Sprintf("%d d %d h", whole/day, whole%day/hour)
+	}
+}

@@ -1,0 +1,30 @@
+package coordinatormetrics
+
+import "github.com/nimbara/nimbara/internal/replication"
+
+var (
+	shardCount       = describeMetric("nimbara_raft_shards", "Number of metadata shards in the cluster.")
+	replicaCount     = describeMetric("nimbara_raft_replicas", "Replicas on this coordinator by state.", "state")
+	leaderlessGroups = describeMetric("nimbara_raft_groups_without_leader", "Groups for which this coordinator knows no leader.")
+	memberReachable  = describeMetric("nimbara_raft_member_reachable", "1 if this coordinator has recently heard from the member.", "member")
+)
+
+func collectReplication(output sink, status replication.Status) {
+	counts, leaderlessCount := map[replication.ReplicaState]int{}, 0
+	for _, group := range status.Groups {
+		counts[group.State]++
+		if group.Leader == "" {
+			leaderlessCount++
+		}
+	}
+	for _, state := range []replication.ReplicaState{
+		replication.ReplicaPassive, replication.ReplicaLearner, replication.ReplicaFollower, replication.ReplicaCandidate, replication.ReplicaLeader,
+	} {
+		output.addGauge(replicaCount, float64(counts[state]), string(state))
+	}
+	output.addGauge(shardCount, float64(len(status.Groups)-1))
+	output.addGauge(leaderlessGroups, float64(leaderlessCount))
+	for _, member := range status.Members {
+		output.addFlag(memberReachable, member.IsReachable, member.Name)
+	}
+}
