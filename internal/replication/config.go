@@ -17,8 +17,10 @@ import (
 const (
 	// DefaultShardCount is the shard count of a cluster that does not choose one.
 	DefaultShardCount = 16
-	// DefaultCacheSize holds the index and filter blocks of 90 million segments.
-	DefaultCacheSize = 1 << 30
+	// DefaultCacheSize is sized for the index and filter blocks of 90 million
+	// segments; rows come from the page cache. The cache is Go heap, and a larger one
+	// slows scans; see journal/metadata-replication.md.
+	DefaultCacheSize = 256 << 20
 	// MaxShardCount bounds the per-tick work of a host.
 	MaxShardCount = 1024
 	// MaxCommandSize is the largest command that Propose accepts, in bytes.

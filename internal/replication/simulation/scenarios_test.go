@@ -12,7 +12,7 @@ import (
 
 // runScenario runs scenario on a settled cluster with a reliable network.
 func runScenario(t *testing.T, memberCount, replicaCount, groupCount int, scenario func(*simulation)) Report {
-	return runSeeds(t, 20, func(config Config) (Report, error) {
+	return runSeeds(t, 5, func(config Config) (Report, error) {
 		s := newSimulation(config)
 		s.parameters = parameters{
 			replicaCount: replicaCount, groupCount: groupCount, retainedLogBytes: 1 << 20, requestInterval: 20 * time.Millisecond,

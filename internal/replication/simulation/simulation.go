@@ -25,6 +25,8 @@ const (
 	faultDuration = 60 * time.Second
 	// healingTimeout bounds the time from the last fault to a settled cluster.
 	healingTimeout = 40 * time.Second
+	// maxEventCount, about 40 times the mean of a run, ends a message storm.
+	maxEventCount = 2_000_000
 )
 
 // Workload supplies the state machines and their commands.
@@ -179,7 +181,9 @@ func (q *eventQueue) Pop() any {
 }
 
 func (s *simulation) schedule(delay time.Duration, action func()) {
-	s.eventCount++
+	if s.eventCount++; s.eventCount > maxEventCount {
+		failf("the run exceeded %d events", maxEventCount)
+	}
 	heap.Push(&s.events, event{s.now + delay, s.eventCount, action})
 }
 

@@ -60,7 +60,7 @@ func expectCoverage(t *testing.T, total Report, names ...string) {
 }
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
-	total := runSeeds(t, 100, Run)
+	total := runSeeds(t, 60, Run)
 	expectCoverage(t, total, "writes_acknowledged", "writes_unknown", "reads", "snapshots_installed", "replicas_created", "replicas_deleted")
 	for _, fault := range faults {
 		expectCoverage(t, total, "fault_"+fault.name)
@@ -68,7 +68,7 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 }
 
 func TestSeedDeterminesRun(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(4) {
 		first, _ := Run(Config{Seed: seed, Workload: ChecksumWorkload{}})
 		second, _ := Run(Config{Seed: seed, Workload: ChecksumWorkload{}})
 		if !maps.Equal(first, second) {

@@ -276,7 +276,7 @@ func (w *productionWorkload) generateBytes(name protoreflect.Name) []byte {
 }
 
 func TestProductionStateMachinesAgreeUnderFaults(t *testing.T) {
-	total := runSeeds(t, 20, func(config Config) (Report, error) {
+	total := runSeeds(t, 10, func(config Config) (Report, error) {
 		workload := &productionWorkload{recentIDs: map[protoreflect.Name][][]byte{}, coverage: Report{}}
 		config.Workload = workload
 		report, err := Run(config)

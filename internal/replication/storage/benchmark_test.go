@@ -17,7 +17,7 @@ import (
 
 var (
 	benchmarkRowCount  = flag.Int("storage.rows", 1_000_000, "rows in the benchmark's store")
-	benchmarkCacheSize = flag.Int64("storage.cache", 64<<20, "block cache size in bytes")
+	benchmarkCacheSize = flag.Int64("storage.cache", 256<<20, "block cache size in bytes")
 )
 
 const benchmarkValueSize = 500

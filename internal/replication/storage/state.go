@@ -28,7 +28,7 @@ const (
 	stateMemTableSize = 64 << 20
 	// stateBlockSize trades the cost of a point read that misses the cache against
 	// the per-block cost of a scan; see journal/metadata-replication.md.
-	stateBlockSize = 16 << 10
+	stateBlockSize = 32 << 10
 	tableSize      = 64 << 20
 )
 
