@@ -67,7 +67,7 @@ type Service struct {
 	// buildTurn admits one pass, which keeps the process within gc.memory_budget.
 	buildTurn, cycleTurn, sendMemory *semaphore.Weighted
 	isCycleRunning                   atomic.Bool
-	// fetchingNodes has the aliases that may not start a fetch now.
+	// fetchingNodes has the aliases with a fetch in progress.
 	fetchingNodes sync.Map
 }
 

@@ -22,8 +22,9 @@ const (
 	// sendMemoryLimit bounds the filters that are read and not yet handed to gRPC.
 	// It exceeds bloom.MaxSize.
 	sendMemoryLimit = 256 << 20
-	// minFetchInterval limits a node to the rate at which cycles can complete.
-	minFetchInterval = 250 * time.Millisecond
+	// fetchCooldown extends a fetch that sent filters. A node has one fetch at a time,
+	// so this bounds its rate.
+	fetchCooldown = 100 * time.Millisecond
 )
 
 // BuildFilters implements gcpb.FilterBuilderServer. The filters stay valid after a loss
@@ -82,15 +83,12 @@ func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream
 	}
 	alias := ids.NodeAlias(node.Alias)
 	if _, isFetching := service.fetchingNodes.LoadOrStore(alias, nil); isFetching {
-		return fmt.Errorf("node %d is limited to one fetch at a time and one per %s: %w", alias, minFetchInterval, rpcerror.ErrResourceExhausted)
+		return fmt.Errorf("node %d is limited to one fetch at a time: %w", alias, rpcerror.ErrResourceExhausted)
 	}
 	var cooldown time.Duration
 	defer func() {
-		if cooldown == 0 {
-			service.fetchingNodes.Delete(alias)
-		} else {
-			time.AfterFunc(cooldown, func() { service.fetchingNodes.Delete(alias) })
-		}
+		time.Sleep(cooldown)
+		service.fetchingNodes.Delete(alias)
 	}()
 	for shard := range service.spools {
 		held := service.spools[shard].Load()
@@ -102,7 +100,7 @@ func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream
 		if settings.GCPaused.Get(view.Settings) || !service.config.AllowsCollection(alias) {
 			return nil
 		}
-		cooldown = minFetchInterval
+		cooldown = fetchCooldown
 		if err := service.sendFilter(stream, held, alias, settings.GCTrashRetention.Get(view.Settings)); err != nil {
 			return err
 		}
