@@ -71,8 +71,9 @@ func (current *batch) runJobs(jobs []*job) (failedCopies []*job) {
 		writers.Go(func() { current.writeJobs(ready) })
 	})
 	var unreadable []*job
+	view, _ := current.worker.Fleet.GetView()
 	for _, next := range failed {
-		if next.isCopy {
+		if next.isCopy && !next.awaitsChallenge(view) {
 			next.switchToRebuild()
 			failedCopies = append(failedCopies, next)
 		} else {

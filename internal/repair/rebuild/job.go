@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/repair/ranking"
 	"github.com/nimbara/nimbara/internal/repair/workwire"
 	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/settings"
 )
 
 // pieceOverhead is the memory of one piece besides its data: its path, its order and
@@ -158,6 +159,17 @@ func (current *job) getRequiredInputCount() int {
 		return len(current.outputs)
 	}
 	return ids.RequiredPieces
+}
+
+// awaitsChallenge reports whether a failed copy must be deferred instead of rebuilt. A
+// holder that neither served a piece nor admitted its loss has been reported for a
+// challenge. Replacing all its pieces first would void that, and let it exit unaudited.
+func (current *job) awaitsChallenge(view fleet.View) bool {
+	const settledFacts = fleet.Contained | fleet.ContainmentOverdue | fleet.Offline | fleet.Suspended | fleet.Disqualified
+	return !settings.AuditPaused.Get(view.Settings) && slices.ContainsFunc(current.outputs, func(next output) bool {
+		state := current.readStates[next.Number]
+		return state != readReceived && state != readLost && !view.Nodes.GetFacts(current.record.GetSlot(next.Number).Alias).HasAny(settledFacts)
+	})
 }
 
 // switchToRebuild prepares a failed copy for another read stage.
