@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/admin"
+	"github.com/nimbara/nimbara/internal/backup"
+	"github.com/nimbara/nimbara/internal/cli/gcadmin"
+	"github.com/nimbara/nimbara/internal/cli/ledgeradmin"
+	"github.com/nimbara/nimbara/internal/clustersetup"
+	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/piecestore"
+	"github.com/nimbara/nimbara/internal/verify"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// issuedIDs are the identifiers that a cluster gave to the same requests.
+type issuedIDs struct {
+	alias           ids.NodeAlias
+	account, bucket uint64
+}
+
+func issueIDs(t *testing.T, cluster *auditCluster, node ids.NodeID) (issued issuedIDs) {
+	t.Helper()
+	account, err := cluster.Admin.CreateAccount(t.Context(), "later", admin.AccountLimits{})
+	devtest.Check(t, err)
+	_, err = cluster.Client.CreateBucket(t.Context(), "later")
+	devtest.Check(t, err)
+	bucket, err := verify.CallInspection(t.Context(), cluster.Router, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, &shardpb.ResolveBucketRequest{Name: "later"})
+	devtest.Check(t, err)
+	issued.account, issued.bucket = account.ID, bucket.BucketId
+	devtest.WaitUntil(t, func(ctx context.Context) error {
+		members, err := cluster.Admin.ListMembers(ctx)
+		index := slices.IndexFunc(members, func(member admin.Member) bool { return member.NodeID == node })
+		if index < 0 {
+			return fmt.Errorf("node %s has not joined (error: %s)", node, fmt.Sprint(err))
+		}
+		issued.alias = members[index].Alias
+		return nil
+	})
+	return issued
+}
+
+func waitForFilterResults(t *testing.T, cluster *auditCluster, description string, matches func(piecestore.FilterResult) bool) (sum piecestore.FilterResult) {
+	t.Helper()
+	devtest.WaitUntil(t, func(context.Context) error {
+		if sum = sumFilterResults(t, cluster.Cluster, cluster.nodes); !matches(sum) {
+			return fmt.Errorf("the filter results are %+v, expected %s", sum, description)
+		}
+		return nil
+	})
+	return sum
+}
+
+// deleteAndCountPieces returns the number of pieces that the objects had, less one per
+// object: a piece that an exit has moved keeps a commit deadline of many minutes.
+func deleteAndCountPieces(t *testing.T, cluster *devtest.Cluster, firstIndex, endIndex int) int {
+	t.Helper()
+	before := runVerify(t, cluster)
+	deleteAuditObjects(t, cluster, firstIndex, endIndex)
+	return int(before.VerifiedPieces - runVerify(t, cluster).VerifiedPieces) - (endIndex - firstIndex)
+}
+
+func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory string) {
+	t.Helper()
+	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
+	devtest.Check(t, err)
+	for _, coordinator := range coordinators {
+		devtest.Check(t, cluster.Kill(coordinator.Name))
+		devtest.Check(t, os.RemoveAll(coordinator.DataDirectory))
+	}
+	outputDirectory := filepath.Join(t.TempDir(), "restored")
+	cluster.Run(t, "nimbara", "cluster", "restore", "--dir", cluster.Directory, "--backup", backupDirectory, "--output", outputDirectory)
+	for _, coordinator := range coordinators {
+		devtest.Check(t, os.Rename(filepath.Join(outputDirectory, coordinator.Name, clustersetup.DataDirectoryName), coordinator.DataDirectory))
+		devtest.Check(t, cluster.Start(coordinator.Name))
+	}
+	waitForCoordinatorsReady(t, cluster)
+}
+
+// The objects below purgedEnd are deleted and purged after the backup. Those from there
+// to trashedEnd are deleted and only trashed, so the restore makes live pieces of trash.
+func TestRestoreFromOldBackup(t *testing.T) {
+	t.Parallel()
+	const purgedEnd, trashedEnd = 20, 100
+	cluster := startAuditCluster(t, getFastGCSettings(map[string]string{"gc.false_positive_rate": "0.0001", "accounting.interval": "500ms"}))
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	cluster.Run(t, "nimbara", "admin", "backup", backupDirectory)
+
+	// Node 0 hands over and collects all its pieces, which the backup still lists on it.
+	nodes := cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })
+	exitedPieceCount := int(nodes[slices.IndexFunc(nodes, func(node admin.Node) bool { return node.NodeID.String() == cluster.nodes[0].NodeID })].PieceCount)
+	requestNodeExit(t, cluster.Cluster, cluster.nodes[0])
+	cluster.waitForState(0, fleet.StateExited)
+	purgedCount := exitedPieceCount + deleteAndCountPieces(t, cluster.Cluster, 0, purgedEnd)
+	purged := waitForFilterResults(t, cluster, fmt.Sprint(purgedCount, " purged pieces"), func(sum piecestore.FilterResult) bool { return sum.PurgedCount >= purgedCount })
+	applyAssignments(t, cluster.Cluster, "gc.trash_retention=1h")
+	waitForGCCycles(t, cluster.Cluster, 1)
+	trashedCount := deleteAndCountPieces(t, cluster.Cluster, purgedEnd, trashedEnd)
+	// Each filter takes a few pieces out of the trash again, as false positives.
+	trashedCount -= trashedCount / 50
+	waitForFilterResults(t, cluster, fmt.Sprint(trashedCount, " more trashed pieces"), func(sum piecestore.FilterResult) bool {
+		return sum.TrashedCount-sum.RestoredCount >= purged.PurgedCount+trashedCount
+	})
+	devtest.Check(t, cluster.putObject(t.Context(), auditObjectCount))
+	lateNode := startAdditionalNode(t, cluster.nodes[1])
+	before := issueIDs(t, cluster, lateNode)
+	lastTime := getOpenLedgerPeriod(t, cluster.Cluster).End
+
+	restoreCoordinators(t, cluster.Cluster, backupDirectory)
+	frozenPeriod, frozenGC := getOpenLedgerPeriod(t, cluster.Cluster), decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
+	frozenNodes := cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })
+	if !frozenPeriod.Start.After(lastTime) {
+		t.Errorf("the restored cluster starts at %s, expected after %s", frozenPeriod.Start, lastTime)
+	}
+	if after := issueIDs(t, cluster, lateNode); after.alias <= before.alias || after.account <= before.account || after.bucket <= before.bucket {
+		t.Errorf("the restored cluster issued %+v, expected values above %+v", after, before)
+	}
+	requireAuditObjects(t, cluster.Cluster, purgedEnd, auditObjectCount)
+	if result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile"); result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
+		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable", result, auditObjectCount, purgedEnd)
+	}
+	atRisk := decodeAdminOutput[struct{ Objects []struct{ Key string } }](t, cluster.Cluster, "at-risk", "--below", "29")
+	for index := range purgedEnd {
+		if key := fmt.Sprint("object-", index); len(atRisk.Objects) != purgedEnd || !slices.Contains(atRisk.Objects, struct{ Key string }{key}) {
+			t.Fatalf("at-risk listed %v, expected %d objects including %s", atRisk.Objects, purgedEnd, key)
+		}
+	}
+	for _, arguments := range [][]string{{"admin", "gc", "run"}, {"admin", "ledger", "close"}} {
+		if output, err := cluster.NewCommand(t, "nimbara", arguments...).CombinedOutput(); err == nil {
+			t.Errorf("%v printed %q, expected a refusal while frozen", arguments, output)
+		}
+	}
+	ledger, gcStatus := decodeAdminOutput[ledgeradmin.PeriodList](t, cluster.Cluster, "ledger", "periods"), decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
+	if !ledger.Paused || ledger.Periods[len(ledger.Periods)-1].Intervals != 0 || !gcStatus.Paused || gcStatus.Generation != frozenGC.Generation {
+		t.Errorf("the ledger is %+v and garbage collection is %+v, expected no progress while frozen", ledger, gcStatus)
+	}
+	for index, node := range cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })[:auditNodeCount] {
+		if node.AuditsPassed != frozenNodes[index].AuditsPassed {
+			t.Errorf("node %s passed an audit while audits were frozen", node.NodeID)
+		}
+	}
+
+	// Most listed pieces are now in the trash, and audits of them must pass. Node 0 and
+	// the late node have no piece to be audited on until the next uploads.
+	applyAssignments(t, cluster.Cluster, "audit.paused=false", "accounting.paused=false")
+	for index := range 10 {
+		devtest.Check(t, cluster.putObject(t.Context(), auditObjectCount+index))
+	}
+	cluster.requireNoPenalty()
+	waitForLedgerIntervals(t, cluster.Cluster, 1)
+	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
+	applyAssignments(t, cluster.Cluster, "gc.paused=false", "gc.trash_retention=0s")
+	// The replacements of node 0's pieces are not in the backup, and stay garbage.
+	waitForFilterResults(t, cluster, "the listed pieces to leave the trash", func(sum piecestore.FilterResult) bool {
+		return sum.RestoredCount-restoredBefore >= trashedCount-exitedPieceCount
+	})
+	waitForGCCycles(t, cluster.Cluster, 3)
+	requireAuditObjects(t, cluster.Cluster, purgedEnd, auditObjectCount+10)
+	cluster.requireNoPenalty()
+}
