@@ -29,7 +29,11 @@ func (r *run) waitForHealth(ctx context.Context) {
 	err := poll.WaitUntil(ctx, pollInterval, func() error {
 		ctx, cancel := context.WithTimeout(ctx, 2*observationTimeout)
 		defer cancel()
-		return r.checkHealth(ctx)
+		err := r.checkHealth(ctx)
+		if err != nil {
+			r.report.LastToHeal = err.Error()
+		}
+		return err
 	})
 	r.report.expect(CheckLiveness, err == nil, "the cluster did not recover in %s: %v", r.options.HealTimeout, err)
 	r.report.HealSeconds = time.Since(startedAt).Seconds()

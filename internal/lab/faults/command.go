@@ -95,8 +95,8 @@ func runSeeds(command *cobra.Command, options Options, seedCount, parallelCount 
 				command.PrintErrln(err)
 				return nil
 			}
-			command.PrintErrf("seed %d passed in %.0f s: healed in %.0f s, repair peaked at %.2f of the cap, %d calls failed\n",
-				result.Seed, result.Seconds, result.HealSeconds, result.PeakRepairRate, result.FailedOperations)
+			command.PrintErrf("seed %d passed in %.0f s: repair peaked at %.2f of the cap, %d calls failed, healed in %.0f s (last: %.80s)\n",
+				result.Seed, result.Seconds, result.PeakRepairRate, result.FailedOperations, result.HealSeconds, result.LastToHeal)
 			return nil
 		})
 	}

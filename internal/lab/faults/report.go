@@ -67,6 +67,8 @@ type Result struct {
 	PiecesPurged     int     `json:"pieces_purged"`
 	// HealSeconds is the time from the end of the last fault to full health.
 	HealSeconds float64 `json:"heal_seconds"`
+	// LastToHeal is the last condition of full health that was unmet.
+	LastToHeal string `json:"last_to_heal,omitempty"`
 	// Directory has the logs, the schedule and the history, if they were kept.
 	Directory string `json:"directory,omitempty"`
 }

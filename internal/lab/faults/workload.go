@@ -19,9 +19,8 @@ const (
 	// maxThinkTime keeps a run at about 80 calls a second.
 	maxThinkTime   = 250 * time.Millisecond
 	coldGroupCount = 20
-	// maxCommitDelay keeps an upload between its pieces and its commit across exits,
-	// outages and garbage collection.
-	maxCommitDelay = 8 * time.Second
+	// staleWriterCount keeps a few commits delayed by several seconds at any time.
+	staleWriterCount = 12
 	// bulkConcurrency applies to the preload and to the final reads.
 	bulkConcurrency = 8
 
@@ -67,6 +66,11 @@ func (r *run) preloadSegments(ctx context.Context) error {
 
 // runCustomers makes calls until ctx ends. Failed calls are part of the history.
 func (r *run) runCustomers(ctx context.Context) {
+	stale, err := r.newStaleStore(ctx)
+	if r.report.expect(CheckLiveness, err == nil, "the bucket was not resolved before the first fault: %v", err); err != nil {
+		return
+	}
+	defer stale.close()
 	var loops sync.WaitGroup
 	loopCount := uint64(0)
 	startLoop := func(call func(context.Context, *rand.Rand) error) {
@@ -83,21 +87,32 @@ func (r *run) runCustomers(ctx context.Context) {
 		for gatewayIndex, gateway := range r.gateways {
 			startLoop(customer{run: r, name: fmt.Sprintf("s3-%d-%d", gatewayIndex, index), store: gateway}.runRandomCall)
 		}
-		startLoop(func(callContext context.Context, random *rand.Rand) error {
-			group, delay := getColdGroup(random.IntN(coldGroupCount)), time.Duration(random.Int64N(int64(maxCommitDelay)))
-			return r.newGoCustomer(fmt.Sprintf("slow-%d", index)).runPut(callContext, group.getKey(random.IntN(group.keyCount)), r.allocateSize(smallSize),
-				client.PutOptions{Finalize: func(*client.PutOptions) error { return sleepFor(ctx, delay) }})
-		})
+	}
+	for index := range staleWriterCount {
+		startLoop(customer{run: r, name: fmt.Sprintf("stale-%d", index), store: stale}.runRandomWrite)
 	}
 	loops.Wait()
 }
 
-func (c customer) runRandomCall(ctx context.Context, random *rand.Rand) error {
-	group, isHot := hotKeys, random.IntN(100) < 65
-	if !isHot {
+func chooseKey(random *rand.Rand, hotPercentage int) (keyGroup, string) {
+	group := hotKeys
+	if random.IntN(100) >= hotPercentage {
 		group = getColdGroup(random.IntN(coldGroupCount))
 	}
-	key := group.getKey(random.IntN(group.keyCount))
+	return group, group.getKey(random.IntN(group.keyCount))
+}
+
+func (c customer) runRandomWrite(ctx context.Context, random *rand.Rand) error {
+	_, key := chooseKey(random, 30)
+	if random.IntN(5) == 0 {
+		return c.runDelete(ctx, key)
+	}
+	return c.runPut(ctx, key, c.run.allocateSize(smallSize), client.PutOptions{})
+}
+
+func (c customer) runRandomCall(ctx context.Context, random *rand.Rand) error {
+	group, key := chooseKey(random, 65)
+	isHot := group == hotKeys
 	switch percentile := random.IntN(100); {
 	case percentile < 25:
 		var options client.PutOptions

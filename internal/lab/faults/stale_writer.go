@@ -1,0 +1,128 @@
+package faults
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/controlapi"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/transfer"
+	"github.com/nimbara/nimbara/internal/verify"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// maxCommitDelay keeps a write between its pieces and its commit across exits,
+	// outages and garbage collection.
+	maxCommitDelay = 6 * time.Second
+	// maxReplayDelay exceeds upload.commit_timeout, so some replays have expired.
+	maxReplayDelay = 14 * time.Second
+)
+
+// staleStore is a client on a network that delays and duplicates its commits. The
+// history has each write once, so a replay that takes effect is a violation.
+type staleStore struct {
+	store
+	// ctx ends the delays.
+	ctx        context.Context
+	router     *router.Router
+	pool       *piecerpc.Pool
+	engine     *transfer.Engine
+	headers    metadata.MD
+	bucket     ids.BucketID
+	shardCount int
+	replays    sync.WaitGroup
+	report     *report
+}
+
+func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
+	bucket, err := verify.CallInspection(ctx, r.Router, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, &shardpb.ResolveBucketRequest{Name: testbed.Bucket})
+	if err != nil {
+		return nil, err
+	}
+	pool, credentials := piecerpc.NewPool(piecerpc.PoolConfig{}), r.GetCredentials()
+	return &staleStore{
+		store: goStore{r.Client}, ctx: ctx, router: r.Router, pool: pool, engine: transfer.NewEngine(pool), report: r.report,
+		headers: metadata.Pairs(controlapi.AccessKeyHeader, credentials.AccessKey, controlapi.SecretKeyHeader, credentials.SecretKey),
+		bucket:  ids.BucketID(bucket.GetBucketId()), shardCount: r.options.ShardCount,
+	}, nil
+}
+
+// close requires that ctx has ended and that no write is in progress.
+func (s *staleStore) close() {
+	s.replays.Wait()
+	s.pool.Close()
+}
+
+type metadataMethod[Request, Response any] func(metadatapb.MetadataClient, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+func callShard[Request, Response any](ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request) (Response, error) {
+	return router.Call(metadata.NewOutgoingContext(ctx, s.headers), s.router, ids.LocateShard(s.bucket, key, s.shardCount).Group(),
+		func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+			return method(metadatapb.NewMetadataClient(connection), ctx, request)
+		})
+}
+
+// commitTwice sends request after a delay, and again in the background after it has returned.
+func commitTwice[Request, Response any](ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request) error {
+	_ = sleepFor(s.ctx, rand.N(maxCommitDelay)) // At the end of the run the commit is sent at once.
+	_, err := callShard(ctx, s, key, method, request)
+	s.replays.Go(func() {
+		if sleepFor(s.ctx, rand.N(maxReplayDelay)) == nil {
+			ctx, cancel := context.WithTimeout(s.ctx, operationTimeout)
+			defer cancel()
+			_, err := callShard(ctx, s, key, method, request)
+			s.report.countOperation("replay", err)
+		}
+	})
+	return err
+}
+
+func (s *staleStore) putObject(ctx context.Context, key string, content []byte, _ client.PutOptions) error {
+	bucketID := uint64(s.bucket)
+	begin, err := callShard(ctx, s, key, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{BucketId: bucketID, Key: key, MaxSize: uint32(len(content))})
+	if err != nil {
+		return err
+	}
+	pieces, err := s.engine.NewStore(transfer.StoreRequest{
+		Begin: begin, Plaintext: content,
+		Resolve: func(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error) {
+			response, err := callShard(ctx, s, key, metadatapb.MetadataClient.ResolveNodes, &metadatapb.ResolveNodesRequest{Aliases: aliases})
+			return response.GetNodes(), err
+		},
+		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
+			request.BucketId, request.Key = bucketID, key
+			response, err := callShard(ctx, s, key, metadatapb.MetadataClient.SelectMoreNodes, request)
+			return response.GetOrders(), err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer pieces.Close()
+	uploaded, err := pieces.Send(ctx)
+	if err != nil {
+		return err
+	}
+	return commitTwice(ctx, s, key, metadatapb.MetadataClient.CommitObject,
+		&metadatapb.CommitObjectRequest{BucketId: bucketID, Key: key, Content: &metadatapb.Content{Segment: uploaded}})
+}
+
+func (s *staleStore) deleteObject(ctx context.Context, key string) error {
+	begin, err := callShard(ctx, s, key, metadatapb.MetadataClient.BeginMutation, &metadatapb.BeginMutationRequest{BucketId: uint64(s.bucket), Keys: []string{key}})
+	if err != nil {
+		return err
+	}
+	return commitTwice(ctx, s, key, metadatapb.MetadataClient.DeleteObjects,
+		&metadatapb.DeleteObjectsRequest{BucketId: uint64(s.bucket), Ticket: begin.GetTicket(), Objects: []*metadatapb.ObjectToDelete{{Key: key}}})
+}
