@@ -5,6 +5,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/lab/coordinatorbench"
 	"github.com/nimbara/nimbara/internal/lab/demo"
 	"github.com/nimbara/nimbara/internal/lab/faults"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
@@ -21,5 +22,6 @@ func main() {
 	root.AddCommand(simulate.NewCommand())
 	root.AddCommand(fleetbench.NewCommand())
 	root.AddCommand(faults.NewCommand())
+	root.AddCommand(coordinatorbench.NewCommand())
 	cli.Execute(root)
 }

@@ -54,18 +54,25 @@ type Identity struct {
 // and returns rpcerror.ErrUnavailable if it cannot.
 type Authorizer struct {
 	replica   *replica
-	secretKey []byte
+	masterKey [32]byte
 	// secrets caches the derived secret of each existing access key ID.
 	secrets      sync.Map
 	requestRates keyedLimiter[uint64]
 }
 
-func newAuthorizer(replica *replica, masterKey [32]byte) *Authorizer {
-	secretKey, err := hkdf.Key(sha256.New, masterKey[:], nil, "nimbara access key secrets v1", sha256.Size)
+// DeriveSecretKey returns the secret of accessKey in the cluster with masterKey.
+func DeriveSecretKey(masterKey [32]byte, accessKey string) string {
+	derivationKey, err := hkdf.Key(sha256.New, masterKey[:], nil, "nimbara access key secrets v1", sha256.Size)
 	if err != nil {
 		panic(fmt.Sprintf("derive a key of %d bytes: %v", sha256.Size, err))
 	}
-	return &Authorizer{replica: replica, secretKey: secretKey}
+	mac := hmac.New(sha256.New, derivationKey)
+	mac.Write([]byte(accessKey))
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:secretSize])
+}
+
+func newAuthorizer(replica *replica, masterKey [32]byte) *Authorizer {
+	return &Authorizer{replica: replica, masterKey: masterKey}
 }
 
 // getSecret returns the secret of key. Secrets are derived, so neither the log, the
@@ -74,9 +81,7 @@ func (authorizer *Authorizer) getSecret(key *controlpb.AccessKey) string {
 	if secret, found := authorizer.secrets.Load(key.Id); found {
 		return secret.(string)
 	}
-	mac := hmac.New(sha256.New, authorizer.secretKey)
-	mac.Write([]byte(key.Id))
-	secret := base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:secretSize])
+	secret := DeriveSecretKey(authorizer.masterKey, key.Id)
 	authorizer.secrets.Store(key.Id, secret)
 	return secret
 }
