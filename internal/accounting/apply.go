@@ -26,7 +26,7 @@ var ErrPaused = rpcerror.Define(codes.FailedPrecondition, "ACCOUNTING_PAUSED", "
 func (state *State) Apply(change *control.Change, encoded []byte) (any, error) {
 	command := &ledgerpb.RecordInterval{}
 	if rejection := state.parseCommand(change, encoded, command); rejection != nil {
-		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
+		return rejection, nil
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()

@@ -66,7 +66,7 @@ func deleteAndCountPieces(t *testing.T, cluster *devtest.Cluster, firstIndex, en
 	t.Helper()
 	before := runVerify(t, cluster)
 	deleteAuditObjects(t, cluster, firstIndex, endIndex)
-	return int(before.VerifiedPieces - runVerify(t, cluster).VerifiedPieces) - (endIndex - firstIndex)
+	return int(before.VerifiedPieces-runVerify(t, cluster).VerifiedPieces) - (endIndex - firstIndex)
 }
 
 func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory string) {

@@ -1,0 +1,57 @@
+# Building and delivering garbage collection filters
+
+## Problem
+
+90 million segments have 7.2 billion slots on 20,000 nodes. Each node needs a filter per shard every day, nodes fetch
+them at their own pace, and a pass must not disturb the coordinator's other work.
+
+## Decisions
+
+- **The control leader drives one cycle over all shards.** With a timer per shard, 16 announcements a day would each
+  make every node connect to every coordinator, and the CPU budget would need agreement between leaders. One cycle runs
+  one pass at a time and announces once.
+- **Filters wait in an unlinked file.** In memory they would take 6.6 GB across the cluster until the last node has
+  fetched. The file has a checksum per filter, because one cleared bit trashes live pieces.
+- **A counting scan sizes the filters**, rather than the checker's summary, which is of another snapshot. It also finds
+  a malformed row before any filter is built. It is about 4% of a pass.
+- **One control read per pass**, after the snapshot, instead of one per fetch. The local audit state only gets newer, so
+  checking it at each fetch is as safe.
+- **False positive rate 3%.** A false positive restores a trashed piece, so a purge needs 8 misses in a row at the
+  default retention. Expected cycles until the purge, computed, and measured size for 7.9 million pieces:
+
+  | Rate | Cycles | Filter bytes |
+  |---|---|---|
+  | 10% | 13.2 | 4.7 MB |
+  | 3% | 9.2 | 7.2 MB |
+  | 1% | 8.4 | 9.5 MB |
+
+## Cost of a pass
+
+`BenchmarkBuildFilters` on an in-memory store. The machine was shared, at a load average of 75 to 450 on 32 cores, and
+identical runs differed threefold, so these are upper bounds.
+
+| Segments | Nodes | Time | Per piece |
+|---|---|---|---|
+| 100,000 | 140 | 1.3 to 4.2 s elapsed; 2.0 s CPU in the profiled run | 250 ns CPU |
+| 60,000 | 20,000 | 3.0 s CPU | 630 ns CPU |
+
+Three quarters of the time is in `bloom.Filter.Add`. With 2,000 segments, whose filters fit in the cache, a piece took
+95 to 160 ns, so cache misses dominate. Runs with 500,000 segments (stopped after 30 s of CPU) and with a whole shard of
+5.6 million (stopped after 6 minutes of CPU) did not finish.
+
+Extrapolating 630 ns gives at least 76 minutes of one core for the cluster, which `gc.cpu_budget` of 0.05 turns into a
+cycle every 25 hours or more. That misses the daily target and is open: measure on a quiet machine, then try sorting
+the pieces of some thousand rows by node before adding them. Until then a larger budget restores the daily cycle.
+
+## Tried and dropped
+
+- **A blocked Bloom filter** (all bits of a piece in one cache line, 4% larger). Five alternating runs at 100,000
+  segments gave 1.7, 2.0, 2.7, 2.7 and 2.3 s against 2.4, 1.3, 4.2, 2.7 and 2.3 s: no gain above the noise, so the wire
+  format stayed. It is worth repeating on a quiet machine.
+- **Refusing a fetch within 250 ms of the last.** Nodes add jitter before a fetch, so at short intervals honest nodes hit
+  the limit and logged warnings. The coordinator now delays the end of the stream instead.
+
+## Evidence that the tests can fail
+
+With the commit deadline check removed from the node, `TestGCKeepsPiecesOfUploadsAndRepairsInProgress` failed with 5
+missing pieces. `nimbara-lab damage --corrupt` was not found by the scrub, so the scrub test flips a bit in the log file.
