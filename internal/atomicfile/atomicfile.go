@@ -10,7 +10,8 @@ import (
 )
 
 // Write replaces path with content and mode 0600. The file and its directory are
-// synced on return.
+// synced on return. A replaced file keeps its owner, so that a service can still read a
+// file that root has changed.
 func Write(path string, content []byte) error {
 	directory := filepath.Dir(path)
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
@@ -18,7 +19,7 @@ func Write(path string, content []byte) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	_, err = temporary.Write(content)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+	if err = errors.Join(err, copyOwner(path, temporary), temporary.Sync(), temporary.Close()); err == nil {
 		err = os.Rename(temporary.Name(), path)
 	}
 	if err != nil {

@@ -114,7 +114,12 @@ func newInitCommand(directory *string) *cobra.Command {
 func addIdentityFlags(command *cobra.Command, role *pki.Role, name *string) {
 	command.Flags().StringVar((*string)(role), "role", "", "coordinator, worker, gateway or admin")
 	command.Flags().StringVar(name, "name", "", "name of the process or operator")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name")))
+	var roleNames []string
+	for _, role := range pki.Roles {
+		roleNames = append(roleNames, string(role))
+	}
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name"),
+		command.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roleNames, cobra.ShellCompDirectiveNoFileComp))))
 }
 
 func parseMembers(assignments []string) (map[string]string, error) {
