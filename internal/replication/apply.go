@@ -12,10 +12,6 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// entryOverheadBytes makes small entries count toward flushBytes by the memory
-// that they hold in the log.
-const entryOverheadBytes = 160
-
 func (g *hostedGroup) runApply(ctx context.Context) error {
 	for {
 		select {
@@ -41,10 +37,8 @@ func (g *hostedGroup) executeTask(task consensus.ApplyTask) (consensus.ApplyResu
 func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResult, error) {
 	transaction := g.store.Begin()
 	defer transaction.Close()
-	byteCount := len(entries) * entryOverheadBytes
 	result, err := consensus.ApplyEntries(transaction.GetState(), entries, g.host.config.FeatureVersion,
 		func(state *pb.AppliedState, command []byte) (any, error) {
-			byteCount += len(command)
 			return g.stateMachine.Apply(transaction, Entry{
 				Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion, Command: command,
 			})
@@ -56,7 +50,7 @@ func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResu
 		return result, err
 	}
 	g.appliedState.Store(result.State)
-	g.host.noteAppliedBytes(byteCount)
+	g.host.noteAppliedBytes(consensus.SumEntrySizes(entries))
 	return result, nil
 }
 

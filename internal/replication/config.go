@@ -25,9 +25,9 @@ const (
 	MaxShardCount = 1024
 	// MaxCommandSize is the largest command that Propose accepts, in bytes.
 	MaxCommandSize = 16 << 20
-	// MaxMessageSize is the largest gRPC message of the replication service, in
-	// bytes. The server must be created with grpc.MaxRecvMsgSize of at least this.
-	MaxMessageSize = 2 * MaxCommandSize
+	// MaxMessageSize bounds a gRPC message of the replication service, in bytes. The
+	// server must be created with grpc.MaxRecvMsgSize of at least this.
+	MaxMessageSize = 32 << 20
 )
 
 // CheckCommandSize returns an error if command exceeds MaxCommandSize.

@@ -147,7 +147,10 @@ func TestFeatureVersionRisesWithLastUpgradeAndBlocksDowngrade(t *testing.T) {
 		cluster.waitUntilRecovered()
 	}
 	member := cluster.members[0]
-	cluster.waitUntil("the feature version is 2", func() bool { return member.host.GetFeatureVersion(1) == 2 })
+	cluster.waitUntil("the feature version of a busy group is 2", func() bool {
+		cluster.putAll("key", "value")
+		return member.host.GetFeatureVersion(1) == 2
+	})
 	cluster.stop(member)
 	member.featureVersion = 1
 	if _, err := replication.Open(cluster.newConfig(member)); err == nil || !strings.Contains(err.Error(), "feature version 2") {

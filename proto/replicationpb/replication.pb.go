@@ -185,11 +185,15 @@ func (x *Hello) GetShardCount() uint32 {
 }
 
 type MessageBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
-	Envelopes     []*Envelope            `protobuf:"bytes,2,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Hello     *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
+	Envelopes []*Envelope            `protobuf:"bytes,2,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// The next bytes of an encoded MessageBatch that is too large to send at once
+	// without delaying heartbeats.
+	Fragment       []byte `protobuf:"bytes,3,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,4,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MessageBatch) Reset() {
@@ -234,6 +238,20 @@ func (x *MessageBatch) GetEnvelopes() []*Envelope {
 		return x.Envelopes
 	}
 	return nil
+}
+
+func (x *MessageBatch) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *MessageBatch) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
 }
 
 type Envelope struct {
@@ -1604,10 +1622,12 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
-	"shardCount\"\x83\x01\n" +
+	"shardCount\"\xc9\x01\n" +
 	"\fMessageBatch\x123\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1d.nimbara.replication.v1.HelloR\x05hello\x12>\n" +
-	"\tenvelopes\x18\x02 \x03(\v2 .nimbara.replication.v1.EnvelopeR\tenvelopes\"\x91\x01\n" +
+	"\tenvelopes\x18\x02 \x03(\v2 .nimbara.replication.v1.EnvelopeR\tenvelopes\x12\x1a\n" +
+	"\bfragment\x18\x03 \x01(\fR\bfragment\x12(\n" +
+	"\x10is_last_fragment\x18\x04 \x01(\bR\x0eisLastFragment\"\x91\x01\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +

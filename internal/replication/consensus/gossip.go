@@ -34,14 +34,12 @@ type announcement struct {
 	tick   int64
 }
 
-// gossipState is what a group knows besides its replica.
+// gossipState is what a group knows from the other members.
 type gossipState struct {
 	announcement announcement
 	// deletionTick is set once a leader has announced the removal of the replica.
-	deletionTick      int64
-	senders           senderTable
-	lastCreatedID     uint64
-	leadershipEndTick int64
+	deletionTick int64
+	senders      senderTable
 
 	isCurrent   bool
 	currentAsOf time.Duration

@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// maxAppendBytes bounds one append message, and thereby the delay of the
-	// heartbeats behind it.
-	maxAppendBytes = 512 << 10
+	// maxAppendBytes bounds an append message of more than one entry.
+	maxAppendBytes = 256 << 10
 	// maxInflightAppends and maxInflightBytes bound the unacknowledged appends to
 	// one follower.
 	maxInflightAppends = 1024
@@ -73,7 +72,10 @@ type group struct {
 	// leadership is set while the replica leads and has applied an entry of its term.
 	leadership *leadership
 	// proposals are in the log and await their outcome, in log order.
-	proposals []pendingProposal
+	proposals         []pendingProposal
+	leadershipEndTick int64
+	// lastCreatedID is the newest replica that this process created from a snapshot.
+	lastCreatedID uint64
 	gossipState
 
 	view          View
@@ -141,7 +143,7 @@ func (g *group) startRaft(term uint64) {
 		panic(fmt.Sprintf("start replica %d of group %s: %v", g.replicaID, g.id, err))
 	}
 	g.raft = rawNode
-	g.unappliedBytes = sumEntrySizes(g.log.getRange(g.applied.Index, g.log.getLast().index))
+	g.unappliedBytes = SumEntrySizes(g.log.getRange(g.applied.Index, g.log.getLast().index))
 	g.resetElectionTimer()
 	g.markChanged()
 }

@@ -111,19 +111,14 @@ func (g *group) tickLeader() {
 	if g.leadership == nil {
 		return
 	}
-	now := g.node.tickCount
-	if now%idleTickPeriod == 0 && now-g.leadership.lastProposalTick >= idleTicks {
-		g.proposeIdleEntry()
+	if now := g.node.tickCount; now%idleTickPeriod == 0 {
+		if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
+			g.propose(encodeEntry(kindFeatureVersion, binary.BigEndian.AppendUint32(nil, version)), ignoreCompletion)
+		} else if now-g.leadership.lastProposalTick >= idleTicks {
+			g.propose(encodeEntry(kindTick, nil), ignoreCompletion)
+		}
 	}
 	g.reconfigure()
-}
-
-func (g *group) proposeIdleEntry() {
-	data := encodeEntry(kindTick, nil)
-	if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
-		data = encodeEntry(kindFeatureVersion, binary.BigEndian.AppendUint32(nil, version))
-	}
-	g.propose(data, ignoreCompletion)
 }
 
 func (g *group) propose(data []byte, complete Completion) {

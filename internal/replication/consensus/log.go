@@ -29,7 +29,8 @@ type memoryLog struct {
 
 func getEntrySize(entry *raftpb.Entry) int { return len(entry.Data) + entryOverheadBytes }
 
-func sumEntrySizes(entries []*raftpb.Entry) (byteCount int) {
+// SumEntrySizes returns the memory that entries occupy in a log.
+func SumEntrySizes(entries []*raftpb.Entry) (byteCount int) {
 	for _, entry := range entries {
 		byteCount += getEntrySize(entry)
 	}
@@ -60,17 +61,17 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 		return
 	}
 	if keptCount := int(entries[0].GetIndex() - l.base.index - 1); keptCount != len(l.entries) {
-		l.byteCount -= sumEntrySizes(l.entries[keptCount:])
+		l.byteCount -= SumEntrySizes(l.entries[keptCount:])
 		l.entries = slices.Clone(l.entries[:keptCount]) // Queued messages share the old array.
 	}
 	l.entries = append(l.entries, entries...)
-	l.byteCount += sumEntrySizes(entries)
+	l.byteCount += SumEntrySizes(entries)
 }
 
 // truncateThrough drops the entries up to index, which must be above base.
 func (l *memoryLog) truncateThrough(index uint64) {
 	dropped := l.getRange(l.base.index, index)
-	l.byteCount -= sumEntrySizes(dropped)
+	l.byteCount -= SumEntrySizes(dropped)
 	l.base = position{dropped[len(dropped)-1].GetTerm(), index}
 	l.entries = slices.Clone(l.entries[len(dropped):])
 }

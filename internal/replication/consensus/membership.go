@@ -208,6 +208,17 @@ func rebalanceAssignments(membership *pb.Membership) {
 	}
 }
 
+// changeMembership returns the version that follows current.
+func changeMembership(current *pb.Membership, change MembershipChange) (*pb.Membership, error) {
+	next := proto.CloneOf(current)
+	if err := change(next); err != nil {
+		return nil, err
+	}
+	rebalanceAssignments(next)
+	next.Version++
+	return next, nil
+}
+
 // ChangeMembership replicates change through the control group, which this node
 // must lead. A refused change completes with an error as its result.
 func (n *Node) ChangeMembership(change MembershipChange, complete Completion) {
@@ -216,13 +227,11 @@ func (n *Node) ChangeMembership(change MembershipChange, complete Completion) {
 		complete(nil, ErrNotLeader)
 		return
 	}
-	next := proto.CloneOf(control.applied.Membership)
-	if err := change(next); err != nil {
+	next, err := changeMembership(control.applied.Membership, change)
+	if err != nil {
 		complete(err, nil)
 		return
 	}
-	rebalanceAssignments(next)
-	next.Version++
 	control.propose(encodeEntry(kindMembership, marshalMessage(next)), complete)
 }
 

@@ -10,8 +10,9 @@ import (
 
 // The simulation would be worthless if it passed without the mechanism that it checks.
 func TestSimulationDetectsRemovalOfPassivity(t *testing.T) {
-	const seedLimit = 1000
-	for seed := range uint64(seedLimit) {
+	// Some lower seeds are slow, because they end in Raft's endless append and reject loop.
+	const firstSeed, seedLimit = 10, 1000
+	for seed := uint64(firstSeed); seed < seedLimit; seed++ {
 		config := simulation.Config{Seed: seed, Workload: simulation.ChecksumWorkload{}, AfterStart: consensus.RemovePassivity}
 		_, err := simulation.Run(config)
 		if err == nil || !strings.Contains(err.Error(), "lost committed entry") {
@@ -24,5 +25,5 @@ func TestSimulationDetectsRemovalOfPassivity(t *testing.T) {
 		}
 		return
 	}
-	t.Errorf("none of %d seeds lost a committed entry without passivity", seedLimit)
+	t.Errorf("no seed below %d lost a committed entry without passivity", seedLimit)
 }

@@ -69,7 +69,7 @@ func (g *group) finishApply(result ApplyResult) {
 	}
 	previous := g.applied.Configuration
 	g.applied = result.State
-	g.unappliedBytes -= sumEntrySizes(finished.task.Entries)
+	g.unappliedBytes -= SumEntrySizes(finished.task.Entries)
 	g.node.adoptMembership(g.applied.Membership)
 	if g.raft == nil {
 		return

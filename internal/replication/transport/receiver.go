@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 	"time"
@@ -15,8 +16,12 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// acknowledgementInterval is well below acknowledgementTimeout.
-const acknowledgementInterval = time.Second
+const (
+	// acknowledgementInterval is well below acknowledgementTimeout.
+	acknowledgementInterval = time.Second
+	// maxReassembledBytes is twice the largest command.
+	maxReassembledBytes = 32 << 20
+)
 
 var (
 	errClosed     = status.Error(codes.Unavailable, "replication has stopped")
@@ -68,6 +73,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 	}
 	source, streamNumber := t.openInbound(hello.From)
 	var lastAcknowledged time.Time
+	var decoder batchDecoder
 	for {
 		if time.Since(lastAcknowledged) >= acknowledgementInterval {
 			lastAcknowledged = time.Now()
@@ -78,7 +84,7 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 		if batch, err = stream.Recv(); err != nil {
 			return err
 		}
-		messages, err := decodeBatch(batch)
+		messages, err := decoder.decode(batch)
 		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
@@ -94,9 +100,39 @@ func (t *Transport) receiveBatches(stream pb.Replication_ExchangeServer) error {
 	}
 }
 
-func decodeBatch(batch *pb.MessageBatch) ([]consensus.Message, error) {
-	messages := make([]consensus.Message, len(batch.Envelopes))
-	for index, envelope := range batch.Envelopes {
+// batchDecoder decodes the batches of one stream.
+type batchDecoder struct {
+	fragments [][]byte
+	byteCount int
+}
+
+// reassemble returns the envelopes of the fragmented batch that batch completes, if any.
+func (d *batchDecoder) reassemble(batch *pb.MessageBatch) ([]*pb.Envelope, error) {
+	if len(batch.Fragment) == 0 {
+		return nil, nil
+	}
+	if d.byteCount += len(batch.Fragment); d.byteCount > maxReassembledBytes {
+		return nil, fmt.Errorf("fragmented batch exceeds %d bytes", maxReassembledBytes)
+	}
+	if d.fragments = append(d.fragments, batch.Fragment); !batch.IsLastFragment {
+		return nil, nil
+	}
+	large := &pb.MessageBatch{}
+	if err := proto.Unmarshal(bytes.Join(d.fragments, nil), large); err != nil {
+		return nil, fmt.Errorf("decode fragmented batch: %w", err)
+	}
+	*d = batchDecoder{}
+	return large.Envelopes, nil
+}
+
+func (d *batchDecoder) decode(batch *pb.MessageBatch) ([]consensus.Message, error) {
+	reassembled, err := d.reassemble(batch)
+	if err != nil {
+		return nil, err
+	}
+	envelopes := append(batch.Envelopes, reassembled...)
+	messages := make([]consensus.Message, len(envelopes))
+	for index, envelope := range envelopes {
 		messages[index] = consensus.Message{Group: ids.GroupID(envelope.Group), Epoch: envelope.Epoch, Signal: envelope.Signal}
 		if envelope.Signal == nil {
 			messages[index].Raft = &raftpb.Message{}

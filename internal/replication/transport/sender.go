@@ -7,11 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/replication/consensus"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -21,10 +16,6 @@ const (
 	// acknowledgementTimeout ends a connection that delivers nothing, rather than
 	// waiting for TCP's retransmission backoff after a partition.
 	acknowledgementTimeout = 5 * time.Second
-	// maxQueuedMessages bounds each queue to a frozen member. Raft bounds the bytes.
-	maxQueuedMessages = 16384
-	// maxBatchBytes ends a batch after the append that exceeds it.
-	maxBatchBytes = 512 << 10
 )
 
 var errAcknowledgementTimeout = fmt.Errorf("no acknowledgement within %s", acknowledgementTimeout)
@@ -35,58 +26,12 @@ type sender struct {
 	name, address string
 	ctx           context.Context
 	cancel        context.CancelFunc
-	wake          chan struct{}
-
-	mutex sync.Mutex
-	// Heartbeats, votes and acknowledgements overtake the queued appends.
-	urgent, appends []consensus.Message
+	outbox        *outbox
 }
 
 func newSender(transport *Transport, name, address string) *sender {
 	ctx, cancel := context.WithCancel(transport.ctx)
-	return &sender{transport: transport, name: name, address: address, ctx: ctx, cancel: cancel, wake: make(chan struct{}, 1)}
-}
-
-// isDeferrable reports whether message may wait for the next batch, which is at most
-// one heartbeat away. An empty append only tells a follower the commit index, and
-// nothing reads a shard's followers. See journal/metadata-replication.md.
-func isDeferrable(message consensus.Message) bool {
-	return message.Group != ids.ControlGroup && message.Raft.GetType() == raftpb.MsgApp && len(message.Raft.Entries) == 0
-}
-
-func (s *sender) enqueue(message consensus.Message) {
-	s.mutex.Lock()
-	queue := &s.urgent
-	if message.Raft.GetType() == raftpb.MsgApp {
-		queue = &s.appends
-	}
-	if len(*queue) >= maxQueuedMessages {
-		*queue = nil
-	}
-	*queue = append(*queue, message)
-	s.mutex.Unlock()
-	if isDeferrable(message) {
-		return
-	}
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (s *sender) takeBatch() []consensus.Message {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	count := 0
-	for byteCount := 0; count < len(s.appends) && byteCount < maxBatchBytes; count++ {
-		for _, entry := range s.appends[count].Raft.Entries {
-			byteCount += len(entry.Data)
-		}
-	}
-	batch := append(s.urgent, s.appends[:count]...)
-	clear(s.appends[:count])
-	s.urgent, s.appends = nil, s.appends[count:]
-	return batch
+	return &sender{transport: transport, name: name, address: address, ctx: ctx, cancel: cancel, outbox: newOutbox()}
 }
 
 func (s *sender) run() {
@@ -101,9 +46,7 @@ func (s *sender) run() {
 			logger.Warn("cannot reach coordinator", "error", err)
 			lastLogged = time.Now()
 		}
-		s.mutex.Lock()
-		s.urgent, s.appends = nil, nil
-		s.mutex.Unlock()
+		s.outbox.reset()
 		select {
 		case <-s.ctx.Done():
 			return
@@ -144,35 +87,10 @@ func (s *sender) runConnection() (wasConnected bool, err error) {
 }
 
 // writeBatches returns nil if the stream ends, because Recv reports the cause.
-func (s *sender) writeBatches(ctx context.Context, stream pb.Replication_ExchangeClient) error {
-	for batch := (&pb.MessageBatch{Hello: s.transport.newHello(s.name)}); stream.Send(batch) == nil; {
-		messages := s.takeBatch()
-		for ; len(messages) == 0; messages = s.takeBatch() {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-s.wake:
-			}
-		}
-		var err error
-		if batch, err = encodeBatch(messages); err != nil {
-			return err
-		}
+func (s *sender) writeBatches(ctx context.Context, stream pb.Replication_ExchangeClient) (err error) {
+	batch := &pb.MessageBatch{Hello: s.transport.newHello(s.name)}
+	for batch != nil && stream.Send(batch) == nil {
+		batch, err = s.outbox.takeBatch(ctx)
 	}
-	return nil
-}
-
-func encodeBatch(messages []consensus.Message) (*pb.MessageBatch, error) {
-	batch := &pb.MessageBatch{Envelopes: make([]*pb.Envelope, len(messages))}
-	for index, message := range messages {
-		envelope := &pb.Envelope{Group: uint32(message.Group), Epoch: message.Epoch, Signal: message.Signal}
-		if message.Raft != nil {
-			var err error
-			if envelope.RaftMessage, err = proto.Marshal(message.Raft); err != nil {
-				return nil, fmt.Errorf("encode Raft message: %w", err)
-			}
-		}
-		batch.Envelopes[index] = envelope
-	}
-	return batch, nil
+	return err
 }

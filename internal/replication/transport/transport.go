@@ -85,7 +85,7 @@ func (t *Transport) getSender(member string) *sender {
 // unknown or unreachable.
 func (t *Transport) Send(member string, message consensus.Message) {
 	if target := t.getSender(member); target != nil {
-		target.enqueue(message)
+		target.outbox.enqueue(message)
 	}
 }
 
