@@ -242,6 +242,22 @@ func TestScanStartsEarlyOnlyAfterLargeChange(t *testing.T) {
 	})
 }
 
+func TestRemainderOfAnOutageIsScannedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.setOfflineCount(29)
+		f.checkScans(2, 0)
+		f.setOfflineCount(30)
+		f.checkScans(3, 0)
+
+		// Periodic scans run once a second, and the last starts after the settling duration.
+		elapsed := getSettlingDuration(f.view.Settings) + minScanPeriod
+		time.Sleep(elapsed)
+		f.setOfflineCount(31)
+		f.checkScans(3+int(elapsed/minScanPeriod), 0)
+	})
+}
+
 func TestGetSummaryHonorsFreshness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)

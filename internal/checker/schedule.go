@@ -23,12 +23,27 @@ func getScanPeriod(scanDuration time.Duration, shardCount int, values settings.V
 	return max(minScanPeriod, time.Duration(float64(scanDuration)/coresPerShard))
 }
 
-// isLargeChange reports whether the ranking that a scan derived from before is so
-// outdated under after that the next scan must not wait for its period.
-func isLargeChange(before, after fleet.View) bool {
+// fleetChange grades how outdated the ranking of a scan is under a later fleet view.
+type fleetChange uint8
+
+const (
+	noChange fleetChange = iota
+	smallChange
+	// After a largeChange, the next scan must not wait for its period.
+	largeChange
+)
+
+// getSettlingDuration returns the time after the start of a large change in which even
+// a small one causes a scan. The nodes of one outage are found offline over a heartbeat
+// interval, so the last of them would otherwise wait for the periodic scan.
+func getSettlingDuration(values settings.Values) time.Duration {
+	return settings.NodeOfflineTimeout.Get(values) / 2
+}
+
+func compareFleets(before, after fleet.View) fleetChange {
 	for _, threshold := range []settings.Setting[int]{settings.RepairThreshold, settings.RepairUrgentThreshold} {
 		if threshold.Get(before.Settings) != threshold.Get(after.Settings) {
-			return true
+			return largeChange
 		}
 	}
 	nodeCount, changedCount := 0, 0
@@ -37,11 +52,21 @@ func isLargeChange(before, after fleet.View) bool {
 			continue
 		}
 		nodeCount++
-		previous := ranking.TallySlot(node.Facts, false).Unpack()
-		next := ranking.TallySlot(after.Nodes.GetFacts(node.Alias), false).Unpack()
+		facts := after.Nodes.GetFacts(node.Alias)
+		if facts == node.Facts {
+			continue
+		}
+		previous, next := ranking.TallySlot(node.Facts, false).Unpack(), ranking.TallySlot(facts, false).Unpack()
 		if previous.Health != next.Health || previous.WithinGrace != next.WithinGrace || previous.Retrievable != next.Retrievable {
 			changedCount++
 		}
 	}
-	return changedCount > 0 && changedCount*largeChangeDivisor >= nodeCount
+	switch {
+	case changedCount == 0:
+		return noChange
+	case changedCount*largeChangeDivisor < nodeCount:
+		return smallChange
+	default:
+		return largeChange
+	}
 }

@@ -36,6 +36,9 @@ type term struct {
 	// requiredStart is the offset from startedAt after which a scan must start.
 	requiredStart atomic.Int64
 	requested     chan struct{}
+	// A scan that started before settledAt is repeated after any change of health.
+	// Only run uses it.
+	settledAt time.Time
 }
 
 // scanResult is immutable.
@@ -109,7 +112,12 @@ func (current *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 	for {
 		view, viewChanged := current.checker.config.Fleet.GetView()
 		if view.Nodes != comparedNodes {
-			if comparedNodes = view.Nodes; isLargeChange(last.summary.Fleet, view) {
+			comparedNodes = view.Nodes
+			change := compareFleets(last.summary.Fleet, view)
+			if change == largeChange {
+				current.settledAt = time.Now().Add(getSettlingDuration(view.Settings))
+			}
+			if change != noChange && last.startedAt.Before(current.settledAt) {
 				return false
 			}
 		}
