@@ -4,6 +4,7 @@ package fleet
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/ids"
 )
@@ -36,26 +37,41 @@ type Node struct {
 	ChangedAt Epoch
 }
 
+// pageSize balances the two parts of a table that a change copies: one page, and the
+// list of pages, which has 391 elements for 100,000 nodes.
+const pageSize = 256
+
+// page holds the nodes of pageSize consecutive aliases; an unknown alias has nil.
+type page struct {
+	nodes [pageSize]*Node
+	// changedAt is at least the ChangedAt of every node.
+	changedAt Epoch
+}
+
+// emptyPage is shared by all ranges of aliases without a node.
+var emptyPage = &page{}
+
 // Table is an immutable set of nodes. The zero value is the empty table at
-// epoch 0.
+// epoch 0. Successive tables share their unchanged pages.
 type Table struct {
-	epoch Epoch
-	// nodes is indexed by alias; an unknown alias has nil.
-	nodes []*Node
+	epoch      Epoch
+	aliasLimit int
+	// pages is indexed by alias / pageSize, and has no nil.
+	pages []*page
 }
 
 // GetEpoch returns the epoch of the last change in the table.
 func (table *Table) GetEpoch() Epoch { return table.epoch }
 
 // GetAliasLimit returns a number above every alias, for sizing arrays.
-func (table *Table) GetAliasLimit() int { return len(table.nodes) }
+func (table *Table) GetAliasLimit() int { return table.aliasLimit }
 
 // GetNode returns the node with alias, or nil. The caller must not modify it.
 func (table *Table) GetNode(alias ids.NodeAlias) *Node {
-	if int(alias) >= len(table.nodes) {
-		return nil
+	if index := int(alias / pageSize); index < len(table.pages) {
+		return table.pages[index].nodes[alias%pageSize]
 	}
-	return table.nodes[alias]
+	return nil
 }
 
 // GetFacts returns the facts of alias. An unknown alias, including that of an
@@ -70,9 +86,11 @@ func (table *Table) GetFacts(alias ids.NodeAlias) Facts {
 // AllNodes iterates in alias order.
 func (table *Table) AllNodes() iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
-		for _, node := range table.nodes {
-			if node != nil && !yield(node) {
-				return
+		for _, page := range table.pages {
+			for _, node := range &page.nodes {
+				if node != nil && !yield(node) {
+					return
+				}
 			}
 		}
 	}
@@ -81,9 +99,14 @@ func (table *Table) AllNodes() iter.Seq[*Node] {
 // ListChanges returns the rows that changed after epoch since.
 func (table *Table) ListChanges(since Epoch) []Node {
 	var changes []Node
-	for node := range table.AllNodes() {
-		if node.ChangedAt > since {
-			changes = append(changes, *node)
+	for _, page := range table.pages {
+		if page.changedAt <= since {
+			continue
+		}
+		for _, node := range &page.nodes {
+			if node != nil && node.ChangedAt > since {
+				changes = append(changes, *node)
+			}
 		}
 	}
 	return changes
@@ -91,14 +114,19 @@ func (table *Table) ListChanges(since Epoch) []Node {
 
 // WithChanges returns a copy of the table at epoch, with changes applied.
 func (table *Table) WithChanges(epoch Epoch, changes []Node) *Table {
-	limit := len(table.nodes)
-	for index := range changes {
-		limit = max(limit, int(changes[index].Alias)+1)
-	}
-	nodes := make([]*Node, limit)
-	copy(nodes, table.nodes)
+	next := &Table{epoch: epoch, aliasLimit: table.aliasLimit, pages: slices.Clone(table.pages)}
 	for _, node := range changes {
-		nodes[node.Alias] = &node
+		next.aliasLimit = max(next.aliasLimit, int(node.Alias)+1)
+		index := int(node.Alias / pageSize)
+		for len(next.pages) <= index {
+			next.pages = append(next.pages, emptyPage)
+		}
+		target := next.pages[index]
+		if isShared := target == emptyPage || index < len(table.pages) && target == table.pages[index]; isShared {
+			target = new(*target)
+			next.pages[index] = target
+		}
+		target.nodes[node.Alias%pageSize], target.changedAt = &node, max(target.changedAt, node.ChangedAt)
 	}
-	return &Table{epoch: epoch, nodes: nodes}
+	return next
 }

@@ -5,6 +5,7 @@ package placement
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -34,12 +35,16 @@ type Rules struct {
 // small regions then keep a segment below repair.threshold, the cap rises further,
 // by no more than is needed to reach the threshold.
 func NewRules(view fleet.View) Rules {
-	nodeCounts := map[fleet.RegionID]int{}
+	var nodeCounts []int
 	for node := range view.Nodes.AllNodes() {
 		if node.Facts.IsSelectable() {
+			for len(nodeCounts) <= int(node.Region) {
+				nodeCounts = append(nodeCounts, 0)
+			}
 			nodeCounts[node.Region]++
 		}
 	}
+	nodeCounts = slices.DeleteFunc(nodeCounts, func(nodeCount int) bool { return nodeCount == 0 })
 	countPieces := func(regionCap int) (pieceCount int) {
 		for _, nodeCount := range nodeCounts {
 			pieceCount += min(nodeCount, regionCap)
