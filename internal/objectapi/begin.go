@@ -52,9 +52,7 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 	if len(nodes) < ids.MinimumCommitPieces {
 		return nil, fmt.Errorf("%d nodes can take a piece, expected at least %d: %w", len(nodes), ids.MinimumCommitPieces, objecterror.ErrTooFewNodes)
 	}
-	for index, node := range nodes {
-		writer.addOrder(ids.PieceNumber(index), node)
-	}
+	writer.addOrders(allPieceNumbers[:], nodes)
 	key := segment.NewKey()
 	issued.WrappedKey = server.keyWrapper.Wrap(issued.ID, key)
 	return &metadatapb.BeginSegmentResponse{
@@ -90,9 +88,7 @@ func (server *Server) SelectMoreNodes(ctx context.Context, request *metadatapb.S
 		return nil, err
 	}
 	selection := placement.Request{Count: len(numbers), Holders: convertAliases(holders), Excluded: convertAliases(excluded)}
-	for index, node := range server.selectors.wholeFleet.GetSelector().SelectNodes(selection, placement.SharedRandom) {
-		writer.addOrder(ids.PieceNumber(numbers[index]), node)
-	}
+	writer.addOrders(numbers, server.selectors.wholeFleet.GetSelector().SelectNodes(selection, placement.SharedRandom))
 	return &metadatapb.SelectMoreNodesResponse{Orders: writer.orders}, nil
 }
 

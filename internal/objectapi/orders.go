@@ -19,13 +19,13 @@ const getOrderLifetime = time.Hour
 
 // orderWriter signs orders that differ only in piece number and node.
 type orderWriter struct {
-	keys     *order.Keyring
+	keys     *nodeKeyCache
 	template order.Order
 	orders   *metadatapb.Orders
 }
 
 func (server *Server) newOrderWriter(template order.Order) orderWriter {
-	return orderWriter{keys: server.orderKeys, template: template, orders: &metadatapb.Orders{
+	return orderWriter{keys: server.nodeKeys, template: template, orders: &metadatapb.Orders{
 		PieceNumbers:    make([]byte, 0, ids.TotalPieces),
 		Aliases:         make([]uint32, 0, ids.TotalPieces),
 		AddressVersions: make([]uint32, 0, ids.TotalPieces),
@@ -37,16 +37,32 @@ func (server *Server) newOrderWriter(template order.Order) orderWriter {
 	}}
 }
 
-func (writer *orderWriter) addOrder(number ids.PieceNumber, node *fleet.Node) {
-	writer.template.Piece.Number, writer.template.KeyVersion = number, node.KeyVersion
-	writer.keys.SignOrder(node.ID, &writer.template)
+// addOrders adds an order for piece numbers[index] on nodes[index], for each node that is not nil.
+func (writer *orderWriter) addOrders(numbers []byte, nodes []*fleet.Node) {
+	var keys [ids.TotalPieces]order.Key
+	writer.keys.gatherKeys(nodes, &keys)
 	orders := writer.orders
-	orders.PieceNumbers = append(orders.PieceNumbers, byte(number))
-	orders.Aliases = append(orders.Aliases, uint32(node.Alias))
-	orders.AddressVersions = append(orders.AddressVersions, node.AddressVersion)
-	orders.KeyVersions = append(orders.KeyVersions, uint32(node.KeyVersion))
-	orders.Macs = append(orders.Macs, writer.template.MAC[:]...)
+	for index, node := range nodes {
+		if node == nil {
+			continue
+		}
+		writer.template.Piece.Number, writer.template.KeyVersion = ids.PieceNumber(numbers[index]), node.KeyVersion
+		keys[index].SignOrder(&writer.template)
+		orders.PieceNumbers = append(orders.PieceNumbers, numbers[index])
+		orders.Aliases = append(orders.Aliases, uint32(node.Alias))
+		orders.AddressVersions = append(orders.AddressVersions, node.AddressVersion)
+		orders.KeyVersions = append(orders.KeyVersions, uint32(node.KeyVersion))
+		orders.Macs = append(orders.Macs, writer.template.MAC[:]...)
+	}
 }
+
+// allPieceNumbers counts from 0.
+var allPieceNumbers = func() (numbers [ids.TotalPieces]byte) {
+	for index := range numbers {
+		numbers[index] = byte(index)
+	}
+	return numbers
+}()
 
 func (server *Server) getControlTime() clustertime.Time {
 	return server.config.Groups.GetGroup(ids.ControlGroup).GetTime()
@@ -84,13 +100,14 @@ func (server *Server) describeSegment(view record.View) (*metadatapb.Segment, er
 		Expiry:    server.getControlTime().Add(getOrderLifetime),
 	})
 	nodes := server.getView().Nodes
-	statuses := make([]byte, 0, ids.TotalPieces)
+	var holders [ids.TotalPieces]*fleet.Node
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		slot := view.GetSlot(number)
-		if node := nodes.GetNode(slot.Alias); node != nil {
-			writer.addOrder(number, node)
-			statuses = append(statuses, byte(getHolderStatus(slot, node.Facts)))
-		}
+		holders[number] = nodes.GetNode(view.GetSlot(number).Alias)
+	}
+	writer.addOrders(allPieceNumbers[:], holders[:])
+	statuses := make([]byte, 0, ids.TotalPieces)
+	for _, number := range writer.orders.PieceNumbers {
+		statuses = append(statuses, byte(getHolderStatus(view.GetSlot(ids.PieceNumber(number)), holders[number].Facts)))
 	}
 	return &metadatapb.Segment{
 		SegmentId:      id[:],

@@ -73,9 +73,15 @@ func (server *Server) verifySegment(ctx context.Context, uploaded *metadatapb.Up
 		return verified, err
 	}
 	nodes := server.getView().Nodes
+	var holders [ids.TotalPieces]*fleet.Node
+	for index, alias := range receipts.GetAliases() {
+		holders[index] = nodes.GetNode(ids.NodeAlias(alias))
+	}
+	var keys [ids.TotalPieces]order.Key
+	server.nodeKeys.gatherKeys(holders[:], &keys)
 	var requiredEpoch fleet.Epoch
 	for index, number := range receipts.GetPieceNumbers() {
-		node := nodes.GetNode(ids.NodeAlias(receipts.GetAliases()[index]))
+		node := holders[index]
 		if node == nil {
 			verified.unknownCount++
 			continue
@@ -84,7 +90,7 @@ func (server *Server) verifySegment(ctx context.Context, uploaded *metadatapb.Up
 		receipt.CommitDeadline = verified.ticket.Deadline
 		receipt.KeyVersion = uint16(receipts.GetKeyVersions()[index])
 		receipt.MAC = order.MAC(receipts.GetMacs()[index*order.MACSize:])
-		if metadata.VerifyReceipt(server.orderKeys, verified.record, node, &receipt) == nil {
+		if metadata.VerifyReceiptWithKey(server.nodeKeys.keyring, &keys[index], verified.record, node, &receipt) == nil {
 			verified.record.Slots[number].Alias = node.Alias
 			verified.validCount++
 			requiredEpoch = max(requiredEpoch, node.ChangedAt)

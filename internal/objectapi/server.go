@@ -60,7 +60,7 @@ type Server struct {
 
 	config       Config
 	maintainer   *metadata.Maintainer
-	orderKeys    *order.Keyring
+	nodeKeys     *nodeKeyCache
 	keyWrapper   *segment.KeyWrapper
 	tickets      ticketSigner
 	selectors    *selectorCache
@@ -72,7 +72,7 @@ func NewServer(config Config) *Server {
 	return &Server{
 		config:       config,
 		maintainer:   metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger),
-		orderKeys:    order.NewKeyring(order.DeriveRootKey(config.MasterKey)),
+		nodeKeys:     newNodeKeyCache(order.NewKeyring(order.DeriveRootKey(config.MasterKey))),
 		keyWrapper:   segment.NewKeyWrapper(config.MasterKey),
 		tickets:      newTicketSigner(config.MasterKey),
 		selectors:    newSelectorCache(config.Fleet),
