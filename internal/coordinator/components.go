@@ -75,12 +75,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 
 	controlServer := controlapi.New(controlapi.Config{
 		State: state, Groups: host, Router: peers, MasterKey: with.masterKey, Logger: logger,
-		GetCoordinatorAddresses: func() (addresses []string) {
-			for _, member := range host.GetStatus().Members {
-				addresses = append(addresses, member.Address)
-			}
-			return addresses
-		},
+		GetCoordinatorAddresses: (&addressCache{host: host}).getAddresses,
 	})
 	suspects := suspect.NewReporter(peers, logger)
 	objectServer := objectapi.NewServer(objectapi.Config{

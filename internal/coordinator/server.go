@@ -29,6 +29,9 @@ const (
 	maxStreamsPerConnection = 4096
 	maxHeaderListSize       = 16 << 10
 	handshakeTimeout        = 15 * time.Second
+	// readBufferSize replaces 32 KiB for each of thousands of nodes. The TLS layer
+	// already reads whole records, so a larger buffer saves no system call.
+	readBufferSize = 1 << 10
 )
 
 var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -65,6 +68,7 @@ func newServer(settings *config.Coordinator) (server, error) {
 		grpc.UnaryInterceptor(interceptUnary),
 		grpc.StreamInterceptor(interceptStream),
 		grpc.MaxRecvMsgSize(router.MaxMessageSize),
+		grpc.ReadBufferSize(readBufferSize),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderListSize),
 		grpc.ConnectionTimeout(handshakeTimeout),
