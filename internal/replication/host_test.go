@@ -76,6 +76,9 @@ func TestLeadersFailOverAndSpreadAgain(t *testing.T) {
 }
 
 func TestLargestCommandIsReplicated(t *testing.T) {
+	if testing.Short() {
+		t.Skip("copying 16 MiB commands takes up to minutes under the race detector")
+	}
 	t.Parallel()
 	cluster := startCluster(t, 3, 1, 3)
 	value := strings.Repeat("x", replication.MaxCommandSize-len("key= in control"))
