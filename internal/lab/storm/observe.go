@@ -95,6 +95,7 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 	result := &storm.result
 	result.RepairFigures, result.DetectionSeconds = observer.Figures, detectedAt.Sub(frozenAt).Seconds()
 	result.CPUMillisecondsPerSegment, result.CPUMillisecondsByRole = repairCPU.DivideMilliseconds(result.InjuredSegments)
+	result.GrossCPUMillisecondsPerSegment, _ = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(result.InjuredSegments)
 	return frozenAt, err
 }
 

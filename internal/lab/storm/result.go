@@ -14,6 +14,10 @@ type Result struct {
 	DetectionSeconds          float64                     `json:"detection_seconds"`
 	CPUMillisecondsPerSegment float64                     `json:"cpu_ms_per_segment"`
 	CPUMillisecondsByRole     map[devcluster.Role]float64 `json:"cpu_ms_per_segment_by_role"`
+	// GrossCPUMillisecondsPerSegment includes the customer traffic. It is an upper bound,
+	// whereas subtracting the calm rate understates the cost: requests get cheaper when
+	// nodes are frozen or busy. A run without traffic gives the cost of repair alone.
+	GrossCPUMillisecondsPerSegment float64 `json:"gross_cpu_ms_per_segment"`
 
 	TrafficFigures
 	MeanPiecesAtAck float64 `json:"mean_pieces_at_ack"`
