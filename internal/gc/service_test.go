@@ -266,3 +266,26 @@ func TestScheduleKeepsToTheCPUBudget(t *testing.T) {
 		}
 	}
 }
+
+// passiveGroups is a coordinator whose replicas have not recovered.
+type passiveGroups struct{ replication.Groups }
+
+type passiveGroup struct{ replication.Group }
+
+func (groups passiveGroups) GetGroup(id ids.GroupID) replication.Group {
+	return passiveGroup{groups.Groups.GetGroup(id)}
+}
+
+func (passiveGroup) CheckCurrent() error { return &replication.NotLeaderError{} }
+
+func TestPassiveCoordinatorNeitherSendsFiltersNorDeniesNodes(t *testing.T) {
+	f := newFixture(t)
+	f.requireNoError(f.BuildFilters(t.Context(), &gcpb.BuildFiltersRequest{}))
+	f.config.Groups = passiveGroups{f.groups}
+	for _, alias := range []byte{1, testNodeCount + 1} {
+		filters, err := f.fetchFilters(alias, nil)
+		if _, isRetried := errors.AsType[*replication.NotLeaderError](err); !isRetried || len(filters) > 0 {
+			t.Errorf("node %d got %d filters and %v, expected none and a NotLeaderError", alias, len(filters), err)
+		}
+	}
+}

@@ -77,6 +77,10 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 // FetchFilters implements nodepb.FilterServiceServer. A node whose filters are
 // withheld gets an empty stream, and asks again at its poll interval.
 func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream grpc.ServerStreamingServer[nodepb.Filter]) error {
+	// A replica that is recovering does not know which nodes exist or owe an audit.
+	if err := service.config.Groups.GetGroup(ids.ControlGroup).CheckCurrent(); err != nil {
+		return err
+	}
 	node := service.config.Control.FindNode(peerauth.GetPeer(stream.Context()).NodeID)
 	if node == nil {
 		return fmt.Errorf("the caller is not a node of this cluster: %w", rpcerror.ErrPermissionDenied)
