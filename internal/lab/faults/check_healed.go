@@ -141,10 +141,12 @@ func (r *run) removeDamagedHolders(view record.View) (record.View, error) {
 var (
 	crashPattern    = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 	fullDiskPattern = regexp.MustCompile(`no space left on device`)
-	filterPattern   = regexp.MustCompile(`trashed=(\d+) restored=\d+ purged=(\d+)`)
+	// Every process has valid credentials.
+	denialPattern = regexp.MustCompile(`(?m)^.*(permission denied|unauthenticated).*`)
+	filterPattern = regexp.MustCompile(`trashed=(\d+) restored=\d+ purged=(\d+)`)
 )
 
-// checkLogs looks for crashes, and counts the work of garbage collection.
+// checkLogs looks for crashes and denials, and counts the work of garbage collection.
 func (r *run) checkLogs() error {
 	for name, process := range r.environment.processes {
 		content, err := os.ReadFile(r.GetLogPath(name))
@@ -154,6 +156,8 @@ func (r *run) checkLogs() error {
 		for _, crash := range crashPattern.FindAll(content, -1) {
 			r.report.expect(CheckNoCrash, process.Role == devcluster.RoleCoordinator && fullDiskPattern.Match(crash), "%s logged %q", name, crash)
 		}
+		denial := denialPattern.Find(content)
+		r.report.expect(CheckNoWrongRefusal, denial == nil, "%s logged %.400s", name, denial)
 		for _, match := range filterPattern.FindAllStringSubmatch(string(content), -1) {
 			trashedCount, _ := strconv.Atoi(match[1]) // The pattern matches only digits.
 			purgedCount, _ := strconv.Atoi(match[2])

@@ -65,6 +65,7 @@ func (c customer) recordCall(ctx context.Context, method string, kind history.Ki
 	values, err := call(ctx)
 	if operation.ReturnedAt = trace.GetTime(); err != nil {
 		operation.Error = err.Error()
+		c.run.report.expect(CheckNoWrongRefusal, isTransient(err), "%s of %s failed with %v", method, c.name, err)
 	}
 	for operation.Key, operation.Value = range values {
 		c.run.history.AddOperation(operation)

@@ -14,27 +14,28 @@ type Check string
 
 // The checks.
 const (
-	CheckLinearizable  Check = "linearizable"
-	CheckExactBytes    Check = "exact_bytes"
-	CheckDurableAtAck  Check = "durable_at_ack"
-	CheckSyncedReceipt Check = "synced_receipt"
-	CheckNoRevival     Check = "no_revival"
-	CheckGoodPieceKept Check = "good_piece_kept"
-	CheckPiecesPresent Check = "pieces_present"
-	CheckFence         Check = "fence"
-	CheckExit          Check = "exit_after_replacement"
-	CheckDebtKept      Check = "debt_kept"
-	CheckHonestNode    Check = "honest_node"
-	CheckCheaterCaught Check = "cheater_caught"
-	CheckRepairCap     Check = "repair_cap"
-	CheckRepairOrder   Check = "repair_order"
-	CheckLiveness      Check = "liveness"
-	CheckNoCrash       Check = "no_crash"
+	CheckLinearizable   Check = "linearizable"
+	CheckExactBytes     Check = "exact_bytes"
+	CheckNoWrongRefusal Check = "no_wrong_refusal"
+	CheckDurableAtAck   Check = "durable_at_ack"
+	CheckSyncedReceipt  Check = "synced_receipt"
+	CheckNoRevival      Check = "no_revival"
+	CheckGoodPieceKept  Check = "good_piece_kept"
+	CheckPiecesPresent  Check = "pieces_present"
+	CheckFence          Check = "fence"
+	CheckExit           Check = "exit_after_replacement"
+	CheckDebtKept       Check = "debt_kept"
+	CheckHonestNode     Check = "honest_node"
+	CheckCheaterCaught  Check = "cheater_caught"
+	CheckRepairCap      Check = "repair_cap"
+	CheckRepairOrder    Check = "repair_order"
+	CheckLiveness       Check = "liveness"
+	CheckNoCrash        Check = "no_crash"
 )
 
 var allChecks = []Check{
 	CheckLinearizable, CheckExactBytes, CheckDurableAtAck, CheckSyncedReceipt, CheckNoRevival, CheckGoodPieceKept, CheckPiecesPresent, CheckFence,
-	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
+	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash, CheckNoWrongRefusal,
 }
 
 // maxExamples bounds the messages that are kept for one check.

@@ -51,6 +51,7 @@ var clusterSettings = map[string]string{
 	"node.offline_timeout":     "3s",
 	"audit.challenges_per_day": "86400",
 	"audit.timeout":            "2s",
+	"containment.deadline":     "30s",
 	"upload.commit_timeout":    "12s",
 	"gc.interval":              "4s",
 	"gc.trash_retention":       "2s",

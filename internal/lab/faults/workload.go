@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/ids"
 )
 
@@ -90,6 +91,13 @@ func (r *run) runCustomers(ctx context.Context) {
 	}
 	for index := range staleWriterCount {
 		startLoop(customer{run: r, name: fmt.Sprintf("stale-%d", index), store: stale}.runRandomWrite)
+	}
+	for index := range r.options.CoordinatorCount {
+		name := fmt.Sprintf("%s-%d", devcluster.RoleCoordinator, index)
+		reader := customer{run: r, name: "direct-" + name, store: directStore{staleStore: stale, coordinator: name}}
+		startLoop(func(ctx context.Context, random *rand.Rand) error {
+			return reader.runHead(ctx, hotKeys.getKey(random.IntN(hotKeys.keyCount)))
+		})
 	}
 	loops.Wait()
 }
