@@ -64,8 +64,8 @@ func classifyDialError(err error) error {
 		return err
 	case errors.As(err, &networkError) && networkError.Timeout():
 		return fmt.Errorf("%w: %w", ErrTimeout, err)
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.EADDRNOTAVAIL),
-		errors.Is(err, syscall.ENOBUFS), errors.Is(err, syscall.ENOMEM):
+	// ErrLocal voids an audit, so it excludes every error that depends on the node's address.
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.ENOBUFS), errors.Is(err, syscall.ENOMEM):
 		return fmt.Errorf("%w: %w", ErrLocal, err)
 	default:
 		return fmt.Errorf("%w: %w", ErrRefused, err)

@@ -145,3 +145,14 @@ func TestMalformedResponseIsProtocolError(t *testing.T) {
 		})
 	}
 }
+
+// An audit is void after ErrLocal, so no address that a node can choose may cause it. A
+// host without IPv6 fails the dial of an IPv6 address with EADDRNOTAVAIL.
+func TestNodeAddressCannotCauseALocalError(t *testing.T) {
+	for cause, expected := range map[syscall.Errno]error{syscall.EADDRNOTAVAIL: ErrRefused, syscall.EAFNOSUPPORT: ErrRefused, syscall.EMFILE: ErrLocal} {
+		pool := newTestPool(t, PoolConfig{Dial: func(context.Context, string, string) (net.Conn, error) {
+			return nil, &net.OpError{Op: "dial", Err: cause}
+		}})
+		requireError(t, pool.Do(t.Context(), newMissingGet(Node{Address: "node.test:1"})), expected)
+	}
+}
