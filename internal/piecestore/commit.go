@@ -102,13 +102,13 @@ func (store *Store) dequeueGroup() []*commitRequest {
 
 // commitGroup writes, syncs and publishes a group. The caller holds the commit token.
 func (store *Store) commitGroup(group []*commitRequest) {
-	admitted, size := store.admitGroup(group)
+	admitted, superseded, size := store.admitGroup(group)
 	if len(admitted) > 0 {
 		if err := store.appendRecords(admitted, size); err != nil {
 			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 				err = fmt.Errorf("%w: %w", ErrFull, err)
 			}
-			for _, record := range admitted {
+			for _, record := range append(admitted, superseded...) {
 				record.err = err
 			}
 		}
@@ -118,8 +118,9 @@ func (store *Store) commitGroup(group []*commitRequest) {
 	}
 }
 
-// admitGroup returns the records to write and their total size.
-func (store *Store) admitGroup(group []*commitRequest) (admitted []*pendingRecord, size int64) {
+// admitGroup returns the records to write and their total size. superseded has the
+// copies that are unnecessary only if those records are written.
+func (store *Store) admitGroup(group []*commitRequest) (admitted, superseded []*pendingRecord, size int64) {
 	store.mutex.RLock()
 	freeBytes := store.getFreeBytes()
 	store.mutex.RUnlock()
@@ -131,8 +132,11 @@ func (store *Store) admitGroup(group []*commitRequest) (admitted []*pendingRecor
 			id, recordSize := record.header.ID, int64(record.header.getRecordSize())
 			switch {
 			case record.err != nil:
+			case record.source != nil && latest[id] != nil:
+				superseded = append(superseded, record)
+				continue
 			case record.source != nil:
-				if latest[id] != nil || !store.isLocatedAt(id, *record.source) {
+				if !store.isLocatedAt(id, *record.source) {
 					continue
 				}
 			case size+recordSize > freeBytes:
@@ -147,7 +151,7 @@ func (store *Store) admitGroup(group []*commitRequest) (admitted []*pendingRecor
 			}
 		}
 	}
-	return admitted, size
+	return admitted, superseded, size
 }
 
 func (store *Store) isLocatedAt(id ids.PieceID, at location) bool {

@@ -3,6 +3,7 @@ package piecestore
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
@@ -161,4 +162,27 @@ func TestCompactionCopyNeverSupersedesLaterPut(t *testing.T) {
 		requireStored(t, store, piece)
 		requireStored(t, restartAfterPowerLoss(t, store), piece)
 	}
+}
+
+// Compaction removes a log after its copies have succeeded, so a copy that was skipped
+// in favor of a put must fail with that put.
+func TestCompactionCopyFailsWithThePutThatSupersedesIt(t *testing.T) {
+	root := newMemoryDirectory()
+	store, piece := openTestStore(t, root, smallAllocation), newPiece(1, 100)
+	putEachPiece(t, store, piece)
+	stored, log, _ := store.lookUpPiece(piece.ID)
+	copied, err := store.readForCopy(&stored, log)
+	requireNoError(t, err)
+	root.injectFault = func(operation string) error {
+		if operation == "sync" {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	records := []pendingRecord{{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}}, copied}
+	store.commitRecords(records)
+	if putErr, copyErr := records[0].err, records[1].err; !errors.Is(putErr, ErrFull) || !errors.Is(copyErr, ErrFull) {
+		t.Fatalf("the put returned %v and the copy %v, expected %v for both", putErr, copyErr, ErrFull)
+	}
+	requireStored(t, store, piece)
 }
