@@ -68,18 +68,6 @@ func (service fleetService) WatchFleet(ctx context.Context, request *controlpb.W
 	return response, nil
 }
 
-type exitService struct {
-	controlpb.UnimplementedExitsServer
-	*Server
-}
-
-func (service exitService) MarkNodeExited(ctx context.Context, request *controlpb.MarkNodeExitedRequest) (*controlpb.MarkNodeExitedResponse, error) {
-	_, err := control.ProposeCore(ctx, service.replica.group, &controlpb.Command{Operation: &controlpb.Command_MarkExited{
-		MarkExited: &controlpb.MarkExited{Alias: request.Alias, MinScanEpoch: request.MinScanEpoch},
-	}})
-	return &controlpb.MarkNodeExitedResponse{}, err
-}
-
 type peerService struct {
 	controlpb.UnimplementedControlPeerServer
 	*Server

@@ -112,7 +112,6 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	controlpb.RegisterCredentialsServer(registrar, credentialService{Server: server})
 	controlpb.RegisterFleetServer(registrar, fleetService{Server: server})
 	controlpb.RegisterProbesServer(registrar, probeService{Server: server})
-	controlpb.RegisterExitsServer(registrar, exitService{Server: server})
 	controlpb.RegisterControlPeerServer(registrar, peerService{Server: server})
 	adminpb.RegisterAdminServer(registrar, adminService{Server: server})
 	nodepb.RegisterNodeServiceServer(registrar, &nodeService{Server: server})

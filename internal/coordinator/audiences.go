@@ -24,7 +24,6 @@ var audiences = map[string]audience{
 	"nimbara.control.v1.Probes":         forRoles(pki.RoleWorker),
 	"nimbara.repair.v1.WorkService":     forRoles(pki.RoleWorker),
 	"nimbara.audit.v1.AuditSuspects":    forRoles(pki.RoleWorker, pki.RoleCoordinator),
-	"nimbara.control.v1.Exits":          forRoles(pki.RoleWorker, pki.RoleCoordinator),
 	"nimbara.repair.v1.ScheduleService": forRoles(pki.RoleWorker, pki.RoleCoordinator),
 	"nimbara.control.v1.Fleet":          forRoles(pki.RoleWorker, pki.RoleAdmin),
 	"nimbara.repair.v1.ReportService":   forRoles(pki.RoleWorker, pki.RoleAdmin, pki.RoleCoordinator),

@@ -95,7 +95,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 		return checker.FetchReports(ctx, peers, request)
 	}
-	exits := exit.NewMonitor(exit.Config{Groups: host, Fleet: state, FetchReports: fetchReports, Logger: logger})
+	exits := exit.NewMonitor(exit.Config{
+		Groups: host, Fleet: state, FetchReports: fetchReports, HasOpenChallenge: with.machines.audits.HasOpenChallenge, Logger: logger,
+	})
 	ledger := accounting.NewService(accounting.Config{Groups: host, State: with.machines.ledger, FetchReports: fetchReports, Logger: logger})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,

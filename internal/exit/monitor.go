@@ -34,7 +34,10 @@ type Config struct {
 	Fleet  fleet.Source
 	// FetchReports is checker.FetchReports with the coordinator's router.
 	FetchReports func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error)
-	Logger       *slog.Logger
+	// HasOpenChallenge is auditstate.State.HasOpenChallenge. No fact shows an issued
+	// challenge, or a debt from before the exit request that was not attributed to the node.
+	HasOpenChallenge func(ids.NodeAlias) bool
+	Logger           *slog.Logger
 }
 
 // Monitor marks nodes as exited on the control leader, and answers GetProgress on any
@@ -97,7 +100,8 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 		}
 	}
 	for _, node := range candidates {
-		if isNamed[node.Alias] {
+		// A challenge that is issued after these reports finds no slot, and is void.
+		if isNamed[node.Alias] || monitor.config.HasOpenChallenge(node.Alias) {
 			continue
 		}
 		// A scan from before the fence does not list the node. The state machine rejects

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,8 +65,10 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 		// The first shard is always clean. secondReport is nil while the second has no leader.
 		var mutex sync.Mutex
 		var secondReport *repairpb.ShardReport
+		var hasOpenChallenge atomic.Bool
 		monitor := NewMonitor(Config{
-			Groups: groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
+			HasOpenChallenge: func(ids.NodeAlias) bool { return hasOpenChallenge.Load() },
+			Groups:           groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
 			FetchReports: func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -81,6 +84,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			name              string
 			report            *repairpb.ShardReport
 			facts             fleet.Facts
+			hasOpenChallenge  bool
 			isExited          bool
 			expectedRemaining uint64
 			expectedReason    string
@@ -93,8 +97,10 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			{name: "no node can take the pieces", report: newBacklog(3, 2), expectedRemaining: 3, expectedReason: "2 pieces cannot be moved"},
 			{name: "an audit is owed", report: clean, facts: fleet.Contained, expectedReason: "owes an audit"},
 			{name: "the node is suspended", report: clean, facts: fleet.Suspended, expectedReason: "suspended"},
+			{name: "a challenge is open without containment", report: clean, hasOpenChallenge: true, expectedReason: "audit of the node is not finished"},
 			{name: "nothing blocks", report: clean, isExited: true},
 		} {
+			hasOpenChallenge.Store(step.hasOpenChallenge)
 			if _, err := group.Propose(t.Context(), []byte{byte(control.TagAudit), byte(step.facts)}); err != nil {
 				t.Fatal(err)
 			}

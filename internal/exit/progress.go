@@ -50,6 +50,8 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 		progress.BlockingReason = fmt.Sprintf("%d pieces cannot be moved now: no eligible node can take them, or too few holders of their segments answer", progress.BlockedPieces)
 	case progress.RemainingPieces > 0 && settings.RepairPaused.Get(view.Settings):
 		progress.BlockingReason = "the operator has paused repair"
+	case progress.RemainingPieces == 0 && monitor.config.HasOpenChallenge(alias):
+		progress.BlockingReason = "an audit of the node is not finished"
 	}
 	return progress, nil
 }

@@ -726,94 +726,6 @@ func (x *ExchangeProbeResponse) GetTimeout() int64 {
 	return 0
 }
 
-type MarkNodeExitedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
-	MinScanEpoch  uint64                 `protobuf:"varint,2,opt,name=min_scan_epoch,json=minScanEpoch,proto3" json:"min_scan_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MarkNodeExitedRequest) Reset() {
-	*x = MarkNodeExitedRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MarkNodeExitedRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MarkNodeExitedRequest) ProtoMessage() {}
-
-func (x *MarkNodeExitedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MarkNodeExitedRequest.ProtoReflect.Descriptor instead.
-func (*MarkNodeExitedRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *MarkNodeExitedRequest) GetAlias() uint32 {
-	if x != nil {
-		return x.Alias
-	}
-	return 0
-}
-
-func (x *MarkNodeExitedRequest) GetMinScanEpoch() uint64 {
-	if x != nil {
-		return x.MinScanEpoch
-	}
-	return 0
-}
-
-type MarkNodeExitedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MarkNodeExitedResponse) Reset() {
-	*x = MarkNodeExitedResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MarkNodeExitedResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MarkNodeExitedResponse) ProtoMessage() {}
-
-func (x *MarkNodeExitedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MarkNodeExitedResponse.ProtoReflect.Descriptor instead.
-func (*MarkNodeExitedResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
-}
-
 type GetReadIndexRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -822,7 +734,7 @@ type GetReadIndexRequest struct {
 
 func (x *GetReadIndexRequest) Reset() {
 	*x = GetReadIndexRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +746,7 @@ func (x *GetReadIndexRequest) String() string {
 func (*GetReadIndexRequest) ProtoMessage() {}
 
 func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +759,7 @@ func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 type GetReadIndexResponse struct {
@@ -859,7 +771,7 @@ type GetReadIndexResponse struct {
 
 func (x *GetReadIndexResponse) Reset() {
 	*x = GetReadIndexResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +783,7 @@ func (x *GetReadIndexResponse) String() string {
 func (*GetReadIndexResponse) ProtoMessage() {}
 
 func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +796,7 @@ func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetReadIndexResponse) GetAppliedIndex() uint64 {
@@ -904,7 +816,7 @@ type ForwardCommandResponse struct {
 
 func (x *ForwardCommandResponse) Reset() {
 	*x = ForwardCommandResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +828,7 @@ func (x *ForwardCommandResponse) String() string {
 func (*ForwardCommandResponse) ProtoMessage() {}
 
 func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +841,7 @@ func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardCommandResponse.ProtoReflect.Descriptor instead.
 func (*ForwardCommandResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForwardCommandResponse) GetAppliedIndex() uint64 {
@@ -952,7 +864,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +876,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +889,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForwardHeartbeatsRequest) GetAliases() []uint32 {
@@ -1018,7 +930,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +942,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +955,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDuplicateInstances() map[uint32]uint64 {
@@ -1108,11 +1020,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x15ExchangeProbeResponse\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\x12\x18\n" +
-	"\atimeout\x18\x03 \x01(\x03R\atimeout\"S\n" +
-	"\x15MarkNodeExitedRequest\x12\x14\n" +
-	"\x05alias\x18\x01 \x01(\rR\x05alias\x12$\n" +
-	"\x0emin_scan_epoch\x18\x02 \x01(\x04R\fminScanEpoch\"\x18\n" +
-	"\x16MarkNodeExitedResponse\"\x15\n" +
+	"\atimeout\x18\x03 \x01(\x03R\atimeout\"\x15\n" +
 	"\x13GetReadIndexRequest\";\n" +
 	"\x14GetReadIndexResponse\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"=\n" +
@@ -1141,9 +1049,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\n" +
 	"WatchFleet\x12%.nimbara.control.v1.WatchFleetRequest\x1a&.nimbara.control.v1.WatchFleetResponse2n\n" +
 	"\x06Probes\x12d\n" +
-	"\rExchangeProbe\x12(.nimbara.control.v1.ExchangeProbeRequest\x1a).nimbara.control.v1.ExchangeProbeResponse2p\n" +
-	"\x05Exits\x12g\n" +
-	"\x0eMarkNodeExited\x12).nimbara.control.v1.MarkNodeExitedRequest\x1a*.nimbara.control.v1.MarkNodeExitedResponse2\xbd\x02\n" +
+	"\rExchangeProbe\x12(.nimbara.control.v1.ExchangeProbeRequest\x1a).nimbara.control.v1.ExchangeProbeResponse2\xbd\x02\n" +
 	"\vControlPeer\x12a\n" +
 	"\fGetReadIndex\x12'.nimbara.control.v1.GetReadIndexRequest\x1a(.nimbara.control.v1.GetReadIndexResponse\x12Y\n" +
 	"\x0eForwardCommand\x12\x1b.nimbara.control.v1.Command\x1a*.nimbara.control.v1.ForwardCommandResponse\x12p\n" +
@@ -1161,7 +1067,7 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                // 0: nimbara.control.v1.BucketInfo
 	(*CreateBucketRequest)(nil),       // 1: nimbara.control.v1.CreateBucketRequest
@@ -1176,25 +1082,23 @@ var file_controlpb_services_proto_goTypes = []any{
 	(*WatchFleetResponse)(nil),        // 10: nimbara.control.v1.WatchFleetResponse
 	(*ExchangeProbeRequest)(nil),      // 11: nimbara.control.v1.ExchangeProbeRequest
 	(*ExchangeProbeResponse)(nil),     // 12: nimbara.control.v1.ExchangeProbeResponse
-	(*MarkNodeExitedRequest)(nil),     // 13: nimbara.control.v1.MarkNodeExitedRequest
-	(*MarkNodeExitedResponse)(nil),    // 14: nimbara.control.v1.MarkNodeExitedResponse
-	(*GetReadIndexRequest)(nil),       // 15: nimbara.control.v1.GetReadIndexRequest
-	(*GetReadIndexResponse)(nil),      // 16: nimbara.control.v1.GetReadIndexResponse
-	(*ForwardCommandResponse)(nil),    // 17: nimbara.control.v1.ForwardCommandResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 18: nimbara.control.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 19: nimbara.control.v1.ForwardHeartbeatsResponse
-	nil,                               // 20: nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	nil,                               // 21: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	(*NodeRecord)(nil),                // 22: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                    // 23: nimbara.control.v1.Region
-	(*Command)(nil),                   // 24: nimbara.control.v1.Command
+	(*GetReadIndexRequest)(nil),       // 13: nimbara.control.v1.GetReadIndexRequest
+	(*GetReadIndexResponse)(nil),      // 14: nimbara.control.v1.GetReadIndexResponse
+	(*ForwardCommandResponse)(nil),    // 15: nimbara.control.v1.ForwardCommandResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 16: nimbara.control.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 17: nimbara.control.v1.ForwardHeartbeatsResponse
+	nil,                               // 18: nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	nil,                               // 19: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	(*NodeRecord)(nil),                // 20: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                    // 21: nimbara.control.v1.Region
+	(*Command)(nil),                   // 22: nimbara.control.v1.Command
 }
 var file_controlpb_services_proto_depIdxs = []int32{
 	0,  // 0: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	22, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
-	20, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	23, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
-	21, // 4: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	20, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	18, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	21, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	19, // 4: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
 	1,  // 5: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
 	2,  // 6: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
 	4,  // 7: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
@@ -1202,23 +1106,21 @@ var file_controlpb_services_proto_depIdxs = []int32{
 	7,  // 9: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
 	9,  // 10: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
 	11, // 11: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	13, // 12: nimbara.control.v1.Exits.MarkNodeExited:input_type -> nimbara.control.v1.MarkNodeExitedRequest
-	15, // 13: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	24, // 14: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	18, // 15: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	0,  // 16: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	3,  // 17: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 18: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	6,  // 19: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	8,  // 20: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	10, // 21: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	12, // 22: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	14, // 23: nimbara.control.v1.Exits.MarkNodeExited:output_type -> nimbara.control.v1.MarkNodeExitedResponse
-	16, // 24: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	17, // 25: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	19, // 26: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	16, // [16:27] is the sub-list for method output_type
-	5,  // [5:16] is the sub-list for method input_type
+	13, // 12: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	22, // 13: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	16, // 14: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	0,  // 15: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	3,  // 16: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 17: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	6,  // 18: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	8,  // 19: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	10, // 20: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	12, // 21: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	14, // 22: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	15, // 23: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	17, // 24: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	15, // [15:25] is the sub-list for method output_type
+	5,  // [5:15] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1237,9 +1139,9 @@ func file_controlpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   20,
 			NumExtensions: 0,
-			NumServices:   6,
+			NumServices:   5,
 		},
 		GoTypes:           file_controlpb_services_proto_goTypes,
 		DependencyIndexes: file_controlpb_services_proto_depIdxs,

@@ -146,6 +146,12 @@ func (state *State) OwesAudit(alias ids.NodeAlias) bool {
 	return len(state.GetStanding(alias).Debts) > 0
 }
 
+// HasOpenChallenge reports whether a challenge of alias is issued or owed.
+func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
+	standing, issuedCount := state.GetNode(alias)
+	return issuedCount > 0 || len(standing.Debts) > 0
+}
+
 // AllowsGarbageCollection reports whether alias may be sent a filter: no challenge
 // is issued or owed, and no recheck is pending. Call it after a linearizable read of
 // the control group that follows the filter's snapshot. Any later challenge then
