@@ -46,11 +46,16 @@ func (assessor *Assessor) AssessSegment(stored record.View) (Counts, Action) {
 // inconsistently coded segment can be copied, but not rebuilt.
 func (policy Policy) ChooseRecordAction(counts Counts, flags record.Flags) Action {
 	action := policy.ChooseAction(counts)
-	if action != ActionRepair || flags&record.InconsistentCoding == 0 {
+	if !action.IsQueued() || flags&record.InconsistentCoding == 0 {
 		return action
 	}
-	if counts.Exiting > 0 {
+	if counts.Copyable > 0 {
 		return ActionMove
 	}
 	return ActionWait
+}
+
+// IsRebuildable reports whether a segment's pieces can be computed without reading lost slots.
+func IsRebuildable(counts Counts, flags record.Flags) bool {
+	return counts.Retrievable >= ids.RequiredPieces && flags&record.InconsistentCoding == 0
 }

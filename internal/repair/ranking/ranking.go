@@ -23,6 +23,8 @@ type Counts struct {
 	Exiting int
 	// Selectable counts slots that are not lost on nodes that placement may choose.
 	Selectable int
+	// Copyable counts the slots of Exiting that are also in Retrievable.
+	Copyable int
 }
 
 // Tally is Counts packed into one byte per field, so that a scan adds a slot with
@@ -36,6 +38,7 @@ const (
 	tallyReachable
 	tallyExiting
 	tallySelectable
+	tallyCopyable
 )
 
 // TallySlot returns the contribution of one occupied slot whose holder has facts.
@@ -52,6 +55,7 @@ func TallySlot(facts fleet.Facts, lost bool) Tally {
 	add(tallyReachable, facts.IsReachable())
 	add(tallyExiting, IsExitInProgress(facts))
 	add(tallySelectable, facts.IsSelectable())
+	add(tallyCopyable, IsExitInProgress(facts) && facts.IsReachable())
 	if lost {
 		return tally.AsLost()
 	}
@@ -70,6 +74,7 @@ func (tally Tally) Unpack() Counts {
 		Reachable:   int(uint8(tally / tallyReachable)),
 		Exiting:     int(uint8(tally / tallyExiting)),
 		Selectable:  int(uint8(tally / tallySelectable)),
+		Copyable:    int(uint8(tally / tallyCopyable)),
 	}
 }
 
@@ -131,6 +136,8 @@ func (policy Policy) ChooseAction(counts Counts) Action {
 		return ActionNone
 	case counts.Selectable >= policy.SelectableNodeCount:
 		return ActionWait
+	case counts.Retrievable < ids.RequiredPieces && counts.Copyable > 0:
+		return ActionMove // A copy needs no other holder.
 	case counts.Reachable < ids.RequiredPieces:
 		return ActionWait
 	case isInjured:

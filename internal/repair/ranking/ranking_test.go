@@ -29,7 +29,10 @@ func TestChooseAction(t *testing.T) {
 		{"exit at full health", Counts{Health: 79, Reachable: 80, Exiting: 1}, 0, ActionMove},
 		{"exit of an injured segment", Counts{Health: 51, Reachable: 52, Exiting: 1}, 0, ActionRepair},
 		{"inconsistent coding", Counts{Health: 51, Reachable: 51}, record.InconsistentCoding, ActionWait},
-		{"inconsistent coding with an exit", Counts{Health: 51, Reachable: 52, Exiting: 1}, record.InconsistentCoding, ActionMove},
+		{"inconsistent coding with an exit", Counts{Health: 51, Retrievable: 52, Reachable: 52, Exiting: 1, Copyable: 1}, record.InconsistentCoding, ActionMove},
+		{"inconsistent coding with a lost exiting slot", Counts{Health: 79, Retrievable: 79, Reachable: 80, Exiting: 1}, record.InconsistentCoding, ActionWait},
+		{"exit of an unrecoverable segment", Counts{Health: 20, Retrievable: 21, Reachable: 21, Exiting: 1, Copyable: 1}, 0, ActionMove},
+		{"unrecoverable segment with an offline exiting node", Counts{Health: 20, Retrievable: 20, Reachable: 20, Exiting: 1}, 0, ActionWait},
 	} {
 		if action := policy.ChooseRecordAction(test.counts, test.flags); action != test.expected {
 			t.Errorf("%s: action for %+v is %d, expected %d", test.name, test.counts, action, test.expected)
@@ -58,6 +61,7 @@ func TestAssessorMatchesSlotBySlotCount(t *testing.T) {
 			count(&expected.WithinGrace, !isLost && facts.IsWithinGrace())
 			count(&expected.Retrievable, !isLost && facts.IsReachable())
 			count(&expected.Selectable, !isLost && facts.IsSelectable())
+			count(&expected.Copyable, !isLost && facts.IsReachable() && facts.HasAny(fleet.Exiting) && !facts.IsFinal())
 			count(&expected.Reachable, facts.IsReachable())
 			count(&expected.Exiting, facts.HasAny(fleet.Exiting) && !facts.IsFinal())
 		}
