@@ -1,7 +1,6 @@
 package piecestore
 
 import (
-	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -9,8 +8,12 @@ import (
 
 func (f osFile) SyncData() error {
 	for {
-		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
-			return os.NewSyscallError("fdatasync", err)
+		errno := invokeBlockingSystemCall(unix.SYS_FDATASYNC, f.Fd())
+		if errno == 0 {
+			return nil
+		}
+		if errno != unix.EINTR {
+			return os.NewSyscallError("fdatasync", errno)
 		}
 	}
 }

@@ -18,7 +18,11 @@ const (
 	// maxPreallocatedAppend is the size above which writing every block twice costs
 	// more than the journal commit.
 	maxPreallocatedAppend = 32 << 10
-	pageSize              = 4 << 10
+	// preallocationPause is the number of small appends after a large one that write no
+	// zeros. While repair batches alternate with customers' pieces, the zeros would be
+	// overwritten by the next batch, and double its disk writes.
+	preallocationPause = 32
+	pageSize           = 4 << 10
 	// writeBufferSize gathers small records into one system call.
 	writeBufferSize = 64 << 10
 )
@@ -33,6 +37,8 @@ type logWriter struct {
 	// log and handle are nil if the next append must start a new log.
 	log    *logFile
 	handle File
+	// pausedAppendCount is the remainder of preallocationPause.
+	pausedAppendCount int
 }
 
 func (store *Store) attachWriter(log *logFile) error {
@@ -86,7 +92,7 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	end := log.size + size
 	fileSize := max(log.fileSize, end)
 	err := writeRecords(handle, log, records)
-	if err == nil && end > log.fileSize && size <= maxPreallocatedAppend {
+	if store.writer.recordAppend(size) && err == nil && end > log.fileSize {
 		step := min(max(end/4, minPreallocation), maxPreallocation)
 		target := min((end+step+pageSize-1)/pageSize*pageSize, max(store.logSizeLimit, end))
 		// Preallocation is optional, so a full disk must not fail the put here.
@@ -106,6 +112,17 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	store.resizeFile(&log.fileSize, fileSize)
 	store.publishRecords(records)
 	return nil
+}
+
+// recordAppend reports whether an append of size bytes may preallocate.
+func (writer *logWriter) recordAppend(size int64) (mayPreallocate bool) {
+	mayPreallocate = size <= maxPreallocatedAppend && writer.pausedAppendCount == 0
+	if size > maxPreallocatedAppend {
+		writer.pausedAppendCount = preallocationPause
+	} else {
+		writer.pausedAppendCount = max(writer.pausedAppendCount-1, 0)
+	}
+	return mayPreallocate
 }
 
 // abortAppend discards the unsynced end of the active log. After a failed sync the
