@@ -289,3 +289,15 @@ func TestPassiveCoordinatorNeitherSendsFiltersNorDeniesNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingCoordinatorCatchesUpBeforeItDeniesANode(t *testing.T) {
+	f := newFixture(t)
+	id := ids.NodeID{testNodeCount + 1}
+	f.config.SynchronizeControl = func(context.Context) error {
+		f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
+			NodeId: id[:], TokenDigest: control.DigestJoinSecret(nil), Address: "127.0.0.1:9999", ObservedIp: "127.0.0.1",
+		}}})
+		return nil
+	}
+	f.requireFilterCount(id[0], nil, 0)
+}

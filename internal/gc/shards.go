@@ -81,9 +81,16 @@ func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream
 	if err := service.config.Groups.GetGroup(ids.ControlGroup).CheckCurrent(); err != nil {
 		return err
 	}
-	node := service.config.Control.FindNode(peerauth.GetPeer(stream.Context()).NodeID)
+	id := peerauth.GetPeer(stream.Context()).NodeID
+	node := service.config.Control.FindNode(id)
 	if node == nil {
-		return fmt.Errorf("the caller is not a node of this cluster: %w", rpcerror.ErrPermissionDenied)
+		// The node may have joined through a coordinator that is ahead of this one.
+		if err := service.config.SynchronizeControl(stream.Context()); err != nil {
+			return err
+		}
+		if node = service.config.Control.FindNode(id); node == nil {
+			return fmt.Errorf("the caller is not a node of this cluster: %w", rpcerror.ErrPermissionDenied)
+		}
 	}
 	alias := ids.NodeAlias(node.Alias)
 	if _, isFetching := service.fetchingNodes.LoadOrStore(alias, nil); isFetching {

@@ -29,7 +29,7 @@ func runFaults(t *testing.T, seed uint64, kinds []schedule.Kind, expectedFaults 
 }
 
 func TestPromisesHoldUnderAShortFaultSchedule(t *testing.T) {
-	result := runFaults(t, 2, nil, "coordinator/stale-quorum", "node/kill", "node/exit", "gateway/partition")
+	result := runFaults(t, 2, nil, "coordinator/stale-quorum", "coordinator/kill-all", "node/wipe", "node/exit", "worker/partition")
 	for check, caseCount := range result.Checked {
 		if caseCount == 0 {
 			t.Errorf("the check %s examined no case", check)
