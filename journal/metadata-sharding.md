@@ -76,10 +76,10 @@ A delta carries the derived region cap and subnet rule rather than the settings,
 defaults cannot diverge. A commit whose receipts name a node that changed after the shard's known epoch first
 proposes the delta itself. Without that, a node that had just joined would be dropped as unknown.
 
-## Known limit
+## Delayed clears
 
 Marking a slot lost and clearing the flag leave the generation unchanged, because an owed challenge must still
-match the slot. A delayed clear can therefore undo a later mark, until the next audit or read of that piece.
+match the slot. A delayed clear could therefore undo a later mark; input-limits.md has the fix.
 
 ## Do the tests detect faults?
 

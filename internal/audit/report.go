@@ -52,7 +52,7 @@ func (service *Service) ReportRound(ctx context.Context, request *auditpb.Report
 	command := &auditpb.RecordAttempts{RoundId: request.RoundId, Braked: service.attributeAttempts(current, policy, attempts)}
 	// A crash after this step leaves the challenge open and the slot lost. The next
 	// attempt fails again, and closes the challenge.
-	if err := service.markPieces(ctx, attempts, request.InconsistentSegments); err != nil {
+	if err := service.markPieces(ctx, attempts, request.InconsistentSegments, command.Braked); err != nil {
 		return nil, fmt.Errorf("mark failed pieces lost: %w: %w", rpcerror.ErrUnavailable, err)
 	}
 	for _, attempt := range attempts {
@@ -167,7 +167,7 @@ func (requests markRequests) getRequest(segment ids.SegmentID) *auditpb.MarkPiec
 
 // markPieces sets the lost flag for failures and clears it for later valid proofs. It
 // voids a failed first attempt whose segment has been deleted since it was checked.
-func (service *Service) markPieces(ctx context.Context, attempts []reportedAttempt, inconsistentSegments [][]byte) error {
+func (service *Service) markPieces(ctx context.Context, attempts []reportedAttempt, inconsistentSegments [][]byte, isBraked bool) error {
 	requests := markRequests{}
 	for _, segment := range inconsistentSegments {
 		request := requests.getRequest(ids.SegmentID(segment))
@@ -176,7 +176,9 @@ func (service *Service) markPieces(ctx context.Context, attempts []reportedAttem
 	}
 	for _, attempt := range attempts {
 		isLost, isRestored := attempt.Outcome.IsFailure() && attempt.kind != kindRecheck, attempt.restoresPiece()
-		if !isLost && !isRestored {
+		// A second mark would keep the proof that closes the debt from clearing the slot.
+		isRepeated := isLost && isBraked && attempt.hasMarkedLost()
+		if !isLost && !isRestored || isRepeated {
 			continue
 		}
 		request := requests.getRequest(attempt.challenge.Piece.Segment)
@@ -199,8 +201,12 @@ func (service *Service) markPieces(ctx context.Context, attempts []reportedAttem
 // restoresPiece reports whether the attempt proves the share whose failure marked the
 // slot lost. A proof of another share says nothing about that one.
 func (attempt *reportedAttempt) restoresPiece() bool {
-	return attempt.Outcome == reputation.OutcomePassed &&
-		(attempt.kind == kindRecheck || attempt.kind == kindDebt && attempt.standing.FindDebt(attempt.challenge.ID).MarkedLost)
+	return attempt.Outcome == reputation.OutcomePassed && (attempt.kind == kindRecheck || attempt.hasMarkedLost())
+}
+
+// hasMarkedLost reports whether an earlier attempt at the same debt failed under the brake.
+func (attempt *reportedAttempt) hasMarkedLost() bool {
+	return attempt.kind == kindDebt && attempt.standing.FindDebt(attempt.challenge.ID).MarkedLost
 }
 
 func (service *Service) sendMarks(ctx context.Context, requests markRequests) (deletedSegments map[ids.SegmentID]bool, err error) {

@@ -98,8 +98,8 @@ func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, 
 	if err != nil {
 		return nil, err
 	}
-	isModified := change.GetFlagInconsistent()
-	if isModified {
+	isModified, previousFlags := false, editor.segment.Flags
+	if change.GetFlagInconsistent() {
 		editor.segment.Flags |= record.InconsistentCoding
 	}
 	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
@@ -112,19 +112,27 @@ func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, 
 		isModified = isModified || outcome == SlotApplied
 		outcomes = append(outcomes, byte(outcome))
 	}
-	if !isModified {
+	if !isModified && editor.segment.Flags == previousFlags {
 		return outcomes, nil
 	}
 	return outcomes, editor.apply.writeSegment(editor.segment, editor.hasMarkedLost)
 }
 
 func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
-	slot := &editor.segment.Slots[reference.Number]
-	switch {
-	case slot.IsEmpty() || reference != NewSlotRef(editor.segment, reference.Number):
+	slot, flags := &editor.segment.Slots[reference.Number], &editor.segment.Flags
+	if slot.IsEmpty() || reference != NewSlotRef(editor.segment, reference.Number) {
 		return SlotChanged
+	}
+	if isLost && (slot.Lost || *flags&record.HasClearedSlot != 0) {
+		*flags |= record.ClearingDisabled
+	}
+	switch {
 	case slot.Lost == isLost:
 		return SlotAlreadyApplied
+	case !isLost && *flags&record.ClearingDisabled != 0:
+		return SlotChanged
+	case !isLost:
+		*flags |= record.HasClearedSlot
 	}
 	slot.Lost = isLost
 	editor.hasOccupancy = false

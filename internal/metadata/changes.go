@@ -43,6 +43,7 @@ type SegmentChange struct {
 	Segment  ids.SegmentID
 	MarkLost []SlotRef
 	// ClearLost lists slots whose holder has given a valid proof since it was marked.
+	// They get SlotChanged under record.ClearingDisabled.
 	ClearLost    []SlotRef
 	Replacements []Replacement
 	// Deadline is the earliest commit deadline of the replacements' receipts.

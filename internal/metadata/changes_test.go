@@ -50,6 +50,7 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 			random, shard := rand.New(rand.NewPCG(seed, 0)), newTestShard(t)
 			expected := shard.createSegment(50)
 			history := []record.Segment{*expected}
+			var hasCleared, isClearingDisabled bool
 			for range 200 {
 				// Skewed regions and shared subnets make both placement rules bind.
 				shard.changeNodes(fleet.Node{
@@ -61,7 +62,11 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 				change := SegmentChange{Segment: expected.ID, Deadline: shard.GetTime(), MarkLost: []SlotRef{pickSlot(), pickSlot()}, ClearLost: []SlotRef{pickSlot()}}
 				for index, slot := range append(change.MarkLost[:2:2], change.ClearLost...) {
 					if slot.Holder != 0 && slot == NewSlotRef(expected, slot.Number) {
-						expected.Slots[slot.Number].Lost = index < len(change.MarkLost)
+						isLost, isMark := &expected.Slots[slot.Number].Lost, index < len(change.MarkLost)
+						isClearingDisabled = isClearingDisabled || isMark && (*isLost || hasCleared)
+						if isMark || *isLost && !isClearingDisabled {
+							*isLost, hasCleared = isMark, hasCleared || !isMark
+						}
 					}
 				}
 				for range 20 {
@@ -82,6 +87,32 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 				shard.Reload(NewStateMachine(StateMachineConfig{}))
 			}
 		})
+	}
+}
+
+func TestDelayedClearDoesNotUndoALaterMark(t *testing.T) {
+	const markStep, clearStep = true, false
+	for name, test := range map[string]struct {
+		steps        []bool
+		expectedLost bool
+	}{
+		"timely clear":                  {[]bool{markStep, clearStep, clearStep}, false},
+		"clear after a second mark":     {[]bool{markStep, markStep, clearStep}, true},
+		"repeated clear after new mark": {[]bool{markStep, clearStep, markStep, clearStep}, true},
+	} {
+		shard := newTestShard(t)
+		segment := shard.createSegment(40)
+		for _, isMark := range test.steps {
+			change := SegmentChange{Segment: segment.ID, MarkLost: []SlotRef{NewSlotRef(segment, 0)}}
+			if !isMark {
+				change.MarkLost, change.ClearLost = nil, change.MarkLost
+			}
+			_, err := ChangeSegments(t.Context(), shard, ChangeBatch{Segments: []SegmentChange{change}})
+			shard.expectError(err, nil)
+		}
+		if isLost := shard.readSegment(segment.ID[:]).Slots[0].Lost; isLost != test.expectedLost {
+			t.Errorf("%s: the lost flag is %t, expected %t", name, isLost, test.expectedLost)
+		}
 	}
 }
 

@@ -62,9 +62,17 @@ type Generation uint16
 // Flags is a set of statements about a segment.
 type Flags uint8
 
-// InconsistentCoding holds once verified pieces have failed to rebuild the root:
-// the uploader stored pieces that are not one codeword.
-const InconsistentCoding Flags = 1 << iota
+const (
+	// InconsistentCoding holds once verified pieces have failed to rebuild the root:
+	// the uploader stored pieces that are not one codeword.
+	InconsistentCoding Flags = 1 << iota
+	// HasClearedSlot holds once the lost flag of any slot has been cleared.
+	HasClearedSlot
+	// ClearingDisabled holds once a slot has been marked lost while it was already lost
+	// or while HasClearedSlot held. A clear in transit may answer an earlier mark, so
+	// from then on only a replacement ends a slot's lost state.
+	ClearingDisabled
+)
 
 // Slot names the holder of one piece.
 type Slot struct {
