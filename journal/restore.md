@@ -19,7 +19,8 @@ rightly collected. Each mismatch either loses data or penalizes an honest node.
 - **Debts** in the backup are dropped. The node may have answered and then collected the piece, and a debt outlives its
   segment.
 - **Dump order.** The control group is last, so it knows every alias and bucket that a shard names and has the highest
-  fleet epoch. The price is a bucket that is deleted during the backup: its segments survive without a name.
+  fleet epoch. The price is a bucket that is deleted during the backup: its segments survived without a name, until
+  the restore learned to purge them (input-limits.md).
 
 ## Wrong guesses in the test
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -81,7 +82,8 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 			if group == ids.ControlGroup {
 				return amendControl(core, store, now, restorer.aliasGap)
 			}
-			return metadata.RemoveSeals(store, func(bucket ids.BucketID) bool { return core.GetBucket(bucket) != nil })
+			bucketExists := func(bucket ids.BucketID) bool { return core.GetBucket(bucket) != nil }
+			return errors.Join(metadata.RemoveSeals(store, bucketExists), metadata.PurgeDeletedBuckets(store, bucketExists))
 		},
 	})
 }
