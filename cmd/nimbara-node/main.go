@@ -65,11 +65,20 @@ func newStatusCommand() *cobra.Command {
 }
 
 func newExitCommand() *cobra.Command {
-	return newNodeCommand("exit", "Leave the network after every piece has a replacement; this cannot be undone", func(command *cobra.Command, dataDirectory string) error {
+	command := newNodeCommand("exit", "Leave the network permanently, after every piece has a replacement (irrevocable)", func(command *cobra.Command, dataDirectory string) error {
 		if err := storagenode.RequestExit(command.Context(), dataDirectory); err != nil {
 			return err
 		}
 		_, err := fmt.Fprintln(command.OutOrStdout(), `Exit requested. Keep the node running until "nimbara-node status" shows the state "exited".`)
 		return err
 	})
+	command.Long = `Leave the network permanently.
+
+The exit is irrevocable, and this command does not ask for confirmation. The node
+receives no new pieces from now on, and its identity can never store pieces again.
+To pause a node instead, stop its process.
+
+The node is audited and paid until every piece has a replacement. Keep it running
+until "nimbara-node status" shows the state "exited".`
+	return command
 }
