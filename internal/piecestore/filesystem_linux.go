@@ -2,6 +2,8 @@ package piecestore
 
 import (
 	"os"
+	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,7 +20,12 @@ func (f osFile) SyncData() error {
 	}
 }
 
+// TryReadAt does not notify the scheduler, which would wake its monitor thread:
+// with RWF_NOWAIT the call cannot block.
 func (f osFile) TryReadAt(buffer []byte, offset int64) bool {
-	count, err := unix.Preadv2(int(f.Fd()), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
-	return err == nil && count == len(buffer)
+	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+	vector.SetLen(len(buffer))
+	// A 64-bit kernel ignores the high half of the offset.
+	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, f.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	return errno == 0 && int(count) == len(buffer)
 }
