@@ -49,6 +49,7 @@ const (
 type osDirectory struct {
 	path   string
 	handle *os.File
+	syncs  syncThread
 }
 
 func lockDirectory(path string) (*osDirectory, error) {
@@ -93,7 +94,7 @@ func (d *osDirectory) OpenFile(name string, create bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{handle}, nil
+	return osFile{handle, &d.syncs}, nil
 }
 
 func (d *osDirectory) ListFiles() (map[string]int64, error) {
@@ -127,7 +128,7 @@ func (d *osDirectory) GetAvailableBytes() (int64, error) {
 
 func (d *osDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
 func (d *osDirectory) Sync() error              { return d.handle.Sync() }
-func (d *osDirectory) Close() error             { return d.handle.Close() }
+func (d *osDirectory) Close() error             { return errors.Join(d.syncs.stop(), d.handle.Close()) }
 
 // wrappedDirectory applies Options.WrapFile to every file that it opens.
 type wrappedDirectory struct {
@@ -143,4 +144,24 @@ func (d wrappedDirectory) OpenFile(name string, create bool) (File, error) {
 	return d.wrapFile(name, opened), nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	syncs *syncThread
+}
+
+// writeAndSync has the effect of writeThenSync, with fewer thread wake-ups.
+func writeAndSync(file File, data []byte, offset int64) error {
+	if opened, isOSFile := file.(osFile); isOSFile {
+		return opened.syncs.writeAndSync(opened.File, data, offset)
+	}
+	return writeThenSync(file, data, offset)
+}
+
+func writeThenSync(file File, data []byte, offset int64) error {
+	if len(data) > 0 {
+		if _, err := file.WriteAt(data, offset); err != nil {
+			return err
+		}
+	}
+	return file.SyncData()
+}

@@ -1,6 +1,7 @@
 package piecestore
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"unsafe"
@@ -10,12 +11,8 @@ import (
 
 func (f osFile) SyncData() error {
 	for {
-		errno := invokeBlockingSystemCall(unix.SYS_FDATASYNC, f.Fd())
-		if errno == 0 {
-			return nil
-		}
-		if errno != unix.EINTR {
-			return os.NewSyscallError("fdatasync", errno)
+		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fdatasync", err)
 		}
 	}
 }

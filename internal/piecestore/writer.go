@@ -91,7 +91,9 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	log, handle := store.writer.log, store.writer.handle
 	end := log.size + size
 	fileSize := max(log.fileSize, end)
-	err := writeRecords(handle, log, records)
+	storage := writeBuffers.Get().(*[writeBufferSize]byte)
+	defer writeBuffers.Put(storage)
+	unwritten, err := writeRecords(handle, log, records, storage[:0])
 	if store.writer.recordAppend(size) && err == nil && end > log.fileSize {
 		step := min(max(end/4, minPreallocation), maxPreallocation)
 		target := min((end+step+pageSize-1)/pageSize*pageSize, max(store.logSizeLimit, end))
@@ -100,7 +102,7 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 		fileSize += int64(count)
 	}
 	if err == nil {
-		err = handle.SyncData()
+		err = writeAndSync(handle, unwritten, end-int64(len(unwritten)))
 	}
 	if err != nil {
 		store.abortAppend()
@@ -141,12 +143,10 @@ func (store *Store) abortAppend() {
 	}
 }
 
-// writeRecords writes records at the end of log and sets their locations.
-func writeRecords(handle File, log *logFile, records []*pendingRecord) error {
-	storage := writeBuffers.Get().(*[writeBufferSize]byte)
-	defer writeBuffers.Put(storage)
-	buffer, offset := storage[:0], log.size
-	var err error
+// writeRecords writes records at the end of log and sets their locations. It leaves
+// their last bytes in buffer, which is empty and has a capacity of writeBufferSize.
+func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []byte) (unwritten []byte, err error) {
+	offset := log.size
 	writeBytes := func(content []byte) {
 		if err == nil && len(content) > 0 {
 			_, err = handle.WriteAt(content, offset)
@@ -172,6 +172,5 @@ func writeRecords(handle File, log *logFile, records []*pendingRecord) error {
 			}
 		}
 	}
-	writeBytes(buffer)
-	return err
+	return buffer, err
 }
