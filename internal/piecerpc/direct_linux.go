@@ -8,6 +8,11 @@ import (
 	"unsafe"
 )
 
+// maxRawReadCount bounds the consecutive raw reads of a socket that never becomes
+// empty. One ordinary read then wakes the monitor thread, without which a process with
+// one processor would neither preempt the reader nor poll its other sockets.
+const maxRawReadCount = 32
+
 // directIO reads and writes a non-blocking socket with raw system calls. An
 // ordinary call notifies the scheduler, which in a mostly idle process wakes its
 // monitor thread for every request; see journal/piece-protocol.md. One read and
@@ -17,6 +22,8 @@ type directIO struct {
 	// raw is nil if connection has no descriptor.
 	raw              syscall.RawConn
 	reading, writing systemCall
+	// rawReadCount counts the reads since the socket was last empty.
+	rawReadCount int
 }
 
 // systemCall holds the arguments and results of callback, which is allocated once.
@@ -42,7 +49,11 @@ func (direct *directIO) initialize(connection net.Conn) {
 	}
 	direct.reading.callback = func(descriptor uintptr) bool {
 		direct.reading.invoke(syscall.SYS_READ, descriptor)
-		return direct.reading.errno != syscall.EAGAIN
+		if direct.reading.errno != syscall.EAGAIN {
+			return true
+		}
+		direct.rawReadCount = 0
+		return false
 	}
 	direct.writing.callback = func(descriptor uintptr) bool {
 		direct.writing.invoke(syscall.SYS_WRITE, descriptor)
@@ -52,7 +63,8 @@ func (direct *directIO) initialize(connection net.Conn) {
 
 // read is equivalent to net.Conn.Read.
 func (direct *directIO) read(destination []byte) (int, error) {
-	if direct.raw == nil || len(destination) == 0 {
+	if direct.rawReadCount++; direct.raw == nil || len(destination) == 0 || direct.rawReadCount > maxRawReadCount {
+		direct.rawReadCount = 0
 		return direct.connection.Read(destination)
 	}
 	call := &direct.reading

@@ -129,7 +129,7 @@ func (n *node) serveRequests(ctx context.Context) error {
 		loops = append(loops, n.runScrub)
 	}
 	if n.options.TuneRuntime {
-		loops = append(loops, n.runMemoryTuning)
+		loops = append(loops, n.runTuning)
 	}
 	for _, runLoop := range loops {
 		group.Go(func() error { runLoop(ctx); return nil })

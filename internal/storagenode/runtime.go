@@ -10,12 +10,7 @@ import (
 )
 
 const (
-	// defaultMaxProcessors serves small pieces as fast as 32 processors do, with half
-	// the idle memory (journal/piece-store.md). GOMAXPROCS overrides it; raise it if
-	// the node keeps two cores busy.
-	defaultMaxProcessors = 2
-
-	memoryTuningInterval = 10 * time.Second
+	tuningInterval = 10 * time.Second
 	// idleGarbageLimit is the allocation volume after which an idle node returns its
 	// unused memory. The runtime alone keeps at least 4 MiB of garbage.
 	idleGarbageLimit = 1 << 20
@@ -27,16 +22,12 @@ const (
 	defaultGCPercent   = 100
 )
 
-func limitProcessors() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), defaultMaxProcessors))
-	}
-}
-
-// runMemoryTuning keeps the process near the size of its live data, until ctx ends.
-func (n *node) runMemoryTuning(ctx context.Context) {
+// runTuning keeps the process near the size of its live data, and its processor count
+// near its load, until ctx ends.
+func (n *node) runTuning(ctx context.Context) {
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var allocatedAtRelease uint64
+	var processors processorTuner
 	gcPercent, isGCPercentFixed := int64(defaultGCPercent), os.Getenv("GOGC") != ""
 	for {
 		indexBytes := max(n.store.GetUsage().PieceCount*indexBytesPerPiece, maxIndexHeadroom)
@@ -44,13 +35,14 @@ func (n *node) runMemoryTuning(ctx context.Context) {
 			gcPercent = percent
 			debug.SetGCPercent(int(percent))
 		}
+		processors.adjustCount()
 		metrics.Read(allocated)
 		if total := allocated[0].Value.Uint64(); !n.handler.hasServed.Swap(false) && total-allocatedAtRelease >= idleGarbageLimit {
 			allocatedAtRelease = total
 			runtime.GC() // A sync.Pool is empty only after two collections.
 			debug.FreeOSMemory()
 		}
-		if !sleepFor(ctx, memoryTuningInterval) {
+		if !sleepFor(ctx, tuningInterval) {
 			return
 		}
 	}
