@@ -10,9 +10,14 @@ import (
 	"github.com/nimbara/nimbara/internal/piecestore"
 )
 
-// refreshInterval is the longest time for which the saved control time and the
-// saved free space are not updated.
-const refreshInterval = 10 * time.Minute
+const (
+	// refreshInterval is the longest time for which the saved control time and the
+	// saved free space are not updated.
+	refreshInterval = 10 * time.Minute
+	// minUsageInterval is the shortest time between two saved changes of the usage.
+	// Replacing the file costs as much CPU time as several puts.
+	minUsageInterval = 10 * time.Second
+)
 
 // snapshot holds the node's own figures for the status command, which cannot open
 // the store of a running node.
@@ -33,7 +38,9 @@ type stateRecorder struct {
 	savedSession  *session
 	savedSnapshot snapshot
 	refreshedAt   time.Time
-	hasFailed     bool
+	// usageSavedAt is when a changed piece count was last saved.
+	usageSavedAt time.Time
+	hasFailed    bool
 }
 
 func newStateRecorder(n *node) *stateRecorder {
@@ -82,6 +89,9 @@ func (recorder *stateRecorder) saveSnapshot(refresh bool) error {
 	// Other users of the disk change FreeBytes constantly, also on an idle node.
 	compared := current
 	compared.UpdatedAt, compared.Usage.FreeBytes = recorder.savedSnapshot.UpdatedAt, recorder.savedSnapshot.Usage.FreeBytes
+	if time.Since(recorder.usageSavedAt) < minUsageInterval {
+		compared.Usage = recorder.savedSnapshot.Usage
+	}
 	if compared == recorder.savedSnapshot && !refresh {
 		return nil
 	}
@@ -96,6 +106,9 @@ func (recorder *stateRecorder) saveSnapshot(refresh bool) error {
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
+	}
+	if current.Usage.PieceCount != recorder.savedSnapshot.Usage.PieceCount {
+		recorder.usageSavedAt = time.Now()
 	}
 	recorder.savedSnapshot = current
 	return nil
