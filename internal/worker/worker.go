@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +19,15 @@ import (
 	"github.com/nimbara/nimbara/internal/repair/rebuild"
 )
 
-// runtimeMemoryLimit makes the garbage collector keep the process below 1 GiB.
-const runtimeMemoryLimit = 2 * rebuild.DefaultMemoryLimit
+const (
+	// runtimeMemoryLimit makes the garbage collector keep the process below 1 GiB,
+	// apart from its node connections.
+	runtimeMemoryLimit = 2 * rebuild.DefaultMemoryLimit
+	// connectionMemory covers the TLS buffers and the goroutine of one node connection,
+	// and the garbage collector's headroom for them (journal/fleet-scale.md).
+	connectionMemory    = 48 << 10
+	memoryLimitInterval = 250 * time.Millisecond
+)
 
 // Run works until ctx is canceled. It waits for the coordinators without a time limit.
 func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) error {
@@ -28,9 +36,6 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 
 // RunWithPool is Run with a configuration for the connections to the nodes.
 func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecerpc.PoolConfig, logger *slog.Logger) error {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(runtimeMemoryLimit)
-	}
 	coordinators, err := settings.NewRouter()
 	if err != nil {
 		return err
@@ -55,6 +60,22 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, watcher.Refresh) })
+	if os.Getenv("GOMEMLIMIT") == "" {
+		group.Go(func() error { return runMemoryLimit(ctx, pool) })
+	}
 	logger.Info("worker started")
 	return group.Wait()
+}
+
+// runMemoryLimit raises the runtime's limit with the connections of pool. Under a fixed
+// limit, 15,000 connections leave no headroom and the collector runs continuously.
+func runMemoryLimit(ctx context.Context, pool *piecerpc.Pool) error {
+	for ticks := time.Tick(memoryLimitInterval); ; {
+		debug.SetMemoryLimit(runtimeMemoryLimit + int64(pool.GetConnectionCount())*connectionMemory)
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
