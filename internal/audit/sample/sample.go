@@ -40,33 +40,51 @@ type levels [schedule.WeightingCount]uint8
 type entry struct {
 	id        ids.SegmentID
 	pieceSize uint32
-	levels    levels
 }
 
-// Set is the samples of one shard. It is not safe for concurrent use.
+// window is the location of one sample in Set.levels and Set.entryIndexes.
+type window struct {
+	start           uint32
+	count, capacity uint16
+}
+
+// Set is the samples of one shard. It is not safe for concurrent use. It holds about
+// a million members, in arrays without pointers: an insertion then reads no entry, and
+// the garbage collector reads nothing.
 type Set struct {
 	random *rand.Rand
-	// The slices are indexed by alias. thresholds is separate so that it stays in
-	// the CPU cache during a scan.
+	// thresholds and windows are indexed by alias. thresholds is separate so that it
+	// stays in the CPU cache during a scan.
 	thresholds []levels
-	isLarge    []bool
-	entries    [][schedule.WeightingCount][]*entry
+	windows    [][schedule.WeightingCount]window
+	// levels and entryIndexes are parallel, and describe the members of the samples.
+	levels       []uint8
+	entryIndexes []uint32
+	// entries has every segment that a sample has admitted.
+	entries []entry
 }
 
 // NewSet returns empty samples for the aliases below aliasLimit, of which those in
 // escalated have LargeCapacity. random must be unpredictable to nodes.
 func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
 	aliasLimit = max(aliasLimit, 1)
-	set := &Set{
-		random: random, thresholds: make([]levels, aliasLimit), isLarge: make([]bool, aliasLimit),
-		entries: make([][schedule.WeightingCount][]*entry, aliasLimit),
-	}
-	set.isLarge[AnyNode] = true
+	set := &Set{random: random, thresholds: make([]levels, aliasLimit), windows: make([][schedule.WeightingCount]window, aliasLimit)}
+	isLarge := map[ids.NodeAlias]bool{AnyNode: true}
 	for _, alias := range escalated {
-		if int(alias) < aliasLimit {
-			set.isLarge[alias] = true
+		isLarge[alias] = true
+	}
+	var size uint32
+	for alias := range set.windows {
+		capacity := uint16(NormalCapacity)
+		if isLarge[ids.NodeAlias(alias)] {
+			capacity = LargeCapacity
+		}
+		for weighting := range schedule.WeightingCount {
+			set.windows[alias][weighting] = window{start: size, capacity: capacity}
+			size += uint32(capacity)
 		}
 	}
+	set.levels, set.entryIndexes = make([]uint8, size), make([]uint32, size)
 	return set
 }
 
@@ -76,8 +94,8 @@ func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
 func (set *Set) InheritThresholds(previous *Set) {
 	for alias := range min(len(set.thresholds), len(previous.thresholds)) {
 		for weighting, threshold := range previous.thresholds[alias] {
-			isDepleted := len(previous.entries[alias][weighting]) < NormalCapacity/4
-			if threshold > 0 && !isDepleted && !set.isLarge[alias] {
+			isDepleted := previous.windows[alias][weighting].count < NormalCapacity/4
+			if threshold > 0 && !isDepleted && set.windows[alias][weighting].capacity == NormalCapacity {
 				set.thresholds[alias][weighting] = threshold - 1
 			}
 		}
@@ -99,12 +117,12 @@ func (set *Set) AddSegment(id ids.SegmentID, pieceSize uint32, holders *[ids.Tot
 		schedule.ByCount: uint8(bits.LeadingZeros64(set.random.Uint64())),
 		schedule.ByBytes: drawLevel(set.random, pieceSize),
 	}
-	var shared *entry
+	entryIndex := len(set.entries)
 	offer := func(alias ids.NodeAlias) {
-		if shared == nil {
-			shared = &entry{id: id, pieceSize: pieceSize, levels: drawn}
+		if entryIndex == len(set.entries) {
+			set.entries = append(set.entries, entry{id: id, pieceSize: pieceSize})
 		}
-		set.insertEntry(alias, shared)
+		set.insertEntry(alias, uint32(entryIndex), drawn)
 	}
 	thresholds := set.thresholds
 	if drawn.reaches(&thresholds[AnyNode]) {
@@ -124,50 +142,58 @@ func (drawn *levels) reaches(threshold *levels) bool {
 	return ((binary.LittleEndian.Uint16(drawn[:])|topBits)-binary.LittleEndian.Uint16(threshold[:]))&topBits != 0
 }
 
-func (set *Set) insertEntry(alias ids.NodeAlias, segment *entry) {
-	capacity := NormalCapacity
-	if set.isLarge[alias] {
-		capacity = LargeCapacity
-	}
-	for weighting := range schedule.WeightingCount {
-		threshold, entries := &set.thresholds[alias][weighting], &set.entries[alias][weighting]
-		for segment.levels[weighting] >= *threshold && len(*entries) == capacity {
+func (set *Set) insertEntry(alias ids.NodeAlias, entryIndex uint32, drawn levels) {
+	for weighting, level := range drawn {
+		threshold, sample := &set.thresholds[alias][weighting], &set.windows[alias][weighting]
+		for level >= *threshold && sample.count == sample.capacity {
 			// The lowest level skips the thresholds that would remove nothing.
-			lowest := segment.levels[weighting]
-			for _, kept := range *entries {
-				lowest = min(lowest, kept.levels[weighting])
-			}
+			lowest := min(level, slices.Min(set.levels[sample.start:][:sample.count]))
 			*threshold = lowest + 1
-			*entries = slices.DeleteFunc(*entries, func(kept *entry) bool { return kept.levels[weighting] == lowest })
+			set.removeMembers(sample, func(member uint32) bool { return set.levels[member] == lowest })
 		}
-		if segment.levels[weighting] >= *threshold {
-			*entries = append(*entries, segment)
+		if level >= *threshold {
+			member := sample.start + uint32(sample.count)
+			set.levels[member], set.entryIndexes[member] = level, entryIndex
+			sample.count++
 		}
 	}
+}
+
+func (set *Set) removeMembers(sample *window, isRemoved func(member uint32) bool) {
+	end := sample.start
+	for member := sample.start; member < sample.start+uint32(sample.count); member++ {
+		isKept := !isRemoved(member)
+		set.levels[end], set.entryIndexes[end] = set.levels[member], set.entryIndexes[member]
+		if isKept {
+			end++
+		}
+	}
+	sample.count = uint16(end - sample.start)
 }
 
 // DrawSegment returns a segment in which alias held a piece, or false if the sample
 // is empty.
 func (set *Set) DrawSegment(alias ids.NodeAlias, weighting schedule.Weighting) (ids.SegmentID, bool) {
-	if int(alias) >= len(set.entries) || len(set.entries[alias][weighting]) == 0 {
+	if int(alias) >= len(set.windows) || set.windows[alias][weighting].count == 0 {
 		return ids.SegmentID{}, false
 	}
-	entries := set.entries[alias][weighting]
+	sample := set.windows[alias][weighting]
+	members := set.entryIndexes[sample.start:][:sample.count]
 	if weighting == schedule.ByCount {
-		return entries[set.random.IntN(len(entries))].id, true
+		return set.entries[members[set.random.IntN(len(members))]].id, true
 	}
 	minimumWeight := math.Ldexp(1, int(set.thresholds[alias][weighting]))
-	index := DrawIndex(set.random, len(entries), func(index int) float64 { return max(float64(entries[index].pieceSize), minimumWeight) })
-	return entries[index].id, true
+	index := DrawIndex(set.random, len(members), func(index int) float64 { return max(float64(set.entries[members[index]].pieceSize), minimumWeight) })
+	return set.entries[members[index]].id, true
 }
 
 // RemoveSegment removes a segment in which alias no longer holds a piece.
 func (set *Set) RemoveSegment(alias ids.NodeAlias, id ids.SegmentID) {
-	if int(alias) >= len(set.entries) {
+	if int(alias) >= len(set.windows) {
 		return
 	}
-	for weighting, entries := range set.entries[alias] {
-		set.entries[alias][weighting] = slices.DeleteFunc(entries, func(kept *entry) bool { return kept.id == id })
+	for weighting := range schedule.WeightingCount {
+		set.removeMembers(&set.windows[alias][weighting], func(member uint32) bool { return set.entries[set.entryIndexes[member]].id == id })
 	}
 }
 

@@ -82,9 +82,9 @@ func TestSamplesAreBoundedAndCompleteForSmallNodes(t *testing.T) {
 	}
 	set.RemoveSegment(small, makeSegmentID(0))
 	for alias, bounds := range map[ids.NodeAlias][2]int{large: {NormalCapacity / 4, NormalCapacity}, escalated: {LargeCapacity / 4, LargeCapacity}, small: {9, 9}} {
-		for _, entries := range set.entries[alias] {
-			if len(entries) < bounds[0] || len(entries) > bounds[1] {
-				t.Errorf("node %d has %d entries, expected %d to %d", alias, len(entries), bounds[0], bounds[1])
+		for _, sample := range set.windows[alias] {
+			if count := int(sample.count); count < bounds[0] || count > bounds[1] {
+				t.Errorf("node %d has %d entries, expected %d to %d", alias, count, bounds[0], bounds[1])
 			}
 		}
 	}
