@@ -33,7 +33,8 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer peers.Close()
-	grpcServer, err := newServer(settings)
+	machines := newStateMachines()
+	grpcServer, err := newServer(settings, machines.control)
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,6 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	}
 	defer listener.Close()
 
-	machines := newStateMachines()
 	host, err := replication.Open(replication.Config{
 		Directory: settings.DataDirectory, Name: settings.Name, Members: clustersetup.ListMembers(settings.Members),
 		ShardCount: settings.ShardCount, TLS: routerConfig.TLS, NewStateMachine: machines.getStateMachine, Logger: logger,
@@ -58,10 +58,10 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, runContext := errgroup.WithContext(runContext)
-	for _, run := range append(loops, host.Run) {
+	for _, run := range append(loops, host.Run, paceCollector) {
 		group.Go(func() error { return run(runContext) })
 	}
-	group.Go(func() error { return grpcServer.Serve(listener) })
+	group.Go(func() error { return grpcServer.Serve(runContext, listener) })
 	group.Go(func() error {
 		return monitoring.Serve(runContext, settings.MetricsListen, func(context.Context) error { return checkReady(host.GetStatus()) })
 	})
@@ -77,7 +77,6 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		}
 	}
 	stop()
-	grpcServer.Stop()
 	return group.Wait()
 }
 
