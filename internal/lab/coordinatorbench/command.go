@@ -64,6 +64,7 @@ func addPlanFlags(flags *pflag.FlagSet, plan *Plan) {
 func addTrafficFlags(flags *pflag.FlagSet, rates *Rates, duration *time.Duration) {
 	flags.Float64Var(&rates.Uploads, "uploads", 4000, "offered uploads a second")
 	flags.Float64Var(&rates.Downloads, "downloads", 12_000, "offered downloads a second")
+	flags.IntVar(&rates.ConnectionCount, "connections", 4, "connections of the customers to each coordinator")
 	flags.DurationVar(duration, "duration", 30*time.Second, "length of the traffic measurement")
 }
 
@@ -107,6 +108,7 @@ func newPrepareCommand() *cobra.Command {
 	})
 	addPlanFlags(command.Flags(), &plan)
 	command.Flags().StringSliceVar(&plan.Addresses, "addresses", nil, "HOST:PORT of each coordinator; its metrics use the next port")
+	command.Flags().StringVar(&plan.ListenHost, "listen-host", "", "address that coordinators bind (default: their HOST)")
 	return command
 }
 
@@ -131,7 +133,9 @@ func newNodesCommand() *cobra.Command {
 	})
 	command.Flags().IntVar(&config.First, "first", 0, "index of the first node; the first 15% of the fleet are region 0")
 	command.Flags().IntVar(&config.Count, "count", 0, "number of nodes, each of which takes a descriptor")
-	command.Flags().StringVar(&config.Host, "host", "127.0.0.1", "local address at which coordinators dial back")
+	command.Flags().StringVar(&config.Host, "host", "127.0.0.1", "this machine's name or address, at which coordinators dial back")
+	command.Flags().StringVar(&config.ListenHost, "listen-host", "", "address to bind (default: --host)")
+	command.Flags().IntVar(&config.FirstPort, "first-port", 0, "first of 64 consecutive ports to bind (default: any)")
 	return command
 }
 

@@ -45,8 +45,10 @@ type Plan struct {
 	ShardCount   int `toml:"shard_count"`
 	ReplicaCount int `toml:"replica_count"`
 	// Addresses has the HOST:PORT of each coordinator. Its metrics use the next port.
-	Addresses []string          `toml:"addresses"`
-	Settings  map[string]string `toml:"settings"`
+	Addresses []string `toml:"addresses"`
+	// ListenHost, if not empty, is the address that coordinators bind.
+	ListenHost string            `toml:"listen_host"`
+	Settings   map[string]string `toml:"settings"`
 }
 
 // Deployment is a directory with a Plan, the cluster's secrets and one bundle per role.
@@ -87,6 +89,9 @@ func Prepare(directory string, plan Plan) error {
 	}
 	bundles := []clustersetup.Bundle{{Role: pki.RoleAdmin, Name: string(pki.RoleAdmin)}, {Role: pki.RoleWorker, Name: string(pki.RoleWorker)}}
 	for index, address := range plan.Addresses {
+		if _, port, _ := net.SplitHostPort(address); plan.ListenHost != "" {
+			address = net.JoinHostPort(plan.ListenHost, port)
+		}
 		metricsAddress, err := getMetricsAddress(address)
 		if err != nil {
 			return err

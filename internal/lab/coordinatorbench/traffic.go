@@ -23,8 +23,6 @@ const (
 	operationTimeout = 15 * time.Second
 	// maxPendingOperations bounds the memory of an overloaded run. Further operations fail.
 	maxPendingOperations = 50_000
-	// routerCount is the number of connections to each coordinator.
-	routerCount = 4
 	// At most maxReadBackCount acknowledged uploads are read after the measurement.
 	maxReadBackCount    = 50_000
 	readBackConcurrency = 64
@@ -34,8 +32,13 @@ const (
 
 var errTooManyPending = fmt.Errorf("%d operations are pending", maxPendingOperations)
 
-// Rates are the offered operations per second.
-type Rates struct{ Uploads, Downloads float64 }
+// Rates is the offered load.
+type Rates struct {
+	// Uploads and Downloads are per second.
+	Uploads, Downloads float64
+	// ConnectionCount is the number of connections to each coordinator.
+	ConnectionCount int
+}
 
 // TrafficResult covers the operations that were scheduled after the warm-up. A latency
 // counts from the scheduled time, and that of an upload covers its two calls.
@@ -77,6 +80,7 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 	if !(rates.Uploads >= 0 && rates.Downloads >= 0 && rates.Uploads+rates.Downloads >= 1) {
 		return TrafficResult{}, fmt.Errorf("rates are %v uploads and %v downloads a second, expected at least 1 together and none negative", rates.Uploads, rates.Downloads)
 	}
+	routerCount := max(rates.ConnectionCount, 1)
 	var routers []*router.Router
 	for _, role := range append(make([]pki.Role, routerCount), pki.RoleWorker) {
 		coordinators, err := session.newRouter(role)

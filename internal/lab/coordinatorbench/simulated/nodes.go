@@ -4,6 +4,7 @@
 package simulated
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,9 +49,11 @@ type NodesConfig struct {
 	Coordinators []string
 	// The nodes have the indexes from First to First+Count-1.
 	First, Count int
-	// Host is the local address at which coordinators dial back.
-	Host   string
-	Logger *slog.Logger
+	// Coordinators dial back at Host. The listeners bind ListenHost, at consecutive
+	// ports from FirstPort, or at any ports if that is 0.
+	Host, ListenHost string
+	FirstPort        int
+	Logger           *slog.Logger
 }
 
 type nodeHost struct {
@@ -74,8 +78,8 @@ func RunNodes(ctx context.Context, config NodesConfig) error {
 	defer host.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for range listenerCount {
-		if err := host.startListener(ctx); err != nil {
+	for index := range listenerCount {
+		if err := host.startListener(ctx, index); err != nil {
 			return err
 		}
 	}
@@ -103,13 +107,17 @@ func RunNodes(ctx context.Context, config NodesConfig) error {
 	return nil
 }
 
-func (host *nodeHost) startListener(ctx context.Context) error {
-	listener, err := net.Listen("tcp", net.JoinHostPort(host.Host, "0"))
+func (host *nodeHost) startListener(ctx context.Context, index int) error {
+	port := 0
+	if host.FirstPort != 0 {
+		port = host.FirstPort + index
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(host.ListenHost, host.Host), strconv.Itoa(port)))
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	started := &joinListener{address: listener.Addr().String()}
+	started := &joinListener{address: net.JoinHostPort(host.Host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))}
 	started.config.Store(&tls.Config{MinVersion: tls.VersionTLS13})
 	host.goroutines.Go(func() {
 		for {
