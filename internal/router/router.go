@@ -95,7 +95,7 @@ func New(config Config) (*Router, error) {
 	}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
 	for _, address := range config.Addresses {
-		if _, err := router.openEndpoint(address); err != nil {
+		if err := router.openEndpoint(address); err != nil {
 			return nil, errors.Join(err, router.Close())
 		}
 	}
@@ -138,16 +138,16 @@ func (router *Router) Close() error {
 }
 
 // openEndpoint requires mutex.
-func (router *Router) openEndpoint(address string) (*endpoint, error) {
-	if existing, found := router.endpoints[address]; found {
-		return existing, nil
+func (router *Router) openEndpoint(address string) error {
+	if _, found := router.endpoints[address]; found {
+		return nil
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address, router.dialOptions...)
 	if err != nil {
-		return nil, fmt.Errorf("coordinator address %q: %w", address, err)
+		return fmt.Errorf("coordinator address %q: %w", address, err)
 	}
 	router.endpoints[address] = &endpoint{address: address, connection: connection, rank: rand.Uint64()}
-	return router.endpoints[address], nil
+	return nil
 }
 
 // replaceRoute requires mutex. target may be nil.

@@ -205,7 +205,7 @@ func (router *Router) updateMembers(answer *clusterpb.GetTopologyResponse) {
 	router.members = map[string]string{}
 	addresses := slices.Clone(router.seedAddresses)
 	for _, member := range answer.GetMembers() {
-		if _, err := router.openEndpoint(member.GetAddress()); err != nil {
+		if err := router.openEndpoint(member.GetAddress()); err != nil {
 			router.pollError = err
 			continue
 		}

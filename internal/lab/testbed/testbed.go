@@ -58,7 +58,7 @@ func Run(ctx context.Context, options Options, use func(*Testbed) error) (err er
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, bed.Down(), bed.Cluster.Close()) }()
+	defer func() { err = errors.Join(err, bed.Down(), bed.Close()) }()
 	bed.CPU = measure.NewCPUMeter(bed.Cluster)
 	return bed.useClients(ctx, use)
 }
