@@ -9,6 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 	"golang.org/x/sync/semaphore"
@@ -69,6 +70,10 @@ func (*clusterBackend) DeleteBucket(ctx context.Context, bucket string) error {
 // only for the configuration reads below, which make no call of their own.
 func (cluster *clusterBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
 	request := getRequest(ctx)
+	if request.presignedAccount.Access != "" {
+		// versitygw clears the account after requestFilter, and first reads it after this call.
+		request.http.SetUserValue(string(utils.ContextKeyAccount), request.presignedAccount)
+	}
 	if request.getAccount().Access == "" {
 		return nil, errAccessDenied
 	}

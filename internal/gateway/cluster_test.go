@@ -49,6 +49,7 @@ func TestGateway(t *testing.T) {
 				"CopiesPreserveBytes":                testCopiesPreserveBytes,
 				"MultipartUploadsCombineChecksums":   testMultipartUploadsCombineChecksums,
 				"PresignedAndVirtualHostedRequests":  testPresignedAndVirtualHostedRequests,
+				"PresignedV2Requests":                testPresignedV2Requests,
 				"UnsupportedFeaturesAreRefused":      testUnsupportedFeaturesAreRefused,
 				"DamagedBodyStoresNoObject":          testDamagedBodyStoresNoObject,
 				"TruncatedBodyStoresNoObject":        testTruncatedBodyStoresNoObject,

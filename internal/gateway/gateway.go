@@ -102,16 +102,15 @@ func Run(ctx context.Context, settings Config) error {
 	// Requests outlive ctx during the graceful shutdown.
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
-	app, err := newApp(settings,
-		newRequestFilter(requestContext, cluster, settings),
-		newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger))
+	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
+	app, err := newApp(settings, newRequestFilter(requestContext, cluster, credentials, settings))
 	if err != nil {
 		return fmt.Errorf("start gateway: %w", err)
 	}
 	return serve(ctx, app, settings)
 }
 
-func newApp(settings Config, filter *requestFilter, credentials *credentialCache) (*fiber.App, error) {
+func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {
 	options := []s3api.Option{
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
@@ -121,7 +120,7 @@ func newApp(settings Config, filter *requestFilter, credentials *credentialCache
 	}
 	// versitygw requires a root key. Nobody knows this one, nor does any coordinator.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
-	frontEnd, err := s3api.New(newBackend(), root, settings.Region, credentials, nil, nil, nil, operationRecorder{}, options...)
+	frontEnd, err := s3api.New(newBackend(), root, settings.Region, filter.credentials, nil, nil, nil, operationRecorder{}, options...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,10 @@ package gateway_test
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"crypto/md5"
+	"crypto/sha1"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -12,11 +15,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/admin"
+	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
 )
@@ -264,6 +271,30 @@ func testMultipartUploadsCombineChecksums(t *testing.T, f *fixture) {
 		checkEqual(t, "ETag", aws.ToString(output.ETag), fmt.Sprintf(`"%x-2"`, md5.Sum(append(firstDigest[:], secondDigest[:]...))))
 		f.checkContent(t, key, s3.GetObjectInput{PartNumber: new(int32(2))}, second)
 	}
+}
+
+func testPresignedV2Requests(t *testing.T, f *fixture) {
+	sendPresigned := func(signer *fixture, method, content string) (int, string) {
+		path, expires := "/"+*f.bucket+"/a%20b", time.Now().Add(time.Hour).Unix()
+		digest := hmac.New(sha1.New, []byte(signer.key.SecretKey))
+		digest.Write(fmt.Appendf(nil, "%s\n\n\n%d\n%s", method, expires, path))
+		target := fmt.Sprintf("%s%s?AWSAccessKeyId=%s&Expires=%d&Signature=%s",
+			f.URL, path, signer.key.AccessKey, expires, url.QueryEscape(base64.StdEncoding.EncodeToString(digest.Sum(nil))))
+		request, err := http.NewRequestWithContext(t.Context(), method, target, strings.NewReader(content))
+		devtest.Check(t, err)
+		return f.send(t, request)
+	}
+	status, _ := sendPresigned(f, http.MethodPut, "content")
+	checkEqual(t, "PUT status", status, http.StatusOK)
+
+	readOnly := f.withNewKey(t, devcluster.AccountName, admin.KeyScope{ReadOnly: true})
+	status, _ = sendPresigned(readOnly, http.MethodPut, "other")
+	checkEqual(t, "PUT status with a read-only key", status, http.StatusForbidden)
+	status, _ = sendPresigned(f.withKey(client.Credentials{AccessKey: f.key.AccessKey, SecretKey: "wrong"}), http.MethodDelete, "")
+	checkEqual(t, "DELETE status with a wrong secret", status, http.StatusForbidden)
+	_, body := sendPresigned(readOnly, http.MethodGet, "")
+	checkEqual(t, "GET body", body, "content")
+	f.checkContent(t, "a b", s3.GetObjectInput{}, []byte("content"))
 }
 
 func testPresignedAndVirtualHostedRequests(t *testing.T, f *fixture) {

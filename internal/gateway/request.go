@@ -19,13 +19,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
 )
 
 const (
 	// maxDocumentSize limits a body that is not object data. It holds a completion
 	// of 10,000 parts with checksums, or a deletion of 1,000 keys.
 	maxDocumentSize = 4 << 20
-	// documentMemoryLimit bounds all such bodies, which are read before authentication.
+	// documentMemoryLimit bounds all such bodies above smallDocumentSize. They are read
+	// before authentication.
 	documentMemoryLimit = 64 << 20
 	// maxDrainSize is how much unread chunked body is discarded to keep a connection.
 	maxDrainSize = 4 << 10
@@ -40,6 +42,8 @@ type request struct {
 	http   *fasthttp.RequestCtx
 	filter *requestFilter
 	route  route
+	// presignedAccount is set once a version 2 signature is verified.
+	presignedAccount auth.Account
 	// operation labels the metrics, and failure is the cause of a 5xx response.
 	operation string
 	failure   error
@@ -72,6 +76,7 @@ func (request *request) getHeader(name string) string {
 type requestFilter struct {
 	ctx            context.Context
 	cluster        *client.Client
+	credentials    *credentialCache
 	domain         string
 	stallTimeout   time.Duration
 	documentMemory *semaphore.Weighted
@@ -80,9 +85,9 @@ type requestFilter struct {
 	logLimit *rate.Limiter
 }
 
-func newRequestFilter(ctx context.Context, cluster *client.Client, settings Config) *requestFilter {
+func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *credentialCache, settings Config) *requestFilter {
 	return &requestFilter{
-		ctx: ctx, cluster: cluster, domain: settings.Domain, stallTimeout: settings.StallTimeout, logger: settings.Logger,
+		ctx: ctx, cluster: cluster, credentials: credentials, domain: settings.Domain, stallTimeout: settings.StallTimeout, logger: settings.Logger,
 		documentMemory: semaphore.NewWeighted(documentMemoryLimit), logLimit: rate.NewLimiter(5, 50),
 	}
 }
@@ -124,7 +129,33 @@ func (filter *requestFilter) logFailure(message string, err error, attributes ..
 	}
 }
 
+// authenticatePresignedV2 replaces versitygw's signature and length checks for the request.
+func (filter *requestFilter) authenticatePresignedV2(ctx fiber.Ctx, current *request, body *wireBody) error {
+	presigned, err := extractPresignedV2(&current.http.Request, filter.domain)
+	if err != nil {
+		return err
+	}
+	if current.presignedAccount, err = presigned.verify(filter.credentials.GetUserAccount, time.Now()); err != nil {
+		return err
+	}
+	switch {
+	case strings.HasPrefix(current.getHeader("X-Amz-Content-Sha256"), "STREAMING-"):
+		return newNotImplementedError("A chunked payload with signature version 2")
+	case body.declaredSize < 0:
+		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	case body.declaredSize > objectlimit.MaxPartSize:
+		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
+	}
+	utils.ContextKeyAuthenticated.Set(ctx, true)
+	return nil
+}
+
 func (filter *requestFilter) serve(ctx fiber.Ctx, current *request, body *wireBody) (err error) {
+	if isPresignedV2(&current.http.Request, filter.domain) {
+		if err := filter.authenticatePresignedV2(ctx, current, body); err != nil {
+			return err
+		}
+	}
 	if current.route, err = parseRoute(&current.http.Request, filter.domain); err != nil {
 		return err
 	}
@@ -144,23 +175,10 @@ func (filter *requestFilter) serve(ctx fiber.Ctx, current *request, body *wireBo
 	}
 
 	// versitygw would buffer a document of any size.
-	reservedSize := body.declaredSize
-	if reservedSize < 0 {
-		reservedSize = maxDocumentSize
-	}
-	if reservedSize > maxDocumentSize {
-		return s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
-	}
-	if !filter.documentMemory.TryAcquire(reservedSize) {
-		return errSlowDown
-	}
+	document, reservedSize, err := readDocument(body, filter.documentMemory)
 	defer filter.documentMemory.Release(reservedSize)
-	document, err := io.ReadAll(io.LimitReader(body, maxDocumentSize+1))
 	if err != nil {
 		return err
-	}
-	if len(document) > maxDocumentSize {
-		return s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
 	}
 	current.http.Request.SetBodyRaw(document)
 	return ctx.Next()

@@ -82,7 +82,7 @@ func parseKey(host, escapedPath, domain string) (string, error) {
 		return "", s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	key := strings.TrimPrefix(path, "/")
-	if bucket, _, found := strings.Cut(host, "."+domain); domain == "" || !found || bucket == "" {
+	if bucket := getHostBucket(host, domain); bucket == "" {
 		if bucket, key, _ = strings.Cut(key, "/"); bucket == "" && key != "" {
 			return "", s3err.GetAPIError(s3err.ErrInvalidURI)
 		}
@@ -94,12 +94,20 @@ func parseKey(host, escapedPath, domain string) (string, error) {
 	return key, nil
 }
 
+// getHostBucket returns the bucket of a virtual-hosted request, or "".
+func getHostBucket(host, domain string) string {
+	if bucket, _, found := strings.Cut(host, "."+domain); found && domain != "" {
+		return bucket
+	}
+	return ""
+}
+
 func isParameterAccepted(target resource, name string, hasValue bool) bool {
 	if slices.Contains(supportedParameters[target], name) {
 		return true
 	}
-	// versitygw refuses signature version 2 with an explanation.
-	if name == "AWSAccessKeyId" || name == "Signature" || name == "Expires" {
+	// versitygw refuses signature version 2 on a bucket with an explanation.
+	if name == accessKeyParameter || name == signatureParameter || name == expiresParameter {
 		return true
 	}
 	// These carry signatures and annotations, and never select an operation.

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"crypto/hmac"
+	"crypto/sha1" //nolint:gosec // Signature version 2 is defined as HMAC-SHA1.
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3err"
+)
+
+// boto3 and s3cmd presign URLs with signature version 2 by default, and versitygw
+// verifies only version 4. This file verifies such URLs for requests on objects.
+
+const (
+	accessKeyParameter = "AWSAccessKeyId"
+	signatureParameter = "Signature"
+	expiresParameter   = "Expires"
+	amazonHeaderPrefix = "x-amz-"
+)
+
+// signedSubresources are the supported query parameters that version 2 signs, in
+// signing order. Any other one is refused, because the URL's holder could add it.
+var signedSubresources = []string{
+	"partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding", "response-content-language",
+	"response-content-type", "response-expires", "tagging", "uploadId", "uploads", "versionId",
+}
+
+// presignedV2 is the authentication of a URL with signature version 2.
+type presignedV2 struct {
+	accessKey, signature string
+	expiresAt            time.Time
+	stringToSign         string
+}
+
+// isPresignedV2 reports whether request names an object and has a version 2 signature in its URL.
+func isPresignedV2(request *fasthttp.Request, domain string) bool {
+	if !request.URI().QueryArgs().Has(accessKeyParameter) {
+		return false
+	}
+	key, err := parseKey(string(request.Host()), string(request.URI().PathOriginal()), domain)
+	return err == nil && key != ""
+}
+
+// extractPresignedV2 removes the authentication parameters from request, and turns
+// the parameters that stand for signed headers into those headers.
+func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, error) {
+	query := request.URI().QueryArgs()
+	parameters := map[string]string{}
+	for name, value := range query.All() {
+		if _, isRepeated := parameters[string(name)]; isRepeated || strings.ContainsFunc(string(name)+string(value), unicode.IsControl) {
+			return presignedV2{}, newPresignError("The query parameter %.64q is repeated or contains a control character.", name)
+		}
+		parameters[string(name)] = string(value)
+	}
+	expires, err := strconv.ParseInt(parameters[expiresParameter], 10, 64)
+	if err != nil {
+		return presignedV2{}, newPresignError("Expires is %.64q, expected seconds since 1970.", parameters[expiresParameter])
+	}
+	for name, value := range parameters {
+		switch lowerName := strings.ToLower(name); {
+		case slices.Contains(signedSubresources, name):
+			continue
+		case strings.HasPrefix(lowerName, amazonHeaderPrefix), lowerName == "content-type", lowerName == "content-md5":
+			request.Header.Set(name, value)
+		case name != accessKeyParameter && name != signatureParameter && name != expiresParameter:
+			return presignedV2{}, newPresignError("Signature version 2 does not cover the query parameter %.64q. Use version 4.", name)
+		}
+		query.Del(name)
+	}
+	return presignedV2{
+		accessKey: parameters[accessKeyParameter], signature: parameters[signatureParameter], expiresAt: time.Unix(expires, 0),
+		stringToSign: formatSignedHeaders(&request.Header, expires) + formatSignedResource(request, domain, parameters),
+	}, nil
+}
+
+func newPresignError(format string, arguments ...any) s3err.APIError {
+	return newAPIError(http.StatusBadRequest, "AuthorizationQueryParametersError", fmt.Sprintf(format, arguments...))
+}
+
+func formatSignedHeaders(headers *fasthttp.RequestHeader, expires int64) string {
+	amazonHeaders := map[string][]string{}
+	for name, value := range headers.All() {
+		if lowerName := strings.ToLower(string(name)); strings.HasPrefix(lowerName, amazonHeaderPrefix) {
+			amazonHeaders[lowerName] = append(amazonHeaders[lowerName], strings.TrimSpace(string(value)))
+		}
+	}
+	text := fmt.Appendf(nil, "%s\n%s\n%s\n%d\n", headers.Method(), headers.Peek("Content-Md5"), headers.ContentType(), expires)
+	for _, name := range slices.Sorted(maps.Keys(amazonHeaders)) {
+		text = fmt.Appendf(text, "%s:%s\n", name, strings.Join(amazonHeaders[name], ","))
+	}
+	return string(text)
+}
+
+func formatSignedResource(request *fasthttp.Request, domain string, parameters map[string]string) string {
+	resource, separator := string(request.URI().PathOriginal()), "?"
+	if bucket := getHostBucket(string(request.Host()), domain); bucket != "" {
+		resource = "/" + bucket + resource
+	}
+	for _, name := range signedSubresources {
+		value, found := parameters[name]
+		if !found {
+			continue
+		}
+		resource, separator = resource+separator+name, "&"
+		if value != "" {
+			resource += "=" + value
+		}
+	}
+	return resource
+}
+
+// verify returns the account that signed the URL, or an S3 error.
+func (presigned presignedV2) verify(getAccount func(accessKey string) (auth.Account, error), now time.Time) (auth.Account, error) {
+	if now.After(presigned.expiresAt) {
+		return auth.Account{}, s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
+	}
+	account, err := getAccount(presigned.accessKey)
+	if errors.Is(err, auth.ErrNoSuchUser) {
+		err = s3err.GetAPIError(s3err.ErrInvalidAccessKeyID)
+	}
+	if err != nil {
+		return auth.Account{}, err
+	}
+	digest := hmac.New(sha1.New, []byte(account.Secret))
+	digest.Write([]byte(presigned.stringToSign))
+	if !hmac.Equal([]byte(presigned.signature), base64.StdEncoding.AppendEncode(nil, digest.Sum(nil))) {
+		return auth.Account{}, s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
+	}
+	return account, nil
+}
