@@ -35,22 +35,10 @@ func Execute(root *cobra.Command) {
 	root.Version = GetVersion()
 	root.SilenceUsage, root.SilenceErrors = true, true
 	root.SetOut(os.Stdout)
-	rejectUnknownSubcommands(root)
+	explainUsageErrors(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		os.Exit(1)
-	}
-}
-
-// rejectUnknownSubcommands makes a misspelled nested command an error. By default
-// cobra prints the help and exits with status 0.
-func rejectUnknownSubcommands(parent *cobra.Command) {
-	for _, command := range parent.Commands() {
-		if command.HasSubCommands() && !command.Runnable() {
-			command.Args = cobra.NoArgs
-			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
-		}
-		rejectUnknownSubcommands(command)
 	}
 }
 

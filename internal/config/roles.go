@@ -30,7 +30,11 @@ func LoadClient() (*Client, error) {
 	if path == "" {
 		return nil, fmt.Errorf("%s is not set, expected the path of a client configuration file (for a local cluster: source DIR/env)", ClientVariable)
 	}
-	return LoadClientFile(path)
+	client, err := LoadClientFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s must name the TOML file of a customer or an admin bundle: %w", ClientVariable, err)
+	}
+	return client, nil
 }
 
 // LoadClientFile reads a Client file.

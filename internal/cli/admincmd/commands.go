@@ -67,12 +67,9 @@ func BindAction[Result any](command *cobra.Command, action func(context.Context,
 	return command
 }
 
-// NewGroup returns a command that only holds subcommands. An unknown one is an error.
+// NewGroup returns a command that only holds subcommands.
 func NewGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use: name, Short: description, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	group := &cobra.Command{Use: name, Short: description}
 	group.AddCommand(subcommands...)
 	return group
 }

@@ -117,6 +117,7 @@ func TestStatusAndNodesSumAllShardsOrNone(t *testing.T) {
 		`"piece_count": 30`, `"audits_passed": 7`, `"audits_failed": 2`, `"audits_pending": 1`)
 	expectOutput(t, "nodes", "online north "+cluster.Leader.Address+" no unknown 30 7 2 1")
 	expectOutput(t, "nodes --state offline --json", "[]")
+	expectOutput(t, "nodes --region south", `ERROR: --region "south" matches no node`)
 
 	reports.isShardFailing.Store(true)
 	expectOutput(t, "status --json", `"segments": null`, `"repair": null`, `"online": 1`, "scan failed", "ERROR: the status is incomplete")
@@ -135,7 +136,6 @@ func TestManagementCommands(t *testing.T) {
 	expectOutput(t, "account suspend acme", "acme 1 yes")
 	expectOutput(t, "account resume acme", "acme 1 no")
 	expectOutput(t, "account list --json", `"quota_bytes": 5000000000`)
-	expectOutput(t, "account delete", "ERROR: unknown command")
 
 	var key admin.Key
 	if err := json.Unmarshal([]byte(expectOutput(t, "key create acme --read-only --bucket photos --json")), &key); err != nil || len(key.SecretKey) != 40 {

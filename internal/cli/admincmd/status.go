@@ -14,7 +14,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/settings"
 )
 
@@ -92,29 +91,23 @@ func newNodesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "nodes", Short: "List the storage nodes", Args: cobra.NoArgs}
 	state := command.Flags().String("state", "", fmt.Sprintf("list only nodes in this state, one of %v", admin.NodeStates))
 	region := command.Flags().String("region", "", "list only nodes of this region")
-	BindAction(command, func(ctx context.Context, run Invocation) ([]admin.Node, error) {
+	return BindAction(command, func(ctx context.Context, run Invocation) ([]admin.Node, error) {
 		if *state != "" && !slices.Contains(admin.NodeStates, fleet.State(*state)) {
 			return nil, fmt.Errorf("--state is %q, expected one of %v", *state, admin.NodeStates)
 		}
 		nodes, err := run.Client.ListNodes(ctx)
+		if err == nil && *region != "" && !slices.ContainsFunc(nodes, func(node admin.Node) bool { return node.Region == *region }) {
+			return nil, fmt.Errorf("--region %q matches no node", *region)
+		}
 		return slices.DeleteFunc(nodes, func(node admin.Node) bool {
 			return (*state != "" && string(node.State) != *state) || (*region != "" && node.Region != *region)
 		}), err
 	}, writeNodes)
-	command.AddCommand(BindAction(&cobra.Command{Use: "rotate-key NODE_ID", Short: "Replace a node's order key", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run Invocation) (confirmation, error) {
-			var id ids.NodeID
-			if err := id.UnmarshalText([]byte(run.Arguments[0])); err != nil {
-				return confirmation{}, err
-			}
-			return newConfirmation("Rotated the order key of node %s.", id), run.Client.RotateNodeKey(ctx, id)
-		}, writeConfirmation))
-	return command
 }
 
 func writeNodes(output io.Writer, nodes []admin.Node) {
 	const idPrefixLength = 16
-	WriteRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "PENDING")
+	WriteRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "OWED")
 	for _, node := range nodes {
 		freeSpace := "unknown"
 		if node.Heartbeat != nil {

@@ -56,6 +56,13 @@ func newUpCommand(directory *string) *cobra.Command {
 				return err
 			}
 			defer cluster.Close()
+			processes, err := cluster.ListProcesses()
+			if err != nil {
+				return err
+			}
+			for _, warning := range listWarnings(command.Flags(), processes) {
+				command.PrintErrln("Warning:", warning)
+			}
 			command.Printf("The cluster is ready. To use it: source %s\n", cluster.GetEnvironmentPath())
 			if options.Detach {
 				return nil

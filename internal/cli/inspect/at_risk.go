@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -71,7 +72,7 @@ func newAtRiskCommand() *cobra.Command {
 			"The report is computed from metadata. \"nimbara admin verify\" reads the pieces.",
 		Args: cobra.NoArgs,
 	}
-	command.Flags().StringArrayVar(&options.offlineRegions, "without-region", nil, "assume that this region is offline (repeatable)")
+	command.Flags().StringSliceVar(&options.offlineRegions, "without-region", nil, "assume that these regions are offline (comma-separated or repeated)")
 	command.Flags().Uint32Var(&options.threshold, "below", 0, "report health below this number (default: repair.threshold)")
 	command.Flags().Uint32Var(&options.objectLimit, "limit", defaultObjectLimit, "list at most this many objects; the totals cover all")
 	return bindAction(command, options.findAtRisk, formatAtRisk)
@@ -158,18 +159,21 @@ func (report *atRiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLi
 
 // formatAtRisk quotes keys, which may contain tabs and terminal control characters.
 func formatAtRisk(report *atRiskReport) []string {
-	lines := []string{fmt.Sprintf("%d objects (%d bytes) are below health %d; %d of them are lost",
-		report.AtRiskObjects, report.AtRiskBytes, report.Threshold, report.LostObjects)}
+	lines := []string{fmt.Sprintf("%d objects (%s) are below health %d; %d of them are lost",
+		report.AtRiskObjects, humanize.Bytes(report.AtRiskBytes), report.Threshold, report.LostObjects)}
 	if report.AtRiskObjects == 0 {
 		return lines
 	}
-	lines = append(lines, "", "ACCOUNT\tAT RISK\tBYTES\tLOST")
+	lines = append(lines, "", "ACCOUNT\tAT RISK\tSIZE\tLOST")
 	for _, account := range report.Accounts {
-		lines = append(lines, fmt.Sprintf("%s\t%d\t%d\t%d", account.Account, account.AtRiskObjects, account.AtRiskBytes, account.LostObjects))
+		lines = append(lines, fmt.Sprintf("%s\t%d\t%s\t%d", account.Account, account.AtRiskObjects, humanize.Bytes(account.AtRiskBytes), account.LostObjects))
 	}
 	lines = append(lines, "", "ACCOUNT\tBUCKET\tKEY\tHEALTH\tRETRIEVABLE\tLOST")
 	for _, object := range report.Objects {
 		lines = append(lines, fmt.Sprintf("%s\t%s\t%q\t%d\t%d\t%t", object.Account, object.Bucket, object.Key, object.MinHealth, object.MinRetrievable, object.Lost))
+	}
+	if omittedCount := report.AtRiskObjects - len(report.Objects); omittedCount > 0 {
+		lines = append(lines, "", fmt.Sprintf("%d more objects are not listed; raise --limit.", omittedCount))
 	}
 	return lines
 }

@@ -69,6 +69,9 @@ func (cluster cluster) startVerifier(ctx context.Context, nodeTimeout time.Durat
 }
 
 func formatVerification(report verify.Report) []string {
+	if report.Segments == 0 {
+		return []string{"No segment is in the scope and sample, so nothing was verified."}
+	}
 	lines := []string{
 		fmt.Sprintf("segments\t%d", report.Segments),
 		fmt.Sprintf("below threshold\t%d", report.BelowThreshold),

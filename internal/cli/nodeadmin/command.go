@@ -4,6 +4,7 @@ package nodeadmin
 
 import (
 	"context"
+	"io"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -22,13 +23,26 @@ func NewCommand() *cobra.Command {
 		func(ctx context.Context, invocation admincmd.Invocation) (Report, error) {
 			return GetReport(ctx, invocation.Router, invocation.Arguments[0])
 		}, writeReport)
-	return admincmd.NewGroup("node", "Inspect, suspend or reinstate one storage node", show,
+	return admincmd.NewGroup("node", "Inspect, suspend or reinstate one storage node", show, newRotateKeyCommand(),
 		newSuspensionCommand("suspend", "Stop a node's uploads and pay, and repair its pieces, until it is reinstated", true),
 		newSuspensionCommand("reinstate", "End a node's suspension and reset its audit score", false))
 }
 
 func newNodeCommand(name, description string) *cobra.Command {
 	return &cobra.Command{Use: name + " NODE", Short: description, Long: description + "." + nodeArgumentHelp, Args: cobra.ExactArgs(1)}
+}
+
+func newRotateKeyCommand() *cobra.Command {
+	return admincmd.BindAction(newNodeCommand("rotate-key", "Replace the key that authenticates a node's orders and receipts"),
+		func(ctx context.Context, invocation admincmd.Invocation) (Report, error) {
+			report, err := GetReport(ctx, invocation.Router, invocation.Arguments[0])
+			if err != nil {
+				return report, err
+			}
+			return report, invocation.Client.RotateNodeKey(ctx, report.NodeID)
+		}, func(output io.Writer, report Report) {
+			admincmd.WriteRow(output, "Rotated the order key of node "+report.NodeID.String()+".")
+		})
 }
 
 func newSuspensionCommand(name, description string, suspend bool) *cobra.Command {

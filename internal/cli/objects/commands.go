@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -28,7 +29,8 @@ func withClient(operation func(*client.Client) error) error {
 		return err
 	}
 	if options.Credentials.AccessKey == "" || options.Credentials.SecretKey == "" {
-		return fmt.Errorf("the file that %s names has no access_key or no secret_key", config.ClientVariable)
+		return fmt.Errorf("%s (from %s) has no access_key or no secret_key; \"nimbara admin key create\" issues them",
+			os.Getenv(config.ClientVariable), config.ClientVariable)
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), options.GetRuntimeMemoryLimit()))
 	cluster, err := client.New(options)

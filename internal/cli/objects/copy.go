@@ -49,7 +49,7 @@ and objects are replaced atomically.`,
 				return errors.New("-r cannot be combined with standard input or output")
 			}
 			return withClient(func(cluster *client.Client) error {
-				copier := &copier{command: command, cluster: cluster, isRecursive: isRecursive, progress: startProgress(command.ErrOrStderr())}
+				copier := &copier{command: command, cluster: cluster, isRecursive: isRecursive, progress: startProgress(command.Context(), command.ErrOrStderr())}
 				defer copier.progress.stop()
 				copier.transfers.SetLimit(parallelism)
 				return copier.copyPaths(command.Context(), arguments[0], arguments[1])
@@ -128,6 +128,7 @@ func (copier *copier) uploadDirectory(ctx context.Context, directory string, des
 	if _, err := copier.cluster.GetBucket(ctx, destination.bucket); err != nil {
 		return err
 	}
+	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) { return measureDirectory(ctx, directory) })
 	return copier.finishTransfers(fs.WalkDir(os.DirFS(directory), ".", func(name string, file fs.DirEntry, err error) error {
 		path := filepath.Join(directory, filepath.FromSlash(name))
 		switch {
@@ -157,6 +158,7 @@ func (copier *copier) copyPrefix(ctx context.Context, source, destination remote
 
 // transferObjects runs transfer for each object under prefix, with the rest of its key.
 func (copier *copier) transferObjects(ctx context.Context, prefix remotePath, transfer func(name string, object client.Object) error) error {
+	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) { return measurePrefix(ctx, copier.cluster, prefix) })
 	objectCount := 0
 	for page, err := range copier.cluster.ListPages(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}) {
 		if err != nil {

@@ -53,6 +53,7 @@ func (copier *copier) copyObject(ctx context.Context, source, destination remote
 
 // putObject sets the ETag to the MD5 of body, which S3 tools compare with local files.
 func (copier *copier) putObject(ctx context.Context, body io.Reader, size int64, destination remotePath, attributes client.Attributes) error {
+	copier.setSingleFileSize(size)
 	digest := md5.New()
 	_, err := copier.cluster.Put(ctx, destination.bucket, destination.key, io.TeeReader(body, io.MultiWriter(digest, copier.progress)), size, client.PutOptions{
 		Attributes: attributes,
@@ -99,6 +100,7 @@ func (copier *copier) downloadToPath(ctx context.Context, source remotePath, des
 func (copier *copier) downloadPrefix(ctx context.Context, source remotePath, directory string) error {
 	return copier.transferObjects(ctx, source, func(name string, object client.Object) error {
 		if object.Size == 0 && (name == "" || strings.HasSuffix(name, "/")) {
+			copier.progress.fileCount.Add(1)
 			return createDirectory(directory, strings.TrimSuffix(name, "/"))
 		}
 		return copier.downloadObject(ctx, source.appendName(name), directory, name)
@@ -111,6 +113,7 @@ func (copier *copier) downloadObject(ctx context.Context, source remotePath, dir
 		return err
 	}
 	defer reader.Close()
+	copier.setSingleFileSize(reader.Length)
 	if err := writeFile(directory, name, io.TeeReader(reader, copier.progress)); err != nil {
 		return fmt.Errorf("download %s to %s: %w", source, directory, err)
 	}
