@@ -18,11 +18,11 @@ const (
 	// maxPreallocatedAppend is the size above which writing every block twice costs
 	// more than the journal commit.
 	maxPreallocatedAppend = 32 << 10
-	// preallocationPause is the number of small appends after a large one that write no
-	// zeros. While repair batches alternate with customers' pieces, the zeros would be
-	// overwritten by the next batch, and double its disk writes.
-	preallocationPause = 32
-	pageSize           = 4 << 10
+	// While repair batches alternate with customers' pieces, a batch overwrites the
+	// zeros that remain. A large append therefore resets the step to
+	// interleavedPreallocation, until small appends have filled minPreallocation.
+	interleavedPreallocation = 32 << 10
+	pageSize                 = 4 << 10
 	// writeBufferSize gathers small records into one system call.
 	writeBufferSize = 64 << 10
 )
@@ -37,8 +37,9 @@ type logWriter struct {
 	// log and handle are nil if the next append must start a new log.
 	log    *logFile
 	handle File
-	// pausedAppendCount is the remainder of preallocationPause.
-	pausedAppendCount int
+	// smallAppendBytes counts the appends since the last large one, if hasLargeAppend.
+	smallAppendBytes int64
+	hasLargeAppend   bool
 }
 
 func (store *Store) attachWriter(log *logFile) error {
@@ -94,8 +95,7 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	storage := writeBuffers.Get().(*[writeBufferSize]byte)
 	defer writeBuffers.Put(storage)
 	unwritten, err := writeRecords(handle, log, records, storage[:0])
-	if store.writer.recordAppend(size) && err == nil && end > log.fileSize {
-		step := min(max(end/4, minPreallocation), maxPreallocation)
+	if step := store.writer.recordAppend(size, end); step > 0 && err == nil && end > log.fileSize {
 		target := min((end+step+pageSize-1)/pageSize*pageSize, max(store.logSizeLimit, end))
 		// Preallocation is optional, so a full disk must not fail the put here.
 		count, _ := handle.WriteAt(zeroBytes[:target-end], end)
@@ -116,15 +116,21 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	return nil
 }
 
-// recordAppend reports whether an append of size bytes may preallocate.
-func (writer *logWriter) recordAppend(size int64) (mayPreallocate bool) {
-	mayPreallocate = size <= maxPreallocatedAppend && writer.pausedAppendCount == 0
+// recordAppend returns the number of zeros that should follow an append of size bytes,
+// which ends at offset end, if it extends the file.
+func (writer *logWriter) recordAppend(size, end int64) (step int64) {
 	if size > maxPreallocatedAppend {
-		writer.pausedAppendCount = preallocationPause
-	} else {
-		writer.pausedAppendCount = max(writer.pausedAppendCount-1, 0)
+		// The customers' pieces before the next batch then need not extend the file.
+		if writer.hasLargeAppend && writer.smallAppendBytes > 0 {
+			step = interleavedPreallocation
+		}
+		writer.hasLargeAppend, writer.smallAppendBytes = true, 0
+		return step
 	}
-	return mayPreallocate
+	if writer.smallAppendBytes += size; writer.hasLargeAppend && writer.smallAppendBytes < minPreallocation {
+		return interleavedPreallocation
+	}
+	return min(max(end/4, minPreallocation), maxPreallocation)
 }
 
 // abortAppend discards the unsynced end of the active log. After a failed sync the

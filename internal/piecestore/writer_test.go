@@ -2,14 +2,30 @@ package piecestore
 
 import "testing"
 
-func TestPreallocationPausesAfterALargeAppend(t *testing.T) {
+func TestPreallocationIsSmallBetweenLargeAppends(t *testing.T) {
 	store := openTestStore(t, newMemoryDirectory(), largeAllocation)
-	putEachPiece(t, store, newPiece(0, 2*maxPreallocatedAppend))
-	for serial := 1; serial <= preallocationPause+1; serial++ {
-		putEachPiece(t, store, newPiece(serial, 1000))
+	serial := 0
+	putAndCountZeros := func(dataSize int) int64 {
+		serial++
+		putEachPiece(t, store, newPiece(serial, dataSize))
 		usage := store.GetUsage()
-		if hasZeros := usage.DiskBytes > usage.PieceBytes; hasZeros != (serial > preallocationPause) {
-			t.Fatalf("usage after %d small appends is %+v, expected preallocation only after %d", serial, usage, preallocationPause)
+		return usage.DiskBytes - usage.PieceBytes
+	}
+	for range 2 {
+		if zeroCount := putAndCountZeros(1 << 20); zeroCount != 0 {
+			t.Fatalf("%d zeros follow large appends, expected 0", zeroCount)
 		}
+	}
+	for _, dataSize := range []int{1000, 1 << 20, 1000} {
+		if zeroCount := putAndCountZeros(dataSize); zeroCount == 0 || zeroCount > interleavedPreallocation+pageSize {
+			t.Fatalf("%d zeros follow an append of %d bytes, expected about %d", zeroCount, dataSize, interleavedPreallocation)
+		}
+	}
+	var maxZeroCount int64
+	for range 2 * minPreallocation / 1000 {
+		maxZeroCount = max(maxZeroCount, putAndCountZeros(1000))
+	}
+	if maxZeroCount < maxPreallocation {
+		t.Fatalf("at most %d zeros follow a run of small appends, expected %d", maxZeroCount, maxPreallocation)
 	}
 }
