@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/repair/fleetwait"
 	"github.com/nimbara/nimbara/internal/repair/queue"
+	"github.com/nimbara/nimbara/internal/repair/schedule"
 	"github.com/nimbara/nimbara/internal/repair/workwire"
 	"github.com/nimbara/nimbara/internal/rpcerror"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -19,7 +20,7 @@ import (
 
 // segmentsPerEntry bounds the time for which a customer's write waits behind the apply
 // of a repair entry to a few milliseconds.
-const segmentsPerEntry = 128
+const segmentsPerEntry = schedule.SegmentsPerTurn
 
 // CommitResults implements repairpb.WorkServiceServer.
 func (service *Service) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {

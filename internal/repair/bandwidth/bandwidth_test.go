@@ -108,3 +108,35 @@ func TestPacerAdmitsOnlyUnderValidLeases(t *testing.T) {
 		checkBytes(transferCount*transferSize, (transferCount+1)*transferSize)
 	})
 }
+
+func TestPacerSpacesTransfersAndStopsAtLeaseExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, transferSize, transferCount = 100_000, 1000, 20
+		const transferTime = time.Second * transferSize / limit
+		// Only the pacer's goroutine uses expiry.
+		var expiry time.Time
+		pacer := NewPacer(func() int64 { return limit }, func(context.Context, int64) (time.Time, error) {
+			time.Sleep(transferTime)
+			expiry = time.Now().Add(2 * transferTime)
+			return expiry, nil
+		})
+		admissions := make(chan time.Time, transferCount)
+		for range transferCount {
+			pacer.Request(t.Context(), transferSize, func() {
+				if late := time.Since(expiry); late >= 0 {
+					t.Errorf("a transfer started %s after its lease expired", late)
+				}
+				admissions <- time.Now()
+			})
+		}
+		go pacer.Run(t.Context())
+		var previous time.Time
+		for range transferCount {
+			admittedAt := <-admissions
+			if gap := admittedAt.Sub(previous); gap < transferTime/2 {
+				t.Errorf("transfers started %s apart, expected at least %s", gap, transferTime/2)
+			}
+			previous = admittedAt
+		}
+	})
+}

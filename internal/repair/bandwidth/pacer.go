@@ -10,6 +10,10 @@ import (
 // retryDelay follows a lease request that failed or whose lease arrived expired.
 const retryDelay = 20 * time.Millisecond
 
+// admissionRateFactor is the rate at which the transfers of one lease start, over the
+// limit. The excess leaves 10 ms of each leaseSpan to request the next lease.
+const admissionRateFactor = 1.2
+
 // LeaseFunc obtains a lease of byteCount bytes and returns its expiry on the
 // caller's monotonic clock.
 type LeaseFunc func(ctx context.Context, byteCount int64) (expiry time.Time, err error)
@@ -75,21 +79,44 @@ func (pacer *Pacer) Run(ctx context.Context) {
 			}
 			continue
 		}
+		var expiry time.Time
 		if pacer.getLimit() != 0 {
-			if expiry, err := pacer.lease(ctx, byteCount); err != nil || !time.Now().Before(expiry) {
-				select {
-				case <-time.After(retryDelay):
-				case <-ctx.Done():
-				}
+			var err error
+			if expiry, err = pacer.lease(ctx, byteCount); err != nil || !time.Now().Before(expiry) {
+				sleepUntil(ctx, time.Now().Add(retryDelay))
 				continue
 			}
 		}
-		pacer.mutex.Lock()
-		for _, admitted := range pacer.waiters[:waiterCount] {
-			admitted.admit()
+		pacer.admitWaiters(ctx, waiterCount, expiry)
+	}
+}
+
+// admitWaiters admits the first waiterCount waiters, or those whose turn comes before
+// expiry. It spaces them, because customers' pieces would queue behind a burst. expiry
+// is zero if there is no limit.
+func (pacer *Pacer) admitWaiters(ctx context.Context, waiterCount int, expiry time.Time) {
+	limit, turn := pacer.getLimit(), time.Now()
+	for range waiterCount {
+		if sleepUntil(ctx, turn); !expiry.IsZero() && !time.Now().Before(expiry) {
+			return
 		}
-		pacer.waiters = slices.Delete(pacer.waiters, 0, waiterCount)
+		pacer.mutex.Lock()
+		admitted := pacer.waiters[0]
+		pacer.waiters[0], pacer.waiters = waiter{}, pacer.waiters[1:]
 		pacer.mutex.Unlock()
+		admitted.admit()
+		if limit != 0 {
+			turn = turn.Add(time.Duration(float64(admitted.byteCount) / (admissionRateFactor * float64(limit)) * float64(time.Second)))
+		}
+	}
+}
+
+func sleepUntil(ctx context.Context, end time.Time) {
+	if delay := time.Until(end); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
 	}
 }
 

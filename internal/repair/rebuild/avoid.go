@@ -8,9 +8,14 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 )
 
-// avoidDuration is the production offline timeout, after which the fleet's facts
-// exclude a node that has stopped.
-const avoidDuration = 30 * time.Second
+const (
+	// maxAvoidDuration is the production offline timeout, after which the fleet's
+	// facts exclude a node that has stopped.
+	maxAvoidDuration = 30 * time.Second
+	// A straggler is avoided for avoidFactor times its silence, so a node that was
+	// briefly slow soon receives calls again.
+	avoidFactor = 20
+)
 
 // avoidList holds the nodes whose last call failed or straggled. They are the last
 // choice as sources and are not selected as targets, so that only the first batches
@@ -20,13 +25,13 @@ type avoidList struct {
 	expiries map[ids.NodeAlias]time.Time
 }
 
-func (list *avoidList) addNode(alias ids.NodeAlias) {
+func (list *avoidList) addNode(alias ids.NodeAlias, duration time.Duration) {
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
 	if list.expiries == nil {
 		list.expiries = map[ids.NodeAlias]time.Time{}
 	}
-	list.expiries[alias] = time.Now().Add(avoidDuration)
+	list.expiries[alias] = time.Now().Add(min(duration, maxAvoidDuration))
 }
 
 func (list *avoidList) removeNode(alias ids.NodeAlias) {

@@ -26,25 +26,46 @@ type batch struct {
 func (current *batch) run(notifyStarted func()) {
 	defer notifyStarted()
 	defer current.close()
-	// A failed copy needs 15 times the memory, so it is rebuilt in a second pass.
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	// A failed copy needs many times the memory, so it is rebuilt in a second pass.
 	for pending := current.jobs; len(pending) > 0; {
-		jobCount, memorySize := 0, int64(0)
-		for _, next := range pending {
-			if jobCount > 0 && memorySize+next.getMemorySize() > current.worker.MemoryLimit/2 {
-				break
-			}
-			jobCount++
-			memorySize += next.getMemorySize()
-		}
-		memorySize = min(memorySize, current.worker.MemoryLimit)
-		if current.worker.memory.Acquire(current.ctx, memorySize) != nil {
+		jobCount, inputReservation, err := current.reserveMemory(pending)
+		if err != nil {
 			return
 		}
 		notifyStarted()
-		failedCopies := current.runJobs(pending[:jobCount])
-		current.worker.memory.Release(memorySize)
-		pending = append(pending[jobCount:], failedCopies...)
+		pending = append(pending[jobCount:], current.runJobs(pending[:jobCount], inputReservation, &writers)...)
 	}
+}
+
+// reserveMemory reserves the memory for a prefix of jobs, of at least one.
+func (current *batch) reserveMemory(jobs []*job) (jobCount int, inputReservation int64, err error) {
+	limit, total := current.worker.MemoryLimit, int64(0)
+	for _, next := range jobs {
+		inputSize, outputSize := next.getMemorySizes()
+		if jobCount > 0 && total+inputSize+outputSize > limit/2 {
+			break
+		}
+		// A job that exceeds the limit runs alone.
+		inputSize = min(inputSize, limit)
+		next.outputReservation = min(outputSize, limit-inputSize)
+		jobCount++
+		inputReservation += inputSize
+		total += inputSize + next.outputReservation
+	}
+	return jobCount, inputReservation, current.worker.memory.Acquire(current.ctx, total)
+}
+
+// releaseOutputs recycles the outputs of jobs, which no call may reference any longer.
+func (current *batch) releaseOutputs(jobs []*job) {
+	var reservation int64
+	for _, next := range jobs {
+		reservation += next.outputReservation
+		next.outputBuffer.Release()
+		next.outputBuffer, next.outputReservation = nil, 0
+	}
+	current.worker.memory.Release(reservation)
 }
 
 func (current *batch) close() {
@@ -52,8 +73,9 @@ func (current *batch) close() {
 	current.worker.leases.removeBatch(current)
 }
 
-// runJobs takes jobs through every stage, and returns the copies that must be rebuilt.
-func (current *batch) runJobs(jobs []*job) (failedCopies []*job) {
+// runJobs reads and computes jobs, starts their writes and commits on writers, and
+// returns the copies that must be rebuilt. Each stage releases its memory when it ends.
+func (current *batch) runJobs(jobs []*job, inputReservation int64, writers *sync.WaitGroup) (failedCopies []*job) {
 	// Targets are selected first, so that a segment without any costs no read.
 	current.selectTargets(jobs)
 	var placed, unplaced []*job
@@ -64,12 +86,13 @@ func (current *batch) runJobs(jobs []*job) (failedCopies []*job) {
 			unplaced = append(unplaced, next)
 		}
 	}
-	var writers sync.WaitGroup
+	current.releaseOutputs(unplaced)
 	writers.Go(func() { current.commitJobs(unplaced, nil) })
-	reader := newReadStage(current)
-	failed := reader.readJobs(placed, func(ready []*job) {
+	failed := newReadStage(current).readJobs(placed, func(ready []*job) {
 		writers.Go(func() { current.writeJobs(ready) })
 	})
+	current.worker.memory.Release(inputReservation)
+	current.releaseOutputs(failed)
 	var unreadable []*job
 	view, _ := current.worker.Fleet.GetView()
 	for _, next := range failed {
@@ -80,9 +103,7 @@ func (current *batch) runJobs(jobs []*job) (failedCopies []*job) {
 			unreadable = append(unreadable, next)
 		}
 	}
-	current.commitJobs(unreadable, nil)
-	writers.Wait()
-	reader.releaseBuffers()
+	writers.Go(func() { current.commitJobs(unreadable, nil) })
 	return failedCopies
 }
 

@@ -31,10 +31,9 @@ func (stage *readStage) computeJob(rebuilder *segment.Rebuilder, current *job) {
 	if len(current.inputs) < current.getRequiredInputCount() {
 		return
 	}
+	current.outputBuffer = bufferpool.Get(current.layout.GetRebuildSize(len(current.outputs)))
 	if current.isCopy {
-		for _, input := range current.inputs {
-			current.findOutput(input.Number).Piece = input
-		}
+		current.copyInputs()
 		return
 	}
 
@@ -42,11 +41,7 @@ func (stage *readStage) computeJob(rebuilder *segment.Rebuilder, current *job) {
 	for index := range current.outputs {
 		numbers = append(numbers, current.outputs[index].Number)
 	}
-	buffer := bufferpool.Get(current.layout.GetRebuildSize(len(numbers)))
-	stage.buffersMutex.Lock()
-	stage.outputBuffers = append(stage.outputBuffers, buffer)
-	stage.buffersMutex.Unlock()
-	pieces, err := rebuilder.Rebuild(numbers, buffer.Bytes)
+	pieces, err := rebuilder.Rebuild(numbers, current.outputBuffer.Bytes)
 	switch {
 	case errors.Is(err, segment.ErrInconsistentUpload):
 		current.isInconsistent = true
@@ -57,5 +52,17 @@ func (stage *readStage) computeJob(rebuilder *segment.Rebuilder, current *job) {
 		for index, piece := range pieces {
 			current.outputs[index].Piece = piece
 		}
+	}
+}
+
+// copyInputs fills the outputs of a copy, which outlive the memory of the inputs.
+func (current *job) copyInputs() {
+	buffer := current.outputBuffer.Bytes[:0]
+	appendBytes := func(content []byte) []byte {
+		buffer = append(buffer, content...)
+		return buffer[len(buffer)-len(content):]
+	}
+	for _, input := range current.inputs {
+		current.findOutput(input.Number).Piece = segment.Piece{Number: input.Number, Data: appendBytes(input.Data), Path: appendBytes(input.Path)}
 	}
 }

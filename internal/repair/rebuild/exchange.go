@@ -24,7 +24,7 @@ const (
 	stragglerFactor         = 3
 	defaultStragglerDelay   = 3 * time.Second
 	stragglerBytesPerSecond = 1 << 20
-	stragglerCheckInterval  = 50 * time.Millisecond
+	stragglerCheckInterval  = 20 * time.Millisecond
 	// A call fails after callTimeout plus its bytes at timeoutBytesPerSecond.
 	callTimeout           = 10 * time.Second
 	timeoutBytesPerSecond = 128 << 10
@@ -32,6 +32,11 @@ const (
 	// orderLifetime covers a round under a low bandwidth limit.
 	orderLifetime = time.Hour
 )
+
+// stragglerDelays are the minimum times after which a call straggles. They keep
+// scheduling noise from causing duplicate transfers. Under a bandwidth limit a
+// duplicate delays all other work, and a straggler only its own batch.
+type stragglerDelays struct{ unlimited, limited time.Duration }
 
 // pieceRef names one piece of a job.
 type pieceRef struct {
@@ -51,10 +56,18 @@ type transfer struct {
 	precedingBytes int64
 	startedAt      time.Time
 	isStraggling   bool
+	// reservation is nil unless the exchange has a window.
+	reservation *bandwidth.Reservation
 }
 
 func (current *transfer) getDuration(base time.Duration, bytesPerSecond int64) time.Duration {
 	return base + time.Duration(current.precedingBytes+current.byteCount)*time.Second/time.Duration(bytesPerSecond)
+}
+
+// completeCall reports whether the call succeeded. exchange.close cancels it, which is
+// cheaper than a context registration per call.
+func (current *transfer) completeCall(pool *piecerpc.Pool) bool {
+	return pool.Do(context.Background(), &current.call) == nil
 }
 
 // transferPlan groups pieces into as few transfers per node as the limits allow.
@@ -88,10 +101,12 @@ func (plan *transferPlan) addPiece(node *fleet.Node, piece pieceRef) {
 	last.byteCount += byteCount
 }
 
-// transferHandler receives the events of an exchange on the goroutine that runs it.
+// transferHandler receives the events of an exchange.
 type transferHandler interface {
-	// prepareCall fills the items of the call and accounts for its bytes.
-	prepareCall(*transfer)
+	// performCall fills the items of the call, accounts for its bytes and completes it.
+	// It runs on a goroutine of the transfer, and must not change a job. The other
+	// methods run on the goroutine of the exchange.
+	performCall(*transfer)
 	handleStraggler(*transfer)
 	handleCompletion(*transfer)
 }
@@ -99,19 +114,20 @@ type transferHandler interface {
 // exchange runs rounds of transfers on one goroutine. A round ends when only
 // stragglers remain; those continue, and complete during later rounds.
 type exchange struct {
-	batch   *batch
-	handler transferHandler
-	// minStragglerDelay keeps scheduling noise from causing duplicate transfers.
-	minStragglerDelay time.Duration
+	batch              *batch
+	handler            transferHandler
+	minStragglerDelays stragglerDelays
+	// window, if not nil, admits each transfer before the pacer does.
+	window *bandwidth.PutWindow
 
-	done   chan *piecerpc.Call
-	active map[*piecerpc.Call]*transfer
+	done   chan *transfer
+	active map[*transfer]struct{}
 }
 
-func newExchange(owner *batch, handler transferHandler, minStragglerDelay time.Duration) *exchange {
+func newExchange(owner *batch, handler transferHandler, minStragglerDelays stragglerDelays) *exchange {
 	return &exchange{
-		batch: owner, handler: handler, minStragglerDelay: minStragglerDelay,
-		done: make(chan *piecerpc.Call, maxActiveCalls), active: map[*piecerpc.Call]*transfer{},
+		batch: owner, handler: handler, minStragglerDelays: minStragglerDelays,
+		done: make(chan *transfer, maxActiveCalls), active: map[*transfer]struct{}{},
 	}
 }
 
@@ -135,14 +151,14 @@ func (exchange *exchange) runRound(transfers []*transfer) bool {
 		return false
 	}
 	ctx := exchange.batch.ctx
+	defer exchange.releaseReservations(transfers)
 	progress := round{transferCount: len(transfers), openCount: len(transfers)}
 	admitted := make(chan *transfer, len(transfers))
 	ticker := time.NewTicker(stragglerCheckInterval)
 	defer ticker.Stop()
 	for requestedCount, hasCompletion := 0, false; progress.openCount > 0 || (progress.transferCount == 0 && !hasCompletion); {
 		for len(transfers) > 0 && requestedCount+len(exchange.active) < maxActiveCalls {
-			next := transfers[0]
-			exchange.batch.worker.pacer.Request(ctx, next.byteCount, func() { admitted <- next })
+			exchange.requestAdmission(transfers[0], admitted)
 			transfers = transfers[1:]
 			requestedCount++
 		}
@@ -150,8 +166,8 @@ func (exchange *exchange) runRound(transfers []*transfer) bool {
 		case next := <-admitted:
 			requestedCount--
 			exchange.startTransfer(next)
-		case call := <-exchange.done:
-			exchange.completeTransfer(call, &progress)
+		case completed := <-exchange.done:
+			exchange.completeTransfer(completed, &progress)
 			hasCompletion = true
 		case <-ticker.C:
 			// Answers that wait in the channel are not late.
@@ -168,19 +184,52 @@ func (exchange *exchange) runRound(transfers []*transfer) bool {
 	return true
 }
 
+// requestAdmission sends next to admitted when it may start. The pacer is last, because
+// a transfer must start while its byte lease is valid.
+func (exchange *exchange) requestAdmission(next *transfer, admitted chan<- *transfer) {
+	requestBytes := func() {
+		exchange.batch.worker.pacer.Request(exchange.batch.ctx, next.byteCount, func() { admitted <- next })
+	}
+	if exchange.window == nil {
+		requestBytes()
+	} else {
+		next.reservation = exchange.window.Reserve(next.byteCount, requestBytes)
+	}
+}
+
+func (exchange *exchange) releaseReservation(ended *transfer, latency time.Duration) {
+	if ended.reservation != nil {
+		exchange.window.Release(ended.reservation, latency)
+		ended.reservation = nil
+	}
+}
+
+func (exchange *exchange) releaseReservations(transfers []*transfer) {
+	for _, ended := range transfers {
+		exchange.releaseReservation(ended, 0)
+	}
+}
+
 func (exchange *exchange) startTransfer(next *transfer) {
 	next.call.Node = piecerpc.Node{ID: next.node.ID, Address: next.node.Address}
 	next.call.Priority = exchange.batch.getPriority()
-	exchange.handler.prepareCall(next)
 	next.startedAt = time.Now()
-	exchange.active[&next.call] = next
-	// close cancels the call, which is cheaper than a context registration per call.
-	exchange.batch.worker.Pool.Start(context.Background(), &next.call, exchange.done)
+	exchange.active[next] = struct{}{}
+	// The MACs of a batch would take one goroutine longer than its transfers do.
+	go func() {
+		exchange.handler.performCall(next)
+		exchange.done <- next
+	}()
 }
 
-func (exchange *exchange) completeTransfer(call *piecerpc.Call, progress *round) {
-	completed := exchange.active[call]
-	delete(exchange.active, call)
+func (exchange *exchange) completeTransfer(completed *transfer, progress *round) {
+	call := &completed.call
+	delete(exchange.active, completed)
+	if call.Err == nil {
+		exchange.releaseReservation(completed, time.Since(completed.startedAt))
+	} else {
+		exchange.releaseReservation(completed, 0)
+	}
 	if !completed.isStraggling {
 		progress.openCount--
 		if !progress.hasLatency() {
@@ -191,8 +240,11 @@ func (exchange *exchange) completeTransfer(call *piecerpc.Call, progress *round)
 	switch avoided := &exchange.batch.worker.avoided; {
 	case call.Err == nil && completed.isStraggling:
 		avoided.removeNode(completed.node.Alias)
-	case call.Err != nil && !isLocalFailure(completed):
-		avoided.addNode(completed.node.Alias)
+	case call.Err == nil || isLocalFailure(completed):
+	case errors.Is(call.Err, context.Canceled):
+		avoided.addNode(completed.node.Alias, avoidFactor*time.Since(completed.startedAt))
+	default:
+		avoided.addNode(completed.node.Alias, maxAvoidDuration)
 	}
 	exchange.handler.handleCompletion(completed)
 }
@@ -203,17 +255,28 @@ func isLocalFailure(failed *transfer) bool {
 }
 
 func (exchange *exchange) checkStragglers(progress *round) {
-	now := time.Now()
-	for _, pending := range exchange.active {
+	worker, now := exchange.batch.worker, time.Now()
+	view, _ := worker.Fleet.GetView()
+	minDelay := exchange.minStragglerDelays.unlimited
+	if worker.getBandwidthLimit() != 0 {
+		minDelay = exchange.minStragglerDelays.limited
+	}
+	for pending := range exchange.active {
 		elapsed := now.Sub(pending.startedAt)
+		if pending.reservation != nil && elapsed > exchange.window.GetTimeout() {
+			exchange.releaseReservation(pending, elapsed)
+		}
 		delay := pending.getDuration(defaultStragglerDelay, stragglerBytesPerSecond)
 		if progress.hasLatency() {
-			delay = max(exchange.minStragglerDelay, stragglerFactor*progress.latency)
+			delay = max(minDelay, stragglerFactor*progress.latency)
 		}
-		if !pending.isStraggling && elapsed > delay {
+		// The nodes of one outage are marked offline over a heartbeat interval, during
+		// which repair has already started.
+		hasGoneOffline := pending.node.Facts.IsReachable() && !view.Nodes.GetFacts(pending.node.Alias).IsReachable()
+		if !pending.isStraggling && (elapsed > delay || hasGoneOffline) {
 			pending.isStraggling = true
 			progress.openCount--
-			exchange.batch.worker.avoided.addNode(pending.node.Alias)
+			worker.avoided.addNode(pending.node.Alias, maxAvoidDuration)
 			exchange.handler.handleStraggler(pending)
 		}
 		if pending.isStraggling && elapsed > pending.getDuration(callTimeout, timeoutBytesPerSecond) {
@@ -224,8 +287,8 @@ func (exchange *exchange) checkStragglers(progress *round) {
 
 // close cancels the remaining calls and handles their completion.
 func (exchange *exchange) close() {
-	for call := range exchange.active {
-		call.Cancel()
+	for pending := range exchange.active {
+		pending.call.Cancel()
 	}
 	for len(exchange.active) > 0 {
 		exchange.completeTransfer(<-exchange.done, &round{})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/merkle"
@@ -56,6 +57,10 @@ type job struct {
 	readStates [ids.TotalPieces]readState
 	inputs     []segment.Piece
 	outputs    []output
+	// outputBuffer holds the data and the paths of the outputs once they are computed.
+	outputBuffer *bufferpool.Buffer
+	// outputReservation is the part of the worker's memory that the outputs hold.
+	outputReservation int64
 	// triedTargets holds every node that was sent a piece, and storedTargets those
 	// that returned a receipt.
 	triedTargets, storedTargets []ids.NodeAlias
@@ -92,8 +97,12 @@ func newJob(held *lease, stored record.View, assessor *ranking.Assessor) *job {
 		if slot.IsHealthy(nodes) || (action == ranking.ActionMove && !ranking.IsExitInProgress(facts)) {
 			continue
 		}
+		isCopyable := !slot.Lost && facts.IsReachable()
+		if !isCopyable && action == ranking.ActionMove && counts.Copyable > 0 && !ranking.IsRebuildable(counts, stored.GetFlags()) {
+			continue // This slot would make the copies of the others fail.
+		}
 		created.outputs = append(created.outputs, output{Piece: segment.Piece{Number: number}})
-		created.isCopy = created.isCopy && !slot.Lost && facts.IsReachable()
+		created.isCopy = created.isCopy && isCopyable
 	}
 	slices.SortStableFunc(created.outputs, func(left, right output) int {
 		return cmp.Compare(getReplacementOrder(stored.GetSlot(left.Number), nodes), getReplacementOrder(stored.GetSlot(right.Number), nodes))
@@ -115,12 +124,12 @@ func getReplacementOrder(slot record.Slot, nodes *fleet.Table) int {
 	}
 }
 
-func (current *job) getMemorySize() int64 {
-	pieceCount := len(current.outputs)
-	if !current.isCopy && pieceCount > 0 {
-		pieceCount += ids.RequiredPieces
+func (current *job) getMemorySizes() (inputSize, outputSize int64) {
+	if len(current.outputs) == 0 {
+		return 0, 0
 	}
-	return int64(pieceCount) * int64(current.layout.PieceLength+pieceOverhead)
+	pieceSize := int64(current.layout.PieceLength + pieceOverhead)
+	return int64(current.getRequiredInputCount()) * pieceSize, int64(len(current.outputs)) * pieceSize
 }
 
 func (current *job) getPieceID(number ids.PieceNumber) ids.PieceID {

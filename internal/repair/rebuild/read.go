@@ -4,10 +4,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/order"
@@ -15,8 +13,8 @@ import (
 	"github.com/nimbara/nimbara/internal/segment"
 )
 
-// minHedgeDelay is several round trips between continents.
-const minHedgeDelay = 400 * time.Millisecond
+// minHedgeDelays are several round trips within a continent, and between continents.
+var minHedgeDelays = stragglerDelays{unlimited: 100 * time.Millisecond, limited: 400 * time.Millisecond}
 
 // The tiers of sources, in order of preference. Any listed holder may serve, since
 // every piece is verified.
@@ -35,21 +33,31 @@ type readStage struct {
 	// seed orders the nodes of a tier. All jobs use the same order, so the batch
 	// reads many pieces from each of few nodes.
 	seed uint32
-	// The memory of the inputs, and of the outputs. buffersMutex guards outputBuffers.
+	// answeredCalls own the memory of the inputs.
 	answeredCalls []*piecerpc.Call
-	buffersMutex  sync.Mutex
-	outputBuffers []*bufferpool.Buffer
 }
 
 func newReadStage(owner *batch) *readStage {
-	stage := &readStage{batch: owner, seed: rand.Uint32()}
-	stage.exchange = newExchange(owner, stage, minHedgeDelay)
+	stage := &readStage{batch: owner, seed: owner.worker.selectSourceSeed()}
+	stage.exchange = newExchange(owner, stage, minHedgeDelays)
 	return stage
 }
 
+// selectSourceSeed returns a new order of sources for each batch, which spreads the
+// reads evenly. If the pool cannot connect to every node, it returns the worker's fixed
+// order instead: its batches then need the same two thirds of the fleet, and reuse
+// connections instead of evicting them (journal/fleet-scale.md).
+func (worker *Worker) selectSourceSeed() uint32 {
+	if view, _ := worker.Fleet.GetView(); view.Nodes.GetAliasLimit() > worker.Pool.GetMaxConnections() {
+		return worker.sourceSeed
+	}
+	return rand.Uint32()
+}
+
 // readJobs passes the jobs whose outputs have been computed to write after each round,
-// and returns the others.
+// and returns the others. The inputs are invalid once it has returned.
 func (stage *readStage) readJobs(pending []*job, write func(ready []*job)) (failed []*job) {
+	defer stage.releaseInputs()
 	defer stage.exchange.close()
 	for _, next := range pending {
 		next.isReading, next.inputs = true, make([]segment.Piece, 0, next.getRequiredInputCount())
@@ -72,7 +80,7 @@ func (stage *readStage) readJobs(pending []*job, write func(ready []*job)) (fail
 			case len(next.inputs) < next.getRequiredInputCount():
 				incomplete = append(incomplete, next)
 			default:
-				next.isReading, ready = false, append(ready, next)
+				next.isReading, next.inputs, ready = false, nil, append(ready, next)
 			}
 		}
 		if len(ready) > 0 {
@@ -135,7 +143,7 @@ func getSourceTier(facts fleet.Facts, isLost, isAvoided bool) uint32 {
 	}
 }
 
-func (stage *readStage) prepareCall(next *transfer) {
+func (stage *readStage) performCall(next *transfer) {
 	worker := stage.batch.worker
 	key, expiry := worker.Keys.GetKey(next.node.ID, next.node.KeyVersion), worker.GetControlTime().Add(orderLifetime)
 	next.call.Gets = make([]piecerpc.GetItem, len(next.pieces))
@@ -149,6 +157,7 @@ func (stage *readStage) prepareCall(next *transfer) {
 		key.SignOrder(&item.Order)
 		piece.job.lease.bytesRead.Add(uint64(size))
 	}
+	next.completeCall(worker.Pool)
 }
 
 func (stage *readStage) handleStraggler(late *transfer) {
@@ -201,12 +210,8 @@ func (stage *readStage) reportSuspect(piece pieceRef) {
 	}
 }
 
-// releaseBuffers recycles the inputs and outputs after the last write has ended.
-func (stage *readStage) releaseBuffers() {
+func (stage *readStage) releaseInputs() {
 	for _, call := range stage.answeredCalls {
 		call.Release()
-	}
-	for _, buffer := range stage.outputBuffers {
-		buffer.Release()
 	}
 }

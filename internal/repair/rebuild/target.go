@@ -3,6 +3,7 @@ package rebuild
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -12,7 +13,7 @@ import (
 const (
 	// piecesPerTarget sizes the subset of targets. A node stores a call with one
 	// fsync, so its cost per piece falls with the size of the call.
-	piecesPerTarget = 64
+	piecesPerTarget = 256
 	// minSubsetSize leaves room for the diversity rules of a segment with 80 holders.
 	minSubsetSize = 2 * ids.TotalPieces
 )
@@ -30,24 +31,40 @@ func (current *batch) selectTargets(jobs []*job) {
 	if pieceCount == 0 {
 		return
 	}
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	view, _ := current.worker.Fleet.GetView()
 	subsetSize := max(pieceCount/piecesPerTarget, minSubsetSize)
 	responsiveView, hasAvoided := current.worker.excludeAvoidedNodes(view)
-	preferred := placement.NewSelector(responsiveView).NewRandomSubset(subsetSize, random)
-	var fallback *placement.Selector
-	var request placement.Request
-	for _, next := range jobs {
-		if next.selectTargets(preferred, &request, random) == 0 {
-			continue
-		}
-		if hasAvoided {
-			if fallback == nil {
-				fallback = placement.NewSelector(view)
+	preferred := placement.NewSelector(responsiveView).NewRandomSubset(subsetSize, newRandom())
+	getFallback := sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) })
+	current.runOnCores(len(jobs), func() func(int) {
+		request, random := new(placement.Request), newRandom()
+		return func(index int) {
+			next := jobs[index]
+			if next.selectTargets(preferred, request, random) == 0 {
+				return
 			}
-			next.selectTargets(fallback, &request, random)
+			if hasAvoided {
+				next.selectTargets(getFallback(), request, random)
+			}
+			next.targetLostHolders(view.Nodes)
 		}
-		next.targetLostHolders(view.Nodes)
+	})
+}
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// clearAvoidedTargets clears the targets that have straggled or become unselectable
+// while the inputs were read.
+func (current *batch) clearAvoidedTargets(jobs []*job) {
+	view, _ := current.worker.Fleet.GetView()
+	isAvoided := current.worker.avoided.getFlags(view.Nodes.GetAliasLimit())
+	for _, next := range jobs {
+		for index := range next.outputs {
+			piece := &next.outputs[index]
+			if piece.target != nil && (isAvoided[piece.target.Alias] || !view.Nodes.GetFacts(piece.target.Alias).IsSelectable()) {
+				piece.target = nil
+			}
+		}
 	}
 }
 

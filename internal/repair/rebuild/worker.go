@@ -9,6 +9,7 @@ package rebuild
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -33,7 +34,10 @@ const (
 	maxBatchSegments = 4096
 	maxBatchBytes    = 64 << 20
 	// maxActiveBatches keeps the nodes, the cores and the log busy at the same time.
-	maxActiveBatches = 8
+	maxActiveBatches = 16
+	// leaseLoopCount batches are leased at the same time, because one takes two round
+	// trips and a linearizable read. Under a bandwidth limit one is enough.
+	leaseLoopCount = 4
 	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
 	// the limit. Work that is leased further ahead would weaken the order.
 	cappedBatchSpan = 250 * time.Millisecond
@@ -62,10 +66,14 @@ type Config struct {
 // Worker executes repairs and moves. Any number of workers may run.
 type Worker struct {
 	Config
-	pacer   *bandwidth.Pacer
-	memory  *semaphore.Weighted
-	leases  leaseRegistry
-	avoided avoidList
+	pacer *bandwidth.Pacer
+	// putWindow applies to repair that is not urgent.
+	putWindow *bandwidth.PutWindow
+	memory    *semaphore.Weighted
+	leases    leaseRegistry
+	avoided   avoidList
+	// sourceSeed is random, so that workers prefer different nodes.
+	sourceSeed uint32
 	// urgentCores and backgroundCores bound the goroutines that code and hash.
 	// Repair that is not urgent leaves half of the cores to other work.
 	urgentCores, backgroundCores chan struct{}
@@ -79,7 +87,9 @@ func NewWorker(config Config) *Worker {
 	coreCount := runtime.GOMAXPROCS(0)
 	worker := &Worker{
 		Config:          config,
+		putWindow:       bandwidth.NewPutWindow(),
 		memory:          semaphore.NewWeighted(config.MemoryLimit),
+		sourceSeed:      rand.Uint32(),
 		urgentCores:     make(chan struct{}, coreCount),
 		backgroundCores: make(chan struct{}, (coreCount+1)/2),
 	}
@@ -94,7 +104,15 @@ func (worker *Worker) Run(ctx context.Context) error {
 	tasks.Go(func() { worker.pacer.Run(ctx) })
 	tasks.Go(func() { worker.renewLeases(ctx) })
 	activeBatches := semaphore.NewWeighted(maxActiveBatches)
-	for activeBatches.Acquire(ctx, 1) == nil {
+	for index := range leaseLoopCount {
+		tasks.Go(func() { worker.runLeaseLoop(ctx, index == 0, activeBatches, &tasks) })
+	}
+	return nil
+}
+
+// runLeaseLoop leases batches and starts them on tasks, until ctx is canceled.
+func (worker *Worker) runLeaseLoop(ctx context.Context, runsUnderLimit bool, activeBatches *semaphore.Weighted, tasks *sync.WaitGroup) {
+	for (runsUnderLimit || worker.waitUntilUnlimited(ctx)) && activeBatches.Acquire(ctx, 1) == nil {
 		next, err := worker.leaseBatch(ctx)
 		if err != nil && ctx.Err() == nil {
 			worker.Logger.Warn("cannot lease repair work", "error", err)
@@ -109,17 +127,31 @@ func (worker *Worker) Run(ctx context.Context) error {
 			defer activeBatches.Release(1)
 			next.run(sync.OnceFunc(func() { close(started) }))
 		})
-		// At most one batch waits for memory, so other workers can take the rest.
+		// At most one batch of each loop waits for memory, so other workers can take the rest.
 		<-started
 		worker.waitForBandwidth(ctx)
 	}
-	return nil
+}
+
+// waitUntilUnlimited reports whether there is no bandwidth limit before ctx ends.
+func (worker *Worker) waitUntilUnlimited(ctx context.Context) bool {
+	for {
+		view, viewChanged := worker.Fleet.GetView()
+		if settings.RepairBandwidthLimit.Get(view.Settings) == 0 {
+			return true
+		}
+		select {
+		case <-viewChanged:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // waitForBandwidth returns when less than one batch waits for byte leases.
 func (worker *Worker) waitForBandwidth(ctx context.Context) {
 	for worker.getBandwidthLimit() != 0 && waitFor(ctx, backlogPollInterval) {
-		if worker.pacer.GetBacklog() <= worker.getBatchByteLimit() {
+		if worker.pacer.GetBacklog()+worker.putWindow.GetBacklog() <= worker.getBatchByteLimit() {
 			return
 		}
 	}

@@ -9,23 +9,34 @@ import (
 	"github.com/nimbara/nimbara/internal/repair/workwire"
 )
 
-const (
-	// minReplaceDelay is above the fsync latency of a busy disk.
-	minReplaceDelay = time.Second
-	// maxPutRounds bounds the targets that one piece is sent to.
-	maxPutRounds = 4
-)
+// maxPutRounds bounds the targets that one piece is sent to.
+const maxPutRounds = 4
+
+// minReplaceDelays are above the fsync latency of a busy disk.
+var minReplaceDelays = stragglerDelays{unlimited: 300 * time.Millisecond, limited: time.Second}
 
 // writeStage stores the outputs of jobs.
 type writeStage struct{ batch *batch }
 
-// writeJobs stores and commits the outputs of jobs. It commits after each round, so
-// a stalled target delays only the pieces that were sent to it.
-func (current *batch) writeJobs(pending []*job) {
+// writeJobs stores and commits the outputs of jobs.
+func (current *batch) writeJobs(jobs []*job) {
+	current.clearAvoidedTargets(jobs)
+	uncommitted := current.storeOutputs(jobs)
+	current.releaseOutputs(jobs)
+	current.commitJobs(uncommitted, nil)
+}
+
+// storeOutputs returns the jobs of the last round, which it has not committed. It
+// commits after the other rounds, so a stalled target delays only the pieces that were
+// sent to it.
+func (current *batch) storeOutputs(pending []*job) (uncommitted []*job) {
 	stage := writeStage{current}
-	puts := newExchange(current, stage, minReplaceDelay)
+	puts := newExchange(current, stage, minReplaceDelays)
 	defer puts.close()
-	for roundCount := 0; len(pending) > 0; {
+	if !current.isUrgent {
+		puts.window = current.worker.putWindow
+	}
+	for roundCount := 0; ; {
 		var transfers []*transfer
 		if roundCount < maxPutRounds {
 			current.selectTargets(pending)
@@ -34,8 +45,7 @@ func (current *batch) writeJobs(pending []*job) {
 			}
 		}
 		if !puts.runRound(transfers) {
-			current.commitJobs(pending, nil)
-			return
+			return pending
 		}
 		var finished, unfinished []*job
 		for _, next := range pending {
@@ -44,6 +54,9 @@ func (current *batch) writeJobs(pending []*job) {
 			} else {
 				finished = append(finished, next)
 			}
+		}
+		if len(unfinished) == 0 {
+			return finished
 		}
 		current.commitJobs(finished, unfinished)
 		pending = unfinished
@@ -68,7 +81,7 @@ func (stage writeStage) planPuts(jobs []*job) []*transfer {
 	return plan.transfers
 }
 
-func (stage writeStage) prepareCall(next *transfer) {
+func (stage writeStage) performCall(next *transfer) {
 	worker := stage.batch.worker
 	key, expiry := worker.Keys.GetKey(next.node.ID, next.node.KeyVersion), worker.GetControlTime().Add(orderLifetime)
 	next.call.Puts = make([]piecerpc.PutItem, len(next.pieces))
@@ -85,6 +98,25 @@ func (stage writeStage) prepareCall(next *transfer) {
 		key.SignOrder(&item.Order)
 		piece.job.lease.bytesWritten.Add(uint64(stored.GetPieceSize()))
 	}
+	if next.completeCall(worker.Pool) {
+		rejectInvalidReceipts(&next.call, &key)
+	}
+}
+
+// rejectInvalidReceipts changes the status of each result whose receipt is invalid. The
+// coordinator verifies receipts too. Checking here gives the piece another target
+// instead of leaving its slot unhealthy.
+func rejectInvalidReceipts(call *piecerpc.Call, key *order.Key) {
+	for index := range call.Puts {
+		item, result := &call.Puts[index], &call.PutResults[index]
+		expected := order.Receipt{
+			Node: call.Node.ID, Piece: item.Order.Piece, Root: item.Root, Length: item.Order.SizeLimit, ShareSize: item.ShareSize,
+			CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion, MAC: result.Receipt.MAC,
+		}
+		if result.Status == piecerpc.StatusOK && !key.VerifyReceipt(&expected) {
+			result.Status = piecerpc.StatusInternal
+		}
+	}
 }
 
 // handleStraggler has nothing to record: every output that is not stored at the end
@@ -95,17 +127,10 @@ func (stage writeStage) handleCompletion(completed *transfer) {
 	if completed.call.Err != nil {
 		return
 	}
-	key := stage.batch.worker.Keys.GetKey(completed.node.ID, completed.node.KeyVersion)
 	hasFailure := false
 	for index, piece := range completed.pieces {
-		item, result := &completed.call.Puts[index], &completed.call.PutResults[index]
-		// The coordinator verifies the receipt too. Checking it here gives the piece
-		// another target instead of leaving its slot unhealthy.
-		expected := order.Receipt{
-			Node: completed.node.ID, Piece: item.Order.Piece, Root: item.Root, Length: item.Order.SizeLimit, ShareSize: item.ShareSize,
-			CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion, MAC: result.Receipt.MAC,
-		}
-		if result.Status != piecerpc.StatusOK || !key.VerifyReceipt(&expected) {
+		result := &completed.call.PutResults[index]
+		if result.Status != piecerpc.StatusOK {
 			hasFailure = true
 			continue
 		}
@@ -115,11 +140,11 @@ func (stage writeStage) handleCompletion(completed *transfer) {
 		piece.output.isStored = true
 		piece.job.storedTargets = append(piece.job.storedTargets, completed.node.Alias)
 		piece.job.replacements = workwire.AppendReplacement(piece.job.replacements, workwire.Replacement{
-			Slot: piece.job.getExpectedSlot(piece.number), Target: completed.node.Alias, KeyVersion: expected.KeyVersion, MAC: expected.MAC,
+			Slot: piece.job.getExpectedSlot(piece.number), Target: completed.node.Alias, KeyVersion: completed.node.KeyVersion, MAC: result.Receipt.MAC,
 		})
 	}
 	if hasFailure {
-		stage.batch.worker.avoided.addNode(completed.node.Alias)
+		stage.batch.worker.avoided.addNode(completed.node.Alias, maxAvoidDuration)
 	}
 	completed.call.Release()
 }

@@ -14,6 +14,9 @@ const (
 	// repairBytesPerMoveByte gives moves one eighth of the planned bytes while
 	// repairs wait and none is urgent. The guarantee is one tenth.
 	repairBytesPerMoveByte = 7
+	// SegmentsPerTurn is what one shard supplies before the next shard of equal rank.
+	// Shards lease and commit in parallel, and this many results fit in one log entry.
+	SegmentsPerTurn = 128
 )
 
 // Assignment is the part of a batch that one shard supplies.
@@ -87,21 +90,28 @@ func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Lo
 	perShard := make([]Assignment, len(planner.shards))
 	remaining := limit
 	// A rank is entered only if all lower ranks are exhausted.
-	for rank, isFull := lowest, false; rank <= highest && !isFull; rank++ {
+	for rank, hasProgress := lowest, true; rank <= highest && hasProgress; {
+		isExhausted := true
+		hasProgress = false
 		for offset := range planner.shards {
 			shard := (planner.firstShard + offset) % len(planner.shards)
 			waiting := &planner.shards[shard].waiting[rank]
-			taken := takeLoad(waiting, remaining, remaining == limit)
-			isFull = isFull || waiting.SegmentCount > 0
+			turn := ranking.Load{SegmentCount: min(remaining.SegmentCount, SegmentsPerTurn), ByteCount: remaining.ByteCount}
+			taken := takeLoad(waiting, turn, remaining == limit)
+			isExhausted = isExhausted && waiting.SegmentCount == 0
 			if taken.SegmentCount == 0 {
 				continue
 			}
+			hasProgress = true
 			remaining.SegmentCount -= taken.SegmentCount
 			remaining.ByteCount -= taken.ByteCount
 			assignment := &perShard[shard]
 			assignment.Shard, assignment.MaxRank = ids.ShardID(shard), rank
 			assignment.Load.SegmentCount += taken.SegmentCount
 			assignment.Load.ByteCount += taken.ByteCount
+		}
+		if isExhausted {
+			rank, hasProgress = rank+1, true
 		}
 	}
 	for _, assignment := range perShard {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,5 +84,19 @@ func TestSilentShardDoesNotBlockOthers(t *testing.T) {
 	planner.SetHistogram(1, active, now)
 	if assignments := planner.PlanBatch(ranking.Load{SegmentCount: 1, ByteCount: 1}, urgentThreshold, now); len(assignments) != 1 || assignments[0].Shard != 1 {
 		t.Fatalf("assignments are %v, expected one for shard 1", assignments)
+	}
+}
+
+func TestBatchIsDividedAmongShardsOfEqualRank(t *testing.T) {
+	const shardCount = 4
+	var waiting ranking.Histogram
+	waiting[50] = ranking.Load{SegmentCount: 1e6, ByteCount: 1e6}
+	planner := NewPlanner(shardCount)
+	for shard := range ids.ShardID(shardCount) {
+		planner.SetHistogram(shard, waiting, origin)
+	}
+	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerTurn, ByteCount: 1e6}, urgentThreshold, origin)
+	if len(assignments) != shardCount || slices.ContainsFunc(assignments, func(next Assignment) bool { return next.Load.SegmentCount != 2*SegmentsPerTurn }) {
+		t.Fatalf("assignments are %v, expected %d segments from each of %d shards", assignments, 2*SegmentsPerTurn, shardCount)
 	}
 }
