@@ -19,12 +19,16 @@ type verifyResult struct {
 
 func newVerifyCommand() *cobra.Command {
 	var cheaters []string
+	var scope verify.Scope
 	var verdictTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Wait for verdicts and repair, then check the nodes' audit records and every listed piece",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if isInRange := scope.SampleFraction > 0 && scope.SampleFraction <= 1; !isInRange {
+				return fmt.Errorf("--sample is %v, expected above 0 and at most 1", scope.SampleFraction)
+			}
 			cheaterIDs := storm.NodeIDSet{}
 			for _, id := range cheaters {
 				cheaterIDs[id] = true
@@ -34,8 +38,8 @@ func newVerifyCommand() *cobra.Command {
 				if err := result.CheckNodes(command.Context(), session, cheaterIDs, verdictTimeout, defaultRepairTimeout); err != nil {
 					return err
 				}
-				session.Logf("%d cheaters caught, %d honest nodes penalised; verifying every piece", result.CheatersCaught, result.HonestNodesPenalised)
-				if result.Report, err = session.VerifyPieces(command.Context()); err != nil {
+				session.Logf("%d cheaters caught, %d honest nodes penalised; verifying pieces", result.CheatersCaught, result.HonestNodesPenalised)
+				if result.Report, err = session.VerifyPieces(command.Context(), scope); err != nil {
 					return err
 				}
 				return errors.Join(testbed.PrintResult(command, result), result.check())
@@ -44,6 +48,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	command.Flags().StringSliceVar(&cheaters, "cheaters", nil, "IDs of the nodes whose pieces you damaged")
 	command.Flags().DurationVar(&verdictTimeout, "verdict-timeout", storm.DefaultVerdictTimeout, "time after which a cheater without a verdict is missed")
+	command.Flags().Float64Var(&scope.SampleFraction, "sample", 1, "verify this random fraction of the segments")
 	return command
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/verify"
 )
 
 const (
@@ -87,7 +88,7 @@ func (storm *run) checkNodes(ctx context.Context) error {
 // checkData runs while the lost nodes are still frozen.
 func (storm *run) checkData(ctx context.Context) error {
 	storm.Logf("Verifying every piece on the nodes")
-	report, err := storm.VerifyPieces(ctx)
+	report, err := storm.VerifyPieces(ctx, verify.Scope{})
 	if err != nil {
 		return err
 	}

@@ -23,9 +23,9 @@ func (session *Session) VisitSegments(ctx context.Context, visit func(record.Vie
 	})
 }
 
-// VerifyPieces reads every listed piece from its node.
-func (session *Session) VerifyPieces(ctx context.Context) (verify.Report, error) {
+// VerifyPieces reads every listed piece of scope from its node.
+func (session *Session) VerifyPieces(ctx context.Context, scope verify.Scope) (verify.Report, error) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	defer pool.Close()
-	return verify.VerifySegments(ctx, verify.Config{Cluster: session.Fleet, Pool: pool}, verify.NewClusterSource(session.Router, verify.Scope{}))
+	return verify.VerifySegments(ctx, verify.Config{Cluster: session.Fleet, Pool: pool}, verify.NewClusterSource(session.Router, scope))
 }
