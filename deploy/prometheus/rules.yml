@@ -142,6 +142,14 @@ groups:
           summary: "Most audit challenges fail, so deadlines and disqualifications have stopped."
           runbook: docs/runbooks.md#auditbrakeengaged
 
+      - alert: AuditRegionSilent
+        expr: max(nimbara_audit_silent_regions) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most online nodes of a region do not answer audits."
+          runbook: docs/runbooks.md#auditregionsilent
+
       - alert: WorkersAbsent
         expr: max(nimbara_audit_workers_absent) == 1
         for: 5m

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -207,4 +208,39 @@ func TestUnreportedRoundIsLeasedAgain(t *testing.T) {
 		}
 	}
 	t.Fatalf("round %d was not leased again", lease.RoundId)
+}
+
+// The worker has no route to one region, whose nodes still send heartbeats. They are too
+// few to engage the brake.
+func TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit(t *testing.T) {
+	const regionSize = 25
+	for name, isRouteRestored := range map[string]bool{"the route returns": true, "the nodes never answer": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 50)
+			h.setSetting("containment.deadline", "5m")
+			h.setSetting("reputation.disqualify_delay", "5m")
+			h.setSetting("node.offline_disqualify_after", "30m")
+			h.runFor(3 * time.Minute)
+			for alias := subject; alias < subject+regionSize; alias++ {
+				h.proposeOperator(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetRegionRule{
+					SetRegionRule: &controlpb.RegionRule{Cidr: h.service.config.Control.GetNode(alias).ObservedIp + "/32", Region: "unreachable"},
+				}})
+				h.behaviors[alias] = answerAlways(reputation.OutcomeUnanswered)
+			}
+			h.runFor(20 * time.Minute)
+			if standing, facts := h.getStanding(), h.getFacts(subject); standing.Failed != 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified) || facts.IsHealthy() {
+				t.Fatalf("facts are %b after %d failures, expected no failure, no verdict and unhealthy pieces", facts, standing.Failed)
+			}
+			if alerts := h.getStatus().Alerts; len(alerts) != 1 || !strings.Contains(alerts[0], `"unreachable"`) {
+				t.Fatalf("alerts are %q, expected one that names the region", alerts)
+			}
+			if !isRouteRestored {
+				h.runUntil("disqualified", 20*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
+				return
+			}
+			clear(h.behaviors)
+			h.runFor(3 * time.Minute)
+			h.requireNoPenalty()
+		})
+	}
 }

@@ -148,7 +148,7 @@ func newHarness(t *testing.T, segmentCount int) *harness {
 	h.shards = &localShards{Server: auditshard.NewServer(h.groups), harness: h}
 	digest := control.DigestJoinSecret([]byte("test"))
 	h.proposeOperator(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{
-		CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest, Region: "test", MaxUses: testNodeCount},
+		CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest, MaxUses: testNodeCount},
 	}})
 	for index := range testNodeCount {
 		id, address := ids.NodeID{byte(index + 1)}, fmt.Sprintf("192.0.2.%d", index+1)

@@ -3,9 +3,11 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/nimbara/nimbara/internal/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/audit/schedule"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/reputation"
@@ -146,10 +148,17 @@ func (service *Service) attributeAttempts(current *term, policy *reputation.Poli
 	}
 	brake := current.brake.GetState(policy, service.getTime(current))
 	current.mutex.Unlock()
+	view, _ := service.config.Control.GetView()
+	silentRegions := schedule.ListSilentRegions(view.Nodes)
 	for index := range attempts {
 		attempt := &attempts[index]
 		reachedOther := len(reachedAliases) > 1 || len(reachedAliases) == 1 && !reachedAliases[attempt.alias]
 		attempt.Attributable = reachedOther && brake.AllowsDeadlines()
+		if attempt.Outcome == reputation.OutcomeUnanswered && slices.Contains(silentRegions, view.Nodes.GetNode(attempt.alias).Region) {
+			// The debt still ages, so the pieces are repaired and the absence limit applies.
+			attempt.Attributable = attempt.Attributable && attempt.kind != kindRecheck
+			continue
+		}
 		attempt.Outcome = attempt.standing.ClassifyRetry(policy, attempt.challenge.ID, attempt.Attempt)
 	}
 	return brake.Engaged

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/nimbara/nimbara/internal/audit/schedule"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -26,6 +27,9 @@ var (
 	})
 	workersAbsent = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "nimbara_audit_workers_absent", Help: "1 while no worker asks for challenges.",
+	})
+	silentRegionCount = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "nimbara_audit_silent_regions", Help: "Regions in which over half of the online nodes owe an audit.",
 	})
 	owedChallenges = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "nimbara_audit_owed_challenges", Help: "Challenges that nodes owe.",
@@ -53,6 +57,10 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 			"the audit brake is engaged: most recent challenges failed or were not answered (%d of %d nodes); deadlines and disqualifications have stopped",
 			brake.FailingCount, brake.ChallengedCount))
 	}
+	for _, region := range schedule.ListSilentRegions(view.Nodes) {
+		status.Alerts = append(status.Alerts, fmt.Sprintf(
+			"most online nodes of region %q owe an audit; check the workers' route to it; its debts do not expire meanwhile", service.config.Control.GetRegionName(region)))
+	}
 	if status.WorkersAbsent {
 		status.Alerts = append(status.Alerts, fmt.Sprintf("no worker has asked for audits for %s", now.Sub(lastLeaseAt).Round(time.Second)))
 	}
@@ -66,6 +74,7 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 func (service *Service) monitorStatus(ctx context.Context, current *term) {
 	previous := &auditpb.AuditStatus{}
 	defer publishStatus(previous)
+	defer silentRegionCount.Set(0)
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
 	for {
@@ -76,6 +85,8 @@ func (service *Service) monitorStatus(ctx context.Context, current *term) {
 		}
 		status := service.computeStatus(current)
 		publishStatus(status)
+		view, _ := service.config.Control.GetView()
+		silentRegionCount.Set(float64(len(schedule.ListSilentRegions(view.Nodes))))
 		if status.BrakeEngaged != previous.BrakeEngaged || status.WorkersAbsent != previous.WorkersAbsent {
 			service.config.Logger.Warn("audit alerts changed", "alerts", status.Alerts)
 		}
