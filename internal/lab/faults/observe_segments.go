@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/record"
@@ -18,12 +19,16 @@ import (
 const (
 	observationInterval = 200 * time.Millisecond
 	observationTimeout  = 3 * time.Second
+	// maxTimeLead is far above the age of a scan and far below the smallest clock jump.
+	maxTimeLead = 10 * time.Minute
 )
 
 // shardScan is a linearizable read of a shard's records, between two readings of the fleet.
 type shardScan struct {
 	// fleetEpoch had been applied by the shard before the read.
 	fleetEpoch fleet.Epoch
+	// shardTime is the replicated time of the checker's last scan.
+	shardTime clustertime.Time
 	// nodesAfter has every fact that the shard had applied at the read.
 	nodesBefore, nodesAfter *fleet.Table
 	segments                map[ids.SegmentID]*record.Segment
@@ -65,6 +70,7 @@ func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan,
 		request.Cursor = response.GetNextCursor()
 	}
 	err = r.Fleet.Refresh(ctx)
+	scan.shardTime = clustertime.Time(shardReport.GetScanTime())
 	view, _ = r.Fleet.GetView()
 	scan.nodesAfter = view.Nodes
 	return scan, err
@@ -72,10 +78,20 @@ func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan,
 
 // observeShard skips the scans that a fault makes fail.
 func (r *run) observeShard(ctx context.Context, shard ids.ShardID) {
+	var firstShardTime clustertime.Time
+	var firstScanAt time.Time
 	for sleepFor(ctx, observationInterval) == nil {
-		if scan, err := r.scanShard(ctx, shard); err == nil {
-			r.shards[shard].checkScan(scan)
+		scan, err := r.scanShard(ctx, shard)
+		if err != nil {
+			continue
 		}
+		r.shards[shard].checkScan(scan)
+		if firstScanAt.IsZero() {
+			firstShardTime, firstScanAt = scan.shardTime, time.Now()
+		}
+		advance, elapsed := scan.shardTime.Sub(firstShardTime), time.Since(firstScanAt)
+		r.report.expect(CheckClusterTime, advance > -maxTimeLead && advance < elapsed+maxTimeLead,
+			"the time of shard %d advanced by %s in %s", shard, advance, elapsed)
 	}
 }
 

@@ -29,13 +29,15 @@ const (
 	CheckCheaterCaught  Check = "cheater_caught"
 	CheckRepairCap      Check = "repair_cap"
 	CheckRepairOrder    Check = "repair_order"
+	CheckClusterTime    Check = "cluster_time"
 	CheckLiveness       Check = "liveness"
 	CheckNoCrash        Check = "no_crash"
 )
 
 var allChecks = []Check{
 	CheckLinearizable, CheckExactBytes, CheckDurableAtAck, CheckSyncedReceipt, CheckNoRevival, CheckGoodPieceKept, CheckPiecesPresent, CheckFence,
-	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash, CheckNoWrongRefusal,
+	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
+	CheckNoWrongRefusal, CheckClusterTime,
 }
 
 // maxExamples bounds the messages that are kept for one check.

@@ -1,0 +1,79 @@
+# Fault testing on real processes
+
+The deterministic simulation covers replication and the state machines. It does not cover the assembled system:
+gateways, workers, nodes, garbage collection and their retries. `nimbara-lab faults` does; docs/fault-testing.md
+describes it. All figures here are from a shared 32-core machine with a load average of 100 to 430.
+
+## Injecting faults without root and without hooks in the product
+
+| Problem | Options | Choice |
+| --- | --- | --- |
+| Partitions | Packet filters and network namespaces need privileges. A proxy in front of each listener does not know who dialed, because every process learns the same addresses and all come from 127.0.0.1. | A proxy inside each dialing process. `nimbara-lab` replaces gRPC's `passthrough` resolver and gives the worker's pool a dialer. Held bytes arrive late or are discarded. |
+| Missing fsync | SIGKILL keeps the page cache, so it shows nothing. A FUSE or device-mapper disk needs privileges. | Writes stay in the process's memory until a sync (`piecestore.Options.WrapFile`, Pebble's `vfs.Default`). No real fsync is issued, which also makes runs independent of a busy disk. |
+| Full disk | `RLIMIT_FSIZE` also cuts off the process's log and trace, and gives EFBIG. A small allocation never fails in mid-write. | The same wrapper stores a prefix and returns ENOSPC. |
+| Clock jump | Time namespaces do not shift the wall clock, and libfaketime needs libc. A build overlay of package `time` needs the toolchain and the source at run time, and rebuilds every package. | 20 lines of assembly redirect the runtime's vDSO `clock_gettime` pointer. They depend on a runtime symbol, so a Go upgrade can break the link of `nimbara-lab`; `SetOffset` verifies its own effect. |
+
+The alternatives were rejected by reasoning, not by measurement.
+
+Every write has a unique size, so a HEAD, a listing, a range and a segment record each identify their write without
+any help from the product. A failed delete is modelled as a credit that a later read may consume, and a failed write
+ends at the first read that saw it. Both are equivalent to leaving the operation open forever, without doubling the
+search for each one.
+
+## Bugs found
+
+1. **A coordinator with an empty disk denied member nodes** (`no_wrong_refusal`, seed 400 with
+   `--only wipe,roll-back,partition --duration 20s`, 22 nodes). `FetchFilters` looked the caller up in the local
+   control state without asking whether that replica had recovered, and answered "not a node of this cluster". A
+   replica must catch up before it answers. Nothing was lost, because nodes retry. It now returns the retryable error.
+   Test: `TestPassiveCoordinatorNeitherSendsFiltersNorDeniesNodes`. It was found by reading the warnings of a run
+   that had passed; the check was added afterwards, and failed before the fix.
+2. **A current follower denied a node that had just joined** (`no_wrong_refusal`, seed 1000, once in 21 seeds). The
+   first fix was incomplete: the node joined through one coordinator and asked another, which had not applied the
+   join. The other services synchronize with the leader before any denial, and now this one does.
+   Test: `TestLaggingCoordinatorCatchesUpBeforeItDeniesANode`.
+
+No run lost data, returned wrong bytes or penalised an honest node.
+
+An observation that is not a violation: the cheater that stalls is often the last thing to heal, by 13 to 42 s at
+a `containment.deadline` of 60 s. It is contained at once and holds about 30 debts, close to the limit of 32, while
+its failures stay too few for a verdict. The run now sets the deadline to 30 s.
+
+## Can the checks fail?
+
+Each mechanism was removed alone, in a copy of the tree, and seed 2 was run with `--heal-timeout 25s`. Counts are
+violations in that run. `liveness` and `cheater_caught` are omitted where the short timeout may explain them.
+
+| Removed or broken | Caught by |
+| --- | --- |
+| fsync before the receipt | `synced_receipt` 27,581, `durable_at_ack` 281, `good_piece_kept` 8,790, `honest_node` 28, `pieces_present` |
+| Exit fence (commits and replacements accept exiting and exited nodes) | at first nothing; then `fence` 11 |
+| Slot condition (holder, generation and health) | `good_piece_kept` 204 |
+| Commit deduplication | at first nothing specific; then `linearizable` 9, `no_revival` 9 |
+| Share verification in downloads | `exact_bytes` 1: AES-GCM refused the stripe, so no wrong byte reached the client |
+| Recovery passivity | `linearizable` 16, `no_revival` 10, `good_piece_kept` 413, `fence` 174, `debt_kept` 99 |
+| Sync of the Raft log (`--only kill-all`) | `no_wrong_refusal` 1,400: the access key was gone |
+| ReadIndex, so that a leader trusts itself (`--only partition,pause`) | `linearizable` 2, `fence` 8 |
+| Write errors in the piece store ignored (`--only full-disk`) | `synced_receipt` 1,259, `durable_at_ack` 12, `honest_node` 76 |
+| Replicated time from the wall clock (`--only clock-jump`) | at first nothing; then `cluster_time` 88 |
+| Exit without waiting for the scans | `exit_after_replacement` 949 |
+| Unanswered debts closed after 2 s | `debt_kept` 295 |
+| A timeout counted as a failure | `honest_node` 76 |
+| No verdicts | `cheater_caught` 3 |
+| Filters that omit 7% of the live pieces | `good_piece_kept` 188, `honest_node` 44, `pieces_present` |
+| Twice the bandwidth cap | `repair_cap` 868, at a peak of 1.18 times the cap |
+| One rank for all repairs | `repair_order` 19 |
+
+What the misses taught:
+
+- **Slow clients that were not slow.** The first version delayed uploads in `PutOptions.Finalize`. That hook runs
+  before the pieces of a small object are sent, so no commit was ever stale, and the removal of the fence passed.
+  Lost replies also rarely hit the instant between a commit and its answer, and the removal of deduplication gave
+  only a recovery timeout. Writers that speak the metadata protocol now delay and replay every commit.
+- **A clock jump that harms nothing within a minute.** With replicated time taken from the wall clock, 30 days passed
+  and every other check held. `cluster_time` now looks at the time itself.
+- **A mutation without effect.** Dropping the debts of offline nodes passed, because they are retried only every 20 s
+  and no outage lasts that long. The schedule therefore does not exercise attempts at offline nodes; the audit tests do.
+
+Share verification was caught by a single read, because the corrupt node is soon suspended. That detection may not
+recur with every seed.
