@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -12,26 +11,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/nimbara/nimbara/internal/admission"
 	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/control"
+	"github.com/nimbara/nimbara/internal/descriptorlimit"
+	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/peerauth"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/rpcerror"
-)
-
-const (
-	// maxStreamsPerConnection bounds the requests in progress from one process.
-	maxStreamsPerConnection = 4096
-	maxHeaderListSize       = 16 << 10
-	handshakeTimeout        = 15 * time.Second
-	// readBufferSize replaces 32 KiB for each of thousands of nodes. The TLS layer
-	// already reads whole records, so a larger buffer saves no system call.
-	readBufferSize = 1 << 10
 )
 
 var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -54,31 +45,21 @@ func (allowed audience) admitsPeer(client peerauth.Peer) bool {
 
 // server is a gRPC server that refuses to register a service without an audience.
 type server struct {
-	*grpc.Server
+	*admission.Server
 }
 
-func newServer(settings *config.Coordinator) (server, error) {
+func newServer(settings *config.Coordinator, state *control.State) (server, error) {
 	credentials, err := peerauth.NewServerCredentials(settings.AuthorityPEM, *settings.Certificate)
 	if err != nil {
 		return server{}, err
 	}
-	return server{grpc.NewServer(
-		grpc.Creds(credentials),
-		grpc.InTapHandle(authorizeRequest),
-		grpc.UnaryInterceptor(interceptUnary),
-		grpc.StreamInterceptor(interceptStream),
-		grpc.MaxRecvMsgSize(router.MaxMessageSize),
-		grpc.ReadBufferSize(readBufferSize),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.MaxHeaderListSize(maxHeaderListSize),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.StaticStreamWindowSize(router.FlowControlWindow),
-		grpc.StaticConnWindowSize(4*router.FlowControlWindow),
-		grpc.NumStreamWorkers(uint32(4*runtime.GOMAXPROCS(0))),
-		grpc.WaitForHandlers(true),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: router.KeepaliveInterval / 2, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 6 * router.KeepaliveInterval, Timeout: 2 * router.KeepaliveInterval}),
-	)}, nil
+	return server{admission.NewServer(admission.Config{
+		Credentials: credentials,
+		Limits:      admission.NewDefaultLimits(descriptorlimit.GetLimit()),
+		HasJoined:   func(id ids.NodeID) bool { return state.FindNode(id) != nil },
+		Authorize:   authorizeRequest,
+		Options:     []grpc.ServerOption{grpc.UnaryInterceptor(interceptUnary), grpc.StreamInterceptor(interceptStream)},
+	})}, nil
 }
 
 func (s server) RegisterService(description *grpc.ServiceDesc, implementation any) {
@@ -92,7 +73,7 @@ func (s server) RegisterService(description *grpc.ServiceDesc, implementation an
 func authorizeRequest(ctx context.Context, request *tap.Info) (context.Context, error) {
 	service, _, _ := strings.Cut(strings.TrimPrefix(request.FullMethodName, "/"), "/")
 	if client := peerauth.GetPeer(ctx); !audiences[service].admitsPeer(client) {
-		return ctx, rpcerror.ToStatus(fmt.Errorf("a client with role %q may not call %q: %w", client.Role, request.FullMethodName, rpcerror.ErrPermissionDenied))
+		return ctx, rpcerror.ToStatus(fmt.Errorf("a client with role %q may not call %.200q: %w", client.Role, request.FullMethodName, rpcerror.ErrPermissionDenied))
 	}
 	return ctx, nil
 }

@@ -24,16 +24,19 @@ type Peer struct {
 	Address netip.Addr
 }
 
-type authInfo struct {
+// AuthInfo is the result of a handshake. GetPeer also accepts a type that embeds it.
+type AuthInfo struct {
 	credentials.TLSInfo
-	client Peer
+	Peer Peer
 }
+
+func (info AuthInfo) getPeer() Peer { return info.Peer }
 
 // GetPeer returns the client of the request that ctx belongs to.
 func GetPeer(ctx context.Context) Peer {
 	if connection, found := peer.FromContext(ctx); found {
-		if info, isVerified := connection.AuthInfo.(authInfo); isVerified {
-			return info.client
+		if info, isVerified := connection.AuthInfo.(interface{ getPeer() Peer }); isVerified {
+			return info.getPeer()
 		}
 	}
 	return Peer{}
@@ -41,7 +44,7 @@ func GetPeer(ctx context.Context) Peer {
 
 // WithPeer returns a context for calling a handler directly on behalf of client.
 func WithPeer(ctx context.Context, client Peer) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{AuthInfo: authInfo{client: client}})
+	return peer.NewContext(ctx, &peer.Peer{AuthInfo: AuthInfo{Peer: client}})
 }
 
 type serverCredentials struct {
@@ -78,5 +81,5 @@ func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Con
 	if address, isTCP := rawConnection.RemoteAddr().(*net.TCPAddr); isTCP {
 		client.Address = address.AddrPort().Addr().Unmap()
 	}
-	return connection, authInfo{tlsInfo, client}, nil
+	return connection, AuthInfo{tlsInfo, client}, nil
 }

@@ -10,6 +10,7 @@ import (
 // readAllMessages returns the messages that precede the end or an error of wire.
 func readAllMessages(wire []byte) (messages []incomingMessage) {
 	receiver := receiver{
+		prefix: make([]byte, getItemSize),
 		stream: bytes.NewReader(wire), deadline: new(time.Duration), onFrame: func(time.Duration) {},
 		admit: func(header frameHeader) (*buffer, error) { return newBuffer(header.size), nil },
 	}

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/descriptorlimit"
 	"github.com/nimbara/nimbara/internal/ids"
 )
 
 const (
-	fallbackDescriptorLimit = 1024
 	// clientIdleTimeout is below serverIdleTimeout, so that the client closes first.
 	clientIdleTimeout = 5 * time.Minute
 	// peerRetention is how long the TLS session of an unused node is kept.
@@ -57,6 +57,7 @@ type Pool struct {
 	dialer     dialer
 	stopped    chan struct{}
 	goroutines sync.WaitGroup
+	flushes    flushQueue
 
 	mutex    sync.RWMutex
 	isClosed bool
@@ -78,7 +79,7 @@ type peer struct {
 
 // NewPool returns an empty pool. The caller must Close it.
 func NewPool(config PoolConfig) *Pool {
-	config.MaxConnections = cmp.Or(config.MaxConnections, getDescriptorLimit()*3/4)
+	config.MaxConnections = cmp.Or(config.MaxConnections, descriptorlimit.GetLimit()*3/4)
 	config.MaxConcurrentDials = cmp.Or(config.MaxConcurrentDials, 256)
 	config.DialTimeout = cmp.Or(config.DialTimeout, 5*time.Second)
 	config.DialFailureTTL = cmp.Or(config.DialFailureTTL, 500*time.Millisecond)
@@ -93,6 +94,7 @@ func NewPool(config PoolConfig) *Pool {
 		stopped: make(chan struct{}),
 		peers:   make(map[ids.NodeID]*peer),
 	}
+	pool.flushes.goroutines = &pool.goroutines
 	pool.goroutines.Go(pool.runMaintenance)
 	return pool
 }
@@ -108,6 +110,7 @@ func (pool *Pool) Close() {
 	for _, connection := range pool.listConnections() {
 		connection.close(errPoolClosed)
 	}
+	pool.flushes.close()
 	pool.goroutines.Wait()
 }
 
@@ -198,17 +201,19 @@ func (pool *Pool) Probe(ctx context.Context, node Node) error {
 // submitAndUnlock queues call, releases its mutex and writes the request.
 func (pool *Pool) submitAndUnlock(call *Call) {
 	var connection *clientConnection
-	err := errConnectionClosed
+	callCount, err := 0, errConnectionClosed
 	for errors.Is(err, errConnectionClosed) {
 		if connection, err = pool.acquire(call.Node); err == nil {
-			err = connection.enqueue(call)
+			callCount, err = connection.enqueue(call)
 		}
 	}
 	if err != nil {
 		call.complete(err)
 	}
 	call.mutex.Unlock()
-	if connection != nil {
+	if callCount >= minBackloggedCalls {
+		pool.flushes.addConnection(connection)
+	} else if connection != nil {
 		connection.sender.flush()
 	}
 }

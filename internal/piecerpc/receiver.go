@@ -24,6 +24,9 @@ type receiver struct {
 	// admit validates the first frame of a message, and returns a buffer of
 	// header.size bytes, or nil to discard the payload.
 	admit func(header frameHeader) (*buffer, error)
+	// prefix, if not empty, receives the start of each payload before admit is called.
+	// It has less than maxFramePayload bytes.
+	prefix []byte
 	// onFrame is called after each frame with the monotonic time.
 	onFrame func(now time.Duration)
 	// deadline receives the monotonic time by which the next read must end.
@@ -88,15 +91,22 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 	}
 
 	message.header = header
+	prefix := receiver.prefix[:min(len(receiver.prefix), header.size)]
+	if _, err := io.ReadFull(receiver.stream, prefix); err != nil {
+		return message, false, err
+	}
 	if message.payload, err = receiver.admit(header); err != nil {
 		return message, false, err
 	}
+	if message.payload != nil {
+		copy(message.payload.Bytes, prefix)
+	}
 	if header.size > maxFramePayload {
-		receiver.incomplete, receiver.receivedCount = message, 0
+		receiver.incomplete, receiver.receivedCount = message, len(prefix)
 		receiver.messageDeadline = now + frameTimeout + time.Duration(header.size)*time.Second/minBytesPerSecond
 		return receiver.readFragment()
 	}
-	if err := receiver.readPayload(message.payload, 0, header.size); err != nil {
+	if err := receiver.readPayload(message.payload, len(prefix), header.size-len(prefix)); err != nil {
 		message.payload.release()
 		return incomingMessage{}, false, err
 	}
@@ -104,7 +114,7 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 }
 
 func (receiver *receiver) readFragment() (message incomingMessage, isComplete bool, err error) {
-	size := min(receiver.incomplete.header.size-receiver.receivedCount, maxFramePayload)
+	size := min(receiver.incomplete.header.size-receiver.receivedCount, maxFramePayload-receiver.receivedCount%maxFramePayload)
 	if err := receiver.readPayload(receiver.incomplete.payload, receiver.receivedCount, size); err != nil {
 		return message, false, err
 	}

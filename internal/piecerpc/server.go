@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/descriptorlimit"
+	"github.com/nimbara/nimbara/internal/order"
 )
 
 const (
@@ -31,6 +34,10 @@ type ServerConfig struct {
 	// TLS is from pki.NewNodeServerTLS.
 	TLS     *tls.Config
 	Handler Handler
+	// IsOrderValid, if not nil, judges the first order of each request before memory is
+	// reserved. Requests that fail share a sixteenth of MemoryLimit, so that clients
+	// without an order cannot take the memory of others by stalling. It must not block.
+	IsOrderValid func(first order.Order, action order.Action) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// MaxConnections defaults to 4,096, or half of the descriptor limit if that is
@@ -53,6 +60,8 @@ type Server struct {
 	smallRequestBudget *semaphore.Weighted
 	largeRequestBudget *semaphore.Weighted
 	responseBudget     *semaphore.Weighted
+	// unauthorizedBudget is charged in addition to a request budget.
+	unauthorizedBudget *semaphore.Weighted
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -62,7 +71,7 @@ type Server struct {
 func NewServer(config ServerConfig) *Server {
 	config.TLS = configureTLS(config.TLS.Clone())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.MaxConnections = cmp.Or(config.MaxConnections, min(4096, getDescriptorLimit()/2))
+	config.MaxConnections = cmp.Or(config.MaxConnections, min(4096, descriptorlimit.GetLimit()/2))
 	config.MemoryLimit = max(cmp.Or(config.MemoryLimit, 256<<20), MinMemoryLimit)
 	inline, _ := config.Handler.(InlineHandler)
 	return &Server{
@@ -71,6 +80,7 @@ func NewServer(config ServerConfig) *Server {
 		smallRequestBudget: semaphore.NewWeighted(config.MemoryLimit / 8),
 		largeRequestBudget: semaphore.NewWeighted(config.MemoryLimit * 3 / 8),
 		responseBudget:     semaphore.NewWeighted(config.MemoryLimit / 2),
+		unauthorizedBudget: semaphore.NewWeighted(config.MemoryLimit / 16),
 		connections:        make(map[*serverConnection]struct{}),
 	}
 }
@@ -86,11 +96,12 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 		<-ctx.Done()
 		_ = listener.Close()
 	})
+	handlers := newHandlerPool(ctx, &goroutines)
 	for ctx.Err() == nil {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			server.startConnection(ctx, accepted, &goroutines)
+			server.startConnection(ctx, accepted, handlers)
 		case ctx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
@@ -109,16 +120,16 @@ func (server *Server) GetConnectionCount() int {
 	return len(server.connections)
 }
 
-func (server *Server) startConnection(ctx context.Context, accepted net.Conn, goroutines *sync.WaitGroup) {
+func (server *Server) startConnection(ctx context.Context, accepted net.Conn, handlers *handlerPool) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	if len(server.connections) >= server.config.MaxConnections && !server.evictIdleConnection() {
 		_ = accepted.Close()
 		return
 	}
-	connection := newServerConnection(ctx, server, accepted, goroutines)
+	connection := newServerConnection(ctx, server, accepted, handlers)
 	server.connections[connection] = struct{}{}
-	goroutines.Go(connection.start)
+	handlers.goroutines.Go(connection.start)
 }
 
 // evictIdleConnection is called with mutex held.

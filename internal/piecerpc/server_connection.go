@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/order"
 )
 
 // serverConnection is one accepted connection. Canceling ctx closes it.
@@ -19,10 +21,13 @@ type serverConnection struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines *sync.WaitGroup
+	handlers   *handlerPool
 	socket     *socket
 	sender     sender
 	// responseBudgets keeps a client that stops reading from holding all memory.
 	responseBudgets budgets
+	// firstOrder is the start of the request that is being admitted.
+	firstOrder [order.OrderSize]byte
 	// lastFrame is a monotonic time.
 	lastFrame atomic.Int64
 	// hasUnflushedResponse belongs to the reading goroutine. Inline responses are
@@ -35,13 +40,13 @@ type serverConnection struct {
 	calls map[uint32]*serverCall
 }
 
-func newServerConnection(ctx context.Context, server *Server, accepted net.Conn, goroutines *sync.WaitGroup) *serverConnection {
+func newServerConnection(ctx context.Context, server *Server, accepted net.Conn, handlers *handlerPool) *serverConnection {
 	connection := &serverConnection{
-		server: server, goroutines: goroutines, socket: newSocket(accepted), calls: make(map[uint32]*serverCall),
+		server: server, goroutines: handlers.goroutines, handlers: handlers, socket: newSocket(accepted), calls: make(map[uint32]*serverCall),
 		responseBudgets: budgets{semaphore.NewWeighted(server.config.MemoryLimit / 4), server.responseBudget},
 	}
 	connection.ctx, connection.cancel = context.WithCancel(ctx)
-	connection.sender.goroutines = goroutines
+	connection.sender.goroutines = handlers.goroutines
 	connection.sender.onError = func(error) { connection.cancel() }
 	connection.recordFrame(getMonotonicTime())
 	context.AfterFunc(connection.ctx, func() { _ = accepted.Close() })
@@ -91,7 +96,7 @@ func (connection *serverConnection) flushInlineResponses() {
 func (connection *serverConnection) readRequests(stream *tls.Conn) error {
 	connection.socket.beforeRead = connection.flushInlineResponses
 	receiver := receiver{
-		stream: stream, admit: connection.admitRequest, onFrame: connection.recordFrame,
+		stream: stream, admit: connection.admitRequest, prefix: connection.firstOrder[:], onFrame: connection.recordFrame,
 		deadline: &connection.socket.readDeadline, idleTimeout: serverIdleTimeout,
 	}
 	defer receiver.close()
@@ -130,11 +135,27 @@ func (connection *serverConnection) admitRequest(header frameHeader) (*buffer, e
 	if header.size > maxFramePayload {
 		limits = budgets{connection.server.largeRequestBudget}
 	}
+	if !connection.hasValidFirstOrder(header) {
+		limits = budgets{connection.server.unauthorizedBudget, limits[0]}
+	}
 	if payload := limits.tryAllocate(header.size, callOverhead); payload != nil {
 		return payload, nil
 	}
 	connection.flushInlineResponses()
 	return limits.allocate(connection.ctx, header.size, callOverhead), nil
+}
+
+func (connection *serverConnection) hasValidFirstOrder(header frameHeader) bool {
+	isOrderValid := connection.server.config.IsOrderValid
+	if isOrderValid == nil {
+		return true
+	}
+	first, err := order.ParseOrder(connection.firstOrder[:min(header.size, order.OrderSize)])
+	action := order.ActionGet
+	if header.kind == framePut {
+		action = order.ActionPut
+	}
+	return err == nil && isOrderValid(first, action)
 }
 
 func (connection *serverConnection) addCall(callID uint32) error {

@@ -79,8 +79,8 @@ func (e *remoteError) Error() string { return e.message }
 func (e *remoteError) Unwrap() error { return e.defined }
 
 // FromStatus converts the error of a gRPC call to one that wraps the handler's
-// sentinel. A transport failure wraps ErrUnavailable. Other errors are returned
-// unchanged.
+// sentinel. A transport failure wraps ErrUnavailable, and gRPC's refusal of an
+// oversized message ErrResourceExhausted. Other errors are returned unchanged.
 func FromStatus(err error) error {
 	if _, isConverted := errors.AsType[*sentinel](err); err == nil || isConverted {
 		return err
@@ -94,8 +94,12 @@ func FromStatus(err error) error {
 			return err
 		}
 	}
-	if remote.Code() == codes.Unavailable {
+	switch remote.Code() {
+	case codes.Unavailable:
 		return &remoteError{message: remote.Message(), defined: ErrUnavailable}
+	case codes.ResourceExhausted:
+		return &remoteError{message: remote.Message(), defined: ErrResourceExhausted}
+	default:
+		return err
 	}
-	return err
 }

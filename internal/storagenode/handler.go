@@ -64,6 +64,11 @@ func (h *handler) checkOrder(request *order.Order, action order.Action) (*order.
 	return h.session.Load().checkOrder(request, action)
 }
 
+func (h *handler) isOrderValid(request order.Order, action order.Action) bool {
+	_, status := h.session.Load().checkOrder(&request, action)
+	return status == piecerpc.StatusOK
+}
+
 func (h *handler) readRange(reader *piecestore.Reader, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
 	geometry, err := merkle.NewGeometry(reader.GetDataSize(), int(reader.GetMetadata().ShareSize))
 	if err != nil {

@@ -120,7 +120,7 @@ func (n *node) serveRequests(ctx context.Context) error {
 	if n.options.WrapHandler != nil {
 		pieceHandler = n.options.WrapHandler(pieceHandler)
 	}
-	server := piecerpc.NewServer(piecerpc.ServerConfig{TLS: pki.NewNodeServerTLS(n.certificate), Handler: pieceHandler, Logger: n.logger})
+	server := piecerpc.NewServer(piecerpc.ServerConfig{TLS: pki.NewNodeServerTLS(n.certificate), Handler: pieceHandler, IsOrderValid: n.handler.isOrderValid, Logger: n.logger})
 	recorder := newStateRecorder(n)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return n.runHeartbeats(ctx) })

@@ -1,13 +1,14 @@
 //go:build unix
 
-package piecerpc
+package descriptorlimit
 
 import "syscall"
 
-func getDescriptorLimit() int {
+// GetLimit returns the descriptor limit of the process.
+func GetLimit() int {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return fallbackDescriptorLimit
+		return fallbackLimit
 	}
 	return int(min(limit.Cur, 1<<20))
 }

@@ -1,5 +1,0 @@
-//go:build !unix
-
-package piecerpc
-
-func getDescriptorLimit() int { return fallbackDescriptorLimit }
