@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // suggestionDistance is the largest edit distance of a suggested subcommand.
@@ -25,7 +26,7 @@ func wrapArgumentChecks(command *cobra.Command) {
 	switch check := command.Args; {
 	case command.HasSubCommands() && !command.Runnable():
 		command.Args, command.SuggestionsMinimumDistance = checkSubcommand, suggestionDistance
-		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		command.Run = func(*cobra.Command, []string) {} // cobra checks Args only of a runnable command.
 	case check != nil:
 		command.Args = func(command *cobra.Command, arguments []string) error {
 			return appendUsage(command, check(command, arguments))
@@ -38,7 +39,7 @@ func wrapArgumentChecks(command *cobra.Command) {
 
 func checkSubcommand(command *cobra.Command, arguments []string) error {
 	if len(arguments) == 0 {
-		return nil
+		return pflag.ErrHelp // cobra prints the help, and skips the check of required flags.
 	}
 	names := command.SuggestionsFor(arguments[0])
 	if len(names) == 0 {
