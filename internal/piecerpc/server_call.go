@@ -72,7 +72,7 @@ func (call *serverCall) dispatch(message incomingMessage) error {
 func (call *serverCall) startHandler(serve func(ctx context.Context)) {
 	ctx, cancel := context.WithCancel(call.connection.ctx)
 	call.cancel = cancel
-	call.connection.goroutines.Go(func() {
+	call.connection.handlers.startTask(func() {
 		defer cancel()
 		serve(ctx)
 		switch {
