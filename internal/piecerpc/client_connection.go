@@ -27,6 +27,8 @@ type clientConnection struct {
 	// accepted fragment, or at which calls became non-empty.
 	lastProgress atomic.Int64
 	sender       sender
+	// isFlushQueued is set while the connection is in Pool.flushes.
+	isFlushQueued atomic.Bool
 
 	mutex      sync.Mutex
 	socket     *socket
@@ -40,15 +42,16 @@ type clientConnection struct {
 
 var errConnectionClosed = errors.New("connection closed")
 
-// enqueue adds call, whose mutex is held. The caller flushes the sender.
-func (connection *clientConnection) enqueue(call *Call) error {
+// enqueue adds call, whose mutex is held, and returns the number of unanswered calls.
+// The caller flushes the sender.
+func (connection *clientConnection) enqueue(call *Call) (callCount int, err error) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	switch {
 	case connection.closeError != nil:
-		return errConnectionClosed
+		return 0, errConnectionClosed
 	case len(connection.calls) >= MaxCallsPerConnection:
-		return fmt.Errorf("%d calls are unanswered: %w", len(connection.calls), ErrBusy)
+		return 0, fmt.Errorf("%d calls are unanswered: %w", len(connection.calls), ErrBusy)
 	case len(connection.calls) == 0:
 		connection.recordProgress(getMonotonicTime())
 	}
@@ -60,7 +63,7 @@ func (connection *clientConnection) enqueue(call *Call) error {
 	connection.calls[connection.lastCallID] = call
 	connection.activeCount++
 	connection.sender.enqueue(&call.request)
-	return nil
+	return len(connection.calls), nil
 }
 
 // abandon detaches call, whose mutex is held.
