@@ -8,8 +8,7 @@
 // proof is the piece tree hashes that surround a stripe range, followed by the
 // path. The proof of a whole piece is therefore equal to its path.
 //
-// The package depends only on the standard library, so that the storage node
-// stays small.
+// The package has no large dependency, so that the storage node stays small.
 package merkle
 
 import (
@@ -29,6 +28,8 @@ const (
 	// level of the piece tree, and the path.
 	MaxProofSize = 2*maxPieceTreeHeight*HashSize + PathSize
 
+	leafPrefixSize = 6
+
 	segmentTreeHeight  = 7  // ceil(log2(ids.TotalPieces))
 	maxPieceTreeHeight = 10 // ceil(log2(MaxStripeCount))
 )
@@ -47,13 +48,15 @@ const (
 
 // HashLeaf returns the leaf hash of share, which is stripe stripeIndex of piece number.
 func HashLeaf(number ids.PieceNumber, stripeIndex int, share []byte) (leaf ids.Hash) {
-	prefix := [6]byte{domainLeaf, byte(number)}
-	binary.BigEndian.PutUint32(prefix[2:], uint32(stripeIndex))
 	digest := sha256.New()
-	digest.Write(prefix[:])
+	digest.Write(appendLeafPrefix(make([]byte, 0, leafPrefixSize), number, stripeIndex))
 	digest.Write(share)
 	digest.Sum(leaf[:0])
 	return leaf
+}
+
+func appendLeafPrefix(prefix []byte, number ids.PieceNumber, stripeIndex int) []byte {
+	return binary.BigEndian.AppendUint32(append(prefix, domainLeaf, byte(number)), uint32(stripeIndex))
 }
 
 func hashChildren(domain byte, left, right ids.Hash) ids.Hash {

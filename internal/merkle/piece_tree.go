@@ -3,6 +3,7 @@ package merkle
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/ids"
 )
@@ -63,12 +64,7 @@ func (geometry Geometry) GetProofSize(stripes StripeRange) int {
 
 // AppendLeaves appends the leaf hashes of the whole piece data to leaves.
 func AppendLeaves(leaves []byte, geometry Geometry, number ids.PieceNumber, data []byte) []byte {
-	for stripeIndex := range geometry.GetStripeCount() {
-		offset, length := geometry.GetByteRange(StripeRange{First: stripeIndex, Count: 1})
-		leaf := HashLeaf(number, stripeIndex, data[offset:offset+length])
-		leaves = append(leaves, leaf[:]...)
-	}
-	return leaves
+	return appendPieceLeaves(slices.Grow(leaves, geometry.GetLeavesSize()), number, 0, geometry.ShareSize, data[:geometry.PieceLength])
 }
 
 // HashLeaves returns the piece root of a piece with the given leaf hashes.
@@ -106,6 +102,9 @@ func hashSubtree(leaves []byte, start, end int) ids.Hash {
 	if end-start == 1 {
 		return getHash(leaves, start)
 	}
+	if end-start >= minBatchedLeafCount {
+		return hashLevels(leaves[start*HashSize : end*HashSize])
+	}
 	middle := splitSubtree(start, end)
 	return hashChildren(domainPieceNode, hashSubtree(leaves, start, middle), hashSubtree(leaves, middle, end))
 }
@@ -127,31 +126,30 @@ func visitOuterSubtrees(stripes StripeRange, start, end int, visit func(start, e
 	}
 }
 
-// rangeHasher consumes the shares of a range and the hashes of its outer
-// subtrees, both from left to right.
+// rangeHasher combines the leaves of a range with the hashes of its outer subtrees,
+// which it consumes from left to right.
 type rangeHasher struct {
-	shareSize   int
-	number      ids.PieceNumber
-	stripes     StripeRange
-	data        []byte
+	stripes StripeRange
+	// leaves begins with the leaf of stripes.First.
+	leaves      []byte
 	outerHashes []byte
+	outerCount  int
 }
 
 func hashRange(geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, outerHashes []byte) ids.Hash {
-	hasher := rangeHasher{shareSize: geometry.ShareSize, number: number, stripes: stripes, data: data, outerHashes: outerHashes}
+	leaves := make([]byte, 0, laneCount*HashSize)
+	leaves = appendPieceLeaves(slices.Grow(leaves, stripes.Count*HashSize), number, stripes.First, geometry.ShareSize, data)
+	hasher := rangeHasher{stripes: stripes, leaves: leaves, outerHashes: outerHashes}
 	return bindPieceRoot(geometry, number, hasher.hashSubtree(0, geometry.GetStripeCount()))
 }
 
 func (hasher *rangeHasher) hashSubtree(start, end int) ids.Hash {
-	switch {
+	switch first := hasher.stripes.First; {
 	case !hasher.stripes.overlaps(start, end):
-		hash := getHash(hasher.outerHashes, 0)
-		hasher.outerHashes = hasher.outerHashes[HashSize:]
-		return hash
-	case end-start == 1:
-		share := hasher.data[:min(hasher.shareSize, len(hasher.data))]
-		hasher.data = hasher.data[len(share):]
-		return HashLeaf(hasher.number, start, share)
+		hasher.outerCount++
+		return getHash(hasher.outerHashes, hasher.outerCount-1)
+	case first <= start && end <= hasher.stripes.GetEnd():
+		return hashSubtree(hasher.leaves, start-first, end-first)
 	default:
 		middle := splitSubtree(start, end)
 		left := hasher.hashSubtree(start, middle)

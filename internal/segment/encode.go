@@ -14,6 +14,13 @@ import (
 // minStripesPerGoroutine is about 2 ms of encoding, which amortizes a goroutine.
 const minStripesPerGoroutine = 8
 
+var allPieceNumbers = func() (numbers [ids.TotalPieces]ids.PieceNumber) {
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		numbers[number] = number
+	}
+	return numbers
+}()
+
 // Piece is a whole piece with its path to the segment root.
 type Piece struct {
 	Number ids.PieceNumber
@@ -125,8 +132,8 @@ func (encoder *stripeEncoder) encodeStripe(stripeIndex int) {
 		copy(share, ciphertext.Bytes[number*shareLength:])
 	}
 	erasure.Encode(&shares)
-	for number, share := range &shares {
-		leaf := merkle.HashLeaf(ids.PieceNumber(number), stripeIndex, share)
-		copy(encoder.leaves[number][stripeIndex*merkle.HashSize:], leaf[:])
+	stripeLeaves := merkle.AppendStripeLeaves(make([]byte, 0, ids.TotalPieces*merkle.HashSize), stripeIndex, allPieceNumbers[:], shares[:])
+	for number := range shares {
+		copy(encoder.leaves[number][stripeIndex*merkle.HashSize:], takePrefix(&stripeLeaves, merkle.HashSize))
 	}
 }

@@ -150,9 +150,9 @@ func (rebuilder *Rebuilder) computeTargets(sources *erasure.Sources, targets []i
 			}
 		}
 		interpolator.Interpolate(&inputs, shares[:len(targets)])
-		for index, number := range targets {
-			leaf := merkle.HashLeaf(number, stripeIndex, shares[index])
-			copy(leaves[index*leavesSize+stripeIndex*merkle.HashSize:], leaf[:])
+		stripeLeaves := merkle.AppendStripeLeaves(make([]byte, 0, ids.TotalPieces*merkle.HashSize), stripeIndex, targets, shares[:len(targets)])
+		for index := range targets {
+			copy(leaves[index*leavesSize+stripeIndex*merkle.HashSize:], takePrefix(&stripeLeaves, merkle.HashSize))
 		}
 	}
 	for index, number := range targets {

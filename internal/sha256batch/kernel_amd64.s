@@ -1,0 +1,201 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// Z0-Z7 hold the working variables a-h and Z16-Z31 the message schedule, with one
+// message in each 32-bit lane. Z8-Z13 are temporary, and Z14 is the byte order mask.
+
+// LOAD_BLOCK loads the big-endian words of one lane's block into w. Each block is read
+// once, because shares that are 4 KiB apart evict each other from the L1 cache.
+#define LOAD_BLOCK(lane, w) \
+	MOVQ (8*lane)(SI), R8; \
+	VMOVDQU32 (R8)(DX*1), w; \
+	PREFETCHT1 256(R8)(DX*1); \
+	VPSHUFB Z14, w, w
+
+// TRANSPOSE_WORDS transposes the 4x4 words in each 128-bit quarter of w0-w3.
+#define TRANSPOSE_WORDS(w0, w1, w2, w3) \
+	VPUNPCKLDQ w1, w0, Z8; \
+	VPUNPCKHDQ w1, w0, Z9; \
+	VPUNPCKLDQ w3, w2, Z10; \
+	VPUNPCKHDQ w3, w2, Z11; \
+	VPUNPCKLQDQ Z10, Z8, w0; \
+	VPUNPCKHQDQ Z10, Z8, w1; \
+	VPUNPCKLQDQ Z11, Z9, w2; \
+	VPUNPCKHQDQ Z11, Z9, w3
+
+// TRANSPOSE_QUARTERS transposes the 4x4 128-bit quarters of w0-w3.
+#define TRANSPOSE_QUARTERS(w0, w1, w2, w3) \
+	VSHUFI32X4 $0x44, w1, w0, Z8; \
+	VSHUFI32X4 $0xee, w1, w0, Z9; \
+	VSHUFI32X4 $0x44, w3, w2, Z10; \
+	VSHUFI32X4 $0xee, w3, w2, Z11; \
+	VSHUFI32X4 $0x88, Z10, Z8, w0; \
+	VSHUFI32X4 $0xdd, Z10, Z8, w1; \
+	VSHUFI32X4 $0x88, Z11, Z9, w2; \
+	VSHUFI32X4 $0xdd, Z11, Z9, w3
+
+// The truth tables of VPTERNLOGD.
+#define XOR3 $0x96
+#define CHOOSE $0xca
+#define MAJORITY $0xe8
+
+// ROUND leaves the new e in vd and the new a in vh.
+#define ROUND(va, vb, vc, vd, ve, vf, vg, vh, w, constantOffset) \
+	VPADDD.BCST constantOffset(BX), w, Z8; \
+	VPADDD Z8, vh, vh; \
+	VMOVDQA32 ve, Z11; \
+	VPTERNLOGD CHOOSE, vg, vf, Z11; \
+	VPRORD $6, ve, Z8; \
+	VPRORD $11, ve, Z9; \
+	VPRORD $25, ve, Z10; \
+	VPADDD Z11, vh, vh; \
+	VPTERNLOGD XOR3, Z10, Z9, Z8; \
+	VPADDD Z8, vh, vh; \
+	VPADDD vh, vd, vd; \
+	VMOVDQA32 va, Z11; \
+	VPTERNLOGD MAJORITY, vc, vb, Z11; \
+	VPRORD $2, va, Z8; \
+	VPRORD $13, va, Z9; \
+	VPRORD $22, va, Z10; \
+	VPADDD Z11, vh, vh; \
+	VPTERNLOGD XOR3, Z10, Z9, Z8; \
+	VPADDD Z8, vh, vh
+
+// SCHEDULE replaces W[t-16], in w16, with W[t].
+#define SCHEDULE(w16, w15, w7, w2) \
+	VPRORD $7, w15, Z11; \
+	VPRORD $18, w15, Z12; \
+	VPSRLD $3, w15, Z13; \
+	VPTERNLOGD XOR3, Z13, Z12, Z11; \
+	VPADDD Z11, w16, w16; \
+	VPADDD w7, w16, w16; \
+	VPRORD $17, w2, Z11; \
+	VPRORD $19, w2, Z12; \
+	VPSRLD $10, w2, Z13; \
+	VPTERNLOGD XOR3, Z13, Z12, Z11; \
+	VPADDD Z11, w16, w16
+
+DATA byteOrderMask<>+0(SB)/8, $0x0405060700010203
+DATA byteOrderMask<>+8(SB)/8, $0x0c0d0e0f08090a0b
+GLOBL byteOrderMask<>(SB), RODATA|NOPTR, $16
+
+// func compressAVX512(state *laneState, blocks *[LaneCount]*byte, blockCount int, constants *[64]uint32)
+TEXT ·compressAVX512(SB), NOSPLIT, $0-32
+	MOVQ state+0(FP), DI
+	MOVQ blocks+8(FP), SI
+	MOVQ blockCount+16(FP), CX
+	XORQ DX, DX
+	VBROADCASTI32X4 byteOrderMask<>(SB), Z14
+	VMOVDQU32 0(DI), Z0
+	VMOVDQU32 64(DI), Z1
+	VMOVDQU32 128(DI), Z2
+	VMOVDQU32 192(DI), Z3
+	VMOVDQU32 256(DI), Z4
+	VMOVDQU32 320(DI), Z5
+	VMOVDQU32 384(DI), Z6
+	VMOVDQU32 448(DI), Z7
+
+nextBlock:
+	LOAD_BLOCK(0, Z16)
+	LOAD_BLOCK(1, Z17)
+	LOAD_BLOCK(2, Z18)
+	LOAD_BLOCK(3, Z19)
+	LOAD_BLOCK(4, Z20)
+	LOAD_BLOCK(5, Z21)
+	LOAD_BLOCK(6, Z22)
+	LOAD_BLOCK(7, Z23)
+	LOAD_BLOCK(8, Z24)
+	LOAD_BLOCK(9, Z25)
+	LOAD_BLOCK(10, Z26)
+	LOAD_BLOCK(11, Z27)
+	LOAD_BLOCK(12, Z28)
+	LOAD_BLOCK(13, Z29)
+	LOAD_BLOCK(14, Z30)
+	LOAD_BLOCK(15, Z31)
+	TRANSPOSE_WORDS(Z16, Z17, Z18, Z19)
+	TRANSPOSE_WORDS(Z20, Z21, Z22, Z23)
+	TRANSPOSE_WORDS(Z24, Z25, Z26, Z27)
+	TRANSPOSE_WORDS(Z28, Z29, Z30, Z31)
+	TRANSPOSE_QUARTERS(Z16, Z20, Z24, Z28)
+	TRANSPOSE_QUARTERS(Z17, Z21, Z25, Z29)
+	TRANSPOSE_QUARTERS(Z18, Z22, Z26, Z30)
+	TRANSPOSE_QUARTERS(Z19, Z23, Z27, Z31)
+	MOVQ constants+24(FP), BX
+	MOVQ $3, AX
+
+nextRounds:
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z16, 0)
+	SCHEDULE(Z16, Z17, Z25, Z30)
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z17, 4)
+	SCHEDULE(Z17, Z18, Z26, Z31)
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z18, 8)
+	SCHEDULE(Z18, Z19, Z27, Z16)
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z19, 12)
+	SCHEDULE(Z19, Z20, Z28, Z17)
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z20, 16)
+	SCHEDULE(Z20, Z21, Z29, Z18)
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z21, 20)
+	SCHEDULE(Z21, Z22, Z30, Z19)
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z22, 24)
+	SCHEDULE(Z22, Z23, Z31, Z20)
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z23, 28)
+	SCHEDULE(Z23, Z24, Z16, Z21)
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z24, 32)
+	SCHEDULE(Z24, Z25, Z17, Z22)
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z25, 36)
+	SCHEDULE(Z25, Z26, Z18, Z23)
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z26, 40)
+	SCHEDULE(Z26, Z27, Z19, Z24)
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z27, 44)
+	SCHEDULE(Z27, Z28, Z20, Z25)
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z28, 48)
+	SCHEDULE(Z28, Z29, Z21, Z26)
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z29, 52)
+	SCHEDULE(Z29, Z30, Z22, Z27)
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z30, 56)
+	SCHEDULE(Z30, Z31, Z23, Z28)
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z31, 60)
+	SCHEDULE(Z31, Z16, Z24, Z29)
+	ADDQ $64, BX
+	DECQ AX
+	JNZ nextRounds
+
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z16, 0)
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z17, 4)
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z18, 8)
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z19, 12)
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z20, 16)
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z21, 20)
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z22, 24)
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z23, 28)
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z24, 32)
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z25, 36)
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z26, 40)
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z27, 44)
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z28, 48)
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z29, 52)
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z30, 56)
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z31, 60)
+
+	VPADDD 0(DI), Z0, Z0
+	VMOVDQU32 Z0, 0(DI)
+	VPADDD 64(DI), Z1, Z1
+	VMOVDQU32 Z1, 64(DI)
+	VPADDD 128(DI), Z2, Z2
+	VMOVDQU32 Z2, 128(DI)
+	VPADDD 192(DI), Z3, Z3
+	VMOVDQU32 Z3, 192(DI)
+	VPADDD 256(DI), Z4, Z4
+	VMOVDQU32 Z4, 256(DI)
+	VPADDD 320(DI), Z5, Z5
+	VMOVDQU32 Z5, 320(DI)
+	VPADDD 384(DI), Z6, Z6
+	VMOVDQU32 Z6, 384(DI)
+	VPADDD 448(DI), Z7, Z7
+	VMOVDQU32 Z7, 448(DI)
+	ADDQ $64, DX
+	DECQ CX
+	JNZ nextBlock
+	VZEROUPPER
+	RET
