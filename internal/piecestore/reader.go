@@ -14,6 +14,10 @@ import (
 // system call.
 const maxPrefetchedRecord = 16 << 10
 
+// maxNonBlockingRead is the largest read that is first tried in the page cache, which
+// wakes no other thread. Its copy keeps the processor for about 0.1 ms.
+const maxNonBlockingRead = 1 << 20
+
 // Reader reads one version of a piece, even if the piece is rewritten, moved or
 // purged meanwhile. It verifies only the record's header; clients verify shares.
 type Reader struct {
@@ -95,6 +99,9 @@ func (reader *Reader) wrapError(err error) error {
 }
 
 func (reader *Reader) readRecordAt(buffer []byte, recordOffset int) error {
+	if len(buffer) <= maxNonBlockingRead && reader.handle.TryReadAt(buffer, reader.offset+int64(recordOffset)) {
+		return nil
+	}
 	_, err := reader.handle.ReadAt(buffer, reader.offset+int64(recordOffset))
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: the log is truncated", ErrCorrupt)
