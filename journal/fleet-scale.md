@@ -1,0 +1,47 @@
+# The fleet at its real size
+
+## Problem
+
+On one machine the storm runs with 400 nodes. At 20,000, a process has fewer descriptors than the fleet has nodes, every repair batch is
+spread over thousands of nodes, and every connection begins with a handshake. This file records what was measured on separate virtual
+machines (AMD EPYC), with the commands of [the fleet benchmark](../docs/fleet-benchmark.md). Every figure is from a single run.
+
+## Arithmetic before the run
+
+| Load | Calls a second | Per node machine (740 remain) |
+|---|---|---|
+| 3,600 uploads (400 writes are deletes), 80 puts each | 288,000 | 390; a machine was measured to take about 1,300 |
+| 12,000 downloads, 29 gets each | 348,000 | 470 |
+| 1 million repairs in 100 s: 29 reads at 3 pieces a call, 32 writes at 64 | 102,000 | 140 |
+
+With 20,000 descriptors a pool holds 15,000 connections. A gateway uploads to a subset of 8,192 nodes, and prefers connected holders for
+downloads. A worker has to read from wherever the pieces are.
+
+## The machines' network limits a gateway
+
+The machines' traffic passes through a tunnel with one thread per machine. Three gateways of 8 cores, each with 533 requests (about
+21,000 piece calls) a second, had a calm p50 of 75 to 94 ms for reads, with half of their cores idle: the tunnel used 78% of a core and
+the median TCP round trip was 24 ms. The same total over ten gateways had a p50 of 21 ms. So the runs use many gateways of 4 cores with 160
+to 200 requests a second each. This is a property of the test machines, and says nothing about a gateway on a real network.
+
+## 20,000 nodes on 100 machines
+
+To find the faults that depend on the node count before paying for 1,000 machines, the 100 one-core machines ran 200 nodes each, with
+600 requests a second and 23,584 injured segments.
+
+What held:
+
+- 18,000 nodes joined in 35 s. Three coordinators of 4 cores took the heartbeats and challenges of 20,000, in at most 2.2 GB each.
+- Gateways settled at 10,000 to 12,500 connections and under 500 MB. A cold gateway had a p99 above 1 s for its first 5 s of handshakes,
+  and under 100 ms after 10 s.
+- The customers' worst 10 s p99 was 133 ms, without errors.
+
+What did not: **the two workers repaired 628 segments a second, against 3,732 with 2,000 nodes**, at 95% of their 4 cores. In one
+worker's profile:
+
+| Share of CPU | Cause | Fix |
+|---|---|---|
+| 61%, garbage collection | 15,000 connections and the batches' 448 MiB filled the runtime's fixed limit of 896 MiB, so the collector never stopped. | The limit rises by 48 KiB per open connection. |
+| 30%, dials (their collection work included) | Besides the first connection to each node: each batch ordered its sources by a new random seed, so successive batches cycled through all 17,000 nodes and evicted each other's connections. | If the fleet is larger than the pool, a worker keeps one seed. It then reads from the same two thirds of the nodes, and different workers from different ones. |
+
+Smaller batches would also have fitted the old limit, but a batch of 1,000 segments already reads only about 3 pieces a call.
