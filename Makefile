@@ -3,11 +3,14 @@ export CGO_ENABLED = 0
 TOOLS = bin/tools/.installed
 # PROTO restricts "make generate" to one directory, such as proto/metadatapb.
 PROTO = proto
+# "make fuzz" runs each Fuzz test of FUZZ_PACKAGES for FUZZTIME.
+FUZZTIME = 10s
+FUZZ_PACKAGES = ./...
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 DIST_ARCHITECTURES = amd64 arm64
 
-.PHONY: build dist demo test test-race lint generate clean
+.PHONY: build dist demo test test-race fuzz lint generate clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -32,6 +35,14 @@ test:
 
 test-race:
 	CGO_ENABLED=1 go test -race -short -timeout 30m ./...
+
+fuzz:
+	status=0; for directory in $$(go list -f '{{.Dir}}' $(FUZZ_PACKAGES)); do \
+		for name in $$(sed -n 's/^func \(Fuzz[A-Za-z0-9]*\)(.*/\1/p' $$directory/*.go); do \
+			echo "$$name in $$directory"; \
+			go test -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 100x $$directory || status=1; \
+		done; \
+	done; exit $$status
 
 lint: $(TOOLS)
 	go vet ./...

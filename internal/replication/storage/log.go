@@ -110,6 +110,9 @@ func (l *Log) Load(group ids.GroupID) (*pb.LogHeader, []*raftpb.Entry, error) {
 	if found, err := getMessage(l.database, encodeHeaderKey(group), header); err != nil || !found {
 		return nil, nil, err
 	}
+	if header.LastIndex < header.BaseIndex {
+		return nil, nil, fmt.Errorf("log of group %s is corrupt: its last index is %d, expected at least the base index %d", group, header.LastIndex, header.BaseIndex)
+	}
 	iterator, err := l.database.NewIter(&pebble.IterOptions{
 		LowerBound: appendEntryKey(nil, group, header.BaseIndex+1), UpperBound: appendEntryKey(nil, group, header.LastIndex+1),
 	})
