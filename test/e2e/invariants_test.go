@@ -248,7 +248,7 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 		})
 	}
 	kinds := []string{"increment", "conflict", "stream write", "stream read", "listing", "bucket deletion", "refused deletion", "write to a recreated bucket"}
-	for group := range ids.GroupID(cluster.Options.Shape.ShardCount + 1) {
+	for group := range ids.GroupID(cluster.Options.ShardCount + 1) {
 		waitForCoordinatorsReady(t, cluster)
 		var leader string
 		devtest.WaitUntil(t, func(ctx context.Context) error {
@@ -297,7 +297,7 @@ func TestColdStartWithLateCoordinatorsDeletesNothing(t *testing.T) {
 	devtest.Check(t, cluster.Down())
 
 	devtest.Check(t, cluster.Start(append(cluster.listNames(0, auditNodeCount/2), "worker-0")...))
-	for index := range cluster.Options.Shape.CoordinatorCount {
+	for index := range cluster.Options.CoordinatorCount {
 		name := fmt.Sprint("coordinator-", index)
 		devtest.Check(t, cluster.Start(name))
 		devtest.WaitUntil(t, func(ctx context.Context) error {
