@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/ids"
 )
 
 var (
@@ -91,7 +93,14 @@ func (c *connection) moveToPool(target *pool, origin source) {
 		return
 	}
 	target.addMember(c, 1)
+	var excess *connection
+	if origin.node != (ids.NodeID{}) {
+		excess = target.addNodeMember(c, origin.node)
+	}
 	c.mutex.Unlock()
+	if excess != nil {
+		excess.closeAtLimit("connections_per_node")
+	}
 	target.enforceLimit()
 }
 

@@ -23,6 +23,11 @@ const (
 	// numbers. It holds a completion of 10,000 parts.
 	MaxElementCount = 1 << 14
 
+	// maxConnectionsPerNode allows for heartbeats, a filter fetch, the owner's commands
+	// and dead connections. With nodeProfile it bounds the garbage collection filters that
+	// one node leaves unread, which are too large to charge to Limits.RequestMemory.
+	maxConnectionsPerNode = 8
+
 	maxHeaderListSize = 16 << 10
 	// maxHandshakeSize is several times a ClientHello and a certificate.
 	maxHandshakeSize = 32 << 10

@@ -39,13 +39,15 @@ type pool struct {
 
 	// evictionMutex admits one eviction. It is acquired before any connection's mutex.
 	evictionMutex sync.Mutex
-	// mutex guards members. It is acquired after a connection's mutex.
+	// mutex guards the fields below. It is acquired after a connection's mutex.
 	mutex   sync.Mutex
 	members map[*connection]struct{}
+	// membersByNode lists the members whose source is a node, oldest first.
+	membersByNode map[ids.NodeID][]*connection
 }
 
 func newPool(name string, limit int64, getUsage func(*connection) int64) *pool {
-	return &pool{name: name, limit: limit, getUsage: getUsage, members: map[*connection]struct{}{}}
+	return &pool{name: name, limit: limit, getUsage: getUsage, members: map[*connection]struct{}{}, membersByNode: map[ids.NodeID][]*connection{}}
 }
 
 func newConnectionPool(name string, limit int64) *pool {
@@ -59,11 +61,30 @@ func (p *pool) addMember(member *connection, usage int64) {
 	p.usage.Add(usage)
 }
 
+// removeMember requires the mutex of member.
 func (p *pool) removeMember(member *connection, usage int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.members, member)
 	p.usage.Add(-usage)
+	node := member.source.node
+	if p.membersByNode[node] = slices.DeleteFunc(p.membersByNode[node], func(sibling *connection) bool { return sibling == member }); len(p.membersByNode[node]) == 0 {
+		delete(p.membersByNode, node)
+	}
+}
+
+// addNodeMember returns the oldest connection of node if it now has too many, or nil.
+// The caller holds the mutex of member, whose source is node.
+func (p *pool) addNodeMember(member *connection, node ids.NodeID) (excess *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	siblings := append(p.membersByNode[node], member)
+	if len(siblings) > maxConnectionsPerNode {
+		excess = siblings[0]
+		siblings = slices.Delete(siblings, 0, 1)
+	}
+	p.membersByNode[node] = siblings
+	return excess
 }
 
 func (p *pool) listMembers() []*connection {

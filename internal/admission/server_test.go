@@ -43,7 +43,7 @@ func (echoService) CompleteUpload(_ context.Context, request *metadatapb.Complet
 
 type fixture struct {
 	*Server
-	t           *testing.T
+	t           testing.TB
 	address     string
 	authority   pki.KeyPair
 	joinedNodes sync.Map
@@ -57,8 +57,7 @@ func requireNoError(t testing.TB, err error) {
 }
 
 // startServer also verifies at cleanup that every pool is empty.
-func startServer(t *testing.T, adjustLimits func(*Limits)) *fixture {
-	t.Parallel()
+func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 	authority, err := pki.NewAuthority(time.Now())
 	requireNoError(t, err)
 	f := &fixture{t: t, authority: authority}
@@ -80,7 +79,7 @@ func startServer(t *testing.T, adjustLimits func(*Limits)) *fixture {
 	t.Cleanup(func() {
 		requireNoError(t, serving.Wait())
 		for _, checked := range []*pool{f.handshakes, f.publicConnections, f.nodeConnections, f.requestMemory} {
-			if usage, memberCount := checked.usage.Load(), len(checked.listMembers()); usage != 0 || memberCount != 0 {
+			if usage, memberCount := checked.usage.Load(), len(checked.listMembers())+len(checked.membersByNode); usage != 0 || memberCount != 0 {
 				t.Errorf("pool %s has usage %d and %d members after Serve, expected none", checked.name, usage, memberCount)
 			}
 		}
@@ -257,6 +256,10 @@ func TestConnectionFloodKeepsJoinedNodesAndClusterProcesses(t *testing.T) {
 	}
 	f.waitForUsage(f.publicConnections, connectionLimit, connectionLimit)
 	f.waitForUsage(f.nodeConnections, 1, 1)
+	for range 2 * maxConnectionsPerNode {
+		requireNoError(t, f.sendRequest(f.newClient(certificate), &metadatapb.CompleteUploadRequest{}))
+	}
+	f.waitForUsage(f.nodeConnections, maxConnectionsPerNode, maxConnectionsPerNode)
 
 	var silentConnections []net.Conn
 	for range 3 * connectionLimit {
@@ -278,4 +281,23 @@ func TestOversizedHandshakeIsRefused(t *testing.T) {
 	record := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xfd, 0xe8}, make([]byte, 16<<10-4)...)
 	_, _ = stream.Write(bytes.Repeat(record, 3))
 	requireClosed(t, stream)
+}
+
+// BenchmarkRequest includes the client. Only the customer's requests are metered.
+func BenchmarkRequest(b *testing.B) {
+	f := startServer(b, func(*Limits) {})
+	for name, certificate := range map[string]*tls.Certificate{"customer": nil, "gateway": f.issueCertificate(pki.RoleGateway)} {
+		caller := f.newClient(certificate)
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			b.SetParallelism(32)
+			b.RunParallel(func(iterations *testing.PB) {
+				for iterations.Next() {
+					if err := f.sendRequest(caller, &metadatapb.CompleteUploadRequest{Ticket: make([]byte, 2000), ExpectedSize: new(uint64(2000))}); err != nil {
+						b.Error(err)
+					}
+				}
+			})
+		})
+	}
 }
