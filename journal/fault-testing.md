@@ -35,6 +35,11 @@ search for each one.
 
 No run lost data, returned wrong bytes or penalised an honest node.
 
+One violation was an error of the harness (`liveness`, seed 2021). The last fault moved a gateway's clock back by 30
+days. The AWS SDK adopted that offset from the responses and still signed with it after the clock had returned, so
+the gateway rightly refused the final put; with retries enabled the SDK would have corrected itself. The final put
+now uses a new SDK client and must still succeed at the first attempt.
+
 An observation that is not a violation: the cheater that stalls is often the last thing to heal, by 13 to 42 s at
 a `containment.deadline` of 60 s. It is contained at once and holds about 30 debts, close to the limit of 32, while
 its failures stay too few for a verdict. The run now sets the deadline to 30 s.

@@ -104,8 +104,9 @@ type run struct {
 	environment *environment
 	report      *report
 	history     history.Recorder
-	gateways    []store
-	nodes       map[ids.NodeAlias]devcluster.Process
+	// gateways has the endpoint of each gateway.
+	gateways []string
+	nodes    map[ids.NodeAlias]devcluster.Process
 	// isDamaged has the cheaters and the nodes that lose their disk at any time in the run.
 	isDamaged map[ids.NodeAlias]bool
 	shards    []*shardObserver
@@ -204,7 +205,7 @@ func (r *run) indexProcesses() error {
 	for _, process := range processes {
 		r.environment.processes[process.Name], byNodeID[process.NodeID] = process, process
 		if process.Role == devcluster.RoleGateway {
-			r.gateways = append(r.gateways, newS3Store("http://"+process.Address, r.GetCredentials()))
+			r.gateways = append(r.gateways, "http://"+process.Address)
 		}
 	}
 	damagedNames := append(r.schedule.ListTargets(schedule.KindWipe, schedule.KindRollBack), r.schedule.Cheaters...)

@@ -86,7 +86,7 @@ func (r *run) runCustomers(ctx context.Context) {
 	for index := range clientsPerStore {
 		startLoop(r.newGoCustomer(fmt.Sprintf("go-%d", index)).runRandomCall)
 		for gatewayIndex, gateway := range r.gateways {
-			startLoop(customer{run: r, name: fmt.Sprintf("s3-%d-%d", gatewayIndex, index), store: gateway}.runRandomCall)
+			startLoop(customer{run: r, name: fmt.Sprintf("s3-%d-%d", gatewayIndex, index), store: newS3Store(gateway, r.GetCredentials())}.runRandomCall)
 		}
 	}
 	for index := range staleWriterCount {
@@ -170,7 +170,9 @@ func (r *run) checkAvailability(ctx context.Context) {
 	}
 	for _, gateway := range r.gateways {
 		startCall(func() error {
-			return customer{run: r, name: "final-s3", store: gateway}.runPut(ctx, hotKeys.getKey(0), r.allocateSize(smallSize), client.PutOptions{})
+			// A new client, because the SDK signs with the clock offset that it saw last.
+			writer := customer{run: r, name: "final-s3", store: newS3Store(gateway, r.GetCredentials())}
+			return writer.runPut(ctx, hotKeys.getKey(0), r.allocateSize(smallSize), client.PutOptions{})
 		})
 	}
 	_ = calls.Wait() // Failures are violations.
