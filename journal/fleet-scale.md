@@ -45,3 +45,8 @@ worker's profile:
 | 30%, dials (their collection work included) | Besides the first connection to each node: each batch ordered its sources by a new random seed, so successive batches cycled through all 17,000 nodes and evicted each other's connections. | If the fleet is larger than the pool, a worker keeps one seed. It then reads from the same two thirds of the nodes, and different workers from different ones. |
 
 Smaller batches would also have fitted the old limit, but a batch of 1,000 segments already reads only about 3 pieces a call.
+
+The seed by itself was measured on one shared machine, by counting dials: 2,400 nodes, 16,000 segments, and two workers side by side
+with pools of 2,100 connections. With a seed per batch, the worker dialed 4,839 times for 8,309 segments; with a fixed seed, 3,394 times
+for 7,691. Less the 2,100 that fill the pool, that is 330 against 168 dials per 1,000 segments. The rest are for targets, which must stay
+uniform over the fleet.
