@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
 	"github.com/nimbara/nimbara/internal/segment"
 	"github.com/nimbara/nimbara/internal/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -88,6 +89,9 @@ func (client *Client) addLateReceipts(target location, store *transfer.Store, re
 		}
 		_, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.AddReceipts,
 			&metadatapb.AddReceiptsRequest{BucketId: target.bucketID, Key: key, Segment: late})
+		if errors.Is(err, objecterror.ErrSegmentNotFound) {
+			return nil // The object has been overwritten or deleted since the commit.
+		}
 		return err
 	})
 }
