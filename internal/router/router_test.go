@@ -161,3 +161,22 @@ func TestCallWithoutLeaderIsUnavailable(t *testing.T) {
 		t.Errorf("Call returned %v, expected both %v and %v", err, rpcerror.ErrUnavailable, context.DeadlineExceeded)
 	}
 }
+
+// A failed poll wakes its waiters before it clears isPolling, so their next refresh can be skipped.
+func TestGetShardCountRepeatsSkippedRefresh(t *testing.T) {
+	_, router := startFakeCluster(t)
+	setPolling := func(isPolling bool) {
+		router.mutex.Lock()
+		defer router.mutex.Unlock()
+		for _, target := range router.endpoints {
+			target.isPolling = isPolling
+		}
+	}
+	setPolling(true)
+	defer time.AfterFunc(2*refreshInterval, func() { setPolling(false) }).Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if shardCount, err := router.GetShardCount(ctx); err != nil || shardCount != 1 {
+		t.Errorf("GetShardCount returned %d and %v, expected 1", shardCount, err)
+	}
+}

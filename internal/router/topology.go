@@ -66,6 +66,7 @@ func (router *Router) GetShardCount(ctx context.Context) (int, error) {
 		router.requestRefresh()
 		select {
 		case <-updated:
+		case <-time.After(refreshInterval): // runRefreshLoop skips a coordinator whose last poll is still returning.
 		case <-router.ctx.Done():
 			return 0, ErrClosed
 		case <-ctx.Done():
