@@ -103,7 +103,8 @@ func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 		changes      admin.AccountChanges
 		expectedCode string
 	}{
-		{admin.AccountChanges{RequestsPerSecond: new(uint32(1))}, "SlowDown"},
+		{admin.AccountChanges{QuotaBytes: new(int64(len(content)))}, "QuotaExceeded"},
+		{admin.AccountChanges{QuotaBytes: new(int64(0)), RequestsPerSecond: new(uint32(1))}, "SlowDown"},
 		{admin.AccountChanges{Suspended: new(true)}, "AccountProblem"},
 	} {
 		_, err = f.cluster.Admin.UpdateAccount(t.Context(), account, step.changes)
