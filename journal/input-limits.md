@@ -1,0 +1,66 @@
+# Limits on untrusted input
+
+Figures are from one run each of `TestBadInputIsRefused` (1 coordinator, 42 nodes, loopback) on a shared machine with a load
+average near 200. Sizes are meaningful there; times are not.
+
+## The coordinator had one set of limits
+
+Every TLS client got 64 MiB messages, 4,096 streams with 4 MiB windows, no timeout and no connection limit. An access key is
+checked by the handler, which runs after the whole message is buffered and decoded.
+
+| Request without a credential | Before | After |
+|---|---|---|
+| 256 requests of 4 MiB that lack their last byte | Live heap 10 to 1,040 MiB, still held when the run stopped at 25 s | 10 to 282 MiB (290 in a second run); all closed within 17 s |
+| One request of 4 MiB with 2 million empty list elements | Peak resident size 48 to 204 MiB | 58 to 81 MiB, refused |
+
+Options:
+
+1. **A second port.** Rejected without a measurement: every configuration, join token and firewall rule names one port.
+2. **Limits in the tap or an interceptor.** gRPC's message size and stream count belong to a server, and an interceptor sees
+   only complete messages. Reserving the worst case for each request admits 64 requests in 256 MiB.
+3. **Three gRPC servers behind one handshake, with accounting from HTTP/2 frame headers.** Chosen. A request is charged from its
+   HEADERS frame until its last frame is written, which also covers a response that the client does not read.
+   `BenchmarkRequest` (2 KB each way) shows 5 allocations and 2.1 KB more for a metered request. Its times, 183 to 261 µs
+   against 239 to 279 µs unmetered, show only the noise of the machine. Gateways, workers and coordinators are not metered.
+
+Decisions within that design:
+
+- **Evict instead of refusing.** Refusing new work at the limit hands the whole budget to whoever arrived first and stalled.
+  The source that uses most loses connections instead, and the router already retries a lost connection.
+- **No fixed limit per address.** Thousands of nodes can share an address, in a local cluster or behind a NAT. Shares by source
+  matter only once a limit is reached.
+- **A self-signed certificate proves nothing.** Its connection counts as public until the key has joined.
+- **Filters are not charged.** A whole fleet fetches them at once, and eviction would hit honest nodes. The first version relied on
+  the response timeout, but a node that reads one byte a minute never reaches it. 8 connections of 8 streams now bound each node.
+
+Not measured: the limits at 100,000 connections, and the cost of one eviction there, which sorts the pool.
+
+## Bugs
+
+| Bug | Cause | Fix | Test |
+|---|---|---|---|
+| Unbounded coordinator memory | Above | `internal/admission` | `CoordinatorFlood` |
+| A request decodes to about 40 times its size | An empty list element has 2 bytes and becomes a struct; counts were checked after decoding | Count elements on the wire first | `TestMessageLimitsDependOnIdentity` |
+| An oversized message gave an untyped error | gRPC's own refusal has no reason detail | `rpcerror.FromStatus` maps its code | The same |
+| A client without an order could make a node refuse all large puts as busy | Memory was reserved for the declared size before any order was read; 12 messages of 8 MiB fill that budget | Check the first order before reserving; other requests share 16 MiB | `NodeFlood` |
+| 16 unsigned, stalled requests made a gateway answer every XML request with 503 | 4 MiB was reserved for the declared size, and each byte renewed the timeout | Reserve as bytes arrive, exempt 16 KiB, limit the total time | `GatewayFlood` |
+| A Raft log header with its last index below its base index could load | The entry count wrapped around | Refuse it as corrupt | `FuzzLogLoad` |
+| A delayed clear could undo a later lost mark | Both name only holder and generation | Below | `TestDelayedClearDoesNotUndoALaterMark` |
+| A bucket deleted during a backup left charged, unlistable segments | Shards are dumped before the control group | The restore purges buckets that the control group lacks | `TestPurgeDeletedBucketsKeepsOnlyExistingBuckets` |
+
+The three flood tests fail against programs built without these fixes. The tests of roles, accounts, nodes, orders, receipts and
+tickets found no defect.
+
+## Delayed clears
+
+- Raising the generation on a clear stops a repeated clear, but not one that arrives after a second mark, and it makes the
+  marks of owed challenges miss the slot.
+- A time of the last mark needs a row per slot, deleted with every segment, and a shard time from before the proof.
+- Chosen: two spare bits in the record's flags. Once a slot is marked while already lost, or after any clear in the segment, the
+  segment accepts no more clears. The error is on the safe side: a good piece stays lost until a repair replaces it. Under the
+  brake a debt fails repeatedly, so it now marks its slot only once.
+
+## Still open
+
+A node's and a gateway's limits are not divided by source. A customer with valid orders can still stall puts, and a client that
+really sends 64 MiB a minute can still cause `SlowDown` for XML bodies above 16 KiB.
