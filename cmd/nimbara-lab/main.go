@@ -5,6 +5,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/lab/breadth"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench"
 	"github.com/nimbara/nimbara/internal/lab/demo"
 	"github.com/nimbara/nimbara/internal/lab/faults"
@@ -13,12 +14,14 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/load"
 	"github.com/nimbara/nimbara/internal/lab/simulate"
 	"github.com/nimbara/nimbara/internal/lab/storm"
+	"github.com/nimbara/nimbara/internal/lab/tails"
 )
 
 func main() {
 	root := &cobra.Command{Use: "nimbara-lab", Short: "Benchmarks, simulation and fault injection for Nimbara"}
 	root.AddCommand(faultynode.NewCommands()...)
 	root.AddCommand(demo.NewCommand(), load.NewCommand(), storm.NewCommand())
+	root.AddCommand(breadth.NewCommand(), tails.NewCommand())
 	root.AddCommand(simulate.NewCommand())
 	root.AddCommand(fleetbench.NewCommand())
 	root.AddCommand(faults.NewCommand())
