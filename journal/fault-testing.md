@@ -82,3 +82,15 @@ What the misses taught:
 
 Share verification was caught by a single read, because the corrupt node is soon suspended. That detection may not
 recur with every seed.
+
+## Runs
+
+| Seeds | Result |
+| --- | --- |
+| 3-14, 100-119 | No violation, before `no_wrong_refusal` and the direct readers existed. Seeds 3-14 also had no stale writers. |
+| 200, built with `-race`; 300-302 with `--duration 4m` | No violation, with the same checks as 100-119. |
+| 1000 and 20 following seeds | Bug 2 on seed 1000. The batch was stopped for the fix. |
+| 2000-2049, without `cluster_time` | 49 passed; seed 2021 showed the error of the harness. 250,280 operations were linearized and 34,757 acknowledgements checked. |
+| 3000-3049, all checks, 6 at a time | 33 passed, among them 3021-3049. The other 17 have no verdict: the shared machine could not start processes (EAGAIN from fork). |
+
+No batch of 50 has yet passed without exception.
