@@ -49,8 +49,14 @@ func (tree *SegmentTree) AddPiece(geometry Geometry, number ids.PieceNumber, dat
 	if err := validateInput(geometry, number, geometry.GetFullRange(), data, path); err != nil {
 		return err
 	}
+	return tree.AddPieceRoot(number, HashPiece(geometry, number, data), path)
+}
+
+// AddPieceRoot is AddPiece for a caller that has hashed the piece. number must be below
+// ids.TotalPieces, and path must have PathSize bytes.
+func (tree *SegmentTree) AddPieceRoot(number ids.PieceNumber, pieceRoot ids.Hash, path []byte) error {
 	leafNode := firstLeafNode + int(number)
-	hash, node, level := HashPiece(geometry, number, data), leafNode, 0
+	hash, node, level := pieceRoot, leafNode, 0
 	for ; !tree.known[node]; node, level = node/2, level+1 {
 		sibling := getHash(path, level)
 		tree.hashes[node], tree.hashes[node^1] = hash, sibling

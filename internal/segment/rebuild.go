@@ -4,12 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/erasure"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/merkle"
 )
+
+// stripesPerGoroutine is about 16 MiB of a segment. A worker's memory holds only three
+// of the largest segments, which would otherwise use three cores.
+const stripesPerGoroutine = 128
 
 // ErrInconsistentUpload is returned when verified pieces rebuild a piece that
 // does not match the segment root. The uploader committed to pieces that are not
@@ -43,11 +48,74 @@ func (rebuilder *Rebuilder) AddPiece(piece Piece) error {
 	if err := rebuilder.tree.AddPiece(rebuilder.layout.Geometry, piece.Number, piece.Data, piece.Path); err != nil {
 		return err
 	}
+	rebuilder.addInput(piece)
+	return nil
+}
+
+// AddPieces is a faster equivalent of AddPiece for each of pieces. It returns the
+// numbers of the corrupt ones.
+func (rebuilder *Rebuilder) AddPieces(pieces []Piece) (corrupt []ids.PieceNumber) {
+	layout := rebuilder.layout
+	wellFormed := make([]Piece, 0, len(pieces))
+	for _, piece := range pieces {
+		if layout.Validate() == nil && piece.Number < ids.TotalPieces && len(piece.Data) == layout.PieceLength && len(piece.Path) == merkle.PathSize {
+			wellFormed = append(wellFormed, piece)
+		} else {
+			corrupt = append(corrupt, piece.Number)
+		}
+	}
+	for index, pieceRoot := range layout.hashPieces(wellFormed) {
+		if piece := wellFormed[index]; rebuilder.tree.AddPieceRoot(piece.Number, pieceRoot, piece.Path) == nil {
+			rebuilder.addInput(piece)
+		} else {
+			corrupt = append(corrupt, piece.Number)
+		}
+	}
+	return corrupt
+}
+
+// hashPieces returns the piece root of each of pieces, which have the layout's length.
+func (layout Layout) hashPieces(pieces []Piece) []ids.Hash {
+	if len(pieces) == 0 {
+		return nil
+	}
+	pieceRoots := make([]ids.Hash, len(pieces))
+	if layout.GetStripeCount() > 1 {
+		layout.splitWork(len(pieces), func(start, end int) {
+			for index := start; index < end; index++ {
+				pieceRoots[index] = merkle.HashPiece(layout.Geometry, pieces[index].Number, pieces[index].Data)
+			}
+		})
+		return pieceRoots
+	}
+	numbers, shares := make([]ids.PieceNumber, 0, ids.TotalPieces), make([][]byte, 0, ids.TotalPieces)
+	for _, piece := range pieces {
+		numbers, shares = append(numbers, piece.Number), append(shares, piece.Data)
+	}
+	leaves := merkle.AppendStripeLeaves(make([]byte, 0, ids.TotalPieces*merkle.HashSize), 0, numbers, shares)
+	for index, number := range numbers {
+		pieceRoots[index] = merkle.HashLeaves(layout.Geometry, number, takePrefix(&leaves, merkle.HashSize))
+	}
+	return pieceRoots
+}
+
+// splitWork divides the indexes below count among one goroutine for each
+// stripesPerGoroutine of the layout, and waits for them.
+func (layout Layout) splitWork(count int, process func(start, end int)) {
+	partCount := max(layout.GetStripeCount()/stripesPerGoroutine, 1)
+	var parts sync.WaitGroup
+	for part := 1; part < partCount; part++ {
+		parts.Go(func() { process(part*count/partCount, (part+1)*count/partCount) })
+	}
+	process(0, count/partCount)
+	parts.Wait()
+}
+
+func (rebuilder *Rebuilder) addInput(piece Piece) {
 	if rebuilder.inputs[piece.Number] == nil {
 		rebuilder.inputCount++
 	}
 	rebuilder.inputs[piece.Number] = piece.Data
-	return nil
 }
 
 // GetPieceCount returns the number of distinct verified inputs.
@@ -129,16 +197,36 @@ func (rebuilder *Rebuilder) appendTargets(targets, numbers []ids.PieceNumber) []
 // outputs that are not nil. Other targets exist only one share at a time.
 func (rebuilder *Rebuilder) computeTargets(sources *erasure.Sources, targets []ids.PieceNumber, outputs *Ranges, pieceRoots *merkle.PieceRoots) {
 	layout := rebuilder.layout
+	leavesSize := layout.GetLeavesSize()
+	leaves := bufferpool.Get(len(targets) * leavesSize)
+	defer leaves.Release()
+	if stripeCount := layout.GetStripeCount(); stripeCount < 2*stripesPerGoroutine {
+		rebuilder.computeStripes(sources, targets, outputs, leaves.Bytes, 0, stripeCount)
+	} else {
+		// The copies keep the caller's arrays off the heap for small segments.
+		sharedSources, sharedTargets, sharedOutputs := *sources, slices.Clone(targets), *outputs
+		layout.splitWork(stripeCount, func(start, end int) {
+			rebuilder.computeStripes(&sharedSources, sharedTargets, &sharedOutputs, leaves.Bytes, start, end)
+		})
+	}
+	for index, number := range targets {
+		pieceRoots[number] = merkle.HashLeaves(layout.Geometry, number, leaves.Bytes[index*leavesSize:][:leavesSize])
+	}
+}
+
+// computeStripes fills the stripes [start, end) of outputs, and of leaves, which holds
+// the leaf hashes of each target in turn.
+func (rebuilder *Rebuilder) computeStripes(sources *erasure.Sources, targets []ids.PieceNumber, outputs *Ranges, leaves []byte, start, end int) {
+	layout := rebuilder.layout
 	leavesSize, maxShareLength := layout.GetLeavesSize(), min(layout.PieceLength, ShareSize)
-	scratch := bufferpool.Get(len(targets) * (maxShareLength + leavesSize))
+	scratch := bufferpool.Get(len(targets) * maxShareLength)
 	defer scratch.Release()
-	leaves := scratch.Bytes[len(targets)*maxShareLength:]
 	var interpolator erasure.Interpolator
 	interpolator.Reset(sources, targets)
 
 	var inputs erasure.Inputs
 	var shares [ids.TotalPieces][]byte
-	for stripeIndex := range layout.GetStripeCount() {
+	for stripeIndex := start; stripeIndex < end; stripeIndex++ {
 		offset, length := layout.GetByteRange(merkle.StripeRange{First: stripeIndex, Count: 1})
 		for index, number := range sources {
 			inputs[index] = rebuilder.inputs[number][offset:][:length]
@@ -154,8 +242,5 @@ func (rebuilder *Rebuilder) computeTargets(sources *erasure.Sources, targets []i
 		for index := range targets {
 			copy(leaves[index*leavesSize+stripeIndex*merkle.HashSize:], takePrefix(&stripeLeaves, merkle.HashSize))
 		}
-	}
-	for index, number := range targets {
-		pieceRoots[number] = merkle.HashLeaves(layout.Geometry, number, leaves[index*leavesSize:][:leavesSize])
 	}
 }

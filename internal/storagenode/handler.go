@@ -99,13 +99,7 @@ func (h *handler) readRange(reader *piecestore.Reader, item *piecerpc.GetItem, o
 func (h *handler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
 	h.gate.enterRequest(ctx, priority)
 	defer h.gate.leaveRequest(priority)
-	pieces := make([]piecestore.Piece, 0, len(items))
-	for index := range items {
-		var piece piecestore.Piece
-		if piece, results[index] = h.verifyPut(&items[index]); results[index].Status == piecerpc.StatusOK {
-			pieces = append(pieces, piece)
-		}
-	}
+	pieces := h.verifyPuts(items, results)
 	if len(pieces) == 0 {
 		return
 	}
@@ -122,27 +116,52 @@ func (h *handler) Put(ctx context.Context, priority piecerpc.Priority, items []p
 	}
 }
 
-// verifyPut returns the piece to store, and the result that applies once it is durable.
-func (h *handler) verifyPut(item *piecerpc.PutItem) (piece piecestore.Piece, result piecerpc.PutResult) {
+// verifyPuts returns the pieces to store, and sets the results that apply once they are
+// durable. Only the data of an item with a valid order is hashed.
+func (h *handler) verifyPuts(items []piecerpc.PutItem, results []piecerpc.PutResult) []piecestore.Piece {
+	verifications := make([]merkle.Verification, 0, len(items))
+	for index := range items {
+		item := &items[index]
+		if results[index] = h.authorizePut(item); results[index].Status == piecerpc.StatusOK {
+			verifications = append(verifications, merkle.Verification{
+				Root: item.Root, Geometry: merkle.Geometry{PieceLength: len(item.Data), ShareSize: int(item.ShareSize)},
+				Number: item.Order.Piece.Number, Data: item.Data, Path: item.Path,
+			})
+		}
+	}
+	merkle.VerifyPieces(verifications)
+	pieces := make([]piecestore.Piece, 0, len(verifications))
+	for index := range items {
+		if results[index].Status != piecerpc.StatusOK {
+			continue
+		}
+		item, verified := &items[index], &verifications[0]
+		if verifications = verifications[1:]; verified.Err != nil {
+			results[index] = piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
+			continue
+		}
+		metadata := piecestore.Metadata{ID: item.Order.Piece, Root: item.Root, ShareSize: item.ShareSize, CommitDeadline: item.Order.CommitDeadline}
+		pieces = append(pieces, piecestore.Piece{Metadata: metadata, Path: item.Path, LeafHashes: verified.Leaves, Data: item.Data})
+	}
+	return pieces
+}
+
+// authorizePut checks the order of item, and returns the result that applies once its
+// data is verified and durable.
+func (h *handler) authorizePut(item *piecerpc.PutItem) piecerpc.PutResult {
 	key, status := h.checkOrder(&item.Order, order.ActionPut)
 	if status != piecerpc.StatusOK {
-		return piece, piecerpc.PutResult{Status: status}
+		return piecerpc.PutResult{Status: status}
 	}
 	if int64(len(item.Data)) > int64(item.Order.SizeLimit) {
-		return piece, piecerpc.PutResult{Status: piecerpc.StatusTooLarge}
+		return piecerpc.PutResult{Status: piecerpc.StatusTooLarge}
 	}
-	geometry := merkle.Geometry{PieceLength: len(item.Data), ShareSize: int(item.ShareSize)}
-	leafHashes, err := merkle.VerifyPiece(nil, item.Root, geometry, item.Order.Piece.Number, item.Data, item.Path)
-	if err != nil {
-		return piece, piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
-	}
-	result = piecerpc.PutResult{Status: piecerpc.StatusOK, Receipt: order.Receipt{
+	result := piecerpc.PutResult{Status: piecerpc.StatusOK, Receipt: order.Receipt{
 		Node: h.nodeID, Piece: item.Order.Piece, Root: item.Root, Length: uint32(len(item.Data)), ShareSize: item.ShareSize,
 		CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion,
 	}}
 	key.SignReceipt(&result.Receipt)
-	metadata := piecestore.Metadata{ID: item.Order.Piece, Root: item.Root, ShareSize: item.ShareSize, CommitDeadline: item.Order.CommitDeadline}
-	return piecestore.Piece{Metadata: metadata, Path: item.Path, LeafHashes: leafHashes, Data: item.Data}, result
+	return result
 }
 
 // classifyStoreError returns the status for err, and logs an unexpected error.

@@ -21,13 +21,10 @@ func (stage *readStage) computeOutputs(jobs []*job) {
 
 func (stage *readStage) computeJob(rebuilder *segment.Rebuilder, current *job) {
 	rebuilder.Reset(current.record.GetRoot(), current.layout)
-	current.inputs = slices.DeleteFunc(current.inputs, func(input segment.Piece) bool {
-		isCorrupt := rebuilder.AddPiece(input) != nil
-		if isCorrupt {
-			stage.markLost(pieceRef{job: current, number: input.Number})
-		}
-		return isCorrupt
-	})
+	for _, corrupt := range rebuilder.AddPieces(current.inputs) {
+		stage.markLost(pieceRef{job: current, number: corrupt})
+		current.inputs = slices.DeleteFunc(current.inputs, func(input segment.Piece) bool { return input.Number == corrupt })
+	}
 	if len(current.inputs) < current.getRequiredInputCount() {
 		return
 	}
