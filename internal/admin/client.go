@@ -37,9 +37,7 @@ func callControl[Stub, Request, Response any](ctx context.Context, client *Clien
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
 	defer cancel()
-	return router.Call(ctx, client.router, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(newStub(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, client.router, ids.ControlGroup, newStub, method, request)
 }
 
 func (client *Client) executeCommand(ctx context.Context, command *controlpb.OperatorCommand) (*adminpb.ExecuteCommandResponse, error) {

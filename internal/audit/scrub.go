@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/rpcerror"
@@ -30,10 +28,7 @@ func (service *Service) ReportDamagedPieces(ctx context.Context, alias ids.NodeA
 	}
 	ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
 	defer cancel()
-	_, err := router.Call(ctx, service.config.Router, ids.ControlGroup,
-		func(ctx context.Context, connection grpc.ClientConnInterface) (*auditpb.ReportDamageResponse, error) {
-			return auditpb.NewAuditScrubClient(connection).ReportDamage(ctx, request)
-		})
+	_, err := router.CallMethod(ctx, service.config.Router, ids.ControlGroup, auditpb.NewAuditScrubClient, auditpb.AuditScrubClient.ReportDamage, request)
 	return err
 }
 

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/metadata"
 	"github.com/nimbara/nimbara/internal/router"
@@ -74,9 +72,8 @@ func markSlotsLost(ctx context.Context, coordinators *router.Router, segments []
 	for batch := range slices.Chunk(segments, metadata.MaxBatchSegments) {
 		shard := ids.SegmentID(batch[0].SegmentId).Shard()
 		callContext, cancel := context.WithTimeout(ctx, markTimeout)
-		_, err := router.Call(callContext, coordinators, shard.Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (*restorepb.MarkSlotsLostResponse, error) {
-			return restorepb.NewReconciliationClient(connection).MarkSlotsLost(ctx, &restorepb.MarkSlotsLostRequest{Shard: uint32(shard), Segments: batch})
-		})
+		_, err := router.CallMethod(callContext, coordinators, shard.Group(),
+			restorepb.NewReconciliationClient, restorepb.ReconciliationClient.MarkSlotsLost, &restorepb.MarkSlotsLostRequest{Shard: uint32(shard), Segments: batch})
 		cancel()
 		if err != nil {
 			return fmt.Errorf("mark slots of shard %d lost: %w", shard, err)

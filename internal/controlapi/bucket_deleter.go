@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/control/controlerror"
@@ -34,10 +33,8 @@ type SealFunc func(ctx context.Context, shard ids.ShardID, seal *shardpb.SetSeal
 
 func newRoutedSealFunc(coordinators *router.Router) SealFunc {
 	return func(ctx context.Context, shard ids.ShardID, seal *shardpb.SetSeal) error {
-		_, err := router.Call(ctx, coordinators, shard.Group(),
-			func(ctx context.Context, connection grpc.ClientConnInterface) (*shardpb.SetBucketSealResponse, error) {
-				return shardpb.NewShardsClient(connection).SetBucketSeal(ctx, &shardpb.SetBucketSealRequest{Shard: uint32(shard), Seal: seal})
-			})
+		_, err := router.CallMethod(ctx, coordinators, shard.Group(),
+			shardpb.NewShardsClient, shardpb.ShardsClient.SetBucketSeal, &shardpb.SetBucketSealRequest{Shard: uint32(shard), Seal: seal})
 		return err
 	}
 }

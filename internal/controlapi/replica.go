@@ -157,7 +157,5 @@ func (replica *replica) proposeCommand(ctx context.Context, command *controlpb.C
 func callPeer[Request, Response any](ctx context.Context, coordinators *router.Router,
 	method func(controlpb.ControlPeerClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (Response, error) {
-	return router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(controlpb.NewControlPeerClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, coordinators, ids.ControlGroup, controlpb.NewControlPeerClient, method, request)
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/nimbara/nimbara/internal/control/dialback"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
@@ -17,10 +15,7 @@ import (
 func (watcher *Watcher) RunProbes(ctx context.Context) error {
 	report := &controlpb.ExchangeProbeRequest{}
 	repeatCall(ctx, watcher.logger, "exchange probe results", func(callContext context.Context) error {
-		round, err := router.Call(callContext, watcher.router, ids.ControlGroup,
-			func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.ExchangeProbeResponse, error) {
-				return controlpb.NewProbesClient(connection).ExchangeProbe(ctx, report)
-			})
+		round, err := router.CallMethod(callContext, watcher.router, ids.ControlGroup, controlpb.NewProbesClient, controlpb.ProbesClient.ExchangeProbe, report)
 		if err != nil || round.RoundId == 0 {
 			return err
 		}

@@ -32,9 +32,8 @@ type BuildFunc func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error)
 // NewRoutedBuildFunc returns the BuildFunc that reaches shard leaders through peers.
 func NewRoutedBuildFunc(peers *router.Router) BuildFunc {
 	return func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error) {
-		return router.Call(ctx, peers, shard.Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (*gcpb.Pass, error) {
-			return gcpb.NewFilterBuilderClient(connection).BuildFilters(ctx, &gcpb.BuildFiltersRequest{Shard: uint32(shard)})
-		})
+		return router.CallMethod(ctx, peers, shard.Group(),
+			gcpb.NewFilterBuilderClient, gcpb.FilterBuilderClient.BuildFilters, &gcpb.BuildFiltersRequest{Shard: uint32(shard)})
 	}
 }
 

@@ -40,6 +40,17 @@ func Call[R any](ctx context.Context, router *Router, group ids.GroupID,
 	})
 }
 
+// CallMethod is Call for one unary method, such as gcpb.GarbageAdminClient.GetStatus,
+// of the stub that newStub creates.
+func CallMethod[Stub, Request, Response any](ctx context.Context, router *Router, group ids.GroupID,
+	newStub func(grpc.ClientConnInterface) Stub,
+	method func(Stub, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	return Call(ctx, router, group, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+		return method(newStub(connection), ctx, request)
+	})
+}
+
 // CallAny is Call for a request that every current coordinator can answer.
 func CallAny[R any](ctx context.Context, router *Router,
 	call func(ctx context.Context, connection grpc.ClientConnInterface) (R, error),

@@ -32,9 +32,7 @@ func CallInspection[Request, Response any](ctx context.Context, coordinators *ro
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
-	return router.Call(ctx, coordinators, group, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(shardpb.NewInspectionClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, coordinators, group, shardpb.NewInspectionClient, method, request)
 }
 
 // ParseRecords converts the records of an Inspection response.

@@ -86,9 +86,7 @@ func callLeader[Request, Response any](ctx context.Context, coordinators *router
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(auditpb.NewAuditWorkClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, coordinators, ids.ControlGroup, auditpb.NewAuditWorkClient, method, request)
 }
 
 // ExecuteRound audits the tasks of lease concurrently and returns their report.

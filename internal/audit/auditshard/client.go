@@ -20,10 +20,7 @@ type Client struct {
 func callShard[Request interface{ GetShard() uint32 }, Response any](ctx context.Context, client Client, request Request,
 	method func(auditpb.AuditShardClient, context.Context, Request, ...grpc.CallOption) (Response, error),
 ) (Response, error) {
-	return router.Call(ctx, client.Router, ids.ShardID(request.GetShard()).Group(),
-		func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-			return method(auditpb.NewAuditShardClient(connection), ctx, request)
-		})
+	return router.CallMethod(ctx, client.Router, ids.ShardID(request.GetShard()).Group(), auditpb.NewAuditShardClient, method, request)
 }
 
 // DrawStripes calls Server.DrawStripes.

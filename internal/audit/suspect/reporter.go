@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -80,9 +78,6 @@ func (reporter *Reporter) sendPending(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	_, err := router.Call(ctx, reporter.router, ids.ControlGroup,
-		func(ctx context.Context, connection grpc.ClientConnInterface) (*auditpb.ReportSuspectsResponse, error) {
-			return auditpb.NewAuditSuspectsClient(connection).ReportSuspects(ctx, request)
-		})
+	_, err := router.CallMethod(ctx, reporter.router, ids.ControlGroup, auditpb.NewAuditSuspectsClient, auditpb.AuditSuspectsClient.ReportSuspects, request)
 	return err
 }

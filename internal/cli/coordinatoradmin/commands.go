@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/cli/admincmd"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -38,9 +37,7 @@ func bindConfirmation(command *cobra.Command, action func(context.Context, admin
 }
 
 func changeMembership(ctx context.Context, coordinators *router.Router, request *pb.ChangeMembershipRequest) (string, error) {
-	_, err := router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*pb.ChangeMembershipResponse, error) {
-		return pb.NewCoordinatorAdminClient(connection).ChangeMembership(ctx, request)
-	})
+	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup, pb.NewCoordinatorAdminClient, pb.CoordinatorAdminClient.ChangeMembership, request)
 	return `The change is committed. Replicas move in the background; "nimbara admin coordinator wait" returns when they have.`, err
 }
 

@@ -68,9 +68,7 @@ func runCycle(ctx context.Context, invocation admincmd.Invocation) (Status, erro
 func callLeader[Request any](ctx context.Context, coordinators *router.Router, request Request,
 	method func(gcpb.GarbageAdminClient, context.Context, Request, ...grpc.CallOption) (*gcpb.Status, error),
 ) (Status, error) {
-	response, err := router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*gcpb.Status, error) {
-		return method(gcpb.NewGarbageAdminClient(connection), ctx, request)
-	})
+	response, err := router.CallMethod(ctx, coordinators, ids.ControlGroup, gcpb.NewGarbageAdminClient, method, request)
 	if err != nil {
 		return Status{}, err
 	}

@@ -113,7 +113,5 @@ func newStatementCommand(name, description string, kind ledgerpb.PartyKind, colu
 func callLeader[Request, Response any](ctx context.Context, coordinators *router.Router, request Request,
 	method func(ledgerpb.LedgerClient, context.Context, Request, ...grpc.CallOption) (Response, error),
 ) (Response, error) {
-	return router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(ledgerpb.NewLedgerClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, coordinators, ids.ControlGroup, ledgerpb.NewLedgerClient, method, request)
 }

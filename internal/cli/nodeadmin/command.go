@@ -66,9 +66,7 @@ func GetReport(ctx context.Context, coordinators *router.Router, node string) (R
 func callLeader[Request any](ctx context.Context, coordinators *router.Router, request Request,
 	method func(auditpb.AuditAdminClient, context.Context, Request, ...grpc.CallOption) (*auditpb.NodeAudit, error),
 ) (Report, error) {
-	node, err := router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*auditpb.NodeAudit, error) {
-		return method(auditpb.NewAuditAdminClient(connection), ctx, request)
-	})
+	node, err := router.CallMethod(ctx, coordinators, ids.ControlGroup, auditpb.NewAuditAdminClient, method, request)
 	if err != nil {
 		return Report{}, err
 	}
