@@ -14,6 +14,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/settings"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
@@ -66,10 +67,8 @@ func (service *Service) Run(ctx context.Context) error {
 				service.config.Logger.Warn("accounting interval was not recorded; the next one will cover it", "error", err)
 				delay = failureDelay
 			}
-			select {
-			case <-leaderContext.Done():
+			if poll.SleepFor(leaderContext, delay) != nil {
 				return
-			case <-time.After(delay):
 			}
 		}
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/peerauth"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 )
 
@@ -194,19 +195,12 @@ func (server *Server) admitRequest(ctx context.Context, request *tap.Info) (cont
 
 // enforceTimeouts closes the connections with a stalled request until ctx ends.
 func (server *Server) enforceTimeouts(ctx context.Context) {
-	ticker := time.NewTicker(server.config.Limits.ReceiveTimeout / timeoutChecksPerPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	poll.RunAtEachTick(ctx, server.config.Limits.ReceiveTimeout/timeoutChecksPerPeriod, func() {
 		now := time.Since(clockOrigin)
 		for _, member := range server.requestMemory.listMembers() {
 			if timeoutName := member.findExceededTimeout(&server.config.Limits, now); timeoutName != "" {
 				member.closeAtLimit(timeoutName)
 			}
 		}
-	}
+	})
 }

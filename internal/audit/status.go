@@ -10,6 +10,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/audit/schedule"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -75,14 +76,7 @@ func (service *Service) monitorStatus(ctx context.Context, current *term) {
 	previous := &auditpb.AuditStatus{}
 	defer publishStatus(previous)
 	defer silentRegionCount.Set(0)
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	poll.RunAtEachTick(ctx, monitorInterval, func() {
 		status := service.computeStatus(current)
 		publishStatus(status)
 		view, _ := service.config.Control.GetView()
@@ -91,7 +85,7 @@ func (service *Service) monitorStatus(ctx context.Context, current *term) {
 			service.config.Logger.Warn("audit alerts changed", "alerts", status.Alerts)
 		}
 		previous = status
-	}
+	})
 }
 
 func publishStatus(status *auditpb.AuditStatus) {

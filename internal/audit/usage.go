@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/audit/sample"
 	"github.com/nimbara/nimbara/internal/audit/schedule"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -34,21 +35,14 @@ func (table *usageTable) getPieceCount(alias ids.NodeAlias) int64 {
 
 // refreshUsage keeps the term's usage table current until ctx ends.
 func (service *Service) refreshUsage(ctx context.Context, current *term) {
-	ticker := time.NewTicker(minUsageInterval)
-	defer ticker.Stop()
 	var fetchedAt time.Time
-	for {
+	poll.RunNowAndAtEachTick(ctx, minUsageInterval, func() {
 		// The interval is evaluated on every tick, so a changed setting applies at once.
 		policy, _ := service.getPolicy()
 		if time.Since(fetchedAt) >= min(policy.CoverageInterval/2, maxUsageInterval) && service.fetchUsage(ctx, current) {
 			fetchedAt = time.Now()
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
+	})
 }
 
 // fetchUsage reports whether every shard answered. A shard that did not keeps its

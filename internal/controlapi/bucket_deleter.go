@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/control/controlerror"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -116,7 +117,7 @@ func (deleter *bucketDeleter) setSeals(ctx context.Context, bucket *controlpb.Bu
 
 // resumeDeletions completes the deletions whose request or leader has ended.
 func (deleter *bucketDeleter) resumeDeletions(ctx context.Context) {
-	runPeriodically(ctx, resumeInterval, func() {
+	poll.RunNowAndAtEachTick(ctx, resumeInterval, func() {
 		var resumes errgroup.Group
 		resumes.SetLimit(maxConcurrentResumes)
 		for _, bucket := range deleter.replica.state.ListBucketsInDeletion() {

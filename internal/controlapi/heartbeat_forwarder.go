@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/control/liveness"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -67,7 +68,7 @@ func (forwarder *heartbeatForwarder) isDuplicate(alias ids.NodeAlias, instance u
 }
 
 func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
-	runPeriodically(ctx, forwardInterval, func() {
+	poll.RunNowAndAtEachTick(ctx, forwardInterval, func() {
 		forwarder.mutex.Lock()
 		batch, wasFailing := forwarder.pending, forwarder.isFailing
 		forwarder.pending = &controlpb.ForwardHeartbeatsRequest{}

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/control/liveness"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -100,7 +101,7 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 	outages := liveness.NewOutageMonitor(group.GetTime())
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 
-	runPeriodically(ctx, evaluationInterval, func() {
+	poll.RunNowAndAtEachTick(ctx, evaluationInterval, func() {
 		view, _ := state.GetView()
 		var update *controlpb.UpdateLiveness
 		var sample []uint32

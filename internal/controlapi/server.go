@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/control/dialback"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/adminpb"
@@ -126,21 +127,8 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })
 	loops.Go(func() {
 		// Without requests nothing else would record that the replica is current.
-		runPeriodically(ctx, time.Second, func() { _ = server.replica.checkFresh() })
+		poll.RunNowAndAtEachTick(ctx, time.Second, func() { _ = server.replica.checkFresh() })
 	})
 	loops.Wait()
 	return nil
-}
-
-// runPeriodically calls task at once and then at each interval, until ctx is canceled.
-func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		task()
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
-	}
 }

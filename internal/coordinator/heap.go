@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 // Without cgo, every block that Pebble reads is a heap allocation, and each collection
@@ -30,19 +32,14 @@ func paceCollector(ctx context.Context) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	ticker := time.NewTicker(pacingInterval)
-	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for applied := minGCPercent; ; {
+	applied := minGCPercent
+	poll.RunNowAndAtEachTick(ctx, pacingInterval, func() {
 		metrics.Read(samples)
 		if percent := getGCPercent(samples[0].Value.Uint64()); percent != applied {
 			debug.SetGCPercent(percent)
 			applied = percent
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
-		}
-	}
+	})
+	return nil
 }

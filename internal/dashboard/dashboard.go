@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -67,10 +68,8 @@ func (dashboard *Dashboard) Run(ctx context.Context) {
 	for {
 		overview, err := dashboard.config.GetOverview(ctx)
 		dashboard.recordPoll(overview, err, time.Now())
-		select {
-		case <-ctx.Done():
+		if poll.SleepFor(ctx, pollInterval) != nil {
 			return
-		case <-time.After(pollInterval):
 		}
 	}
 }

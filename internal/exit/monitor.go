@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/control/controlerror"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/repair/ranking"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -59,18 +60,11 @@ func NewMonitor(config Config) *Monitor {
 func (monitor *Monitor) Run(ctx context.Context) error {
 	group := monitor.config.Groups.GetGroup(ids.ControlGroup)
 	group.RunWhileLeader(ctx, func(leaderContext context.Context) {
-		ticker := time.NewTicker(checkInterval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ticker.C:
-			case <-leaderContext.Done():
-				return
-			}
+		poll.RunAtEachTick(leaderContext, checkInterval, func() {
 			if err := monitor.completeExits(leaderContext, group); err != nil && leaderContext.Err() == nil {
 				monitor.config.Logger.Warn("cannot check exits", "error", err)
 			}
-		}
+		})
 	})
 	return nil
 }

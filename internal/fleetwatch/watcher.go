@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/settings"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -109,10 +110,7 @@ func repeatCall(ctx context.Context, logger *slog.Logger, operation string, call
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("call to the coordinators failed", "operation", operation, "error", err)
-			select {
-			case <-time.After(retryInterval):
-			case <-ctx.Done():
-			}
+			_ = poll.SleepFor(ctx, retryInterval)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/rpcerror"
@@ -90,10 +91,10 @@ func (service *Service) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() {
 		service.getControlGroup().RunWhileLeader(ctx, func(leaderContext context.Context) {
-			runAtEachTick(leaderContext, func() { service.runCycleIfDue(leaderContext) })
+			poll.RunAtEachTick(leaderContext, scheduleCheckInterval, func() { service.runCycleIfDue(leaderContext) })
 		})
 	})
-	runAtEachTick(ctx, service.dropReplacedSpools)
+	poll.RunAtEachTick(ctx, scheduleCheckInterval, service.dropReplacedSpools)
 	loops.Wait()
 	for shard := range service.spools {
 		service.spools[shard].Swap(nil).closeFile()
@@ -103,17 +104,4 @@ func (service *Service) Run(ctx context.Context) error {
 
 func (service *Service) getControlGroup() replication.Group {
 	return service.config.Groups.GetGroup(ids.ControlGroup)
-}
-
-func runAtEachTick(ctx context.Context, task func()) {
-	ticker := time.NewTicker(scheduleCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			task()
-		}
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -109,13 +110,13 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 	for {
 		view, changed := maintainer.fleet.GetView()
 		if err := maintainer.SyncFleet(ctx, shard, view.Nodes.GetEpoch()); err != nil {
-			if !sleepFor(ctx, sweepInterval) {
+			if poll.SleepFor(ctx, sweepInterval) != nil {
 				return
 			}
 			maintainer.logger.Warn("failed to send fleet changes to a shard", "shard", shard, "error", err)
 			continue
 		}
-		if !sleepFor(ctx, fleetDeltaInterval) {
+		if poll.SleepFor(ctx, fleetDeltaInterval) != nil {
 			return
 		}
 		select {
@@ -127,7 +128,7 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 }
 
 func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID) {
-	for sleepFor(ctx, sweepInterval) {
+	for poll.SleepFor(ctx, sweepInterval) == nil {
 		if err := SweepTimers(ctx, maintainer.groups.GetGroup(shard.Group())); err != nil && ctx.Err() == nil {
 			maintainer.logger.Warn("failed to sweep a shard", "shard", shard, "error", err)
 		}
@@ -148,14 +149,4 @@ func SweepTimers(ctx context.Context, group replication.Group) error {
 		hasMore = result.GetHasMore()
 	}
 	return err
-}
-
-// sleepFor returns false if ctx ends before duration has elapsed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -1,4 +1,5 @@
-// Package poll waits for conditions that offer no notification.
+// Package poll holds the timed loops that end with a context: sleeping, periodic
+// tasks, and waiting for a condition that offers no notification.
 package poll
 
 import (

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleetwatch"
 	"github.com/nimbara/nimbara/internal/monitoring"
 	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/repair/rebuild"
 )
 
@@ -70,12 +71,8 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 // runMemoryLimit raises the runtime's limit with the connections of pool. Under a fixed
 // limit, 15,000 connections leave no headroom and the collector runs continuously.
 func runMemoryLimit(ctx context.Context, pool *piecerpc.Pool) error {
-	for ticks := time.Tick(memoryLimitInterval); ; {
+	poll.RunNowAndAtEachTick(ctx, memoryLimitInterval, func() {
 		debug.SetMemoryLimit(runtimeMemoryLimit + int64(pool.GetConnectionCount())*connectionMemory)
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return nil
-		}
-	}
+	})
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -51,18 +52,12 @@ func (reporter *Reporter) ReportPiece(alias ids.NodeAlias, piece ids.PieceID) {
 
 // Run sends reports until ctx ends.
 func (reporter *Reporter) Run(ctx context.Context) error {
-	ticker := time.NewTicker(flushInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			if err := reporter.sendPending(ctx); err != nil && ctx.Err() == nil {
-				reporter.logger.Warn("reports of suspect pieces were dropped", "error", err)
-			}
+	poll.RunAtEachTick(ctx, flushInterval, func() {
+		if err := reporter.sendPending(ctx); err != nil && ctx.Err() == nil {
+			reporter.logger.Warn("reports of suspect pieces were dropped", "error", err)
 		}
-	}
+	})
+	return nil
 }
 
 func (reporter *Reporter) sendPending(ctx context.Context) error {

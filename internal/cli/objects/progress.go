@@ -15,6 +15,7 @@ import (
 	"github.com/mattn/go-isatty"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -129,20 +130,13 @@ func (progress *progress) stop() {
 }
 
 func (progress *progress) runRenderLoop() {
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-progress.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	poll.RunAtEachTick(progress.ctx, progressInterval, func() {
 		if progress.byteCount.Load() > 0 {
 			progress.mutex.Lock()
 			fmt.Fprint(progress.output, eraseLine, progress.formatStatus())
 			progress.mutex.Unlock()
 		}
-	}
+	})
 }
 
 func (progress *progress) formatStatus() string {

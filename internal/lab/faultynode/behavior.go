@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 // Behavior is a way in which a node misbehaves. All behaviors send heartbeats.
@@ -54,10 +55,7 @@ func (h *faultyHandler) admitRequest(ctx context.Context) bool {
 	case BehaviorStall:
 		<-ctx.Done()
 	case BehaviorSlow:
-		select {
-		case <-time.After(h.delay):
-		case <-ctx.Done():
-		}
+		_ = poll.SleepFor(ctx, h.delay)
 	case BehaviorCorrupt, BehaviorStallMissing:
 	}
 	return ctx.Err() == nil

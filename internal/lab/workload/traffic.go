@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -55,9 +56,7 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 	traffic.requests.Go(func() {
 		for nextArrival := time.Now(); ; {
 			nextArrival = nextArrival.Add(time.Duration(random.ExpFloat64() / totalRate * float64(time.Second)))
-			select {
-			case <-time.After(time.Until(nextArrival)):
-			case <-arrivalContext.Done():
+			if poll.SleepFor(arrivalContext, time.Until(nextArrival)) != nil {
 				return
 			}
 			scheduledAt, store, index := nextArrival, stores[random.IntN(len(stores))], drawKey()
