@@ -6,11 +6,11 @@ import (
 )
 
 const (
-	// minBackloggedCalls is the number of unanswered calls from which a connection's
-	// writes are deferred. Below it, a request is written on its caller's goroutine.
-	minBackloggedCalls = 3
+	// minBackloggedCalls counts unanswered calls, the new one included. From it on,
+	// the write is deferred. Otherwise the request is written on the caller's goroutine.
+	minBackloggedCalls = 2
 	// connectionsPerFlusher bounds the writes that precede a deferred one.
-	connectionsPerFlusher = 64
+	connectionsPerFlusher = 128
 )
 
 // flushQueue writes the requests of backlogged connections in turn. Requests that join
