@@ -20,6 +20,13 @@ const (
 	maxClass            = 12
 )
 
+// A put is slow if it takes slowPutFactor times the latency of its upload's quorum,
+// which is twice the end of the grace period, and more than a scheduling delay.
+const (
+	slowPutFactor     = 4
+	minSlowPutLatency = 50 * time.Millisecond
+)
+
 // latencyEstimate predicts how fast a node answers. Concurrent updates may
 // overwrite each other, which loses only an observation.
 type latencyEstimate struct {
@@ -28,6 +35,8 @@ type latencyEstimate struct {
 	normalAt atomic.Int64
 	// isUnresponsive is set by a put without an answer, and cleared by any answer.
 	isUnresponsive atomic.Bool
+	// isSlowToStore is set while the last answered put was far behind its upload's quorum.
+	isSlowToStore atomic.Bool
 }
 
 func (estimate *latencyEstimate) getClass(now time.Duration) int {
@@ -69,6 +78,20 @@ func (estimate *latencyEstimate) recordPut(now time.Duration, isAnswered bool) {
 	} else if wasUnresponsive {
 		estimate.setClass(now, 0)
 	}
+}
+
+// recordPutLatency compares the latency of an answered put with the time that the same
+// upload took to its quorum, which is 0 if the quorum has not been reached.
+func (estimate *latencyEstimate) recordPutLatency(latency, quorumLatency time.Duration) {
+	isSlow := quorumLatency > 0 && latency > max(slowPutFactor*quorumLatency, minSlowPutLatency)
+	if estimate.isSlowToStore.Load() != isSlow {
+		estimate.isSlowToStore.Store(isSlow)
+	}
+}
+
+// isExpectedInGrace reports whether an upload should wait for this node's receipt.
+func (estimate *latencyEstimate) isExpectedInGrace() bool {
+	return !estimate.isUnresponsive.Load() && !estimate.isSlowToStore.Load()
 }
 
 // The hedge factor is in thousandths. Its steps balance when one fetch in 20

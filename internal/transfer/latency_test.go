@@ -57,3 +57,22 @@ func TestHedgeFactorStaysWithinBounds(t *testing.T) {
 		}
 	}
 }
+
+func TestGraceExcludesANodeOnlyAfterItsSlowPut(t *testing.T) {
+	var estimate latencyEstimate
+	for _, step := range []struct {
+		latency, quorumLatency time.Duration
+		expected               bool
+	}{
+		{time.Second, 0, true},
+		{500 * time.Millisecond, 10 * time.Millisecond, false},
+		{500 * time.Millisecond, 200 * time.Millisecond, true},
+		{minSlowPutLatency, time.Millisecond, true},
+	} {
+		estimate.recordPutLatency(step.latency, step.quorumLatency)
+		if actual := estimate.isExpectedInGrace(); actual != step.expected {
+			t.Errorf("isExpectedInGrace after %+v returned %t", step, actual)
+		}
+		requireClass(t, &estimate, 0, 0)
+	}
+}

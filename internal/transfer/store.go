@@ -77,6 +77,8 @@ type Store struct {
 	id        ids.SegmentID
 	encoded   *segment.Encoded
 	startedAt time.Time
+	// quorumLatency is 0 until the quorum is reached.
+	quorumLatency time.Duration
 	// sendDeadline leaves a quarter of the ticket's lifetime for the commit.
 	sendDeadline time.Time
 
@@ -136,6 +138,7 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	store.startedAt = time.Now()
 	store.startWrites(assignments)
 	if store.waitForQuorum(ctx) {
+		store.quorumLatency = time.Since(store.startedAt)
 		store.waitForGrace(ctx)
 	}
 	if err := ctx.Err(); err != nil {
@@ -188,9 +191,10 @@ func (store *Store) waitForQuorum(ctx context.Context) bool {
 	return true
 }
 
-// waitForGrace does not wait for nodes that left an earlier put unanswered.
+// waitForGrace does not wait for nodes that left an earlier put unanswered or
+// answered it slowly. Their receipts are added after the commit.
 func (store *Store) waitForGrace(ctx context.Context) {
-	timer := time.NewTimer(min(max(time.Since(store.startedAt), minGrace), maxGrace, time.Until(store.sendDeadline)))
+	timer := time.NewTimer(min(max(store.quorumLatency, minGrace), maxGrace, time.Until(store.sendDeadline)))
 	defer timer.Stop()
 	defer store.drainResults()
 	for store.hasResponsivePendingWrite() {
@@ -264,6 +268,7 @@ func (store *Store) handleResult(write *pieceWrite) {
 	store.pendingCounts[number]--
 	if !errors.Is(write.call.Err, piecerpc.ErrLocal) {
 		write.target.latency.recordPut(store.engine.getMonotonicTime(), write.call.Err == nil)
+		write.target.latency.recordPutLatency(time.Since(store.startedAt), store.quorumLatency)
 	}
 	if err := write.checkReceipt(); err != nil {
 		write.state, store.lastFailure = writeFailed, err

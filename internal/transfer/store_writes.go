@@ -77,7 +77,7 @@ func (store *Store) countPendingPieces() int {
 
 func (store *Store) hasResponsivePendingWrite() bool {
 	return slices.ContainsFunc(store.writes, func(write *pieceWrite) bool {
-		return write.state == writePending && !store.isConfirmed[write.target.order.Piece.Number] && !write.target.latency.isUnresponsive.Load()
+		return write.state == writePending && !store.isConfirmed[write.target.order.Piece.Number] && write.target.latency.isExpectedInGrace()
 	})
 }
 
