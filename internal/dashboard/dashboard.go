@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/poll"
 )
 
@@ -26,7 +25,7 @@ const (
 type Config struct {
 	GetOverview func(context.Context) (admin.Overview, error)
 	// GetNodeReport takes a node ID or a prefix of one.
-	GetNodeReport func(ctx context.Context, node string) (nodeadmin.Report, error)
+	GetNodeReport func(ctx context.Context, node string) (admin.NodeAudit, error)
 	// Password is required of every request, with HTTP Basic authentication.
 	Password string
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/control/controlerror"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -58,13 +57,13 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 }
 
 func newEmptyDashboard(t testing.TB) *Dashboard {
-	dashboard, err := New(Config{Password: testPassword, GetNodeReport: func(_ context.Context, node string) (nodeadmin.Report, error) {
+	dashboard, err := New(Config{Password: testPassword, GetNodeReport: func(_ context.Context, node string) (admin.NodeAudit, error) {
 		if node != "000000" {
-			return nodeadmin.Report{}, fmt.Errorf("node %s: %w", node, controlerror.ErrNotFound)
+			return admin.NodeAudit{}, fmt.Errorf("node %s: %w", node, controlerror.ErrNotFound)
 		}
-		return nodeadmin.Report{
-			State: fleet.StateSuspended, Address: markupText, Region: markupText, Verdict: &nodeadmin.Verdict{Reason: markupText},
-			Failures: []nodeadmin.Failure{{Cause: "wrong share"}}, Owed: []nodeadmin.Debt{{OnlineSeconds: 700, Overdue: true}},
+		return admin.NodeAudit{
+			State: fleet.StateSuspended, Address: markupText, Region: markupText, Verdict: &admin.AuditVerdict{Reason: markupText},
+			Failures: []admin.AuditFailure{{Cause: "wrong share"}}, Owed: []admin.AuditDebt{{OnlineSeconds: 700, Overdue: true}},
 		}, nil
 	}})
 	if err != nil {

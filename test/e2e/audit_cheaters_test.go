@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -62,7 +61,7 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	for index, cheater := range cheaters {
 		report := cluster.waitForState(index, fleet.StateDisqualified)
 		t.Logf("the node that %s was disqualified within %s: %s", cheater.name, time.Since(startTime).Round(time.Second), report.Verdict.Reason)
-		if !slices.ContainsFunc(report.Failures, func(failure nodeadmin.Failure) bool { return slices.Contains(cheater.expectedCauses, failure.Cause) }) {
+		if !slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool { return slices.Contains(cheater.expectedCauses, failure.Cause) }) {
 			t.Errorf("the node that %s has failures %+v, expected a cause in %v", cheater.name, report.Failures, cheater.expectedCauses)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/fleet"
@@ -81,10 +80,10 @@ func (cluster *auditCluster) listNames(firstIndex, endIndex int) (names []string
 	return names
 }
 
-func (cluster *auditCluster) waitForNode(index int, description string, matches func(nodeadmin.Report) bool) (report nodeadmin.Report) {
+func (cluster *auditCluster) waitForNode(index int, description string, matches func(admin.NodeAudit) bool) (report admin.NodeAudit) {
 	cluster.t.Helper()
 	devtest.WaitUntil(cluster.t, func(ctx context.Context) (err error) {
-		if report, err = nodeadmin.GetReport(ctx, cluster.Router, cluster.nodes[index].NodeID); err == nil && !matches(report) {
+		if report, err = cluster.Admin.GetNodeAudit(ctx, cluster.nodes[index].NodeID); err == nil && !matches(report) {
 			err = fmt.Errorf("%s: expected %s, got %+v", cluster.nodes[index].Name, description, report)
 		}
 		return err
@@ -92,9 +91,9 @@ func (cluster *auditCluster) waitForNode(index int, description string, matches 
 	return report
 }
 
-func (cluster *auditCluster) waitForState(index int, state fleet.State) nodeadmin.Report {
+func (cluster *auditCluster) waitForState(index int, state fleet.State) admin.NodeAudit {
 	cluster.t.Helper()
-	return cluster.waitForNode(index, string(state), func(report nodeadmin.Report) bool { return report.State == state })
+	return cluster.waitForNode(index, string(state), func(report admin.NodeAudit) bool { return report.State == state })
 }
 
 // waitForAllNodes waits until every node matches, except those at cheaterIndexes.
@@ -131,7 +130,7 @@ func (cluster *auditCluster) requireNoPenalty(cheaterIndexes ...int) []admin.Nod
 	})
 }
 
-func (cluster *auditCluster) runNodeCommand(action string, index int) (report nodeadmin.Report) {
+func (cluster *auditCluster) runNodeCommand(action string, index int) (report admin.NodeAudit) {
 	cluster.t.Helper()
 	output := cluster.Run(cluster.t, "nimbara", "admin", "node", action, cluster.nodes[index].NodeID[:12], "--json")
 	devtest.Check(cluster.t, json.Unmarshal(output, &report))

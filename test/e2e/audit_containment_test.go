@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/fleet"
@@ -22,17 +21,17 @@ func TestAuditDebtsSurviveFailover(t *testing.T) {
 	cluster := startAuditCluster(t, map[string]string{"containment.deadline": "1h", "containment.overdue": "5s"})
 	cluster.restartNode(hungIndex, "stall")
 	cluster.restartNode(wipedIndex, "stall-missing", "--drop", "1")
-	owed := cluster.waitForNode(wipedIndex, "a debt", func(report nodeadmin.Report) bool { return len(report.Owed) > 0 }).Owed[0]
+	owed := cluster.waitForNode(wipedIndex, "a debt", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 }).Owed[0]
 	devtest.Check(t, cluster.Kill(cluster.nodes[wipedIndex].Name))
 	status := cluster.WaitForStatus(t, "an offline node", func(status admin.Status) bool { return status.Nodes[fleet.StateOffline] > 0 })
 	leader := status.Coordinators[slices.IndexFunc(status.Coordinators, func(coordinator router.Coordinator) bool { return coordinator.LeadsControl })]
 	devtest.Check(t, cluster.Kill(leader.Name))
 
-	hung := cluster.waitForNode(hungIndex, "an overdue debt", func(report nodeadmin.Report) bool { return report.State == fleet.StateContained && !report.Paid })
+	hung := cluster.waitForNode(hungIndex, "an overdue debt", func(report admin.NodeAudit) bool { return report.State == fleet.StateContained && !report.Paid })
 	devtest.Check(t, cluster.putObject(t.Context(), auditObjectCount))
 	cluster.restartNode(wipedIndex, "")
-	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report nodeadmin.Report) bool {
-		return slices.ContainsFunc(report.Failures, func(failure nodeadmin.Failure) bool {
+	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report admin.NodeAudit) bool {
+		return slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool {
 			return failure.SegmentID == owed.SegmentID && failure.StripeIndex == owed.StripeIndex && failure.Cause == "not_found"
 		})
 	})
@@ -83,7 +82,7 @@ func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
 	devtest.Check(t, errors.Join(err, cluster.Start(services...)))
 	const batchSize = 33
 	for firstIndex := 0; firstIndex < auditNodeCount; firstIndex += batchSize {
-		cluster.waitForNode(auditNodeCount-1, "a new debt", func(report nodeadmin.Report) bool { return len(report.Owed) > firstIndex/batchSize })
+		cluster.waitForNode(auditNodeCount-1, "a new debt", func(report admin.NodeAudit) bool { return len(report.Owed) > firstIndex/batchSize })
 		devtest.Check(t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...))
 	}
 	if count := countPieces(); count != expectedCount {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/piecerpc"
@@ -159,7 +158,7 @@ func TestCollectionBetweenSamplingAndVerdictCostsNoReputation(t *testing.T) {
 		devtest.Check(t, err)
 	}
 	isDelaying.Store(true)
-	cluster.waitForNode(0, "an owed audit", func(report nodeadmin.Report) bool { return len(report.Owed) > 0 })
+	cluster.waitForNode(0, "an owed audit", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 })
 
 	deleteAuditObjects(t, cluster.Cluster, 1, objectCount)
 	devtest.Check(t, cluster.putObject(t.Context(), 0))
@@ -173,7 +172,7 @@ func TestCollectionBetweenSamplingAndVerdictCostsNoReputation(t *testing.T) {
 	waitForGCCycles(t, cluster.Cluster, 2)
 	isDelaying.Store(false)
 
-	cluster.waitForNode(0, "no owed audit", func(report nodeadmin.Report) bool { return len(report.Owed) == 0 })
+	cluster.waitForNode(0, "no owed audit", func(report admin.NodeAudit) bool { return len(report.Owed) == 0 })
 	cluster.waitForAllNodes("no open challenge", nil, func(node admin.Node) bool { return node.AuditsPending == 0 })
 	_, err := cluster.metadata.CommitObject(cluster.newOwnerContext(t), cluster.beginUpload(t, "later", 1000).storePieces(t))
 	devtest.Check(t, err)

@@ -3,7 +3,6 @@ package dashboardcmd
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"fmt"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/dashboard"
 )
@@ -73,9 +71,7 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 	defer coordinators.Close()
 	pages, err := dashboard.New(dashboard.Config{
 		Password: password, GetOverview: admin.New(coordinators).GetOverview,
-		GetNodeReport: func(ctx context.Context, node string) (nodeadmin.Report, error) {
-			return nodeadmin.GetReport(ctx, coordinators, node)
-		},
+		GetNodeReport: admin.New(coordinators).GetNodeAudit,
 	})
 	if err != nil {
 		return err

@@ -7,12 +7,9 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/cli/admincmd"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/router"
-	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
 const nodeArgumentHelp = "\n\nNODE is a node ID from \"nimbara admin nodes\", or a unique prefix of at least 6 digits."
@@ -20,8 +17,8 @@ const nodeArgumentHelp = "\n\nNODE is a node ID from \"nimbara admin nodes\", or
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
 	show := admincmd.BindAction(newNodeCommand("show", "Show a node's audit score, owed challenges and failures"),
-		func(ctx context.Context, invocation admincmd.Invocation) (Report, error) {
-			return GetReport(ctx, invocation.Router, invocation.Arguments[0])
+		func(ctx context.Context, invocation admincmd.Invocation) (admin.NodeAudit, error) {
+			return invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 		}, writeReport)
 	return admincmd.NewGroup("node", "Inspect, suspend or reinstate one storage node", show, newRotateKeyCommand(),
 		newSuspensionCommand("suspend", "Stop a node's uploads and pay, and repair its pieces, until it is reinstated", true),
@@ -34,13 +31,13 @@ func newNodeCommand(name, description string) *cobra.Command {
 
 func newRotateKeyCommand() *cobra.Command {
 	return admincmd.BindAction(newNodeCommand("rotate-key", "Replace the key that authenticates a node's orders and receipts"),
-		func(ctx context.Context, invocation admincmd.Invocation) (Report, error) {
-			report, err := GetReport(ctx, invocation.Router, invocation.Arguments[0])
+		func(ctx context.Context, invocation admincmd.Invocation) (admin.NodeAudit, error) {
+			report, err := invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 			if err != nil {
 				return report, err
 			}
 			return report, invocation.Client.RotateNodeKey(ctx, report.NodeID)
-		}, func(output io.Writer, report Report) {
+		}, func(output io.Writer, report admin.NodeAudit) {
 			admincmd.WriteRow(output, "Rotated the order key of node "+report.NodeID.String()+".")
 		})
 }
@@ -48,27 +45,11 @@ func newRotateKeyCommand() *cobra.Command {
 func newSuspensionCommand(name, description string, suspend bool) *cobra.Command {
 	command := newNodeCommand(name, description)
 	reason := command.Flags().String("reason", "operator's command", "text to keep in the node's record")
-	return admincmd.BindAction(command, func(ctx context.Context, invocation admincmd.Invocation) (Report, error) {
-		report, err := GetReport(ctx, invocation.Router, invocation.Arguments[0])
+	return admincmd.BindAction(command, func(ctx context.Context, invocation admincmd.Invocation) (admin.NodeAudit, error) {
+		report, err := invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 		if err != nil {
 			return report, err
 		}
-		request := &auditpb.ChangeSuspension{Alias: uint32(report.Alias), Suspend: suspend, Reason: *reason}
-		return callLeader(ctx, invocation.Router, request, auditpb.AuditAdminClient.SetSuspension)
+		return invocation.Client.SetNodeSuspension(ctx, report.Alias, suspend, *reason)
 	}, writeReport)
-}
-
-// GetReport returns the report of the node whose ID starts with the digits in node.
-func GetReport(ctx context.Context, coordinators *router.Router, node string) (Report, error) {
-	return callLeader(ctx, coordinators, &auditpb.GetNodeAuditRequest{Node: node}, auditpb.AuditAdminClient.GetNodeAudit)
-}
-
-func callLeader[Request any](ctx context.Context, coordinators *router.Router, request Request,
-	method func(auditpb.AuditAdminClient, context.Context, Request, ...grpc.CallOption) (*auditpb.NodeAudit, error),
-) (Report, error) {
-	node, err := router.CallMethod(ctx, coordinators, ids.ControlGroup, auditpb.NewAuditAdminClient, method, request)
-	if err != nil {
-		return Report{}, err
-	}
-	return newReport(node)
 }
