@@ -24,8 +24,8 @@ const (
 // Config holds the dependencies of a Dashboard.
 type Config struct {
 	GetOverview func(context.Context) (admin.Overview, error)
-	// GetNodeReport takes a node ID or a prefix of one.
-	GetNodeReport func(ctx context.Context, node string) (admin.NodeAudit, error)
+	// GetNodeAudit takes a node ID or a prefix of one.
+	GetNodeAudit func(ctx context.Context, node string) (admin.NodeAudit, error)
 	// Password is required of every request, with HTTP Basic authentication.
 	Password string
 }

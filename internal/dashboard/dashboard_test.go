@@ -57,7 +57,7 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 }
 
 func newEmptyDashboard(t testing.TB) *Dashboard {
-	dashboard, err := New(Config{Password: testPassword, GetNodeReport: func(_ context.Context, node string) (admin.NodeAudit, error) {
+	dashboard, err := New(Config{Password: testPassword, GetNodeAudit: func(_ context.Context, node string) (admin.NodeAudit, error) {
 		if node != "000000" {
 			return admin.NodeAudit{}, fmt.Errorf("node %s: %w", node, controlerror.ErrNotFound)
 		}

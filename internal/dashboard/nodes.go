@@ -68,7 +68,7 @@ func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request 
 func (dashboard *Dashboard) serveNode(response http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), nodeReportTimeout)
 	defer cancel()
-	report, err := dashboard.config.GetNodeReport(ctx, request.PathValue("node"))
+	report, err := dashboard.config.GetNodeAudit(ctx, request.PathValue("node"))
 	switch {
 	case err == nil:
 		writePage(response, http.StatusOK, "node.html", page{Title: "Node", ReceivedAt: time.Now(), Content: report})

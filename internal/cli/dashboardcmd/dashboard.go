@@ -69,10 +69,8 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 		return err
 	}
 	defer coordinators.Close()
-	pages, err := dashboard.New(dashboard.Config{
-		Password: password, GetOverview: admin.New(coordinators).GetOverview,
-		GetNodeReport: admin.New(coordinators).GetNodeAudit,
-	})
+	operator := admin.New(coordinators)
+	pages, err := dashboard.New(dashboard.Config{Password: password, GetOverview: operator.GetOverview, GetNodeAudit: operator.GetNodeAudit})
 	if err != nil {
 		return err
 	}
