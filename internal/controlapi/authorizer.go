@@ -2,7 +2,6 @@ package controlapi
 
 import (
 	"context"
-	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -17,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/control/controlerror"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/masterkey"
 	"github.com/nimbara/nimbara/internal/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -62,11 +62,8 @@ type Authorizer struct {
 
 // DeriveSecretKey returns the secret of accessKey in the cluster with masterKey.
 func DeriveSecretKey(masterKey [32]byte, accessKey string) string {
-	derivationKey, err := hkdf.Key(sha256.New, masterKey[:], nil, "nimbara access key secrets v1", sha256.Size)
-	if err != nil {
-		panic(fmt.Sprintf("derive a key of %d bytes: %v", sha256.Size, err))
-	}
-	mac := hmac.New(sha256.New, derivationKey)
+	derivationKey := masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets)
+	mac := hmac.New(sha256.New, derivationKey[:])
 	mac.Write([]byte(accessKey))
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:secretSize])
 }

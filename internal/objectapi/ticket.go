@@ -1,7 +1,6 @@
 package objectapi
 
 import (
-	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/masterkey"
 	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
 	"github.com/nimbara/nimbara/internal/segment"
 )
@@ -51,11 +51,8 @@ const (
 type ticketSigner struct{ key []byte }
 
 func newTicketSigner(masterKey [32]byte) ticketSigner {
-	key, err := hkdf.Key(sha256.New, masterKey[:], nil, "nimbara tickets v1", sha256.Size)
-	if err != nil {
-		panic(fmt.Sprintf("derive a key of %d bytes: %v", sha256.Size, err))
-	}
-	return ticketSigner{key: key}
+	key := masterkey.DeriveSubkey(masterKey, masterkey.Tickets)
+	return ticketSigner{key: key[:]}
 }
 
 // appendScope appends an unambiguous encoding of the scope's account, bucket and keys.

@@ -1,17 +1,14 @@
 package order
 
 import (
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"sync"
 
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/masterkey"
 )
 
 const (
-	rootKeyLabel = "nimbara order root key v1"
 
 	// The cache holds up to 262,144 keys, above ten times a 20,000-node fleet. A
 	// full partition is cleared, because customers choose the node and the key
@@ -26,11 +23,7 @@ type RootKey [32]byte
 
 // DeriveRootKey returns the order root key of the cluster with masterKey.
 func DeriveRootKey(masterKey [32]byte) RootKey {
-	derived, err := hkdf.Key(sha256.New, masterKey[:], nil, rootKeyLabel, len(RootKey{}))
-	if err != nil {
-		panic(fmt.Sprintf("derive order root key: %v", err))
-	}
-	return RootKey(derived)
+	return masterkey.DeriveSubkey(masterKey, masterkey.OrderRootKey)
 }
 
 // Keyring signs orders for, and verifies receipts of, any node. It is safe for
