@@ -25,7 +25,6 @@ const (
 	TagAudit      Tag = 'a'
 	TagAccounting Tag = 'p'
 	TagGC         Tag = 'g'
-	TagRepair     Tag = 'r'
 )
 
 // Module is a deterministic part of the control state machine. Load and Apply are

@@ -112,15 +112,6 @@ func ChangeSegments(ctx context.Context, group replication.Group, batch ChangeBa
 	return batch.splitOutcomes(result.GetOutcomes()), nil
 }
 
-// MarkPieceLost sets the lost flag of one slot.
-func MarkPieceLost(ctx context.Context, group replication.Group, segment ids.SegmentID, slot SlotRef) (SlotOutcome, error) {
-	outcomes, err := ChangeSegments(ctx, group, ChangeBatch{Segments: []SegmentChange{{Segment: segment, MarkLost: []SlotRef{slot}}}})
-	if err != nil {
-		return 0, err
-	}
-	return outcomes[0].MarkLost[0], nil
-}
-
 // slotAction is the first byte of an encoded slot change.
 type slotAction byte
 
