@@ -9,7 +9,6 @@ import (
 )
 
 const (
-
 	// The cache holds up to 262,144 keys, above ten times a 20,000-node fleet. A
 	// full partition is cleared, because customers choose the node and the key
 	// version of the receipts that they submit.
