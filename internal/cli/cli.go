@@ -4,9 +4,7 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -45,9 +43,9 @@ func Execute(root *cobra.Command) {
 // NewLogger returns the logger of a long-running process. It writes to standard error.
 func NewLogger() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
 
-// WriteJSON writes value as one indented JSON document.
-func WriteJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+// NewGroup returns a command that only holds subcommands.
+func NewGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: description}
+	group.AddCommand(subcommands...)
+	return group
 }

@@ -3,6 +3,7 @@ package admincmd
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"strings"
 
@@ -10,19 +11,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/admin"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/settings"
 )
 
 func newAccountCommand() *cobra.Command {
-	list := BindAction(&cobra.Command{Use: "list", Short: "List the accounts", Args: cobra.NoArgs},
-		func(ctx context.Context, run Invocation) ([]admin.Account, error) {
+	list := adminaction.Bind(&cobra.Command{Use: "list", Short: "List the accounts", Args: cobra.NoArgs},
+		func(ctx context.Context, run adminaction.Invocation) ([]admin.Account, error) {
 			return run.Client.ListAccounts(ctx)
 		}, writeAccounts)
-	show := BindAction(&cobra.Command{Use: "show NAME", Short: "Show an account with its keys and buckets", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run Invocation) (admin.AccountDetails, error) {
+	show := adminaction.Bind(&cobra.Command{Use: "show NAME", Short: "Show an account with its keys and buckets", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) (admin.AccountDetails, error) {
 			return run.Client.GetAccount(ctx, run.Arguments[0])
 		}, writeAccountDetails)
-	return NewGroup("account", "Manage customer accounts", newAccountCreateCommand(), newAccountLimitCommand(), list, show,
+	return cli.NewGroup("account", "Manage customer accounts", newAccountCreateCommand(), newAccountLimitCommand(), list, show,
 		newSuspensionCommand("suspend NAME", "Refuse every request of an account, and keep its data", true),
 		newSuspensionCommand("resume NAME", "End the suspension of an account", false))
 }
@@ -47,7 +50,7 @@ func addLimitFlags(command *cobra.Command) func() (admin.AccountChanges, error) 
 func newAccountCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create NAME", Short: "Create an account", Args: cobra.ExactArgs(1)}
 	readLimits := addLimitFlags(command)
-	return BindAction(command, func(ctx context.Context, run Invocation) (admin.Account, error) {
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
 		limits, err := readLimits()
 		if err != nil {
 			return admin.Account{}, err
@@ -62,7 +65,7 @@ func newAccountLimitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "limit NAME", Short: "Change an account's quota or rate limit", Args: cobra.ExactArgs(1)}
 	readLimits := addLimitFlags(command)
 	command.MarkFlagsOneRequired("quota", "rate")
-	return BindAction(command, func(ctx context.Context, run Invocation) (admin.Account, error) {
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
 		limits, err := readLimits()
 		if err != nil {
 			return admin.Account{}, err
@@ -72,8 +75,8 @@ func newAccountLimitCommand() *cobra.Command {
 }
 
 func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
-	return BindAction(&cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run Invocation) (admin.Account, error) {
+	return adminaction.Bind(&cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
 			return run.Client.UpdateAccount(ctx, run.Arguments[0], admin.AccountChanges{Suspended: &isSuspended})
 		}, writeAccount)
 }
@@ -83,22 +86,22 @@ func writeAccount(output io.Writer, account admin.Account) {
 }
 
 func writeAccounts(output io.Writer, accounts []admin.Account) {
-	WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S")
+	cli.WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S")
 	for _, account := range accounts {
 		quota := "unlimited"
 		if account.QuotaBytes != 0 {
 			quota = humanize.Bytes(uint64(account.QuotaBytes))
 		}
-		WriteRow(output, account.Name, account.ID, formatBool(account.Suspended),
+		cli.WriteRow(output, account.Name, account.ID, formatBool(account.Suspended),
 			humanize.Bytes(uint64(account.UsedBytes)), quota, formatLimit(account.RequestsPerSecond))
 	}
 }
 
 func writeAccountDetails(output io.Writer, details admin.AccountDetails) {
 	writeAccount(output, details.Account)
-	WriteRow(output)
+	cli.WriteRow(output)
 	writeKeys(output, details.Keys)
-	WriteRow(output, "\nBuckets: "+cmp.Or(strings.Join(details.Buckets, ", "), "none"))
+	cli.WriteRow(output, "\nBuckets: "+cmp.Or(strings.Join(details.Buckets, ", "), "none"))
 }
 
 func newKeyCommand() *cobra.Command {
@@ -106,13 +109,13 @@ func newKeyCommand() *cobra.Command {
 	var scope admin.KeyScope
 	create.Flags().BoolVar(&scope.ReadOnly, "read-only", false, "refuse writes and deletes")
 	create.Flags().StringArrayVar(&scope.Buckets, "bucket", nil, "allow only this bucket; may be repeated")
-	BindAction(create, func(ctx context.Context, run Invocation) (admin.Key, error) {
+	adminaction.Bind(create, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
 		return run.Client.CreateKey(ctx, run.Arguments[0], scope)
 	}, writeNewKey)
 
 	rotate := &cobra.Command{Use: "rotate ACCESS_KEY", Short: "Create a key with the same scope, and let the old one expire", Args: cobra.ExactArgs(1)}
 	grace := rotate.Flags().String("grace", "24h", "time for which the old key remains valid, such as 0s, 24h or 7d")
-	BindAction(rotate, func(ctx context.Context, run Invocation) (admin.Key, error) {
+	adminaction.Bind(rotate, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
 		duration, err := settings.ParseDuration(*grace)
 		if err != nil {
 			return admin.Key{}, err
@@ -120,27 +123,27 @@ func newKeyCommand() *cobra.Command {
 		return run.Client.RotateKey(ctx, run.Arguments[0], duration)
 	}, writeNewKey)
 
-	revoke := BindAction(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run Invocation) (confirmation, error) {
-			return newConfirmation("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
-		}, writeConfirmation)
-	list := BindAction(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run Invocation) ([]admin.Key, error) {
+	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) (string, error) {
+			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
+		})
+	list := adminaction.Bind(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) ([]admin.Key, error) {
 			details, err := run.Client.GetAccount(ctx, run.Arguments[0])
 			return details.Keys, err
 		}, writeKeys)
-	return NewGroup("key", "Manage access keys", create, rotate, revoke, list)
+	return cli.NewGroup("key", "Manage access keys", create, rotate, revoke, list)
 }
 
 func writeNewKey(output io.Writer, key admin.Key) {
-	WriteRow(output, "Access key:", key.AccessKey)
-	WriteRow(output, "Secret key:", key.SecretKey)
-	WriteRow(output, "\nStore the secret key now. No command prints it again.")
+	cli.WriteRow(output, "Access key:", key.AccessKey)
+	cli.WriteRow(output, "Secret key:", key.SecretKey)
+	cli.WriteRow(output, "\nStore the secret key now. No command prints it again.")
 }
 
 func writeKeys(output io.Writer, keys []admin.Key) {
-	WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES")
+	cli.WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES")
 	for _, key := range keys {
-		WriteRow(output, key.AccessKey, key.State, formatBool(key.ReadOnly), cmp.Or(strings.Join(key.Buckets, ","), "all"), formatExpiry(key.ExpiresAt))
+		cli.WriteRow(output, key.AccessKey, key.State, formatBool(key.ReadOnly), cmp.Or(strings.Join(key.Buckets, ","), "all"), formatExpiry(key.ExpiresAt))
 	}
 }

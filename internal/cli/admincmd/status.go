@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/admin"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/settings"
 )
@@ -22,11 +24,11 @@ const histogramBarWidth = 40
 
 func newStatusCommand() *cobra.Command {
 	var isIncomplete bool
-	command := BindAction(&cobra.Command{
+	command := adminaction.Bind(&cobra.Command{
 		Use: "status", Short: "Show segment health, nodes, repair, coordinators and alerts", Args: cobra.NoArgs,
 		Long: "Show segment health, nodes, repair, coordinators and alerts.\n\n" +
 			"If a group has no leader, its part is printed as unknown (null in JSON) and the exit status is 1.",
-	}, func(ctx context.Context, run Invocation) (admin.Status, error) {
+	}, func(ctx context.Context, run adminaction.Invocation) (admin.Status, error) {
 		status, err := run.Client.GetStatus(ctx)
 		isIncomplete = !status.IsComplete()
 		return status, err
@@ -59,30 +61,30 @@ func writeStatus(output io.Writer, status admin.Status) {
 		repair = fmt.Sprintf("%d queued, %d deferred, %d repaired, %s read, %s written", summary.Queued, summary.Deferred,
 			summary.SegmentsRepaired, humanize.Bytes(summary.BytesRead), humanize.Bytes(summary.BytesWritten))
 	}
-	WriteRow(output, "Segments:", segments)
-	WriteRow(output, "Nodes:", nodes)
-	WriteRow(output, "Repair:", repair)
+	cli.WriteRow(output, "Segments:", segments)
+	cli.WriteRow(output, "Nodes:", nodes)
+	cli.WriteRow(output, "Repair:", repair)
 	if status.Segments != nil && status.Segments.Total > 0 {
 		writeHistogram(output, status.Segments.HealthHistogram)
 	}
-	WriteRow(output, "\nCOORDINATOR", "ADDRESS", "STATE", "LEADS CONTROL", "SHARDS LED")
+	cli.WriteRow(output, "\nCOORDINATOR", "ADDRESS", "STATE", "LEADS CONTROL", "SHARDS LED")
 	for _, coordinator := range status.Coordinators {
-		WriteRow(output, coordinator.Name, coordinator.Address, coordinator.State, formatBool(coordinator.LeadsControl), coordinator.ShardsLed)
+		cli.WriteRow(output, coordinator.Name, coordinator.Address, coordinator.State, formatBool(coordinator.LeadsControl), coordinator.ShardsLed)
 	}
 	if len(status.Alerts) > 0 {
-		WriteRow(output, "\nALERT", "DETAILS")
+		cli.WriteRow(output, "\nALERT", "DETAILS")
 	}
 	for _, alert := range status.Alerts {
-		WriteRow(output, alert.Name, alert.Message)
+		cli.WriteRow(output, alert.Name, alert.Message)
 	}
 }
 
 func writeHistogram(output io.Writer, histogram []uint64) {
-	WriteRow(output, "\nHEALTH", "SEGMENTS", "")
+	cli.WriteRow(output, "\nHEALTH", "SEGMENTS", "")
 	largestCount := slices.Max(histogram)
 	for health, count := range histogram {
 		if count > 0 {
-			WriteRow(output, health, count, strings.Repeat("#", int(max(count*histogramBarWidth/largestCount, 1))))
+			cli.WriteRow(output, health, count, strings.Repeat("#", int(max(count*histogramBarWidth/largestCount, 1))))
 		}
 	}
 }
@@ -91,7 +93,7 @@ func newNodesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "nodes", Short: "List the storage nodes", Args: cobra.NoArgs}
 	state := command.Flags().String("state", "", fmt.Sprintf("list only nodes in this state, one of %v", admin.NodeStates))
 	region := command.Flags().String("region", "", "list only nodes of this region")
-	return BindAction(command, func(ctx context.Context, run Invocation) ([]admin.Node, error) {
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) ([]admin.Node, error) {
 		if *state != "" && !slices.Contains(admin.NodeStates, fleet.State(*state)) {
 			return nil, fmt.Errorf("--state is %q, expected one of %v", *state, admin.NodeStates)
 		}
@@ -107,19 +109,19 @@ func newNodesCommand() *cobra.Command {
 
 func writeNodes(output io.Writer, nodes []admin.Node) {
 	const idPrefixLength = 16
-	WriteRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "OWED")
+	cli.WriteRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "OWED")
 	for _, node := range nodes {
 		freeSpace := "unknown"
 		if node.Heartbeat != nil {
 			freeSpace = humanize.Bytes(uint64(node.Heartbeat.FreeBytes))
 		}
-		WriteRow(output, node.NodeID.String()[:idPrefixLength], node.State, node.Region, node.Address, formatBool(node.Vetted),
+		cli.WriteRow(output, node.NodeID.String()[:idPrefixLength], node.State, node.Region, node.Address, formatBool(node.Vetted),
 			freeSpace, node.PieceCount, node.AuditsPassed, node.AuditsFailed, node.AuditsPending)
 	}
 }
 
 func newSetCommand() *cobra.Command {
-	return BindAction(&cobra.Command{
+	return adminaction.Bind(&cobra.Command{
 		Use: "set KEY=VALUE...", Short: "Change live settings, all or none", Args: cobra.MinimumNArgs(1),
 		Example: "  nimbara admin set repair.bandwidth_limit=50MB repair.paused=false",
 		ValidArgsFunction: func(*cobra.Command, []string, string) (names []cobra.Completion, _ cobra.ShellCompDirective) {
@@ -128,7 +130,7 @@ func newSetCommand() *cobra.Command {
 			}
 			return names, cobra.ShellCompDirectiveNoSpace | cobra.ShellCompDirectiveNoFileComp
 		},
-	}, func(ctx context.Context, run Invocation) (map[string]string, error) {
+	}, func(ctx context.Context, run adminaction.Invocation) (map[string]string, error) {
 		overrides, err := settings.ParseAssignments(run.Arguments)
 		if err != nil {
 			return nil, err
@@ -136,20 +138,20 @@ func newSetCommand() *cobra.Command {
 		return overrides, run.Client.SetSettings(ctx, overrides)
 	}, func(output io.Writer, overrides map[string]string) {
 		for _, name := range slices.Sorted(maps.Keys(overrides)) {
-			WriteRow(output, name+"="+overrides[name])
+			cli.WriteRow(output, name+"="+overrides[name])
 		}
 	})
 }
 
 func newSettingsCommand() *cobra.Command {
-	return BindAction(&cobra.Command{Use: "settings", Short: "List the settings with their values and defaults", Args: cobra.NoArgs},
-		func(ctx context.Context, run Invocation) ([]admin.Setting, error) {
+	return adminaction.Bind(&cobra.Command{Use: "settings", Short: "List the settings with their values and defaults", Args: cobra.NoArgs},
+		func(ctx context.Context, run adminaction.Invocation) ([]admin.Setting, error) {
 			return run.Client.ListSettings(ctx)
 		},
 		func(output io.Writer, list []admin.Setting) {
-			WriteRow(output, "SETTING", "VALUE", "DEFAULT", "DESCRIPTION")
+			cli.WriteRow(output, "SETTING", "VALUE", "DEFAULT", "DESCRIPTION")
 			for _, setting := range list {
-				WriteRow(output, setting.Name, setting.Value, setting.Default, setting.Help)
+				cli.WriteRow(output, setting.Name, setting.Value, setting.Default, setting.Help)
 			}
 		})
 }

@@ -10,24 +10,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/backup"
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/clustersetup"
 )
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
-	command := admincmd.BindAction(&cobra.Command{
+	command := adminaction.Bind(&cobra.Command{
 		Use: "backup DIR", Short: "Copy the metadata of the running cluster to an empty or new directory", Args: cobra.ExactArgs(1),
-	}, func(ctx context.Context, invocation admincmd.Invocation) (backup.Manifest, error) {
+	}, func(ctx context.Context, invocation adminaction.Invocation) (backup.Manifest, error) {
 		return backup.Create(ctx, invocation.Router, invocation.AuthorityPEM, invocation.Arguments[0])
 	}, func(output io.Writer, manifest backup.Manifest) {
 		var rowCount int64
 		for _, dump := range manifest.Dumps {
 			rowCount += dump.RowCount
 		}
-		admincmd.WriteRow(output, fmt.Sprintf("Wrote %d rows of %d groups. A restore also needs %s, which is not in the backup.",
+		cli.WriteRow(output, fmt.Sprintf("Wrote %d rows of %d groups. A restore also needs %s, which is not in the backup.",
 			rowCount, len(manifest.Dumps), clustersetup.AuthorityFileName))
 	})
-	admincmd.SetDefaultTimeout(command, 6*time.Hour)
+	adminaction.SetDefaultTimeout(command, 6*time.Hour)
 	return command
 }

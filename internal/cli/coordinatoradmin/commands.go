@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/rpcerror"
@@ -20,20 +20,9 @@ import (
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
-	return admincmd.NewGroup("coordinator", "List, add, remove and recover coordinators",
+	return cli.NewGroup("coordinator", "List, add, remove and recover coordinators",
 		newListCommand(), newAddCommand(), newRemoveCommand(), newReplaceCommand(), newReplicasCommand(),
 		newWaitCommand(), newSafeToStopCommand(), newOverrideCommand())
-}
-
-type confirmation struct {
-	Result string `json:"result"`
-}
-
-func bindConfirmation(command *cobra.Command, action func(context.Context, admincmd.Invocation) (string, error)) *cobra.Command {
-	return admincmd.BindAction(command, func(ctx context.Context, run admincmd.Invocation) (confirmation, error) {
-		result, err := action(ctx, run)
-		return confirmation{result}, err
-	}, func(output io.Writer, result confirmation) { admincmd.WriteRow(output, result.Result) })
 }
 
 func changeMembership(ctx context.Context, coordinators *router.Router, request *pb.ChangeMembershipRequest) (string, error) {
@@ -43,7 +32,7 @@ func changeMembership(ctx context.Context, coordinators *router.Router, request 
 
 func newAddCommand() *cobra.Command {
 	command := &cobra.Command{Use: "add NAME HOST:PORT", Short: "Add a coordinator with an empty data directory, and spread replicas onto it", Args: cobra.ExactArgs(2)}
-	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Add_{
 			Add: &pb.ChangeMembershipRequest_Add{Name: run.Arguments[0], Address: run.Arguments[1]},
 		}})
@@ -53,7 +42,7 @@ func newAddCommand() *cobra.Command {
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove NAME", Short: "Move a coordinator's replicas to the others, then drop it", Args: cobra.ExactArgs(1)}
 	allowFewerReplicas := command.Flags().Bool("allow-fewer-replicas", false, "proceed even if fewer coordinators than replicas remain")
-	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Remove_{
 			Remove: &pb.ChangeMembershipRequest_Remove{Name: run.Arguments[0], AllowFewerReplicas: *allowFewerReplicas},
 		}})
@@ -64,7 +53,7 @@ func newReplaceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "replace OLD NEW HOST:PORT", Short: "Give the replicas of OLD to NEW; with equal names, change the address", Args: cobra.ExactArgs(3),
 	}
-	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Replace_{
 			Replace: &pb.ChangeMembershipRequest_Replace{OldName: run.Arguments[0], NewName: run.Arguments[1], Address: run.Arguments[2]},
 		}})
@@ -73,7 +62,7 @@ func newReplaceCommand() *cobra.Command {
 
 func newReplicasCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-replicas COUNT", Short: "Change the number of voting replicas per group", Args: cobra.ExactArgs(1)}
-	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		count, err := strconv.ParseUint(run.Arguments[0], 10, 32)
 		if err != nil {
 			return "", fmt.Errorf("COUNT is %q, expected a positive integer", run.Arguments[0])
@@ -84,14 +73,14 @@ func newReplicasCommand() *cobra.Command {
 
 func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wait", Short: "Wait until every coordinator runs and has its intended replicas, all recovered", Args: cobra.NoArgs}
-	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		return "Every group has a leader and all of its replicas.", waitUntil(ctx, run.Router, survey.checkSettled)
 	})
 }
 
 func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{Use: "safe-to-stop NAME...", Short: "Succeed only if every group keeps a quorum without these coordinators", Args: cobra.MinimumNArgs(1)}
-	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		current, err := takeSurvey(ctx, run.Router)
 		if err != nil {
 			return "", err
@@ -118,7 +107,7 @@ must be stopped, not merely cut off from the network. Every other member must ru
 Give no name if all members run but most of them have lost their disks.`,
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
-	return bindConfirmation(command, func(ctx context.Context, run admincmd.Invocation) (string, error) {
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*acceptsDataLoss {
 			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
 		}

@@ -9,7 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -47,7 +48,7 @@ type groupRow struct {
 func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the coordinators, their replicas and what they wait for", Args: cobra.NoArgs}
 	showsGroups := command.Flags().Bool("groups", false, "also list each Raft group; --json always does")
-	return admincmd.BindAction(command, func(ctx context.Context, run admincmd.Invocation) (listing, error) {
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (listing, error) {
 		current, err := takeSurvey(ctx, run.Router)
 		if err != nil {
 			return listing{}, err
@@ -103,20 +104,20 @@ func buildCoordinatorRow(current survey, member *pb.Member) coordinatorRow {
 }
 
 func writeCoordinators(output io.Writer, rows []coordinatorRow) {
-	admincmd.WriteRow(output, "COORDINATOR", "ADDRESS", "STATE", "VOTES IN", "LEADS", "SAFE TO STOP", "WAITING FOR")
+	cli.WriteRow(output, "COORDINATOR", "ADDRESS", "STATE", "VOTES IN", "LEADS", "SAFE TO STOP", "WAITING FOR")
 	for _, row := range rows {
 		safety := "no"
 		if row.IsSafeToStop {
 			safety = "yes"
 		}
-		admincmd.WriteRow(output, row.Name, row.Address, row.State, row.VoterCount, row.LedCount, safety, cmp.Or(row.WaitReason, "-"))
+		cli.WriteRow(output, row.Name, row.Address, row.State, row.VoterCount, row.LedCount, safety, cmp.Or(row.WaitReason, "-"))
 	}
 }
 
 func writeGroups(output io.Writer, rows []groupRow) {
-	admincmd.WriteRow(output, "\nGROUP", "LEADER", "TERM", "APPLIED", "ACTIVE VOTERS", "VOTERS", "LEARNERS")
+	cli.WriteRow(output, "\nGROUP", "LEADER", "TERM", "APPLIED", "ACTIVE VOTERS", "VOTERS", "LEARNERS")
 	for _, row := range rows {
-		admincmd.WriteRow(output, row.Name, cmp.Or(row.Leader, "-"), row.Term, row.AppliedIndex, len(row.ActiveVoters),
+		cli.WriteRow(output, row.Name, cmp.Or(row.Leader, "-"), row.Term, row.AppliedIndex, len(row.ActiveVoters),
 			cmp.Or(strings.Join(row.Voters, ","), "-"), cmp.Or(strings.Join(row.Learners, ","), "-"))
 	}
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
@@ -44,18 +45,18 @@ type Pass struct {
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
-	run := admincmd.BindAction(&cobra.Command{
+	run := adminaction.Bind(&cobra.Command{
 		Use: "run", Short: "Build the filters of every shard now; nodes then fetch them within a few heartbeats", Args: cobra.NoArgs,
 	}, runCycle, writeStatus)
-	admincmd.SetDefaultTimeout(run, 24*time.Hour)
-	status := admincmd.BindAction(&cobra.Command{Use: "status", Short: "Show the last cycle and when the next is due", Args: cobra.NoArgs},
-		func(ctx context.Context, invocation admincmd.Invocation) (Status, error) {
+	adminaction.SetDefaultTimeout(run, 24*time.Hour)
+	status := adminaction.Bind(&cobra.Command{Use: "status", Short: "Show the last cycle and when the next is due", Args: cobra.NoArgs},
+		func(ctx context.Context, invocation adminaction.Invocation) (Status, error) {
 			return callLeader(ctx, invocation.Router, &gcpb.GetStatusRequest{}, gcpb.GarbageAdminClient.GetStatus)
 		}, writeStatus)
-	return admincmd.NewGroup("gc", "Run or inspect garbage collection", run, status)
+	return cli.NewGroup("gc", "Run or inspect garbage collection", run, status)
 }
 
-func runCycle(ctx context.Context, invocation admincmd.Invocation) (Status, error) {
+func runCycle(ctx context.Context, invocation adminaction.Invocation) (Status, error) {
 	status, err := callLeader(ctx, invocation.Router, &gcpb.RunCycleRequest{}, gcpb.GarbageAdminClient.RunCycle)
 	for _, pass := range status.Shards {
 		if pass.Error != "" {
@@ -96,15 +97,15 @@ func writeStatus(output io.Writer, status Status) {
 	case status.Running:
 		next = "running"
 	}
-	admincmd.WriteRow(output, "Next cycle", next)
-	admincmd.WriteRow(output, "Withheld", fmt.Sprintf("%d nodes are under audit or suspended", status.WithheldNodes))
+	cli.WriteRow(output, "Next cycle", next)
+	cli.WriteRow(output, "Withheld", fmt.Sprintf("%d nodes are under audit or suspended", status.WithheldNodes))
 	if status.Generation == 0 {
 		return
 	}
-	admincmd.WriteRow(output, "Last cycle", fmt.Sprintf("%d, completed at %s\n", status.Generation, status.CompletedAt.Format(time.RFC3339)))
-	admincmd.WriteRow(output, "SHARD", "SEGMENTS", "PIECES", "FILTERS", "SIZE", "RANGES", "SECONDS", "ERROR")
+	cli.WriteRow(output, "Last cycle", fmt.Sprintf("%d, completed at %s\n", status.Generation, status.CompletedAt.Format(time.RFC3339)))
+	cli.WriteRow(output, "SHARD", "SEGMENTS", "PIECES", "FILTERS", "SIZE", "RANGES", "SECONDS", "ERROR")
 	for _, pass := range status.Shards {
-		admincmd.WriteRow(output, pass.Shard, pass.Segments, pass.Pieces, pass.Filters, humanize.Bytes(pass.FilterBytes), pass.Ranges,
+		cli.WriteRow(output, pass.Shard, pass.Segments, pass.Pieces, pass.Filters, humanize.Bytes(pass.FilterBytes), pass.Ranges,
 			fmt.Sprintf("%.3f", pass.DurationSeconds), pass.Error)
 	}
 }

@@ -4,15 +4,13 @@ package inspect
 
 import (
 	"context"
-	"fmt"
 	"io"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/cli"
-	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/fleetwatch"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
@@ -55,39 +53,15 @@ func (cluster cluster) resolveBucket(ctx context.Context, name string) (ids.Buck
 // bindAction adds --json to command, and makes it print the result of action, with
 // formatText unless --json is set. The text may have tab-separated columns.
 func bindAction[Result any](command *cobra.Command, action func(context.Context, cluster, []string) (Result, error), formatText func(Result) []string) *cobra.Command {
-	asJSON := command.Flags().Bool("json", false, "print one JSON document")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		configuration, err := config.LoadAdmin()
+	return adminaction.BindWithoutTimeout(command, func(ctx context.Context, invocation adminaction.Invocation) (result Result, err error) {
+		connected, err := newCluster(ctx, invocation.Router)
 		if err != nil {
-			return err
+			return result, err
 		}
-		coordinators, err := configuration.NewRouter()
-		if err != nil {
-			return err
+		return action(ctx, connected, invocation.Arguments)
+	}, func(output io.Writer, result Result) {
+		for _, line := range formatText(result) {
+			cli.WriteRow(output, line)
 		}
-		defer coordinators.Close()
-		connected, err := newCluster(command.Context(), coordinators)
-		if err != nil {
-			return err
-		}
-		result, err := action(command.Context(), connected, arguments)
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return cli.WriteJSON(command.OutOrStdout(), result)
-		}
-		return writeTable(command.OutOrStdout(), formatText(result))
-	}
-	return command
-}
-
-func writeTable(output io.Writer, lines []string) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, line := range lines {
-		if _, err := fmt.Fprintln(table, line); err != nil {
-			return err
-		}
-	}
-	return table.Flush()
+	})
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
@@ -50,21 +51,21 @@ func (period Period) formatSummary() string {
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
-	periods := admincmd.BindAction(&cobra.Command{Use: "periods", Short: "List the closed periods and the open one", Args: cobra.NoArgs},
+	periods := adminaction.Bind(&cobra.Command{Use: "periods", Short: "List the closed periods and the open one", Args: cobra.NoArgs},
 		listPeriods, func(output io.Writer, list PeriodList) {
 			for _, period := range list.Periods {
-				admincmd.WriteRow(output, period.formatSummary())
+				cli.WriteRow(output, period.formatSummary())
 			}
 			if list.Paused {
-				admincmd.WriteRow(output, "Accounting is paused by accounting.paused.")
+				cli.WriteRow(output, "Accounting is paused by accounting.paused.")
 			}
 		})
-	return admincmd.NewGroup("ledger", "Show node pay and customer charges, and close periods", periods, newCloseCommand(),
+	return cli.NewGroup("ledger", "Show node pay and customer charges, and close periods", periods, newCloseCommand(),
 		newStatementCommand("nodes", "Show the pay of each node", ledgerpb.PartyKind_PARTY_KIND_NODE, columnNames{"node_id", "piece_hours"}),
 		newStatementCommand("accounts", "Show the charge of each account", ledgerpb.PartyKind_PARTY_KIND_ACCOUNT, columnNames{"account", "segment_hours"}))
 }
 
-func listPeriods(ctx context.Context, invocation admincmd.Invocation) (PeriodList, error) {
+func listPeriods(ctx context.Context, invocation adminaction.Invocation) (PeriodList, error) {
 	response, err := callLeader(ctx, invocation.Router, &ledgerpb.ListPeriodsRequest{}, ledgerpb.LedgerClient.ListPeriods)
 	list := PeriodList{Paused: response.GetIsPaused(), Periods: []Period{}}
 	for _, period := range response.GetPeriods() {
@@ -76,7 +77,7 @@ func listPeriods(ctx context.Context, invocation admincmd.Invocation) (PeriodLis
 func newCloseCommand() *cobra.Command {
 	command := &cobra.Command{Use: "close", Short: "Record a last interval and close the open period; this cannot be undone", Args: cobra.NoArgs}
 	periodNumber := command.Flags().Uint64("period", 0, "close only this period, so that a repeated command changes nothing (default: the open period)")
-	return admincmd.BindAction(command, func(ctx context.Context, invocation admincmd.Invocation) (Period, error) {
+	return adminaction.Bind(command, func(ctx context.Context, invocation adminaction.Invocation) (Period, error) {
 		// The request names the period, so that its retry does not close the next one.
 		request := &ledgerpb.ClosePeriodRequest{PeriodNumber: *periodNumber}
 		if request.PeriodNumber == 0 {
@@ -88,14 +89,14 @@ func newCloseCommand() *cobra.Command {
 		}
 		period, err := callLeader(ctx, invocation.Router, request, ledgerpb.LedgerClient.ClosePeriod)
 		return newPeriod(period), err
-	}, func(output io.Writer, period Period) { admincmd.WriteRow(output, period.formatSummary()) })
+	}, func(output io.Writer, period Period) { cli.WriteRow(output, period.formatSummary()) })
 }
 
 func newStatementCommand(name, description string, kind ledgerpb.PartyKind, columns columnNames) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
 	periodNumber := command.Flags().Uint64("period", 0, "number of the period (default: the open period)")
 	asCSV := command.Flags().Bool("csv", false, "print CSV with a header row")
-	admincmd.BindAction(command, func(ctx context.Context, invocation admincmd.Invocation) (Statement, error) {
+	adminaction.Bind(command, func(ctx context.Context, invocation adminaction.Invocation) (Statement, error) {
 		statement, err := fetchStatement(ctx, invocation.Router, kind, *periodNumber)
 		if err == nil && *asCSV {
 			err = statement.writeCSV(command.OutOrStdout(), columns)

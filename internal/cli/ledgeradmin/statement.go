@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/accounting"
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
@@ -80,12 +80,12 @@ func fetchStatement(ctx context.Context, coordinators *router.Router, kind ledge
 type columnNames struct{ party, itemHours string }
 
 func (statement Statement) writeTable(output io.Writer, columns columnNames) {
-	admincmd.WriteRow(output, statement.Period.formatSummary()+"\n")
-	admincmd.WriteRow(output, strings.ToUpper(columns.party), "BYTE_HOURS", strings.ToUpper(columns.itemHours), statement.Period.Currency)
+	cli.WriteRow(output, statement.Period.formatSummary()+"\n")
+	cli.WriteRow(output, strings.ToUpper(columns.party), "BYTE_HOURS", strings.ToUpper(columns.itemHours), statement.Period.Currency)
 	for _, line := range statement.Lines {
-		admincmd.WriteRow(output, line.Name, line.ByteHours, line.ItemHours, line.Amount)
+		cli.WriteRow(output, line.Name, line.ByteHours, line.ItemHours, line.Amount)
 	}
-	admincmd.WriteRow(output, "total", "", "", statement.TotalAmount)
+	cli.WriteRow(output, "total", "", "", statement.TotalAmount)
 }
 
 func (statement Statement) writeCSV(output io.Writer, columns columnNames) error {

@@ -9,18 +9,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
+	"github.com/nimbara/nimbara/internal/cli/adminaction"
 )
 
 const nodeArgumentHelp = "\n\nNODE is a node ID from \"nimbara admin nodes\", or a unique prefix of at least 6 digits."
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
-	show := admincmd.BindAction(newNodeCommand("show", "Show a node's audit score, owed challenges and failures"),
-		func(ctx context.Context, invocation admincmd.Invocation) (admin.NodeAudit, error) {
+	show := adminaction.Bind(newNodeCommand("show", "Show a node's audit score, owed challenges and failures"),
+		func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
 			return invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 		}, writeReport)
-	return admincmd.NewGroup("node", "Inspect, suspend or reinstate one storage node", show, newRotateKeyCommand(),
+	return cli.NewGroup("node", "Inspect, suspend or reinstate one storage node", show, newRotateKeyCommand(),
 		newSuspensionCommand("suspend", "Stop a node's uploads and pay, and repair its pieces, until it is reinstated", true),
 		newSuspensionCommand("reinstate", "End a node's suspension and reset its audit score", false))
 }
@@ -30,22 +31,22 @@ func newNodeCommand(name, description string) *cobra.Command {
 }
 
 func newRotateKeyCommand() *cobra.Command {
-	return admincmd.BindAction(newNodeCommand("rotate-key", "Replace the key that authenticates a node's orders and receipts"),
-		func(ctx context.Context, invocation admincmd.Invocation) (admin.NodeAudit, error) {
+	return adminaction.Bind(newNodeCommand("rotate-key", "Replace the key that authenticates a node's orders and receipts"),
+		func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
 			report, err := invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 			if err != nil {
 				return report, err
 			}
 			return report, invocation.Client.RotateNodeKey(ctx, report.NodeID)
 		}, func(output io.Writer, report admin.NodeAudit) {
-			admincmd.WriteRow(output, "Rotated the order key of node "+report.NodeID.String()+".")
+			cli.WriteRow(output, "Rotated the order key of node "+report.NodeID.String()+".")
 		})
 }
 
 func newSuspensionCommand(name, description string, suspend bool) *cobra.Command {
 	command := newNodeCommand(name, description)
 	reason := command.Flags().String("reason", "operator's command", "text to keep in the node's record")
-	return admincmd.BindAction(command, func(ctx context.Context, invocation admincmd.Invocation) (admin.NodeAudit, error) {
+	return adminaction.Bind(command, func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
 		report, err := invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 		if err != nil {
 			return report, err

@@ -7,25 +7,25 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/cli"
 )
 
 func writeReport(output io.Writer, report admin.NodeAudit) {
-	admincmd.WriteRow(output, "Node", report.NodeID)
-	admincmd.WriteRow(output, "Location", report.Address+" in "+report.Region)
-	admincmd.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)", report.State, report.Vetted, report.Paid))
+	cli.WriteRow(output, "Node", report.NodeID)
+	cli.WriteRow(output, "Location", report.Address+" in "+report.Region)
+	cli.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)", report.State, report.Vetted, report.Paid))
 	if verdict := report.Verdict; verdict != nil {
 		// Quoting keeps control characters in an operator's text from reaching the terminal.
-		admincmd.WriteRow(output, "Last verdict", verdict.Time.Format(time.RFC3339)+" "+strconv.Quote(verdict.Reason))
+		cli.WriteRow(output, "Last verdict", verdict.Time.Format(time.RFC3339)+" "+strconv.Quote(verdict.Reason))
 	}
-	admincmd.WriteRow(output, "Pieces", report.PieceCount)
-	admincmd.WriteRow(output, "Audits", fmt.Sprintf("%d passed, %d failed, %d owed", report.AuditsPassed, report.AuditsFailed, report.AuditsPending))
-	admincmd.WriteRow(output, "Score", fmt.Sprintf("%.1f (suspension at %.0f)", report.Score, report.ScoreLimit))
+	cli.WriteRow(output, "Pieces", report.PieceCount)
+	cli.WriteRow(output, "Audits", fmt.Sprintf("%d passed, %d failed, %d owed", report.AuditsPassed, report.AuditsFailed, report.AuditsPending))
+	cli.WriteRow(output, "Score", fmt.Sprintf("%.1f (suspension at %.0f)", report.Score, report.ScoreLimit))
 	if len(report.Owed)+len(report.Failures) > 0 {
-		admincmd.WriteRow(output, "\nTIME", "SEGMENT", "PIECE", "STRIPE", "RESULT")
+		cli.WriteRow(output, "\nTIME", "SEGMENT", "PIECE", "STRIPE", "RESULT")
 	}
 	writeShare := func(share admin.ChallengedShare, result string) {
-		admincmd.WriteRow(output, share.Time.Format(time.RFC3339), share.SegmentID, share.PieceNumber, share.StripeIndex, result)
+		cli.WriteRow(output, share.Time.Format(time.RFC3339), share.SegmentID, share.PieceNumber, share.StripeIndex, result)
 	}
 	for _, failure := range report.Failures {
 		if failure.Cleared {

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/simulate/detection"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
 )
@@ -64,7 +64,7 @@ func (result *Result) WriteText(output io.Writer) error {
 			formatBytes(storm.BytesMoved), formatBytes(row.BytesMoved), formatBytes(row.CalmBytesPerSecond),
 			storm.SecondLossSegments["0h"], storm.SecondLossSegments["1h"], storm.SecondLossSegments["6h"], storm.SecondLossSegments["24h"])
 	}
-	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writer := cli.NewTable(output)
 	if _, err := io.WriteString(writer, text.String()); err != nil {
 		return err
 	}
