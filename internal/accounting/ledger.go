@@ -70,10 +70,10 @@ func (service *Service) getName(owner party) string {
 
 // ClosePeriod implements ledgerpb.LedgerServer.
 func (service *Service) ClosePeriod(ctx context.Context, request *ledgerpb.ClosePeriodRequest) (*ledgerpb.Period, error) {
-	if err := service.sampleTurn.Acquire(ctx, 1); err != nil {
+	if err := service.sampleLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer service.sampleTurn.Release(1)
+	defer service.sampleLock.Release(1)
 	for number := request.PeriodNumber; ; {
 		var period *ledgerpb.Period
 		err := service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {

@@ -44,13 +44,13 @@ type Service struct {
 	ledgerpb.UnimplementedLedgerServer
 	config Config
 	group  replication.Group
-	// sampleTurn keeps the schedule and an operator's close from rejecting each other.
-	sampleTurn *semaphore.Weighted
+	// sampleLock keeps the schedule and an operator's close from rejecting each other.
+	sampleLock *semaphore.Weighted
 }
 
 // NewService returns a service, which needs both Register and Run.
 func NewService(config Config) *Service {
-	return &Service{config: config, group: config.Groups.GetGroup(ids.ControlGroup), sampleTurn: semaphore.NewWeighted(1)}
+	return &Service{config: config, group: config.Groups.GetGroup(ids.ControlGroup), sampleLock: semaphore.NewWeighted(1)}
 }
 
 // Register adds the Ledger service.
@@ -76,10 +76,10 @@ func (service *Service) Run(ctx context.Context) error {
 }
 
 func (service *Service) recordIntervalIfDue(ctx context.Context) error {
-	if !service.sampleTurn.TryAcquire(1) {
+	if !service.sampleLock.TryAcquire(1) {
 		return nil
 	}
-	defer service.sampleTurn.Release(1)
+	defer service.sampleLock.Release(1)
 	view, _ := service.config.State.core.GetView()
 	period := service.config.State.getOpenPeriod()
 	elapsedMilliseconds := service.group.GetTime().Milliseconds() - period.GetEndTime()
@@ -89,7 +89,7 @@ func (service *Service) recordIntervalIfDue(ctx context.Context) error {
 	return service.recordInterval(ctx, period, false)
 }
 
-// recordInterval samples every shard and extends period. The caller holds sampleTurn.
+// recordInterval samples every shard and extends period. The caller holds sampleLock.
 func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Period, closesPeriod bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()

@@ -77,7 +77,7 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 		for _, record := range records {
 			node := &adminpb.NodeStatus{Record: record}
 			if status := tracker.GetNodeStatus(ids.NodeAlias(record.Alias)); status.HasHeartbeat {
-				node.HasHeartbeat, node.HeartbeatAge, node.DuplicateInstance = true, int64(now-status.HeardAt), status.IsDuplicated
+				node.HasHeartbeat, node.HeartbeatAge, node.DuplicateInstance = true, int64(now-status.LastContactAt), status.IsDuplicated
 				node.FreeBytes, node.UsedBytes = status.FreeBytes, status.UsedBytes
 			}
 			response.Nodes = append(response.Nodes, node)

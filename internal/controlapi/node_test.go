@@ -104,7 +104,7 @@ func expectCode(t *testing.T, err error, expected codes.Code, expectedText strin
 
 func TestJoinNeedsTokenAndDialBack(t *testing.T) {
 	f := newFixture(t, controltest.Options{})
-	node, impostor := f.newNode(), f.newNode()
+	node, otherNode := f.newNode(), f.newNode()
 	listener := f.startListener(node)
 	request := f.newJoinRequest(listener)
 	_, err := node.sendHeartbeat(t, listener, 1)
@@ -117,7 +117,7 @@ func TestJoinNeedsTokenAndDialBack(t *testing.T) {
 	if count := listener.handshakeCount.Load(); count != 0 {
 		t.Fatalf("refused joins caused %d connections, expected 0", count)
 	}
-	_, err = impostor.Join(t.Context(), request)
+	_, err = otherNode.Join(t.Context(), request)
 	expectCode(t, err, codes.FailedPrecondition, "another node identity")
 	for _, attempt := range []*nodepb.JoinRequest{request, {}} {
 		if response := controltest.Must(node.Join(t.Context(), attempt)); response.Alias != 1 || response.Region != "north" {
@@ -125,7 +125,7 @@ func TestJoinNeedsTokenAndDialBack(t *testing.T) {
 		}
 	}
 	controltest.WaitUntil(t, "failed joins are rate limited", func() bool {
-		_, err := impostor.Join(t.Context(), &nodepb.JoinRequest{})
+		_, err := otherNode.Join(t.Context(), &nodepb.JoinRequest{})
 		return status.Code(err) == codes.ResourceExhausted
 	})
 }

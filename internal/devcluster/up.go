@@ -37,7 +37,7 @@ type Shape struct {
 	ShardCount                                  int
 	// ReplicaCount is the number of voters per group, or 0 for the default.
 	ReplicaCount int
-	// GetRegionIndex assigns a node to a region. By default nodes are dealt in turn.
+	// GetRegionIndex assigns a node to a region. By default nodes are assigned round-robin.
 	GetRegionIndex func(nodeIndex int) int
 }
 

@@ -45,15 +45,15 @@ type Config struct {
 // coordinator.
 type Monitor struct {
 	config Config
-	// progressTurn guards the reports that GetProgress shares between its callers.
-	progressTurn      chan struct{}
+	// progressLock guards the reports that GetProgress shares between its callers.
+	progressLock      chan struct{}
 	progressReports   []*repairpb.ShardReport
 	progressFetchedAt time.Time
 }
 
 // NewMonitor returns a Monitor that completes exits while Run is active.
 func NewMonitor(config Config) *Monitor {
-	return &Monitor{config: config, progressTurn: make(chan struct{}, 1)}
+	return &Monitor{config: config, progressLock: make(chan struct{}, 1)}
 }
 
 // Run returns when ctx is canceled.

@@ -72,8 +72,8 @@ func describeFactBlocker(facts fleet.Facts) string {
 
 func (monitor *Monitor) getProgressReports(ctx context.Context) ([]*repairpb.ShardReport, error) {
 	select {
-	case monitor.progressTurn <- struct{}{}:
-		defer func() { <-monitor.progressTurn }()
+	case monitor.progressLock <- struct{}{}:
+		defer func() { <-monitor.progressLock }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -36,15 +36,15 @@ func getNextCycleTime(last *gcpb.Cycle, values settings.Values) clustertime.Time
 			interval = min(interval, failureRetryInterval)
 		}
 	}
-	affordableInterval := time.Duration(float64(buildCost+deliveryCost) / settings.GCCPUBudget.Get(values))
-	return clustertime.Time(last.GetCompletedAt()).Add(max(interval, affordableInterval))
+	budgetInterval := time.Duration(float64(buildCost+deliveryCost) / settings.GCCPUBudget.Get(values))
+	return clustertime.Time(last.GetCompletedAt()).Add(max(interval, budgetInterval))
 }
 
 func (service *Service) runCycleIfDue(ctx context.Context) {
-	if !service.cycleTurn.TryAcquire(1) {
+	if !service.cycleLock.TryAcquire(1) {
 		return
 	}
-	defer service.cycleTurn.Release(1)
+	defer service.cycleLock.Release(1)
 	view, _ := service.config.Control.GetView()
 	if settings.GCPaused.Get(view.Settings) || service.getControlGroup().GetTime() < getNextCycleTime(service.config.State.lastCycle.Load(), view.Settings) {
 		return
@@ -55,7 +55,7 @@ func (service *Service) runCycleIfDue(ctx context.Context) {
 }
 
 // runPasses runs one pass at a time, so a cycle takes one core of the cluster, and
-// announces all filters together, so each node fetches once. The caller holds cycleTurn.
+// announces all filters together, so each node fetches once. The caller holds cycleLock.
 func (service *Service) runPasses(ctx context.Context) error {
 	service.isCycleRunning.Store(true)
 	defer service.isCycleRunning.Store(false)
@@ -82,10 +82,10 @@ func (service *Service) RunCycle(ctx context.Context, _ *gcpb.RunCycleRequest) (
 	if err := service.getControlGroup().CheckLeader(); err != nil {
 		return nil, err
 	}
-	if err := service.cycleTurn.Acquire(ctx, 1); err != nil {
+	if err := service.cycleLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer service.cycleTurn.Release(1)
+	defer service.cycleLock.Release(1)
 	if err := service.runPasses(ctx); err != nil {
 		return nil, err
 	}

@@ -64,8 +64,8 @@ type Service struct {
 	config Config
 	// spools is indexed by shard. Only a complete pass enters it.
 	spools []atomic.Pointer[spool]
-	// buildTurn admits one pass, which keeps the process within gc.memory_budget.
-	buildTurn, cycleTurn, sendMemory *semaphore.Weighted
+	// buildLock admits one pass, which keeps the process within gc.memory_budget.
+	buildLock, cycleLock, sendMemory *semaphore.Weighted
 	isCycleRunning                   atomic.Bool
 	// fetchingNodes has the aliases with a fetch in progress.
 	fetchingNodes sync.Map
@@ -75,7 +75,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	return &Service{
 		config: config, spools: make([]atomic.Pointer[spool], config.Groups.GetShardCount()),
-		buildTurn: semaphore.NewWeighted(1), cycleTurn: semaphore.NewWeighted(1), sendMemory: semaphore.NewWeighted(sendMemoryLimit),
+		buildLock: semaphore.NewWeighted(1), cycleLock: semaphore.NewWeighted(1), sendMemory: semaphore.NewWeighted(sendMemoryLimit),
 	}
 }
 

@@ -33,10 +33,10 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	if int(request.Shard) >= len(service.spools) {
 		return nil, fmt.Errorf("shard is %d, expected less than %d: %w", request.Shard, len(service.spools), rpcerror.ErrInvalidArgument)
 	}
-	if err := service.buildTurn.Acquire(ctx, 1); err != nil {
+	if err := service.buildLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer service.buildTurn.Release(1)
+	defer service.buildLock.Release(1)
 	shard := ids.ShardID(request.Shard)
 	snapshot, err := service.config.Groups.GetGroup(shard.Group()).OpenSnapshot(ctx)
 	if err != nil {

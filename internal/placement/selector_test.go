@@ -14,7 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/settings"
 )
 
-// newView returns nodeCount vetted nodes in distinct subnets, dealt to regionCount
+// newView returns nodeCount vetted nodes in distinct subnets, assigned to regionCount
 // regions, after modifyNode.
 func newView(nodeCount, regionCount int, modifyNode func(index int, node *fleet.Node)) fleet.View {
 	nodes := make([]fleet.Node, nodeCount)

@@ -128,7 +128,7 @@ func TestBadInputIsRefused(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *smallCluster){
 		"WrongRoles":             testWrongRolesAreRefused,
 		"AnotherAccount":         testAnotherAccountIsRefused,
-		"AnotherNode":            testNodeCannotSpeakForAnother,
+		"AnotherNode":            testNodeCannotActAsAnother,
 		"ForgedOrders":           testForgedOrdersAreRefused,
 		"ForgedAndReplayedWrite": testForgedAndReplayedWritesAreRefused,
 		"ExpiredWrite":           testExpiredWriteIsRefused,
@@ -287,7 +287,7 @@ func newBucketRequest(t *testing.T, input protoreflect.MessageDescriptor, bucket
 	return request.Interface()
 }
 
-func testNodeCannotSpeakForAnother(t *testing.T, cluster *smallCluster) {
+func testNodeCannotActAsAnother(t *testing.T, cluster *smallCluster) {
 	stranger := nodepb.NewNodeServiceClient(cluster.dialCoordinator(t, newStrangerCertificate(t)))
 	victim := cluster.nodes[1]
 	_, heartbeatError := stranger.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: victim.Address})

@@ -40,11 +40,11 @@ type Heartbeat struct {
 // NodeStatus is the soft state of one node. Times are those passed to the Tracker.
 type NodeStatus struct {
 	HasHeartbeat bool
-	// HeardAt is the time of the last heartbeat, or else that at which the tracker
+	// LastContactAt is the time of the last heartbeat, or else that at which the tracker
 	// first saw the node.
-	HeardAt   time.Duration
-	FreeBytes int64
-	UsedBytes int64
+	LastContactAt time.Duration
+	FreeBytes     int64
+	UsedBytes     int64
 	// IsDuplicated holds while two processes send heartbeats for the node.
 	IsDuplicated bool
 }
@@ -83,7 +83,7 @@ func (tracker *Tracker) getNode(alias ids.NodeAlias, now time.Duration) *nodeSta
 	}
 	node := &tracker.nodes[alias]
 	if !node.isKnown {
-		node.isKnown, node.HeardAt = true, now
+		node.isKnown, node.LastContactAt = true, now
 	}
 	return node
 }
@@ -115,7 +115,7 @@ func (tracker *Tracker) RecordHeartbeat(heartbeat Heartbeat, values settings.Val
 		}
 		node.lastInstance, node.switchedAt = instance, now
 	}
-	node.HasHeartbeat, node.HeardAt, node.failedProbe = true, now, false
+	node.HasHeartbeat, node.LastContactAt, node.failedProbe = true, now, false
 	node.IsDuplicated = node.reversals >= duplicateReversals
 	if !node.IsDuplicated || heartbeat.InstanceID == node.olderInstance {
 		node.FreeBytes, node.UsedBytes = heartbeat.FreeBytes, heartbeat.UsedBytes
@@ -146,12 +146,12 @@ func (tracker *Tracker) Evaluate(view fleet.View, now time.Duration, random *ran
 	for row := range view.Nodes.AllNodes() {
 		node, alias := tracker.getNode(row.Alias, now), uint32(row.Alias)
 		if row.Facts.HasAny(fleet.Offline) {
-			if node.HasHeartbeat && now-node.HeardAt < timeout/2 {
+			if node.HasHeartbeat && now-node.LastContactAt < timeout/2 {
 				update.Online = append(update.Online, alias)
 			}
 		} else {
 			onlineCount++
-			silence := now - max(node.HeardAt, tracker.listeningSince)
+			silence := now - max(node.LastContactAt, tracker.listeningSince)
 			if silence >= timeout/2 {
 				suspects = append(suspects, alias)
 			}
