@@ -69,37 +69,60 @@ func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, 
 	}
 	for name, value := range parameters {
 		switch lowerName := strings.ToLower(name); {
+		case isAmbiguousParameter(name, value):
+			return presignedV2{}, newPresignError("Signature version 2 cannot distinguish the query parameter %.64q from others. Use version 4.", name)
 		case slices.Contains(signedSubresources, name):
 			continue
 		case strings.HasPrefix(lowerName, amazonHeaderPrefix), lowerName == "content-type", lowerName == "content-md5":
-			request.Header.Set(name, value)
+			request.Header.Set(name, strings.Trim(value, " "))
 		case name != accessKeyParameter && name != signatureParameter && name != expiresParameter:
 			return presignedV2{}, newPresignError("Signature version 2 does not cover the query parameter %.64q. Use version 4.", name)
 		}
 		query.Del(name)
 	}
+	signedHeaders, err := formatSignedHeaders(&request.Header, expires)
+	if err != nil {
+		return presignedV2{}, err
+	}
 	return presignedV2{
 		accessKey: parameters[accessKeyParameter], signature: parameters[signatureParameter], expiresAt: time.Unix(expires, 0),
-		stringToSign: formatSignedHeaders(&request.Header, expires) + formatSignedResource(request, domain, parameters),
+		stringToSign: signedHeaders + formatSignedResource(request, domain, parameters),
 	}, nil
+}
+
+// isAmbiguousParameter reports whether the parameter has the string to sign of other
+// parameters. That string escapes no separator, so the holder of a URL could merge a
+// subresource into the previous value, or a part of a header's value into its name.
+func isAmbiguousParameter(name, value string) bool {
+	if !slices.Contains(signedSubresources, name) {
+		return strings.Contains(name, ":")
+	}
+	return slices.ContainsFunc(strings.Split(value, "&")[1:], func(field string) bool {
+		embeddedName, _, _ := strings.Cut(field, "=")
+		return slices.Contains(signedSubresources, embeddedName)
+	})
 }
 
 func newPresignError(format string, arguments ...any) s3err.APIError {
 	return newAPIError(http.StatusBadRequest, "AuthorizationQueryParametersError", fmt.Sprintf(format, arguments...))
 }
 
-func formatSignedHeaders(headers *fasthttp.RequestHeader, expires int64) string {
+func formatSignedHeaders(headers *fasthttp.RequestHeader, expires int64) (string, error) {
 	amazonHeaders := map[string][]string{}
 	for name, value := range headers.All() {
 		if lowerName := strings.ToLower(string(name)); strings.HasPrefix(lowerName, amazonHeaderPrefix) {
-			amazonHeaders[lowerName] = append(amazonHeaders[lowerName], strings.TrimSpace(string(value)))
+			amazonHeaders[lowerName] = append(amazonHeaders[lowerName], string(value))
 		}
 	}
 	text := fmt.Appendf(nil, "%s\n%s\n%s\n%d\n", headers.Method(), headers.Peek("Content-Md5"), headers.ContentType(), expires)
 	for _, name := range slices.Sorted(maps.Keys(amazonHeaders)) {
-		text = fmt.Appendf(text, "%s:%s\n", name, strings.Join(amazonHeaders[name], ","))
+		// The signature covers the joined values, and the handlers read only the first.
+		if len(amazonHeaders[name]) > 1 {
+			return "", newPresignError("The header %.64q is repeated. Send its values in one header.", name)
+		}
+		text = fmt.Appendf(text, "%s:%s\n", name, amazonHeaders[name][0])
 	}
-	return string(text)
+	return string(text), nil
 }
 
 func formatSignedResource(request *fasthttp.Request, domain string, parameters map[string]string) string {

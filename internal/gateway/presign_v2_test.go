@@ -1,8 +1,13 @@
 package gateway
 
 import (
+	"crypto/hmac"
+	"crypto/sha1" //nolint:gosec // Signature version 2 is defined as HMAC-SHA1.
+	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +39,7 @@ func verifyExample(t *testing.T, method, target string, now int64, headers ...st
 	request.Header.SetMethod(method)
 	request.SetRequestURI(target)
 	for index := 0; index < len(headers); index += 2 {
-		request.Header.Set(headers[index], headers[index+1])
+		request.Header.Add(headers[index], headers[index+1])
 	}
 	presigned, err := extractPresignedV2(&request, "s3.test")
 	if err == nil {
@@ -89,4 +94,56 @@ func FuzzPresignedV2RefusesAddedParameters(f *testing.F) {
 			t.Errorf("the URL was accepted with the added parameter %s", &added)
 		}
 	})
+}
+
+// signExample returns the authentication parameters for a request of the example account.
+func signExample(method, amazonHeaders, resource string) string {
+	digest := hmac.New(sha1.New, []byte(exampleSecretKey))
+	_, _ = fmt.Fprintf(digest, "%s\n\n\n%d\n%s%s", method, exampleExpires, amazonHeaders, resource)
+	return fmt.Sprintf("?AWSAccessKeyId=%s&Expires=%d&Signature=%s", exampleAccessKey, exampleExpires, url.QueryEscape(base64.StdEncoding.EncodeToString(digest.Sum(nil))))
+}
+
+func TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign(t *testing.T) {
+	const object, copySource = "http://s3.test/bucket/key", "X-Amz-Copy-Source"
+	type request struct {
+		target, query string
+		headers       []string
+	}
+	for name, test := range map[string]struct {
+		method, amazonHeaders, resource string
+		intended, altered               request
+	}{
+		"upload ID merged into the part number": {
+			http.MethodPut, "", "/bucket/key?partNumber=1&uploadId=a",
+			request{object, "&partNumber=1&uploadId=a", nil}, request{object, "&partNumber=1%26uploadId%3Da", nil},
+		},
+		"content type merged into the disposition": {
+			http.MethodGet, "", "/bucket/key?response-content-disposition=inline; filename=a&b=c&response-content-type=text/plain",
+			request{object, "&response-content-disposition=inline%3B%20filename%3Da%26b%3Dc&response-content-type=text/plain", nil},
+			request{object, "&response-content-disposition=inline%3B%20filename%3Da%26b%3Dc%26response-content-type%3Dtext/plain", nil},
+		},
+		"tagging merged into a response header": {
+			http.MethodGet, "", "/bucket/key?response-expires=0&tagging",
+			request{object, "&response-expires=0&tagging", nil}, request{object, "&response-expires=0%26tagging", nil},
+		},
+		"copy source moved into a header name": {
+			http.MethodPut, "x-amz-copy-source:bucket/a:b\n", "/bucket/key",
+			request{object, "&x-amz-copy-source=bucket/a:b", nil}, request{object, "&x-amz-copy-source:bucket/a=b", nil},
+		},
+		"copy source split at a comma": {
+			http.MethodPut, "x-amz-copy-source:bucket/a,b\n", "/bucket/key",
+			request{object, "", []string{copySource, "bucket/a,b"}}, request{object, "", []string{copySource, "bucket/a", copySource, "b"}},
+		},
+		"copy source extended by a no-break space": {
+			http.MethodPut, "x-amz-copy-source:bucket/a\n", "/bucket/key",
+			request{object, "", []string{copySource, "bucket/a"}}, request{object, "", []string{copySource, "bucket/a\u00a0"}},
+		},
+	} {
+		verify := func(sent request) string {
+			return verifyExample(t, test.method, sent.target+signExample(test.method, test.amazonHeaders, test.resource)+sent.query, exampleExpires, sent.headers...)
+		}
+		if intendedCode, alteredCode := verify(test.intended), verify(test.altered); intendedCode != "" || alteredCode == "" {
+			t.Errorf("%s: the intended request returned code %q and the altered one %q, expected none and a refusal", name, intendedCode, alteredCode)
+		}
+	}
 }
