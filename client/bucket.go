@@ -87,6 +87,7 @@ func (client *Client) fetchBucket(ctx context.Context, name string) (*controlpb.
 
 // resolvedBucket is what locates the keys of one incarnation of a bucket.
 type resolvedBucket struct {
+	name       string
 	id         uint64
 	shardCount int
 }
@@ -106,8 +107,9 @@ func (client *Client) resolveBucket(ctx context.Context, name string) (resolvedB
 	if err != nil {
 		return resolvedBucket{}, err
 	}
-	bucket := resolvedBucket{id: info.GetId(), shardCount: shardCount}
-	client.shared.buckets.put(name, bucket)
+	// An HTTP server may pass a string that aliases a reused buffer.
+	bucket := resolvedBucket{name: strings.Clone(name), id: info.GetId(), shardCount: shardCount}
+	client.shared.buckets.put(bucket)
 	return bucket, nil
 }
 
@@ -118,7 +120,7 @@ func withBucket[Result any](ctx context.Context, client *Client, name string, op
 	if bucket, isCached := client.shared.buckets.get(name); isCached {
 		// The name may now belong to this account and the cached ID to another.
 		result, err := operation(bucket)
-		if !isBucketIDRefused(err) && !errors.Is(err, ErrPermissionDenied) {
+		if !mayBeOutdatedID(err) {
 			return result, err
 		}
 	}
@@ -145,8 +147,36 @@ func withBucket[Result any](ctx context.Context, client *Client, name string, op
 	}
 }
 
+// isBucketIDRefused reports whether the call had no effect because its bucket is
+// deleted or being deleted.
 func isBucketIDRefused(err error) bool {
-	return errors.Is(err, objecterror.ErrBucketSealed) || errors.Is(err, ErrBucketNotFound)
+	return !isFinal(err) && (errors.Is(err, objecterror.ErrBucketSealed) || errors.Is(err, ErrBucketNotFound))
+}
+
+// mayBeOutdatedID reports whether the call may be repeated with a newly resolved ID.
+func mayBeOutdatedID(err error) bool {
+	return isBucketIDRefused(err) || !isFinal(err) && errors.Is(err, ErrPermissionDenied)
+}
+
+// finalError is the failure of a mutation that must not be repeated with a new ticket.
+type finalError struct{ error }
+
+func (err finalError) Unwrap() error { return err.error }
+
+func isFinal(err error) bool { return errors.As(err, new(finalError)) }
+
+// classifyMutationError converts err, the result of a mutation of bucketID. A
+// coordinator authorizes a retry before it looks up the ticket's result, so after a
+// failed authorization an earlier attempt may have been applied. ErrBucketSealed is the
+// ticket's stored result, and proves that none was.
+func (client *Client) classifyMutationError(ctx context.Context, name string, bucketID uint64, err error) error {
+	if !errors.Is(err, ErrBucketNotFound) && !errors.Is(err, ErrPermissionDenied) {
+		return err
+	}
+	if current, resolveErr := client.resolveBucket(ctx, name); resolveErr == nil && current.id != bucketID {
+		err = fmt.Errorf("%w: the bucket was recreated during the request", ErrUnavailable)
+	}
+	return finalError{err}
 }
 
 // bucketCache is shared by all credentials, because coordinators authorize every
@@ -163,7 +193,7 @@ func (cache *bucketCache) get(name string) (resolvedBucket, bool) {
 	return bucket, isCached
 }
 
-func (cache *bucketCache) put(name string, bucket resolvedBucket) {
+func (cache *bucketCache) put(bucket resolvedBucket) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cache.entries == nil {
@@ -175,8 +205,7 @@ func (cache *bucketCache) put(name string, bucket resolvedBucket) {
 		}
 		delete(cache.entries, victim)
 	}
-	// An HTTP server may pass a string that aliases a reused buffer.
-	cache.entries[strings.Clone(name)] = bucket
+	cache.entries[bucket.name] = bucket
 }
 
 func (cache *bucketCache) remove(name string) {

@@ -49,6 +49,10 @@ type fakeCluster struct {
 	streams         map[string]map[uint64]*pb.UploadedSegment
 	objects         map[string]fakeObject
 	reportedAliases map[uint32]bool
+	// outdatedIDError is the answer to a request with an ID other than bucketID.
+	outdatedIDError error
+	// afterDelete, if set, runs after the next deletion and replaces its reply.
+	afterDelete func() error
 }
 
 func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
@@ -58,7 +62,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 	cluster := &fakeCluster{
 		options:  Options{Coordinators: []string{listener.Addr().String()}, AuthorityPEM: authority.CertificatePEM, NodeTimeout: time.Minute},
 		bucketID: 1, segments: map[string]*pb.UploadedSegment{}, streams: map[string]map[uint64]*pb.UploadedSegment{},
-		objects: map[string]fakeObject{}, reportedAliases: map[uint32]bool{},
+		objects: map[string]fakeObject{}, reportedAliases: map[uint32]bool{}, outdatedIDError: objecterror.ErrBucketSealed,
 	}
 	for range nodeCount {
 		cluster.nodes = append(cluster.nodes, startFakeNode(t))
@@ -94,7 +98,7 @@ func (cluster *fakeCluster) interceptCall(ctx context.Context, request any, _ *g
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	if scoped, isScoped := request.(interface{ GetBucketId() uint64 }); isScoped && scoped.GetBucketId() != cluster.bucketID {
-		return nil, rpcerror.ToStatus(objecterror.ErrBucketSealed)
+		return nil, rpcerror.ToStatus(cluster.outdatedIDError)
 	}
 	response, err := handler(ctx, request)
 	if err != nil {

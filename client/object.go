@@ -98,9 +98,7 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 	_, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (struct{}, error) {
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
 		// Only refused deletions are repeated, so that none is applied twice.
-		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool {
-			return !isBucketIDRefused(results[index]) && !errors.Is(results[index], ErrPermissionDenied)
-		})
+		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool { return !mayBeOutdatedID(results[index]) })
 		if len(pendingIndexes) > 0 {
 			return struct{}{}, results[pendingIndexes[0]]
 		}
@@ -130,7 +128,7 @@ func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, 
 	for shard, shardIndexes := range indexesByShard {
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
 			group.Go(func() error {
-				outcomes, err := client.deleteBatch(ctx, bucket.id, shard, convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] }))
+				outcomes, err := client.deleteBatch(ctx, bucket, shard, convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] }))
 				for batchIndex, index := range batch {
 					if results[index] = err; err == nil {
 						results[index] = convertDeleteOutcome(outcomes[batchIndex])
@@ -143,17 +141,17 @@ func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, 
 	_ = group.Wait() // The tasks report through results.
 }
 
-func (client *Client) deleteBatch(ctx context.Context, bucketID uint64, shard ids.ShardID, objects []*metadatapb.ObjectToDelete) ([]metadatapb.DeleteOutcome, error) {
-	ticket, err := client.beginMutation(ctx, bucketID, shard, convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)...)
+func (client *Client) deleteBatch(ctx context.Context, bucket resolvedBucket, shard ids.ShardID, objects []*metadatapb.ObjectToDelete) ([]metadatapb.DeleteOutcome, error) {
+	ticket, err := client.beginMutation(ctx, bucket.id, shard, convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)...)
 	if err != nil {
 		return nil, err
 	}
 	response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.DeleteObjects,
-		&metadatapb.DeleteObjectsRequest{BucketId: bucketID, Ticket: ticket, Objects: objects})
+		&metadatapb.DeleteObjectsRequest{BucketId: bucket.id, Ticket: ticket, Objects: objects})
 	if err == nil && len(response.GetOutcomes()) != len(objects) {
 		err = fmt.Errorf("coordinator returned %d outcomes for %d keys", len(response.GetOutcomes()), len(objects))
 	}
-	return response.GetOutcomes(), err
+	return response.GetOutcomes(), client.classifyMutationError(ctx, bucket.name, bucket.id, err)
 }
 
 func convertDeleteOutcome(outcome metadatapb.DeleteOutcome) error {

@@ -75,7 +75,8 @@ func withTicket[Result any](ctx context.Context, client *Client, bucket, key str
 		if err != nil {
 			return result, err
 		}
-		return operation(target, ticket)
+		result, err = operation(target, ticket)
+		return result, client.classifyMutationError(ctx, bucket, target.bucketID, err)
 	})
 }
 
