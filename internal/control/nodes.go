@@ -32,7 +32,7 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		return 0, err
 	}
 	node := &controlpb.NodeRecord{
-		Alias: state.counters.LastAlias + 1, Id: id[:], Address: command.Address, AddressVersion: 1, KeyVersion: 1,
+		Alias: state.counters.LastAlias + 1, Id: id[:], Address: command.Address, AdvertisedAddress: command.AdvertisedAddress, AddressVersion: 1, KeyVersion: 1,
 		Facts: uint32(fleet.Unvetted), JoinedAt: int64(change.Time), TokenRegion: token.Region,
 	}
 	if command.Full {
@@ -59,7 +59,7 @@ func (change *Change) requireNode(alias uint32) (*controlpb.NodeRecord, error) {
 
 func (change *Change) changeNodeAddress(command *controlpb.ChangeNodeAddress) error {
 	node, err := change.requireNode(command.Alias)
-	if err != nil || (node.Address == command.Address && node.ObservedIp == command.ObservedIp) {
+	if err != nil || (node.Address == command.Address && node.AdvertisedAddress == command.AdvertisedAddress && node.ObservedIp == command.ObservedIp) {
 		return err
 	}
 	if node.AddressVersion != command.ExpectedVersion {
@@ -67,7 +67,7 @@ func (change *Change) changeNodeAddress(command *controlpb.ChangeNodeAddress) er
 			node.Alias, node.AddressVersion, command.ExpectedVersion, controlerror.ErrConflict)
 	}
 	node = proto.CloneOf(node)
-	node.Address = command.Address
+	node.Address, node.AdvertisedAddress = command.Address, command.AdvertisedAddress
 	node.AddressVersion++
 	if err := change.locateNode(node, command.ObservedIp); err != nil {
 		return err

@@ -1,10 +1,12 @@
 package controlapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,10 +31,12 @@ const (
 
 var errVerificationPending = errors.New("the address is being verified")
 
-// addressVerifier dials back nodes that join or change their address.
+// addressVerifier dials back nodes that join or change their address. It records the
+// IP address that answered, so that no other process resolves a node's host name.
 type addressVerifier struct {
 	replica   *replica
 	dial      dialback.Func
+	resolver  dialback.Resolver
 	joinSlots chan struct{}
 	queue     chan *addressChange
 
@@ -41,7 +45,8 @@ type addressVerifier struct {
 	changes map[ids.NodeAlias]*addressChange
 }
 
-// addressChange is a node's request for a location that differs from its record.
+// addressChange is a node's request for a location that differs from its record, or
+// the periodic resolution of its host name.
 type addressChange struct {
 	node        *controlpb.NodeRecord
 	address     string
@@ -55,9 +60,9 @@ type addressChange struct {
 	isOldAddressAlive bool
 }
 
-func newAddressVerifier(replica *replica, dial dialback.Func) *addressVerifier {
+func newAddressVerifier(replica *replica, dial dialback.Func, resolver dialback.Resolver) *addressVerifier {
 	return &addressVerifier{
-		replica: replica, dial: dial, changes: map[ids.NodeAlias]*addressChange{},
+		replica: replica, dial: dial, resolver: resolver, changes: map[ids.NodeAlias]*addressChange{},
 		joinSlots: make(chan struct{}, maxConcurrentJoins), queue: make(chan *addressChange, changeQueueLength),
 	}
 }
@@ -67,31 +72,61 @@ func (verifier *addressVerifier) getSettings() settings.Values {
 	return view.Settings
 }
 
-func (verifier *addressVerifier) dialNode(ctx context.Context, id ids.NodeID, address string) error {
+func (verifier *addressVerifier) resolveAddress(ctx context.Context, address string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	return verifier.dial(ctx, id, address, settings.NodeAllowPrivateAddresses.Get(verifier.getSettings()))
+	return dialback.Resolve(ctx, verifier.resolver, address)
 }
 
-// verifyJoin returns an error that wraps errDialBackFailed if the node does not answer.
-func (verifier *addressVerifier) verifyJoin(ctx context.Context, id ids.NodeID, address string) error {
+// dialNode returns the first of candidates at which the key id answers.
+func (verifier *addressVerifier) dialNode(ctx context.Context, id ids.NodeID, candidates ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
+	defer cancel()
+	return dialback.SelectReachable(ctx, verifier.dial, id, candidates, settings.NodeAllowPrivateAddresses.Get(verifier.getSettings()))
+}
+
+// encodeAdvertisedAddress returns the value of NodeRecord.AdvertisedAddress.
+func encodeAdvertisedAddress(advertised, verified string) string {
+	if advertised == verified {
+		return ""
+	}
+	return advertised
+}
+
+// verifyJoin returns the IP:PORT of address at which the node answers, or an error that
+// wraps errDialBackFailed.
+func (verifier *addressVerifier) verifyJoin(ctx context.Context, id ids.NodeID, address string) (verified string, err error) {
 	select {
 	case verifier.joinSlots <- struct{}{}:
 		defer func() { <-verifier.joinSlots }()
 	default:
-		return fmt.Errorf("%d dial-backs are in progress: %w", maxConcurrentJoins, rpcerror.ErrUnavailable)
+		return "", fmt.Errorf("%d dial-backs are in progress: %w", maxConcurrentJoins, rpcerror.ErrUnavailable)
 	}
-	if err := verifier.dialNode(ctx, id, address); err != nil {
-		return fmt.Errorf("%w: %s", errDialBackFailed, err.Error())
+	candidates, err := verifier.resolveAddress(ctx, address)
+	if err == nil {
+		verified, err = verifier.dialNode(ctx, id, candidates...)
 	}
-	return nil
+	if err != nil {
+		return "", fmt.Errorf("%w: %s", errDialBackFailed, err.Error())
+	}
+	return verified, nil
+}
+
+func hasAdvertisedAddress(node *controlpb.NodeRecord, address string) bool {
+	return address == cmp.Or(node.AdvertisedAddress, node.Address)
+}
+
+func hasLocation(node *controlpb.NodeRecord, address string, observedIP netip.Addr) bool {
+	return hasAdvertisedAddress(node, address) && uint64(control.GetSubnet(observedIP)) == node.Subnet
 }
 
 // checkLocation returns nil if the record of node has address and the subnet of
 // observedIP. Otherwise it schedules the change and returns why it has not been made.
+// A recorded host name is resolved again once per offline timeout.
 // isReachable reports whether clients find the node at its recorded address.
 func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, address string, observedIP netip.Addr) (isReachable bool, err error) {
-	if address == node.Address && uint64(control.GetSubnet(observedIP)) == node.Subnet {
+	isAddressRecorded, isLocationRecorded := hasAdvertisedAddress(node, address), hasLocation(node, address, observedIP)
+	if isLocationRecorded && !dialback.HasHostName(address) {
 		return true, nil
 	}
 	if err := dialback.CheckSyntax(address); err != nil {
@@ -102,13 +137,20 @@ func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, addre
 	values, alias := verifier.getSettings(), ids.NodeAlias(node.Alias)
 	change := verifier.changes[alias]
 	// A node has at most one attempt queued, and one per heartbeat interval.
-	canAttempt := change == nil || (!change.isQueued && time.Since(change.attemptedAt) >= liveness.GetHeartbeatInterval(values)/2)
+	attemptInterval := liveness.GetHeartbeatInterval(values) / 2
+	if isLocationRecorded {
+		attemptInterval = settings.NodeOfflineTimeout.Get(values)
+	}
+	canAttempt := change == nil || (!change.isQueued && time.Since(change.attemptedAt) >= attemptInterval)
 	isRepeated := change != nil && change.address == address && change.observedIP == observedIP &&
 		change.node.AddressVersion == node.AddressVersion && time.Since(change.attemptedAt) < 2*settings.NodeOfflineTimeout.Get(values)
-	if !isRepeated {
-		if !canAttempt {
-			return address == node.Address, errVerificationPending
-		}
+	switch {
+	case isRepeated:
+	case !canAttempt && isLocationRecorded:
+		return true, nil
+	case !canAttempt:
+		return isAddressRecorded, errVerificationPending
+	default:
 		change = &addressChange{node: node, address: address, observedIP: observedIP, requestedAt: time.Now(), err: errVerificationPending}
 		verifier.changes[alias] = change
 	}
@@ -119,10 +161,14 @@ func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, addre
 		default:
 		}
 	}
-	if address == node.Address {
+	switch {
+	case !isAddressRecorded:
+		return change.isOldAddressAlive, change.err
+	case isLocationRecorded && !errors.Is(change.err, errVerificationPending):
+		return true, change.err
+	default:
 		return true, nil
 	}
-	return change.isOldAddressAlive, change.err
 }
 
 // verifyChanges serves the queue until ctx is canceled.
@@ -151,9 +197,19 @@ func (verifier *addressVerifier) verifyChanges(ctx context.Context) {
 // must first persist for an offline timeout, in which the leader detects such a copy.
 func (verifier *addressVerifier) attemptChange(ctx context.Context, change *addressChange) (isOldAddressAlive bool, err error) {
 	id := ids.NodeID(change.node.Id)
+	candidates, err := verifier.resolveAddress(ctx, change.address)
+	if hasLocation(change.node, change.address, change.observedIP) && (err != nil || slices.Contains(candidates, change.node.Address)) {
+		return true, err
+	}
 	var oldDial sync.WaitGroup
-	oldDial.Go(func() { isOldAddressAlive = verifier.dialNode(ctx, id, change.node.Address) == nil })
-	err = verifier.dialNode(ctx, id, change.address)
+	oldDial.Go(func() {
+		_, err := verifier.dialNode(ctx, id, change.node.Address)
+		isOldAddressAlive = err == nil
+	})
+	var verified string
+	if err == nil {
+		verified, err = verifier.dialNode(ctx, id, candidates...)
+	}
 	oldDial.Wait()
 	if err != nil {
 		return isOldAddressAlive, err
@@ -163,7 +219,8 @@ func (verifier *addressVerifier) attemptChange(ctx context.Context, change *addr
 	}
 	err = verifier.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeNodeAddress{
 		ChangeNodeAddress: &controlpb.ChangeNodeAddress{
-			Alias: change.node.Alias, ExpectedVersion: change.node.AddressVersion, Address: change.address, ObservedIp: change.observedIP.String(),
+			Alias: change.node.Alias, ExpectedVersion: change.node.AddressVersion, ObservedIp: change.observedIP.String(),
+			Address: verified, AdvertisedAddress: encodeAdvertisedAddress(change.address, verified),
 		},
 	}})
 	return isOldAddressAlive, err

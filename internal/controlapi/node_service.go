@@ -109,12 +109,14 @@ func isCallerFault(err error) bool {
 }
 
 func (service *nodeService) admitNode(ctx context.Context, caller peerauth.Peer, digest string, request *nodepb.JoinRequest) error {
-	if err := service.addresses.verifyJoin(ctx, caller.NodeID, request.Address); err != nil {
+	verified, err := service.addresses.verifyJoin(ctx, caller.NodeID, request.Address)
+	if err != nil {
 		return err
 	}
 	view, _ := service.replica.state.GetView()
 	return service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-		NodeId: caller.NodeID[:], TokenDigest: digest, Address: request.Address, ObservedIp: caller.Address.String(),
+		NodeId: caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
+		Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
 		Full: clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
 	}}})
 }

@@ -6,6 +6,7 @@ package controlapi
 import (
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ type Config struct {
 	GetCoordinatorAddresses func() []string
 	// Dial defaults to dialback.Dial.
 	Dial dialback.Func
+	// Resolver defaults to net.DefaultResolver.
+	Resolver dialback.Resolver
 	// SetSeal defaults to calling the shard leaders through Router.
 	SetSeal SealFunc
 }
@@ -75,6 +78,9 @@ func New(config Config) *Server {
 	if config.Dial == nil {
 		config.Dial = dialback.Dial
 	}
+	if config.Resolver == nil {
+		config.Resolver = net.DefaultResolver
+	}
 	if config.SetSeal == nil {
 		config.SetSeal = newRoutedSealFunc(config.Router)
 	}
@@ -87,7 +93,7 @@ func New(config Config) *Server {
 		keyring:    order.NewKeyring(order.DeriveRootKey(config.MasterKey)),
 		liveness:   leader,
 		forwarder:  newHeartbeatForwarder(local, leader, config.Logger),
-		addresses:  newAddressVerifier(local, config.Dial),
+		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),
 		deleter:    &bucketDeleter{replica: local, setSeal: config.SetSeal, shardCount: config.Groups.GetShardCount(), logger: config.Logger},
 	}
 	leader.hooks = &server.NodeHooks

@@ -987,14 +987,16 @@ func (x *RotateNodeKey) GetNodeId() []byte {
 }
 
 type JoinNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        []byte                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	TokenDigest   string                 `protobuf:"bytes,2,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	ObservedIp    string                 `protobuf:"bytes,4,opt,name=observed_ip,json=observedIp,proto3" json:"observed_ip,omitempty"`
-	Full          bool                   `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      []byte                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	TokenDigest string                 `protobuf:"bytes,2,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	ObservedIp  string                 `protobuf:"bytes,4,opt,name=observed_ip,json=observedIp,proto3" json:"observed_ip,omitempty"`
+	Full        bool                   `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
+	// As in NodeRecord.
+	AdvertisedAddress string `protobuf:"bytes,6,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JoinNode) Reset() {
@@ -1062,6 +1064,13 @@ func (x *JoinNode) GetFull() bool {
 	return false
 }
 
+func (x *JoinNode) GetAdvertisedAddress() string {
+	if x != nil {
+		return x.AdvertisedAddress
+	}
+	return ""
+}
+
 type ChangeNodeAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -1069,8 +1078,10 @@ type ChangeNodeAddress struct {
 	ExpectedVersion uint32 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	Address         string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	ObservedIp      string `protobuf:"bytes,4,opt,name=observed_ip,json=observedIp,proto3" json:"observed_ip,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in NodeRecord.
+	AdvertisedAddress string `protobuf:"bytes,5,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeNodeAddress) Reset() {
@@ -1127,6 +1138,13 @@ func (x *ChangeNodeAddress) GetAddress() string {
 func (x *ChangeNodeAddress) GetObservedIp() string {
 	if x != nil {
 		return x.ObservedIp
+	}
+	return ""
+}
+
+func (x *ChangeNodeAddress) GetAdvertisedAddress() string {
+	if x != nil {
+		return x.AdvertisedAddress
 	}
 	return ""
 }
@@ -1501,20 +1519,22 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x0fRevokeJoinToken\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\"(\n" +
 	"\rRotateNodeKey\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\fR\x06nodeId\"\x95\x01\n" +
+	"\anode_id\x18\x01 \x01(\fR\x06nodeId\"\xc4\x01\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vobserved_ip\x18\x04 \x01(\tR\n" +
 	"observedIp\x12\x12\n" +
-	"\x04full\x18\x05 \x01(\bR\x04full\"\x8f\x01\n" +
+	"\x04full\x18\x05 \x01(\bR\x04full\x12-\n" +
+	"\x12advertised_address\x18\x06 \x01(\tR\x11advertisedAddress\"\xbe\x01\n" +
 	"\x11ChangeNodeAddress\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\rR\x0fexpectedVersion\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vobserved_ip\x18\x04 \x01(\tR\n" +
-	"observedIp\"\xb8\x01\n" +
+	"observedIp\x12-\n" +
+	"\x12advertised_address\x18\x05 \x01(\tR\x11advertisedAddress\"\xb8\x01\n" +
 	"\x0eUpdateLiveness\x12\x16\n" +
 	"\x06online\x18\x01 \x03(\rR\x06online\x12\x18\n" +
 	"\aoffline\x18\x02 \x03(\rR\aoffline\x12\x12\n" +

@@ -80,7 +80,7 @@ type NodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
 	Id    []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// The advertised host:port of the piece protocol.
+	// The IP address and port of the piece protocol at which the node's key answered.
 	Address        string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	AddressVersion uint32 `protobuf:"varint,4,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
 	KeyVersion     uint32 `protobuf:"varint,5,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
@@ -101,8 +101,10 @@ type NodeRecord struct {
 	TokenRegion     string `protobuf:"bytes,14,opt,name=token_region,json=tokenRegion,proto3" json:"token_region,omitempty"`
 	KeyRotatedAt    int64  `protobuf:"varint,15,opt,name=key_rotated_at,json=keyRotatedAt,proto3" json:"key_rotated_at,omitempty"`
 	ExitRequestedAt int64  `protobuf:"varint,16,opt,name=exit_requested_at,json=exitRequestedAt,proto3" json:"exit_requested_at,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node's own HOST:PORT, if it differs from address. Only coordinators resolve it.
+	AdvertisedAddress string `protobuf:"bytes,17,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -245,6 +247,13 @@ func (x *NodeRecord) GetExitRequestedAt() int64 {
 		return x.ExitRequestedAt
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetAdvertisedAddress() string {
+	if x != nil {
+		return x.AdvertisedAddress
+	}
+	return ""
 }
 
 type Region struct {
@@ -919,7 +928,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xf2\x03\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xa1\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -942,7 +951,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"exit_epoch\x18\r \x01(\x04R\texitEpoch\x12!\n" +
 	"\ftoken_region\x18\x0e \x01(\tR\vtokenRegion\x12$\n" +
 	"\x0ekey_rotated_at\x18\x0f \x01(\x03R\fkeyRotatedAt\x12*\n" +
-	"\x11exit_requested_at\x18\x10 \x01(\x03R\x0fexitRequestedAt\",\n" +
+	"\x11exit_requested_at\x18\x10 \x01(\x03R\x0fexitRequestedAt\x12-\n" +
+	"\x12advertised_address\x18\x11 \x01(\tR\x11advertisedAddress\",\n" +
 	"\x06Region\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"8\n" +

@@ -54,6 +54,7 @@ type Cluster struct {
 // Options replaces the dependencies that reach outside the cluster.
 type Options struct {
 	Dial      dialback.Func
+	Resolver  dialback.Resolver
 	SetSeal   controlapi.SealFunc
 	NodeHooks controlapi.NodeHooks
 	// Register adds further services to each coordinator.
@@ -88,7 +89,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 func (cluster *Cluster) startCoordinator(name string, coordinator *Coordinator, listener net.Listener, group replication.Group, options Options) {
 	coordinator.Server = controlapi.New(controlapi.Config{
 		State: coordinator.State, Groups: singleGroup{group}, Router: cluster.NewRouter(pki.RoleCoordinator),
-		MasterKey: cluster.MasterKey, Logger: slog.New(slog.DiscardHandler), SetSeal: options.SetSeal, Dial: options.Dial,
+		MasterKey: cluster.MasterKey, Logger: slog.New(slog.DiscardHandler), SetSeal: options.SetSeal, Dial: options.Dial, Resolver: options.Resolver,
 	})
 	coordinator.Server.NodeHooks = options.NodeHooks
 	credentials := Must(peerauth.NewServerCredentials(cluster.Authority.CertificatePEM, *cluster.issueCertificate(pki.RoleCoordinator, name)))
