@@ -168,9 +168,9 @@ func TestCommitDropsIneligibleAndCollocatedHolders(t *testing.T) {
 
 func TestFleetDeltaThatIsStaleOrLeavesAGapIsIgnored(t *testing.T) {
 	shard := newTestShard(t)
-	stale := NewFleetDelta(fleet.View{Nodes: shard.nodes}, 0)
+	stale := newFleetDelta(fleet.View{Nodes: shard.nodes}, 0)
 	shard.setFacts(1, fleet.Exiting)
-	for _, delta := range []*shardpb.Command{stale, NewFleetDelta(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}, 3)} {
+	for _, delta := range []*shardpb.Command{stale, newFleetDelta(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}, 3)} {
 		if result, err := Propose(t.Context(), shard, delta); err != nil || result.GetFleetEpoch() != 2 {
 			t.Fatalf("delta returned %v and %v, expected epoch 2", result, err)
 		}

@@ -55,7 +55,7 @@ func (shard *testShard) changeNodes(nodes ...fleet.Node) {
 		nodes[index].ChangedAt = since + 1
 	}
 	shard.nodes = shard.nodes.WithChanges(since+1, nodes)
-	_, err := Propose(context.Background(), shard, NewFleetDelta(fleet.View{Nodes: shard.nodes}, since))
+	_, err := Propose(context.Background(), shard, newFleetDelta(fleet.View{Nodes: shard.nodes}, since))
 	shard.expectError(err, nil)
 }
 
@@ -151,7 +151,7 @@ func (shard *testShard) sweepAfter(duration time.Duration) {
 	shard.AdvanceTime(duration)
 	for range 4 {
 		shard.AdvanceTime(time.Nanosecond)
-		shard.expectError(SweepTimers(context.Background(), shard), nil)
+		shard.expectError(proposeSweeps(context.Background(), shard), nil)
 	}
 }
 

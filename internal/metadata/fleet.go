@@ -23,10 +23,10 @@ func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
 	return fleet.Epoch(row.GetEpoch()), err
 }
 
-// NewFleetDelta returns the command that brings a shard from epoch since to view.
+// newFleetDelta returns the command that brings a shard from epoch since to view.
 // It carries the derived placement rules, so that replicas with different
 // binaries or defaults still apply entries identically.
-func NewFleetDelta(view fleet.View, since fleet.Epoch) *shardpb.Command {
+func newFleetDelta(view fleet.View, since fleet.Epoch) *shardpb.Command {
 	rules := placement.NewRules(view)
 	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
 		Epoch:           uint64(view.Nodes.GetEpoch()),

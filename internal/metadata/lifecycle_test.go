@@ -19,7 +19,7 @@ func TestReplayAtTheDeadlineDoesNotReviveAnObject(t *testing.T) {
 	shard.expectMutation(put, nil)
 	shard.expectMutation(shard.newDelete("key"), nil)
 	shard.AdvanceTime(ticketTTL)
-	shard.expectError(SweepTimers(t.Context(), shard), nil)
+	shard.expectError(proposeSweeps(t.Context(), shard), nil)
 	shard.expectMutation(put, nil)
 	shard.sweepAfter(0)
 	shard.expectMutation(put, objecterror.ErrTicketExpired)

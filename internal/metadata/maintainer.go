@@ -93,7 +93,7 @@ func (maintainer *Maintainer) SyncFleet(ctx context.Context, shard ids.ShardID, 
 		return err
 	}
 	if view, _ := maintainer.fleet.GetView(); view.Nodes.GetEpoch() > applied {
-		result, err := Propose(ctx, group, NewFleetDelta(view, applied))
+		result, err := Propose(ctx, group, newFleetDelta(view, applied))
 		if err != nil {
 			return err
 		}
@@ -129,15 +129,15 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 
 func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID) {
 	for poll.SleepFor(ctx, sweepInterval) == nil {
-		if err := SweepTimers(ctx, maintainer.groups.GetGroup(shard.Group())); err != nil && ctx.Err() == nil {
+		if err := proposeSweeps(ctx, maintainer.groups.GetGroup(shard.Group())); err != nil && ctx.Err() == nil {
 			maintainer.logger.Warn("failed to sweep a shard", "shard", shard, "error", err)
 		}
 	}
 }
 
-// SweepTimers runs the due timers of a shard's group in entries of bounded size. It
+// proposeSweeps runs the due timers of a shard's group in entries of bounded size. It
 // proposes nothing if none is due.
-func SweepTimers(ctx context.Context, group replication.Group) error {
+func proposeSweeps(ctx context.Context, group replication.Group) error {
 	var hasMore bool
 	err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {
 		_, hasMore, err = readDueTimers(store, now, 0)

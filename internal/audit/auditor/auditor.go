@@ -99,7 +99,7 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 			defer calls[index].Release()
 		}
 	}
-	return JudgeStripe(stripe, answers)
+	return judgeStripe(stripe, answers)
 }
 
 // Answer is what one holder returned: a GetResult, or the error of the call.
@@ -108,9 +108,9 @@ type Answer struct {
 	Err error
 }
 
-// JudgeStripe verifies answers, which is parallel to the holders of stripe. Only the
+// judgeStripe verifies answers, which is parallel to the holders of stripe. Only the
 // Merkle proof blames a node, so neither the uploader nor other nodes can frame it.
-func JudgeStripe(stripe *Stripe, answers []Answer) Result {
+func judgeStripe(stripe *Stripe, answers []Answer) Result {
 	result := Result{Outcomes: make([]reputation.Outcome, len(answers))}
 	stripes := merkle.StripeRange{First: stripe.Index, Count: 1}
 	_, shareLength := stripe.Geometry.GetByteRange(stripes)

@@ -70,7 +70,7 @@ func TestColludingNodesCannotFrameHonestOnes(t *testing.T) {
 			stripe, answers := uploadPieces(t, encodePieces(1))
 			_, forged := uploadPieces(t, encodePieces(2))
 			copy(answers, forged[:colludingCount])
-			result := JudgeStripe(stripe, answers)
+			result := judgeStripe(stripe, answers)
 			requireBlame(t, result, colludingCount, false)
 			if len(result.WrongShares) != expectedLocated {
 				t.Fatalf("located %v, expected %d shares", result.WrongShares, expectedLocated)
@@ -85,19 +85,19 @@ func TestInconsistentUploadBlamesNoNode(t *testing.T) {
 		pieces := encodePieces(1)
 		copy(pieces[ids.TotalPieces-wrongCount:], encodePieces(2)[ids.TotalPieces-wrongCount:])
 		stripe, answers := uploadPieces(t, pieces)
-		requireBlame(t, JudgeStripe(stripe, answers), 0, true)
+		requireBlame(t, judgeStripe(stripe, answers), 0, true)
 		answers[0].Data = answers[0].Data[1:]
-		requireBlame(t, JudgeStripe(stripe, answers), 1, true)
+		requireBlame(t, judgeStripe(stripe, answers), 1, true)
 	}
 }
 
 func TestShareOfAnotherStripeOrPieceFails(t *testing.T) {
 	stripe, answers := uploadPieces(t, encodePieces(1))
 	stripe.Holders = stripe.Holders[:1]
-	requireBlame(t, JudgeStripe(stripe, answers[:1]), 0, false)
-	requireBlame(t, JudgeStripe(stripe, answers[1:2]), 1, false)
+	requireBlame(t, judgeStripe(stripe, answers[:1]), 0, false)
+	requireBlame(t, judgeStripe(stripe, answers[1:2]), 1, false)
 	stripe.Index++
-	requireBlame(t, JudgeStripe(stripe, answers[:1]), 1, false)
+	requireBlame(t, judgeStripe(stripe, answers[:1]), 1, false)
 }
 
 func TestOnlyDefiniteAnswersAreFailures(t *testing.T) {
@@ -116,7 +116,7 @@ func TestOnlyDefiniteAnswersAreFailures(t *testing.T) {
 		{err: piecerpc.ErrProtocol, expected: reputation.OutcomeUnanswered},
 		{err: piecerpc.ErrLocal, expected: reputation.OutcomeVoid},
 	} {
-		result := JudgeStripe(stripe, []Answer{{GetResult: piecerpc.GetResult{Status: test.status}, Err: test.err}})
+		result := judgeStripe(stripe, []Answer{{GetResult: piecerpc.GetResult{Status: test.status}, Err: test.err}})
 		if result.Outcomes[0] != test.expected {
 			t.Errorf("status %q, error %v: outcome is %s, expected %s", test.status, test.err, result.Outcomes[0], test.expected)
 		}
@@ -126,6 +126,6 @@ func TestOnlyDefiniteAnswersAreFailures(t *testing.T) {
 func BenchmarkJudgeStripe(b *testing.B) {
 	stripe, answers := uploadPieces(b, encodePieces(1))
 	for b.Loop() {
-		JudgeStripe(stripe, answers)
+		judgeStripe(stripe, answers)
 	}
 }
