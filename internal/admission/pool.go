@@ -47,6 +47,7 @@ type pool struct {
 }
 
 func newPool(name string, limit int64, getUsage func(*connection) int64) *pool {
+	closedConnections.WithLabelValues(name) // Exports the series at 0, so that rate() sees the first closure.
 	return &pool{name: name, limit: limit, getUsage: getUsage, members: map[*connection]struct{}{}, membersByNode: map[ids.NodeID][]*connection{}}
 }
 
