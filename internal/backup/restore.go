@@ -17,18 +17,14 @@ import (
 	"github.com/nimbara/nimbara/internal/kv"
 	"github.com/nimbara/nimbara/internal/metadata"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/settings"
 )
 
 const (
-	// DefaultAliasGap is two years of joins at 400 nodes a month.
-	DefaultAliasGap = 10_000
+	// DefaultAliasGap is the default of NewRestorer's aliasGap.
+	DefaultAliasGap = control.DefaultAliasGap
 	// startTimeMargin covers the skew between the wall clocks of the backup and the restore.
 	startTimeMargin = 10 * time.Second
 )
-
-// FrozenSettings are the switches that a restore sets and the operator clears.
-var FrozenSettings = []settings.Setting[bool]{settings.GCPaused, settings.AuditPaused, settings.AccountingPaused}
 
 // Restorer writes the data directories of the founders of one restored cluster.
 type Restorer struct {
@@ -90,16 +86,10 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 
 // amendControl loads store into the new state core.
 func amendControl(core *control.State, store kv.Transaction, now clustertime.Time, aliasGap uint32) error {
-	audits, ledger := auditstate.Register(core), accounting.Register(core)
-	overrides := map[string]string{}
-	for _, setting := range FrozenSettings {
-		overrides[setting.GetName()] = "true"
-	}
+	auditstate.Register(core)
+	ledger := accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{
-		Time: now, AliasGap: aliasGap, Overrides: overrides,
-		AmendModules: func(change *control.Change) error {
-			ledger.RestartLedger(change)
-			return audits.VoidChallenges(change)
-		},
+		Time: now, AliasGap: aliasGap,
+		AmendModules: ledger.RestartLedger,
 	})
 }

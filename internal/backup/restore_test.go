@@ -115,7 +115,7 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 	if changes := after.Nodes.ListChanges(before.Nodes.GetEpoch() + 1<<31); len(changes) != 1 {
 		t.Errorf("a shard that is far ahead of the backup would receive %v, expected every node", changes)
 	}
-	for _, setting := range FrozenSettings {
+	for _, setting := range control.FrozenSettings {
 		if !setting.Get(after.Settings) {
 			t.Errorf("%s is false after a restore, expected true", setting.GetName())
 		}

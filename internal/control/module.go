@@ -47,6 +47,12 @@ type FactObserver interface {
 	ObserveFacts(change *Change, alias ids.NodeAlias, before, after fleet.Facts) error
 }
 
+// LossObserver is an optional interface of a Module. ObserveLoss is called after a
+// restore or a recovery override has discarded committed entries.
+type LossObserver interface {
+	ObserveLoss(change *Change) error
+}
+
 // AddModule registers module. It must be called before Load, in the same order on
 // every coordinator.
 func (state *State) AddModule(tag Tag, module Module) {

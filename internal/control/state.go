@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
@@ -119,11 +120,13 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 	if module == nil {
 		return fmt.Errorf("control entry %d has no registered module tag: %w", entry.Index, rpcerror.ErrInvalidArgument), nil
 	}
-	view, _ := state.GetView()
-	change := &Change{
-		Store: transaction, Time: entry.Time, Index: entry.Index,
-		state: state, settings: view.Settings, factsBefore: map[ids.NodeAlias]fleet.Facts{},
+	if entry.RecoveryEpoch != state.counters.RecoveryEpoch {
+		if err := state.amendAfterOverride(transaction, entry); err != nil {
+			return nil, fmt.Errorf("amend control state for recovery epoch %d: %w", entry.RecoveryEpoch, err)
+		}
 	}
+	view, _ := state.GetView()
+	change := state.newChange(transaction, entry.Time, entry.Index)
 	result, err := module.Apply(change, entry.Command[1:])
 	if err == nil && (len(change.factsBefore) > 0 || change.settingsChanged) {
 		err = state.advanceEpoch(change, view.Nodes)
@@ -135,6 +138,11 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 	transaction.Set(countersKey, encodeRecord(state.counters))
 	state.appliedIndex.publish(state.counters.AppliedIndex)
 	return result, nil
+}
+
+func (state *State) newChange(store kv.Transaction, now clustertime.Time, index uint64) *Change {
+	view, _ := state.GetView()
+	return &Change{Store: store, Time: now, Index: index, state: state, settings: view.Settings, factsBefore: map[ids.NodeAlias]fleet.Facts{}}
 }
 
 // advanceEpoch notifies the fact observers and publishes the view after change.

@@ -81,7 +81,9 @@ func (s adminServer) ChangeMembership(ctx context.Context, request *pb.ChangeMem
 func (s adminServer) OverrideRecovery(_ context.Context, request *pb.OverrideRecoveryRequest) (*pb.OverrideRecoveryResponse, error) {
 	var groups []ids.GroupID
 	var err error
-	s.host.updateNode(func(node *consensus.Node) { groups, err = node.Override(request.ExcludedMembers) })
+	s.host.updateNode(func(node *consensus.Node) {
+		groups, err = node.Override(request.ExcludedMembers, request.IsControlOnly)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
 	}

@@ -103,13 +103,22 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 		t.Errorf("excluding running members returned %v, expected a refusal", err)
 	}
 	cluster.stop(lost...)
-	cluster.waitUntil("the survivor accepts the override", func() bool {
+	request.IsControlOnly = true
+	cluster.waitUntil("the survivor accepts the override of the control group", func() bool {
 		if countLedGroups(survivor) > 0 {
 			return false
 		}
-		_, err := client.OverrideRecovery(t.Context(), request)
+		response, err := client.OverrideRecovery(t.Context(), request)
+		if len(response.GetGroups()) > 1 {
+			t.Errorf("the override affected groups %v, expected only the control group", response.Groups)
+		}
 		return err == nil
 	})
+	cluster.waitUntil("the control group has a leader", func() bool { return cluster.findLeader(ids.ControlGroup) != nil })
+	request.IsControlOnly = false
+	if _, err := client.OverrideRecovery(t.Context(), request); err != nil {
+		t.Fatal(err)
+	}
 	cluster.expectAll("key", "old")
 	cluster.putAll("key", "new")
 	cluster.start(lost...)

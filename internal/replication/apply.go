@@ -40,7 +40,8 @@ func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResu
 	result, err := consensus.ApplyEntries(transaction.GetState(), entries, g.host.config.FeatureVersion,
 		func(state *pb.AppliedState, command []byte) (any, error) {
 			return g.stateMachine.Apply(transaction, Entry{
-				Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion, Command: command,
+				Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion,
+				RecoveryEpoch: state.Configuration.GetEpoch(), Command: command,
 			})
 		})
 	if err != nil {

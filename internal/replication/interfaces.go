@@ -19,6 +19,9 @@ type Entry struct {
 	// change to the effect of a command must depend on it, so that old and new
 	// programs apply the entry identically.
 	FeatureVersion uint32
+	// RecoveryEpoch starts at 0, also after a restore. It increases when an operator's
+	// override continues the group without a quorum, which may lose committed entries.
+	RecoveryEpoch uint64
 	// Command must not be modified.
 	Command []byte
 }

@@ -735,6 +735,8 @@ type Counters struct {
 	LastRegionId  uint32 `protobuf:"varint,4,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
 	LastAccountId uint64 `protobuf:"varint,5,opt,name=last_account_id,json=lastAccountId,proto3" json:"last_account_id,omitempty"`
 	LastBucketId  uint64 `protobuf:"varint,6,opt,name=last_bucket_id,json=lastBucketId,proto3" json:"last_bucket_id,omitempty"`
+	// The replication.Entry.RecoveryEpoch of the last command.
+	RecoveryEpoch uint64 `protobuf:"varint,7,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *Counters) GetLastAccountId() uint64 {
 func (x *Counters) GetLastBucketId() uint64 {
 	if x != nil {
 		return x.LastBucketId
+	}
+	return 0
+}
+
+func (x *Counters) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
 	}
 	return 0
 }
@@ -999,7 +1008,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x125\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x1f.nimbara.control.v1.BucketPhaseR\x05phase\x12)\n" +
-	"\x10deletion_attempt\x18\x06 \x01(\x04R\x0fdeletionAttempt\"\xd8\x01\n" +
+	"\x10deletion_attempt\x18\x06 \x01(\x04R\x0fdeletionAttempt\"\xff\x01\n" +
 	"\bCounters\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1007,7 +1016,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"last_alias\x18\x03 \x01(\rR\tlastAlias\x12$\n" +
 	"\x0elast_region_id\x18\x04 \x01(\rR\flastRegionId\x12&\n" +
 	"\x0flast_account_id\x18\x05 \x01(\x04R\rlastAccountId\x12$\n" +
-	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketId\";\n" +
+	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketId\x12%\n" +
+	"\x0erecovery_epoch\x18\a \x01(\x04R\rrecoveryEpoch\";\n" +
 	"\x0fSettingOverride\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"c\n" +

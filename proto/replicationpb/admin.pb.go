@@ -411,8 +411,10 @@ type OverrideRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The coordinators that will not answer.
 	ExcludedMembers []string `protobuf:"bytes,1,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Leaves the shard groups as they are.
+	IsControlOnly bool `protobuf:"varint,2,opt,name=is_control_only,json=isControlOnly,proto3" json:"is_control_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OverrideRecoveryRequest) Reset() {
@@ -450,6 +452,13 @@ func (x *OverrideRecoveryRequest) GetExcludedMembers() []string {
 		return x.ExcludedMembers
 	}
 	return nil
+}
+
+func (x *OverrideRecoveryRequest) GetIsControlOnly() bool {
+	if x != nil {
+		return x.IsControlOnly
+	}
+	return false
 }
 
 type OverrideRecoveryResponse struct {
@@ -794,9 +803,10 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddressB\b\n" +
 	"\x06change\"4\n" +
 	"\x18ChangeMembershipResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"D\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"l\n" +
 	"\x17OverrideRecoveryRequest\x12)\n" +
-	"\x10excluded_members\x18\x01 \x03(\tR\x0fexcludedMembers\"2\n" +
+	"\x10excluded_members\x18\x01 \x03(\tR\x0fexcludedMembers\x12&\n" +
+	"\x0fis_control_only\x18\x02 \x01(\bR\risControlOnly\"2\n" +
 	"\x18OverrideRecoveryResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"(\n" +
 	"\x10DumpGroupRequest\x12\x14\n" +

@@ -8,9 +8,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/clustersetup"
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
@@ -94,8 +96,42 @@ func TestColdStartWithoutOneCoordinatorNeedsOverride(t *testing.T) {
 	waitForCoordinatorAdminFailure(t, cluster, "--accept-data-loss", "override-recovery", "coordinator-2")
 	waitForCoordinatorAdminFailure(t, cluster, "coordinator-1 is running", "override-recovery", "coordinator-1", "coordinator-2", "--accept-data-loss")
 	runCoordinatorAdmin(t, cluster, "override-recovery", "coordinator-2", "--accept-data-loss")
+	current, err := cluster.Admin.ListSettings(t.Context())
+	devtest.Check(t, err)
+	for _, setting := range current {
+		if slices.Contains([]string{"audit.paused", "gc.paused", "accounting.paused"}, setting.Name) && setting.Value != "true" {
+			t.Errorf("setting %s is %s after the override, expected true", setting.Name, setting.Value)
+		}
+	}
 	waitForOfflineCount(t, cluster, 0)
 	bucket.requireAllReadable(t)
 	devtest.Check(t, cluster.Start("coordinator-2"))
 	runCoordinatorAdmin(t, cluster, "wait")
+}
+
+func TestOverrideWithOneSurvivorSkipsIdentifiersAndResumes(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.NewShape(ids.MinimumCommitPieces), nil)
+	devtest.Check(t, cluster.Kill("coordinator-2"))
+	// With two members, the survivor has every acknowledged entry.
+	bucket := newCheckedBucket(t, cluster, "survivor", 1000, 20)
+	before, err := cluster.Admin.CreateAccount(t.Context(), "before", admin.AccountLimits{})
+	devtest.Check(t, err)
+	devtest.Check(t, cluster.Kill("coordinator-1"))
+	devtest.WaitUntil(t, func(context.Context) error {
+		output, err := cluster.NewCommand(t, "nimbara", "admin", "coordinator", "override-recovery", "coordinator-1", "coordinator-2", "--accept-data-loss").CombinedOutput()
+		if err != nil || !strings.Contains(string(output), "are paused") {
+			return fmt.Errorf("the override printed %q, expected it to report the pause", output)
+		}
+		return nil
+	})
+	waitForOfflineCount(t, cluster, 0)
+	bucket.requireAllReadable(t)
+	newCheckedBucket(t, cluster, "later", 1000, 5).requireAllReadable(t)
+	cluster.Run(t, "nimbara", "admin", "reconcile")
+	cluster.Run(t, "nimbara", "admin", "set", "audit.paused=false", "accounting.paused=false", "gc.paused=false")
+	after, err := cluster.Admin.CreateAccount(t.Context(), "after", admin.AccountLimits{})
+	if devtest.Check(t, err); after.ID-before.ID <= 1<<32 {
+		t.Errorf("the account IDs around the override are %d and %d, expected a gap of 2^32", before.ID, after.ID)
+	}
 }

@@ -9,11 +9,13 @@ import (
 	"github.com/nimbara/nimbara/internal/reputation"
 )
 
-// VoidChallenges amends a restored backup. A node may have answered an issued or owed
-// challenge, or passed its recheck, after the backup, and then collected the piece.
+var _ control.LossObserver = (*State)(nil)
+
+// ObserveLoss implements control.LossObserver. A node may have answered an issued or owed
+// challenge, or passed its recheck, in the lost entries, and then collected the piece.
 // So every open challenge is dropped, and a suspension by verdict becomes one that
 // only the operator ends.
-func (state *State) VoidChallenges(change *control.Change) error {
+func (state *State) ObserveLoss(change *control.Change) error {
 	for _, id := range state.ListRounds() {
 		update := state.newUpdate(change)
 		update.closedRound = state.GetRound(id)
@@ -26,7 +28,7 @@ func (state *State) VoidChallenges(change *control.Change) error {
 		standing := update.editStanding(alias, true)
 		standing.Debts = nil
 		if standing.Status == reputation.StatusSuspended {
-			standing.Suspend(change.Time, "suspended in the restored backup: "+standing.StatusReason)
+			standing.Suspend(change.Time, "suspended in the restored metadata: "+standing.StatusReason)
 		}
 		change.UpdateFacts(alias, 0, fleet.Contained|fleet.ContainmentOverdue)
 	}

@@ -3,7 +3,6 @@ package coordinatoradmin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/nimbara/nimbara/internal/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
-	"github.com/nimbara/nimbara/internal/rpcerror"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -94,46 +92,4 @@ func newSafeToStopCommand() *cobra.Command {
 		}
 		return "It is safe to stop " + names + ".", nil
 	})
-}
-
-func newOverrideCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "override-recovery [NAME...]",
-		Short: "Make the groups without a leader recover without the named coordinators; can lose writes",
-		Long: `Make the groups without a leader recover without the named coordinators.
-
-Writes that only those coordinators hold are lost, so prefer restarting them. They
-must be stopped, not merely cut off from the network. Every other member must run.
-Give no name if all members run but most of them have lost their disks.`,
-	}
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
-	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		if !*acceptsDataLoss {
-			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
-		}
-		return overrideRecovery(ctx, run.Router, run.Arguments)
-	})
-}
-
-func overrideRecovery(ctx context.Context, coordinators *router.Router, excluded []string) (string, error) {
-	current, err := takeSurvey(ctx, coordinators)
-	if err != nil {
-		return "", err
-	}
-	if err := current.checkOverride(excluded); err != nil {
-		return "", err
-	}
-	if current.checkLeaders() == nil {
-		return "Every group has a leader; nothing was overridden.", nil
-	}
-	for name := range current.reports {
-		connection, err := coordinators.GetConnection(ctx, name)
-		if err == nil {
-			_, err = pb.NewCoordinatorAdminClient(connection).OverrideRecovery(ctx, &pb.OverrideRecoveryRequest{ExcludedMembers: excluded})
-		}
-		if err != nil {
-			return "", fmt.Errorf("override on coordinator %s: %w", name, rpcerror.FromStatus(err))
-		}
-	}
-	return "Every group has a leader again. Restart, replace or remove the excluded coordinators.", waitUntil(ctx, coordinators, survey.checkLeaders)
 }

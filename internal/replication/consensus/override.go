@@ -28,14 +28,15 @@ func (o *override) excludes(member string) bool {
 // excluded members. If the other voters are no quorum, the replica with the best
 // log becomes the only voter. Entries that only the excluded members hold are lost.
 // It must be called on every remaining member, and returns the affected groups.
-func (n *Node) Override(excluded []string) (affected []ids.GroupID, err error) {
+// isControlOnly leaves the shard groups unaffected.
+func (n *Node) Override(excluded []string, isControlOnly bool) (affected []ids.GroupID, err error) {
 	for _, member := range excluded {
 		if n.IsReachable(member) {
 			return nil, fmt.Errorf("coordinator %q is reachable from %q; stop it before excluding it", member, n.name)
 		}
 	}
 	for _, g := range n.groups {
-		if g.replicaID == 0 || g.findLeader() != "" {
+		if g.replicaID == 0 || g.findLeader() != "" || isControlOnly && g.id != ids.ControlGroup {
 			continue
 		}
 		if g.recovery == nil {

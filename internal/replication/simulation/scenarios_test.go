@@ -43,7 +43,7 @@ func (s *simulation) expectNoLeaderFor(duration time.Duration, reason string) {
 func (s *simulation) overrideRecovery(excluded ...string) {
 	for _, process := range s.listProcesses() {
 		process.run(func() {
-			if _, err := process.node.Override(excluded); err != nil {
+			if _, err := process.node.Override(excluded, false); err != nil {
 				failf("%w", err)
 			}
 		})
