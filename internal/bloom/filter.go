@@ -64,17 +64,23 @@ func (filter *Filter) Encode() (seed uint64, hashCount uint32, bitArray []byte) 
 
 // Add inserts piece. It is not safe for concurrent use.
 func (filter *Filter) Add(piece ids.PieceID) {
-	hash, step := filter.hashPiece(piece)
+	filter.AddHashed(HashSegment(filter.seed, piece.Segment), piece.Number)
+}
+
+// AddHashed is Add for a segment that was hashed with the filter's seed.
+func (filter *Filter) AddHashed(segment SegmentHash, number ids.PieceNumber) {
+	hash, step := hashPiece(segment, number)
+	bitArray := filter.bitArray
 	for range filter.hashCount {
-		index, _ := bits.Mul64(hash, uint64(len(filter.bitArray))*8)
-		filter.bitArray[index/8] |= 1 << (index % 8)
+		index, _ := bits.Mul64(hash, uint64(len(bitArray))*8)
+		bitArray[index/8] |= 1 << (index % 8)
 		hash += step
 	}
 }
 
 // Contains reports whether piece may have been added.
 func (filter *Filter) Contains(piece ids.PieceID) bool {
-	hash, step := filter.hashPiece(piece)
+	hash, step := hashPiece(HashSegment(filter.seed, piece.Segment), piece.Number)
 	for range filter.hashCount {
 		index, _ := bits.Mul64(hash, uint64(len(filter.bitArray))*8)
 		if filter.bitArray[index/8]&(1<<(index%8)) == 0 {
@@ -85,12 +91,19 @@ func (filter *Filter) Contains(piece ids.PieceID) bool {
 	return true
 }
 
-// hashPiece returns the two values of double hashing.
-func (filter *Filter) hashPiece(piece ids.PieceID) (hash, step uint64) {
+// SegmentHash is the part of the hash that the pieces of a segment share.
+type SegmentHash uint64
+
+// HashSegment returns the hash of id for the filters with seed.
+func HashSegment(seed uint64, id ids.SegmentID) SegmentHash {
 	// The seed is mixed first, so that similar seeds do not give related filters.
-	hash = mixBits(mixBits(filter.seed) ^ binary.BigEndian.Uint64(piece.Segment[:8]))
-	hash = mixBits(hash ^ binary.BigEndian.Uint64(piece.Segment[8:]))
-	hash = mixBits(hash ^ uint64(piece.Number))
+	hash := mixBits(mixBits(seed) ^ binary.BigEndian.Uint64(id[:8]))
+	return SegmentHash(mixBits(hash ^ binary.BigEndian.Uint64(id[8:])))
+}
+
+// hashPiece returns the two values of double hashing.
+func hashPiece(segment SegmentHash, number ids.PieceNumber) (hash, step uint64) {
+	hash = mixBits(uint64(segment) ^ uint64(number))
 	return hash, mixBits(hash)
 }
 

@@ -63,7 +63,7 @@ func buildFilters(ctx context.Context, snapshot kv.Reader, plan buildPlan, emit 
 			rangeBytes += size
 			pass.PieceCount += uint64(pieceCount)
 		}
-		if err := fillFilters(ctx, snapshot, ids.NodeAlias(firstAlias), filters); err != nil {
+		if err := fillFilters(ctx, snapshot, plan.seed, ids.NodeAlias(firstAlias), filters); err != nil {
 			return nil, fmt.Errorf("fill the filters from alias %d: %w", firstAlias, err)
 		}
 		for _, filter := range filters {
@@ -75,20 +75,6 @@ func buildFilters(ctx context.Context, snapshot kv.Reader, plan buildPlan, emit 
 		firstAlias += len(filters)
 	}
 	return pass, nil
-}
-
-// fillFilters adds the slots of alias firstAlias+index to filters[index].
-func fillFilters(ctx context.Context, snapshot kv.Reader, firstAlias ids.NodeAlias, filters []*bloom.Filter) error {
-	return scanSegments(ctx, snapshot, func(segment record.View) error {
-		for number := range ids.PieceNumber(ids.TotalPieces) {
-			// An alias below firstAlias wraps to a large index.
-			alias := segment.GetSlot(number).Alias
-			if index := uint(alias - firstAlias); index < uint(len(filters)) && alias != 0 {
-				filters[index].Add(ids.PieceID{Segment: segment.GetID(), Number: number})
-			}
-		}
-		return nil
-	})
 }
 
 func scanSegments(ctx context.Context, snapshot kv.Reader, visit func(record.View) error) error {
