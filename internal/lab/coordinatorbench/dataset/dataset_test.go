@@ -1,0 +1,73 @@
+package dataset
+
+import (
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/placement"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/settings"
+)
+
+func readShard(t *testing.T, dumper *Dumper, shard ids.ShardID) kv.Reader {
+	t.Helper()
+	dump, err := dumper.OpenDump(shard.Group())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dump.Close()
+	store := kv.NewMemory()
+	if _, err := replication.ReadDump(dump, func(key, value []byte) error { store.Set(key, value); return nil }); err != nil {
+		t.Fatalf("read the dump of shard %d: %v", shard, err)
+	}
+	return store
+}
+
+func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
+	data := Dataset{
+		Shape: Shape{NodeCount: 200, SegmentCount: 3000, AccountCount: 70, MinHealth: 52}, ShardCount: 3,
+		MasterKey: [32]byte{1}, StartTime: clustertime.Time(1e18),
+	}
+	dumper := NewDumper(data, nil)
+	stores := []kv.Reader{readShard(t, dumper, 0), readShard(t, dumper, 1), readShard(t, dumper, 2)}
+	var nodes []fleet.Node
+	for nodeIndex := range data.NodeCount {
+		nodes = append(nodes, fleet.Node{Alias: ids.NodeAlias(nodeIndex + 1), Region: fleet.RegionID(data.GetRegion(nodeIndex))})
+		if nodes[nodeIndex].Region == 0 {
+			nodes[nodeIndex].Facts = fleet.Offline
+		}
+	}
+	table, threshold, injuredCount := new(fleet.Table).WithChanges(1, nodes), settings.RepairThreshold.Get(settings.Values{}), 0
+	for objectIndex := range data.SegmentCount {
+		shard := data.LocateObject(objectIndex)
+		bucket, key := data.GetObjectName(objectIndex)
+		object, err := metadata.ReadObject(stores[shard], bucket, key)
+		if err != nil {
+			t.Fatalf("read object %d: %v", objectIndex, err)
+		}
+		view, _, err := object.FindSegment(0)
+		if expected := data.GetContent(shard, objectIndex); err != nil || view.GetID() != expected.ID || view.GetRoot() != expected.Root {
+			t.Fatalf("the segment of object %d differs from %s, or cannot be read: %v", objectIndex, expected.ID, err)
+		}
+		stored, occupancy := view.ToSegment(), placement.Rules{RegionCap: settings.PlacementRegionCap.Get(settings.Values{})}.NewOccupancy()
+		for _, slot := range stored.Slots {
+			if slot.IsEmpty() {
+				continue
+			}
+			if err := occupancy.CheckRoom(table.GetNode(slot.Alias)); err != nil {
+				t.Fatalf("object %d, alias %d: %v", objectIndex, slot.Alias, err)
+			}
+			occupancy.AddHolder(table.GetNode(slot.Alias))
+		}
+		if stored.CountSlots(table).Healthy < threshold {
+			injuredCount++
+		}
+	}
+	if actual := data.CountInjured(threshold); actual != injuredCount || actual == 0 {
+		t.Errorf("CountInjured is %d, expected the %d of the stored records, and more than 0", actual, injuredCount)
+	}
+}
