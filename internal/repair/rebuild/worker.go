@@ -37,7 +37,7 @@ const (
 	maxActiveBatches = 16
 	// leaseLoopCount batches are leased at the same time, because one takes two round
 	// trips and a linearizable read. Under a bandwidth limit one is enough.
-	leaseLoopCount = 2
+	leaseLoopCount = 4
 	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
 	// the limit. Work that is leased further ahead would weaken the order.
 	cappedBatchSpan = 250 * time.Millisecond
