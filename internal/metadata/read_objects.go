@@ -66,6 +66,12 @@ func ScanObjects(store kv.Reader, cursor []byte, limit int, visit func(Object) e
 	return append(rows[len(rows)-1].key[1:], 0), nil
 }
 
+// GetSingleSegment returns the segment of an object that was committed with exactly one.
+func (object Object) GetSingleSegment() (id ids.SegmentID, isSingle bool) {
+	isSingle = copy(id[:], object.content.GetSegmentId()) == len(id)
+	return id, isSingle
+}
+
 // VisitSegments calls visit for each of the object's segments in order.
 func (object Object) VisitSegments(visit func(record.View) error) error {
 	return visitContentSegments(object.store, object.content, visit)

@@ -31,7 +31,8 @@ var errStopScan = errors.New("scan stopped")
 // inspectionService implements shardpb.InspectionServer.
 type inspectionService struct {
 	shardpb.UnimplementedInspectionServer
-	server *Server
+	server      *Server
+	riskIndexes riskIndexCache
 }
 
 func (service *inspectionService) ResolveBucket(ctx context.Context, request *shardpb.ResolveBucketRequest) (*shardpb.ResolveBucketResponse, error) {
@@ -127,21 +128,12 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 	defer snapshot.Close()
 	facts, threshold := assumeOffline(service.server.getView().Nodes, request.GetOfflineRegions()), request.GetHealthThreshold()
 	response := &shardpb.FindAtRiskObjectsResponse{}
-	// Visiting objects costs a point read per segment, so a sequential scan first
-	// establishes whether the shard has anything to report.
-	if len(request.GetCursor()) == 0 {
-		err := metadata.ScanSegments(snapshot, func(view record.View) error {
-			if uint32(view.CountSlots(facts).Healthy) < threshold {
-				return errStopScan
-			}
-			return nil
-		})
-		if !errors.Is(err, errStopScan) {
-			return response, err
-		}
+	index, err := service.riskIndexes.getIndex(request, func() (riskIndex, error) { return buildRiskIndex(snapshot, facts, threshold) })
+	if err != nil || len(index) == 0 {
+		return response, err
 	}
 	response.NextCursor, err = metadata.ScanObjects(snapshot, request.GetCursor(), maxPageObjects, func(object metadata.Object) error {
-		atRisk, err := assessObject(object, facts)
+		atRisk, err := assessObject(object, facts, index)
 		if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
 			catalog := service.server.config.Catalog
 			bucket := catalog.GetBucket(object.Bucket)
@@ -153,12 +145,22 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 	return response, err
 }
 
-func assessObject(object metadata.Object, facts *record.DenseFacts) (*shardpb.AtRiskObject, error) {
+// assessObject reads the records of an object with several segments, which were
+// committed together and so are near each other in the store.
+func assessObject(object metadata.Object, facts *record.DenseFacts, index riskIndex) (*shardpb.AtRiskObject, error) {
 	assessed := &shardpb.AtRiskObject{
 		Key:            object.Info.GetKey(),
 		Size:           object.Info.GetSize(),
 		MinHealth:      ids.TotalPieces,
 		MinRetrievable: ids.TotalPieces,
+	}
+	if id, isSingle := object.GetSingleSegment(); isSingle {
+		entry := index.findEntry(id)
+		if entry == nil {
+			return nil, nil
+		}
+		assessed.MinHealth, assessed.MinRetrievable = uint32(entry.health), uint32(entry.retrievable)
+		return assessed, nil
 	}
 	return assessed, object.VisitSegments(func(view record.View) error {
 		counts := view.CountSlots(facts)
