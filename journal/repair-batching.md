@@ -44,7 +44,8 @@ under a runtime memory limit of 896 MiB. Their pieces are held whole: a rebuild 
 - **Targets are selected before reading**, so a segment without any costs no bytes.
 - **Entries of 128 segments** bound the time that a customer's write waits behind a repair commit.
 
-The call size, the straggler factor and the entry size are first choices, not tuned values.
+The call size, the straggler factor and the entry size were first choices. repair-speed.md has the
+later measurements and changes.
 
 ## What failed
 

@@ -54,6 +54,8 @@ type testCluster struct {
 	// beforeCommit, if set, runs before each CommitResults of a worker.
 	beforeCommit atomic.Pointer[func(context.Context, *repairpb.CommitResultsRequest) error]
 	suspects     sync.Map
+	// workerMemoryLimit is rebuild.Config.MemoryLimit.
+	workerMemoryLimit int64
 
 	mutex       sync.Mutex
 	view        fleet.View
@@ -123,6 +125,7 @@ func (cluster *testCluster) startWorker() (stop context.CancelFunc) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	worker := rebuild.NewWorker(rebuild.Config{
 		Coordinator: cluster, Fleet: cluster, Pool: pool, Keys: cluster.keys, Logger: slog.New(slog.DiscardHandler),
+		MemoryLimit:    cluster.workerMemoryLimit,
 		GetControlTime: func() clustertime.Time { return replicationtest.StartTime },
 		ReportSuspect:  func(alias ids.NodeAlias, _ ids.PieceID) { cluster.suspects.Store(alias, true) },
 	})

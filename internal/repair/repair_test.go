@@ -318,3 +318,19 @@ func TestExitIsBlockedUntilASpareNodeJoins(t *testing.T) {
 	cluster.waitUntilRepaired()
 	cluster.checkPieces(60)
 }
+
+func TestEveryStageReleasesItsMemory(t *testing.T) {
+	cluster := startCluster(t, 120, 0)
+	// Each rebuild reserves the whole limit, so one leaked byte stops the worker.
+	cluster.workerMemoryLimit = 50_000
+	cluster.addSegments(4, smallSize, 45)
+	cluster.addSegments(4, smallSize, 80)
+	cluster.setBehavior(1, 2, behaviorMissing)
+	cluster.setBehavior(111, 120, behaviorForgeReceipts)
+	cluster.setFacts(3, fleet.Exiting)
+	cluster.startWorker()
+	cluster.waitUntilRepaired()
+	cluster.addSegments(1, smallSize, 45)
+	cluster.waitUntilRepaired()
+	cluster.checkPieces(80)
+}

@@ -1,0 +1,167 @@
+# Repair speed
+
+## Problem
+
+The target is 10,000 repaired segments a second at 1.5 ms of CPU each, with customer p99 under 250 ms. The
+first whole system repaired under 4,000 a second beside customers, and nothing in the first 1.5 s after detection.
+
+## Method
+
+Unless a row says otherwise: `nimbara-lab storm` with its default traffic, on a 32-core AMD EPYC virtual machine
+that ran nothing else. To save the preload, a patched lab restored one preloaded cluster before each run, used
+`--calm 3s`, and verified the pieces in only one run. **Each figure is one run.** The host was shared: the same
+build gave 6,320 and 10,885 segments a second, and the slow runs were those in which the virtual CPUs waited for
+the host. Differences under 15% mean nothing. The three series are separate machines and builds, and the later
+ones include the work in data-path-speed.md.
+
+"CPU less the calm rate" is distorted by customer traffic (baseline.md), so CPU figures are from runs with
+`--uploads 0 --downloads 0`.
+
+## Roofline of one 29 KiB segment
+
+29 pieces of 1,088 bytes are read and about 33 written. A stored record has 1,428 bytes, so the disk receives 48 KB.
+
+| Work | Amount | Estimate, ms |
+|---|---|---|
+| Worker: hash the inputs, the rebuilt pieces and their tree neighbors | 90 KB at 1.5 GB/s | 0.06 |
+| Worker: coding | 45 pieces at 3 GB/s | 0.02 |
+| Nodes: verify 33 pieces with their paths | 2.1 KB each | 0.05 |
+| MACs at worker, nodes and coordinator | 223 at 0.45 µs | 0.10 |
+| TLS, both ends | 2 x 90 KB at 4.7 GB/s | 0.04 |
+| Sockets and copies | about 8 passes over 90 KB | 0.10 |
+| Nodes: 29 cached reads | 2.3 µs each | 0.07 |
+| Nodes: append and sync | measured below | 0.05 |
+| Coordinators: 3 reads, 3 applies | | 0.10 |
+| **Total, with one thread a core** | | **0.6** |
+
+The bare floor of the disk: one process appends to 340 files in turn, with an fdatasync each, for 1.2 s. Another
+thread syncs a 1,400-byte append every 5 ms, as a customer would.
+
+| Append | In progress | MB/s | CPU per 48 KB, ms | Small append, median and worst, ms |
+|---|---|---|---|---|
+| 90 KB | 4 | 483 | 0.12 | 0.5, 3.3 |
+| 90 KB | 16 | 802 | 0.11 | 1.4, 2.7 |
+| 90 KB | 64 | 1,053 | 0.11 | 4.5, 8.2 |
+| 90 KB | 340 | 879 | 0.38 | 45, 104 |
+| 300 KB | 4 | 1,000 | 0.05 | 0.8, 2.2 |
+| 300 KB | 16 | 1,604 | 0.05 | 2.0, 5.1 |
+| 300 KB | 64 | 1,926 | 0.05 | 6.3, 15 |
+| 300 KB | 340 | 1,662 | 0.13 | 37, 66 |
+
+The disk allows 40,000 segments a second with large calls. Beyond 64 calls in progress it gains nothing, and a
+customer waits 6 to 10 times longer. **The limit is CPU**: the calm traffic alone takes about 7 cores.
+
+## Why repair started late
+
+Nodes are marked offline over one heartbeat interval, and repair starts with the first. The first batches
+therefore read from frozen nodes and waited 400 ms for each round, then wrote to frozen nodes and waited 1 s,
+while they held all of the worker's memory. The size of the batches was not the cause.
+
+Now a call is replaced as soon as its node goes offline, targets that straggled during the read are replaced before
+the write, and without a bandwidth limit the minimum delays are 100 and 300 ms. Segments repaired by 1.7 s after
+detection rose from 200-400 to 3,800-6,500.
+
+## Each change
+
+Series 1, 40,000 segments. Rows are cumulative.
+
+| Change | Segments/s | Storm p99, ms | Disk writes, MB |
+|---|---|---|---|
+| Before | 3,931; 3,769 | 258; 277 | 3,592; 3,543 |
+| The node releases its processor during a sync | 4,515 | 242 | 3,373 |
+| No zeros between repair batches | 5,313 | 209 | 2,089 |
+| Early replacement of calls, memory released by stage, batches spread over shards | 5,578 | 231 | 2,061 |
+| 256 instead of 64 pieces a target | 6,447 | 184 | 1,978 |
+| Put window, 30 ms | 6,781 | 228 | 1,945 |
+| Put window, 10 ms instead | 5,382 | 308 | 2,042 |
+
+- **Sync.** 39% of the nodes' samples were the Go runtime's monitor thread, which polls every 20 µs while a processor is
+  in a system call. (Per-process sampling overstates context switches.) The node's later I/O thread supersedes this.
+- **Zeros.** After each batch, the next customer's piece extended the log by 512 KiB of zeros, which the next batch
+  overwrote. Writing none was also wrong: every customer's piece then extended the file, and the nodes' CPU less the calm
+  rate rose from 0.69 to 0.95 ms. Now 32 KiB follow a batch.
+- **Shards.** A batch came from one shard and was committed as 8 entries in turn. It now takes 128 segments from each.
+
+Series 2, 40,000 segments, added parallel MACs and placement, and 16 active batches. The MACs of a batch had taken
+about 80 ms on one goroutine. Their gain was not separated from that of the faster nodes.
+
+| Variant | Segments/s | Storm p99, ms |
+|---|---|---|
+| **Chosen**: 64 MiB batches, 4 lease loops, window at 30 ms | 10,885; 6,320 on a contended host | 132; 249 |
+| No window | 9,286 | 128 |
+| Window at 10 ms | 9,242 | 83 |
+| 1 lease loop | 10,434 | 114 |
+| 32 MiB batches | 8,002 | 201 |
+| 112 MiB batches, 512 pieces a call | 10,125 | 108 |
+| 120 targets a batch, 512 pieces a call | 8,776 | 156 |
+| 2 workers | 9,259 | 177 |
+| No traffic: 1 worker, with and without the window | 14,206; 13,796 (1.41 and 1.44 ms) | |
+| No traffic: 2 and 4 workers | 10,741 (1.54 ms); 11,567 (1.98 ms) | |
+
+- **Batch size.** Small batches were expected to help customers. They hurt both sides, because the nodes' cost is per
+  call: 16 MiB batches gave 3,770 a second in series 1. Their only benefit is the order. A worker holds about 6
+  batches in memory and 4 more under lease, so a newly urgent segment waits behind at most 10,000 others, about 1 s.
+  That figure is computed, not measured.
+- **The window gained nothing measurable at 30 ms** on this disk, which repair does not fill. It is kept for the case that the
+  floor shows, which only a simulated queue tests so far. At 10 ms it traded rate for latency. At 20 ms the simulation left
+  a link to distant nodes 11% idle. Its first version kept a base latency that was too high for ever, and halving the
+  window did not drain the queue; it now restarts from the minimum every 64 adjustments.
+- **More workers do not help on one machine**, which has no idle CPU for them. They start with smaller batches, and
+  each must find the frozen nodes by itself.
+- **Lease loops.** One is enough when a lease takes 80 ms. On an overloaded machine it took 300 to 500 ms.
+
+Series 3, 100,000 segments, with 2 lease loops and the window at 20 ms. Those two values were then reverted to the ones
+of series 2, because the loops barely kept up; the reverted build has not been timed at this size.
+
+| Build | With traffic, segments/s | Storm p99, ms | No traffic, segments/s | CPU, ms |
+|---|---|---|---|---|
+| Pieces hashed one by one | 7,786 | 176 | 15,986; 12,966 | 1.34; 1.73 |
+| 16 pieces hashed together | 9,536; 9,151; 7,176 | 174; 187; 221 | 15,871; 12,558 | 1.36; 1.68 |
+
+The run at 9,536 was verified: no lost or wrong object and no penalty. Hashing together takes a node's verification
+from 3.3 to 1.9 µs a piece (`BenchmarkVerifySmallPieces`, loaded machine), but the expected 0.1 ms is not visible end to end.
+
+The 1.36 ms are 0.62 at the nodes, 0.55 at the worker and 0.19 at the coordinators, 2.3 times the estimate. The profiles
+are flat. In the worker, verifying and rebuilding take 31%, preparing and checking calls 21%, sending 13% and receiving 9%.
+At the nodes, puts take 38%, gets 20% and receiving 14%.
+
+## Under a bandwidth limit
+
+The pacer used to start the transfers of a 50 ms lease at once. It now spaces them. 40,000 segments:
+
+| Build | Limit | Time over minimum | Peak, MB/s | Calm and storm p99, ms |
+|---|---|---|---|---|
+| Before | 200 MB/s | 1.075 | 195 | 70, 231 |
+| Series 1, window at 10 ms | 200 MB/s | 1.052 | 194 | 60, 126 |
+| Series 2 | 200 MB/s | 1.056 | 194 | 48, 77 |
+| Series 2 | 100 MB/s | 1.044 | 97 | 44, 43 |
+| Series 2, batches of 1 s instead of 250 ms | 100 MB/s | 1.052 | 97 | 44, 46 |
+
+Longer batches cost less CPU (0.96 against 1.53 ms less the calm rate), but weaken the order fourfold. Under a limit the
+order matters more, so 250 ms stays.
+
+## Segments of 64 MiB
+
+Memory holds three jobs, so the worker used three cores. A segment is now divided among one goroutine per 16 MiB. With
+140 nodes, 30 injured segments and no traffic:
+
+| Build | Segments/s | Read and rebuild, ms | Worker CPU, ms | Worker peak memory |
+|---|---|---|---|---|
+| One goroutine | 8 | 284 | 421 | 894 MiB |
+| Four | 15 | 108 | 448 | 888 MiB |
+
+That is about 2 GB/s read plus written, and 310 MB/s per worker core. The runs last 2 to 4 s, so they include the growth of the
+heap. Streaming by stripe range was not built. With small segments the worker peaked at 933 MiB.
+
+## Exits
+
+20 of 400 nodes, which held about 280,000 pieces of 100,000 segments, were all `exited` 4.1 s after the request. The
+transfers took 2.7 s and 2.4 GB, mostly because segments that fell below the threshold were repaired in full.
+
+## Repairs counted twice
+
+repair-batching.md records 14,107 repairs for 9,912 segments. **The cause was not found.** Three runs with one piece a call
+and a log line for each counted commit, expired lease and requeued segment (at load 200, with 29% of the nodes lost, and
+confined to 6 cores) counted each of 28,786 segments exactly once, and expired no lease. The counter counts jobs that replace
+a piece, so it exceeds the number of segments if a lease expires while its job runs, if a job ends below the threshold, or if
+overload marks more nodes offline. None of these affects the data.
