@@ -4,13 +4,14 @@
 //
 // All delays are multiples of the latency that the same transfer has already
 // observed from other nodes, so they follow the size, the network and the load.
-// A transfer runs on the calling goroutine.
+// No goroutine of a transfer outlives the call.
 package transfer
 
 import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
@@ -29,6 +30,8 @@ type Engine struct {
 	pool        *piecerpc.Pool
 	createdAt   time.Time
 	hedgeFactor hedgeFactor
+	// transferCount counts the calls of Source.Read and Store.Send in progress.
+	transferCount atomic.Int32
 
 	// mutex guards nodes and the address fields of its values.
 	mutex sync.RWMutex

@@ -81,6 +81,8 @@ type fetch struct {
 // bad pieces that this Source had not seen before. The errors are
 // ErrSourcesExhausted, segment.ErrAuthentication and that of ctx.
 func (source *Source) Read(ctx context.Context, plaintext []byte, stripes merkle.StripeRange) ([]byte, []BadPiece, error) {
+	source.engine.transferCount.Add(1)
+	defer source.engine.transferCount.Add(-1)
 	fetch := fetch{
 		source:     source,
 		stripes:    stripes,
@@ -153,9 +155,9 @@ func (fetch *fetch) startReads(count int) {
 		read.items[0] = piecerpc.GetItem{Order: holder.order, FirstStripe: uint32(fetch.stripes.First), StripeCount: uint32(fetch.stripes.Count)}
 		read.call.Node, read.call.Gets, read.call.Tag = holder.endpoint, read.items[:], len(fetch.reads)
 		fetch.reads = append(fetch.reads, read)
-		// finish cancels the calls, which is cheaper than a context for each.
-		fetch.source.engine.pool.Start(context.Background(), &read.call, fetch.done)
 	}
+	// finish cancels the calls.
+	fetch.source.engine.startCalls(len(reads), func(index int) *piecerpc.Call { return &reads[index].call }, fetch.done)
 	fetch.candidates, fetch.pendingCount = fetch.candidates[len(reads):], fetch.pendingCount+len(reads)
 }
 

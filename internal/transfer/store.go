@@ -122,6 +122,8 @@ func (engine *Engine) NewStore(request StoreRequest) (*Store, error) {
 // or the quorum and its grace period have passed. It returns
 // objecterror.ErrTooFewPieces with fewer than ids.MinimumCommitPieces receipts.
 func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, error) {
+	store.engine.transferCount.Add(1)
+	defer store.engine.transferCount.Add(-1)
 	assignments, err := store.engine.parseOrders(ctx, store.request.Resolve, order.ActionPut, store.id, store.request.Begin.GetOrders())
 	if err != nil {
 		return nil, err

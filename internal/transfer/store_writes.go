@@ -22,9 +22,9 @@ func (store *Store) startWrites(assignments []assignment) {
 		write.call.Node, write.call.Puts, write.call.Tag = target.endpoint, write.items[:], len(store.writes)
 		store.writes = append(store.writes, write)
 		store.pendingCounts[piece.Number]++
-		// The call outlives the context of Send. Close cancels it.
-		store.engine.pool.Start(context.Background(), &write.call, store.done)
 	}
+	// The calls outlive the context of Send. Close cancels them.
+	store.engine.startCalls(len(writes), func(index int) *piecerpc.Call { return &writes[index].call }, store.done)
 }
 
 // replaceWrites puts unconfirmed pieces on other nodes: those whose puts all
