@@ -50,6 +50,8 @@ type Row struct {
 	Milliseconds     float64 `json:"ms"`
 	MiBPerSecond     float64 `json:"mib_per_second,omitempty"`
 	EntriesPerSecond float64 `json:"entries_per_second,omitempty"`
+	// CPUMillisecondsByRole is the mean per repetition. It omits the processes of the CLI.
+	CPUMillisecondsByRole map[devcluster.Role]float64 `json:"cpu_ms_by_role"`
 }
 
 // Result is the report of one run.
@@ -164,6 +166,10 @@ func (run *benchmark) measureTransfers(ctx context.Context, name string, size in
 
 // measureRow completes row with the timing of operation, and adds it to the report.
 func (run *benchmark) measureRow(row Row, repeatCount int, operation func(index int) error) error {
+	cpuBefore, err := run.bed.CPU.Read()
+	if err != nil {
+		return err
+	}
 	var recorder measure.Recorder
 	for index := range repeatCount {
 		startedAt := time.Now()
@@ -172,6 +178,11 @@ func (run *benchmark) measureRow(row Row, repeatCount int, operation func(index 
 		}
 		recorder.Record(startedAt, false, nil)
 	}
+	cpuAfter, err := run.bed.CPU.Read()
+	if err != nil {
+		return err
+	}
+	_, row.CPUMillisecondsByRole = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(repeatCount)
 	row.Repetitions, row.Milliseconds = repeatCount, recorder.GetSamples().GetQuantileMilliseconds(0.5)
 	row.MiBPerSecond, row.EntriesPerSecond = float64(row.Bytes)/(1<<20)/row.Milliseconds*1000, float64(row.Entries)/row.Milliseconds*1000
 	run.rows = append(run.rows, row)

@@ -183,3 +183,11 @@ func (store *countingStore) Put(ctx context.Context, bucket, key string, content
 	}
 	return err
 }
+
+// Delete succeeds for a missing key, as it does in S3.
+func (store *countingStore) Delete(ctx context.Context, bucket, key string) error {
+	if err := store.ClientStore.Delete(ctx, bucket, key); !errors.Is(err, client.ErrObjectNotFound) {
+		return err
+	}
+	return nil
+}
