@@ -162,8 +162,11 @@ func (apply *applier) closeStream(streamID []byte, size uint64) error {
 // checkHealth rejects the content of a stream or a part if one of its segments has
 // fallen below ids.MinimumCommitPieces since its commit.
 func (apply *applier) checkHealth(content *shardpb.ContentRef) error {
+	if apply.denseFacts == nil {
+		apply.denseFacts = record.NewDenseFacts(apply.nodes)
+	}
 	return visitContentSegments(apply.store, content, func(view record.View) error {
-		if health := view.ToSegment().CountSlots(apply.nodes).Healthy; health < ids.MinimumCommitPieces {
+		if health := view.CountSlots(apply.denseFacts).Healthy; health < ids.MinimumCommitPieces {
 			return reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "segment %s has %d healthy pieces, expected at least %d",
 				view.GetID(), health, ids.MinimumCommitPieces)
 		}

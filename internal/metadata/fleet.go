@@ -76,6 +76,7 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 
 func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, changes []fleet.Node) {
 	machine.nodes = base.WithChanges(fleet.Epoch(row.GetEpoch()), changes)
+	machine.denseFacts = nil
 	machine.rules = placement.Rules{RegionCap: int(row.GetRegionCap()), DistinctSubnets: row.GetDistinctSubnets()}
 }
 

@@ -33,7 +33,9 @@ type StateMachineConfig struct {
 type StateMachine struct {
 	config StateMachineConfig
 	// nodes has only the alias, facts, region and subnet of each node.
-	nodes         *fleet.Table
+	nodes *fleet.Table
+	// denseFacts is nil, or derived from nodes by checkHealth.
+	denseFacts    *record.DenseFacts
 	rules         placement.Rules
 	sealedBuckets map[ids.BucketID]bool
 }
