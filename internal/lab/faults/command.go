@@ -95,8 +95,8 @@ func runSeeds(command *cobra.Command, options Options, seedCount, parallelCount 
 				command.PrintErrln(err)
 				return nil
 			}
-			command.PrintErrf("seed %d passed in %.0f s: repair peaked at %.2f of the cap, %d calls failed, healed in %.0f s (last: %.80s)\n",
-				result.Seed, result.Seconds, result.PeakRepairRate, result.FailedOperations, result.HealSeconds, result.LastToHeal)
+			command.PrintErrf("seed %d passed in %.0f s: repair peaked at %.2f of the cap, %.2f of reads and %.2f of writes succeeded, healed in %.0f s (last: %.80s)\n",
+				result.Seed, result.Seconds, result.PeakRepairRate, result.SuccessRates[classRead], result.SuccessRates[classWrite], result.HealSeconds, result.LastToHeal)
 			return nil
 		})
 	}

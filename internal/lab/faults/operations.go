@@ -54,6 +54,9 @@ func generateContent(size int) []byte {
 type customer struct {
 	run  *run
 	name string
+	// isOrdinary is set for the clients that count toward CheckAvailability. Stale writers
+	// and direct readers are meant to be refused.
+	isOrdinary bool
 	store
 }
 
@@ -71,6 +74,9 @@ func (c customer) recordCall(ctx context.Context, method string, kind history.Ki
 		c.run.history.AddOperation(operation)
 	}
 	c.run.report.countOperation(method, err)
+	if c.isOrdinary {
+		c.run.recordOutcome(kind, operation.CalledAt, err)
+	}
 	return err
 }
 

@@ -31,13 +31,14 @@ const (
 	CheckRepairOrder    Check = "repair_order"
 	CheckClusterTime    Check = "cluster_time"
 	CheckLiveness       Check = "liveness"
+	CheckAvailability   Check = "availability"
 	CheckNoCrash        Check = "no_crash"
 )
 
 var allChecks = []Check{
 	CheckLinearizable, CheckExactBytes, CheckDurableAtAck, CheckSyncedReceipt, CheckNoRevival, CheckGoodPieceKept, CheckPiecesPresent, CheckFence,
 	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
-	CheckNoWrongRefusal, CheckClusterTime,
+	CheckNoWrongRefusal, CheckClusterTime, CheckAvailability,
 }
 
 // maxExamples bounds the messages that are kept for one check.
@@ -61,6 +62,8 @@ type Result struct {
 	Faults           map[string]int `json:"faults"`
 	Operations       map[string]int `json:"operations"`
 	FailedOperations int            `json:"failed_operations"`
+	// SuccessRates has the fraction of the ordinary clients' reads and writes that succeeded during the faults.
+	SuccessRates map[callClass]float64 `json:"success_rates"`
 	// MinDurablePieces is the fewest synced pieces of a segment at its acknowledgement.
 	MinDurablePieces int `json:"min_durable_pieces"`
 	// PeakRepairRate is the highest rate over the cap's window, as a fraction of the cap.
@@ -98,6 +101,7 @@ type report struct {
 func newReport(logf func(string, ...any)) *report {
 	collected := &report{logf: logf, Result: Result{
 		Violations: map[Check]Violation{}, Checked: map[Check]int{}, Faults: map[string]int{}, Operations: map[string]int{},
+		SuccessRates: map[callClass]float64{},
 	}}
 	for _, check := range allChecks {
 		collected.Checked[check] = 0

@@ -121,6 +121,7 @@ type run struct {
 	writeCount       int
 	acknowledgements []acknowledgement
 	releases         []release
+	outcomes         []callOutcome
 }
 
 // Run runs one seed. The error reports a failure of the harness; violations are in the
@@ -277,6 +278,7 @@ func (r *run) checkRecords() error {
 	for _, key := range verdict.IllegalKeys {
 		r.report.expect(CheckLinearizable, false, "the history of key %s has no linearization", key)
 	}
+	checkSuccessRates(r.report, r.outcomes, r.faultsStartedAt)
 	traces, err := r.readTraces()
 	if err != nil {
 		return err

@@ -84,9 +84,10 @@ func (r *run) runCustomers(ctx context.Context) {
 		})
 	}
 	for index := range clientsPerStore {
-		startLoop(r.newGoCustomer(fmt.Sprintf("go-%d", index)).runRandomCall)
+		startLoop(customer{run: r, name: fmt.Sprintf("go-%d", index), isOrdinary: true, store: goStore{r.Client}}.runRandomCall)
 		for gatewayIndex, gateway := range r.gateways {
-			startLoop(customer{run: r, name: fmt.Sprintf("s3-%d-%d", gatewayIndex, index), store: newS3Store(gateway, r.GetCredentials())}.runRandomCall)
+			name := fmt.Sprintf("s3-%d-%d", gatewayIndex, index)
+			startLoop(customer{run: r, name: name, isOrdinary: true, store: newS3Store(gateway, r.GetCredentials())}.runRandomCall)
 		}
 	}
 	for index := range staleWriterCount {
