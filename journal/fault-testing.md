@@ -40,6 +40,10 @@ days. The AWS SDK adopted that offset from the responses and still signed with i
 the gateway rightly refused the final put; with retries enabled the SDK would have corrected itself. The final put
 now uses a new SDK client and must still succeed at the first attempt.
 
+A reviewer who did not write that change (07caa10) found the check as strict as before: the seed, schedule, timeout and
+single attempt are unchanged. It is stricter in one case, since a gateway whose clock stayed wrong now fails the put, where
+the old client's offset could have hidden it. The put no longer reuses a connection from before the faults.
+
 An observation that is not a violation: the cheater that stalls is often the last thing to heal, by 13 to 42 s at
 a `containment.deadline` of 60 s. It is contained at once and holds about 30 debts, close to the limit of 32, while
 its failures stay too few for a verdict. The run now sets the deadline to 30 s.

@@ -31,7 +31,7 @@ None loses data or returns wrong bytes. Each test but that of bug 4 failed befor
    live record. The panic prevented the loss. Test: `TestCompactionCopyFailsWithThePutThatSupersedesIt`.
 
 One manual page promised too much: a recovery override can undo deletes whose pieces are already collected, and the
-holders would fail audits. docs/coordinators.md now says to pause audits and collection. Nothing enforces that.
+holders would fail audits. The second review, below, made the pause automatic.
 
 ## Runs
 
@@ -50,7 +50,8 @@ No run found any of the five bugs; all came from reading. The invariant test was
 
 - Conditional writes, multi-segment streams, bucket deletion, delimiters, and the order and uniqueness of a listing.
   The invariant test now covers these. Copy and batch delete under faults were covered only by the aws CLI run.
-- Availability: a run in which nearly every call failed would pass. The storm test checks uploads during repair.
+- Availability beyond a floor of half of the reads and half of the writes (see below). The storm test checks uploads
+  during repair.
 - Every `Forbidden` answer to a HEAD counts as transient, because it has no body that names the cause.
 - Urgent repair is not counted against the cap, because nodes cannot tell it from customer traffic.
 - The command does not fail when a check examined no case. The end-to-end test does.
@@ -71,10 +72,61 @@ No run found any of the five bugs; all came from reading. The invariant test was
 | Repair, accounting and restore | Queue order, the cap, interval deduplication, and the freeze after a restore. |
 
 Replication was read only in part: the host, elections, the leader, recovery and the override, but not snapshots or
-membership changes. Those rest on the simulation and on the `wipe`, `roll-back` and `stale-quorum` faults.
+membership changes. The second review read those.
+
+## Second review
+
+Another reviewer closed the gaps above, and then read snapshots, membership changes and every speed change since the
+tag `baseline`. The tests of items 1 to 5 failed before their fixes.
+
+1. **An override of the control group issued identifiers twice.** A replica that continues without a quorum can lack
+   entries that the shards have acted on. It then reused their aliases, account IDs, bucket IDs and fleet epochs. A reused
+   bucket ID would show one account the objects of another, a reused alias would blame a new node for an old one's
+   pieces, and a shard at a higher fleet epoch would receive no node facts. Each entry now carries the configuration's
+   epoch, and the first command of a new one applies the amendments of a restore. It is in the state machine so that no
+   command can precede it. Tests: `TestOverrideReusesNoIdentifierOfTheLostEntries`, and on real processes
+   `TestOverrideWithOneSurvivorSkipsIdentifiersAndResumes`, which was written after the fix.
+2. **An override left audits and collection running.** The command now recovers the control group, commits the pause, and
+   only then overrides the shards. Rejected: pausing afterwards, which an interrupted command would skip; and pausing only
+   without a quorum, since a quorum with an old disk loses writes too and nothing reveals that.
+   Test: `TestColdStartWithoutOneCoordinatorNeedsOverride`.
+3. **A node's DNS record could redirect workers and clients.** The fleet table now has the IP address that answered.
+   A heartbeat causes a lookup once per offline timeout, and a handshake only if the recorded address is no longer among
+   the answers. Rejected: checking addresses in every dialer, because customers' clients lack the cluster's setting.
+   Cost: one IP address per node, as the coordinators' DNS gives it. Test: `TestFleetTableHasOnlyVerifiedAddressesOfAHostName`.
+4. **A retried delete applied to a recreated bucket.** A coordinator authorizes a retry before it looks up the ticket's
+   result, so "no such bucket" did not prove that the first attempt had no effect. The client took a new ticket for the new
+   bucket. That answer is now final for every ticketed write. A seal is still retried, because it is the stored result.
+   Test: `TestRetriedDeleteDoesNotApplyToRecreatedBucket`.
+5. **Version 2 URLs were malleable.** An unsigned `x-amz-` header could not be added, but six altered requests kept their
+   signature. They removed `uploadId`, `tagging` or a forced content type by merging it into the previous value, removed a
+   copy source by moving its colon into the header name, or changed it with a repeated header or a Unicode space. All are
+   refused. The reverse of a merge is a valid request, so it remains possible.
+   Test: `TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign`.
+6. **The fault test had no availability floor.** Half of the reads and half of the writes of the ordinary clients must
+   now succeed during the faults. The four short schedules had 0.91 to 1.00 for reads and 0.90 to 1.00 for writes, at a load
+   average of about 125, and seeds 9100 to 9103 passed. The floor is low because a client of a dead gateway fails quickly and
+   so makes many calls. The check is tested on synthetic outcomes.
+
+| Read, with no bug found | What was checked |
+| --- | --- |
+| Snapshots | Rows are staged in a new generation and verified before the switch. The state is flushed before the log is reset, and a crash between them is completed on start. A reused generation is above its range tombstone. |
+| Membership | One voter changes at a time, no entry follows an unapplied configuration, and a replica ID belongs to one incarnation. |
+| Sync thread | Every write is followed by `fdatasync` before its receipt, and both errors are returned. The thread writes no pointer and does not grow its stack. The buffer stays referenced until the completion. |
+| Hash and coding kernels | Lengths are checked before the assembly, and unused lanes repeat a valid message. Batch verification falls back to single pieces on any mismatch. |
+| Repair | Inputs and outputs are verified as before. Buffers are released only after every call that refers to them has ended. |
+| Transport, fleet table, key cache | Fragments and overtaking preserve Raft's assumptions. Shared pages are copied before a write. Keys are checked by version. |
+
+The programs build for arm64. Under qemu-user, the short tests of the hash, coding, Merkle and segment packages passed on
+arm64 and on an x86 processor without AVX, and those of the piece store and the piece protocol on arm64. Emulation on an
+x86 host does not exercise arm64's weaker memory order.
 
 ## Not fixed
 
-The limits are listed in docs/guarantees.md. The most serious remains bug 1 for a set of nodes that is not a region,
+An override does not advance replicated time past the lost entries, or repair a bucket whose deletion was lost: that
+bucket can stay sealed until it is deleted again. The sync thread links to two private functions of the Go runtime, so
+each toolchain upgrade must run the piece store's tests.
+
+The other limits are listed in docs/guarantees.md. The most serious remains bug 1 for a set of nodes that is not a region,
 such as one provider's network: from one vantage point it cannot be told from nodes that refuse audits. A fix needs
 workers on independent networks, and a verdict only when they agree.
