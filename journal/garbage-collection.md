@@ -40,8 +40,8 @@ Three quarters of the time is in `bloom.Filter.Add`. With 2,000 segments, whose 
 5.6 million (stopped after 6 minutes of CPU) did not finish.
 
 Extrapolating 630 ns gives at least 76 minutes of one core for the cluster, which `gc.cpu_budget` of 0.05 turns into a
-cycle every 25 hours or more. That misses the daily target and is open: measure on a quiet machine, then try sorting
-the pieces of some thousand rows by node before adding them. Until then a larger budget restores the daily cycle.
+cycle every 25 hours or more. That missed the daily target. Partitioning the pieces by node before adding them brought a
+piece to 70 ns; see [coordinator-scale.md](coordinator-scale.md).
 
 ## Tried and dropped
 
