@@ -111,7 +111,7 @@ about 80 ms on one goroutine. Their gain was not separated from that of the fast
 - **Lease loops.** One is enough when a lease takes 80 ms. On an overloaded machine it took 300 to 500 ms.
 
 Series 3, 100,000 segments, with 2 lease loops and the window at 20 ms. Those two values were then reverted to the ones
-of series 2, because the loops barely kept up; the reverted build has not been timed at this size.
+of series 2, because the loops barely kept up; the last table of this section has the final build.
 
 | Build | With traffic, segments/s | Storm p99, ms | No traffic, segments/s | CPU, ms |
 |---|---|---|---|---|
@@ -124,6 +124,19 @@ from 3.3 to 1.9 µs a piece (`BenchmarkVerifySmallPieces`, loaded machine), but 
 The 1.36 ms are 0.62 at the nodes, 0.55 at the worker and 0.19 at the coordinators, 2.3 times the estimate. The profiles
 are flat. In the worker, verifying and rebuilding take 31%, preparing and checking calls 21%, sending 13% and receiving 9%.
 At the nodes, puts take 38%, gets 20% and receiving 14%.
+
+The final build ran only on the shared machine, at load averages of 70 to 120 that include the storm itself:
+
+| Run | Segments/s | Calm and storm p99, ms |
+|---|---|---|
+| `nimbara-lab storm --nodes 400 --segments 100000 --json`, unpatched and verified | 8,713 | 86, 234 |
+| 50,000 segments | 5,926; 9,733 | 64, 287; 89, 155 |
+| The same with `--set gc.interval=1h` instead of 10 s | 9,190; 9,557 | 69, 204; 48, 160 |
+
+**The rate target is not met at 100,000 segments.** The first second after detection repairs little, and the steady rate is
+9,000 to 13,000 a second. It is bound by the worker's memory divided by the latency of its stages, which are 1.5 to 2 times
+longer beside customer traffic. Garbage collection passes had no effect beyond the noise. Not tried: a smaller reservation
+during the read, when the outputs do not exist yet, and batched MACs.
 
 ## Under a bandwidth limit
 
