@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"reflect"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/asynchash"
 )
 
 const (
@@ -71,7 +71,7 @@ type digestReader struct {
 	algorithm string
 	checksum  *utils.HashReader
 	// md5 is nil if the caller knows etag.
-	md5  hash.Hash
+	md5  *asynchash.Writer
 	etag string
 	err  error
 }
@@ -83,7 +83,7 @@ func newDigestReader(source io.Reader, declared client.Checksum, verifiedMD5 str
 	if digest, err := base64.StdEncoding.DecodeString(verifiedMD5); err == nil && len(digest) == md5.Size {
 		reader.etag = hex.EncodeToString(digest)
 	} else {
-		reader.md5 = md5.New()
+		reader.md5 = asynchash.NewWriter(md5.New())
 	}
 	if declared.Algorithm != "" {
 		var err error
@@ -101,7 +101,7 @@ func (reader *digestReader) Read(destination []byte) (readCount int, err error) 
 	}
 	readCount, reader.err = reader.source.Read(destination)
 	if reader.md5 != nil {
-		reader.md5.Write(destination[:readCount])
+		_, _ = reader.md5.Write(destination[:readCount]) // It never fails.
 	}
 	return readCount, reader.err
 }
@@ -109,7 +109,7 @@ func (reader *digestReader) Read(destination []byte) (readCount int, err error) 
 // getDigests is valid after Read has returned io.EOF.
 func (reader *digestReader) getDigests() (etag string, checksum client.Checksum) {
 	if etag = reader.etag; reader.md5 != nil {
-		etag = hex.EncodeToString(reader.md5.Sum(nil))
+		etag = hex.EncodeToString(reader.md5.GetDigest())
 	}
 	if reader.checksum != nil {
 		checksum = client.Checksum{Algorithm: reader.algorithm, Type: fullObjectChecksum, Value: reader.checksum.Sum()}

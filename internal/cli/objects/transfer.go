@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/asynchash"
 )
 
 func (copier *copier) uploadFile(ctx context.Context, source string, destination remotePath) error {
@@ -54,11 +55,11 @@ func (copier *copier) copyObject(ctx context.Context, source, destination remote
 // putObject sets the ETag to the MD5 of body, which S3 tools compare with local files.
 func (copier *copier) putObject(ctx context.Context, body io.Reader, size int64, destination remotePath, attributes client.Attributes) error {
 	copier.setSingleFileSize(size)
-	digest := md5.New()
+	digest := asynchash.NewWriter(md5.New())
 	_, err := copier.cluster.Put(ctx, destination.bucket, destination.key, io.TeeReader(body, io.MultiWriter(digest, copier.progress)), size, client.PutOptions{
 		Attributes: attributes,
 		Finalize: func(options *client.PutOptions) error {
-			options.ETag = hex.EncodeToString(digest.Sum(nil))
+			options.ETag = hex.EncodeToString(digest.GetDigest())
 			return nil
 		},
 	})
