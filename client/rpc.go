@@ -35,9 +35,7 @@ func callShard[Request, Response any](ctx context.Context, client *Client, shard
 ) (Response, error) {
 	ctx, cancel := client.newCallContext(ctx)
 	defer cancel()
-	return router.Call(ctx, client.shared.router, shard.Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return call(metadatapb.NewMetadataClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, client.shared.router, shard.Group(), metadatapb.NewMetadataClient, call, request)
 }
 
 func callControl[Request, Response any](ctx context.Context, client *Client,
@@ -45,9 +43,7 @@ func callControl[Request, Response any](ctx context.Context, client *Client,
 ) (Response, error) {
 	ctx, cancel := client.newCallContext(ctx)
 	defer cancel()
-	return router.Call(ctx, client.shared.router, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return call(controlpb.NewBucketsClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, client.shared.router, ids.ControlGroup, controlpb.NewBucketsClient, call, request)
 }
 
 func (client *Client) resolveNodes(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error) {

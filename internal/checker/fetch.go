@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/ids"
@@ -27,10 +26,8 @@ func FetchReports(ctx context.Context, coordinators *router.Router, template *re
 		request := proto.CloneOf(template)
 		request.Shard = uint32(shard)
 		calls.Go(func() error {
-			report, err := router.Call(ctx, coordinators, ids.ShardID(shard).Group(),
-				func(ctx context.Context, connection grpc.ClientConnInterface) (*repairpb.ShardReport, error) {
-					return repairpb.NewReportServiceClient(connection).GetShardReport(ctx, request)
-				})
+			report, err := router.CallMethod(ctx, coordinators, ids.ShardID(shard).Group(),
+				repairpb.NewReportServiceClient, repairpb.ReportServiceClient.GetShardReport, request)
 			if err != nil {
 				return fmt.Errorf("get report of shard %d: %w", shard, err)
 			}

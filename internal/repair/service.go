@@ -49,10 +49,7 @@ type Config struct {
 // NewQueueReporter returns the Config.ReportQueue that uses coordinators.
 func NewQueueReporter(coordinators *router.Router) func(context.Context, *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
 	return func(ctx context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
-		return router.Call(ctx, coordinators, ids.ControlGroup,
-			func(ctx context.Context, connection grpc.ClientConnInterface) (*repairpb.ReportQueueResponse, error) {
-				return repairpb.NewScheduleServiceClient(connection).ReportQueue(ctx, request)
-			})
+		return router.CallMethod(ctx, coordinators, ids.ControlGroup, repairpb.NewScheduleServiceClient, repairpb.ScheduleServiceClient.ReportQueue, request)
 	}
 }
 

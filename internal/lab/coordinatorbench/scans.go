@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/nimbara/nimbara/internal/checker"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/poll"
@@ -147,9 +145,7 @@ type CollectionResult struct {
 // MeasureCollection resumes garbage collection and waits for its first cycle.
 func (session *Session) MeasureCollection(ctx context.Context) (result CollectionResult, err error) {
 	getCycle := func() (*gcpb.Cycle, error) {
-		status, err := router.Call(ctx, session.router, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*gcpb.Status, error) {
-			return gcpb.NewGarbageAdminClient(connection).GetStatus(ctx, &gcpb.GetStatusRequest{})
-		})
+		status, err := router.CallMethod(ctx, session.router, ids.ControlGroup, gcpb.NewGarbageAdminClient, gcpb.GarbageAdminClient.GetStatus, &gcpb.GetStatusRequest{})
 		return status.GetLastCycle(), err
 	}
 	cycle, err := getCycle()

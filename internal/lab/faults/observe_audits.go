@@ -34,9 +34,7 @@ func callAuditAdmin[Request, Response any](ctx context.Context, coordinators *ro
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
 	defer cancel()
-	return router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(auditpb.NewAuditAdminClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, coordinators, ids.ControlGroup, auditpb.NewAuditAdminClient, method, request)
 }
 
 func (r *run) getNodeAudit(ctx context.Context, alias ids.NodeAlias) (*auditpb.NodeAudit, error) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -47,9 +45,8 @@ type shardObserver struct {
 func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan, err error) {
 	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
 	defer cancel()
-	shardReport, err := router.Call(ctx, r.Router, shard.Group(), func(ctx context.Context, connection grpc.ClientConnInterface) (*repairpb.ShardReport, error) {
-		return repairpb.NewReportServiceClient(connection).GetShardReport(ctx, &repairpb.GetShardReportRequest{Shard: uint32(shard)})
-	})
+	shardReport, err := router.CallMethod(ctx, r.Router, shard.Group(),
+		repairpb.NewReportServiceClient, repairpb.ReportServiceClient.GetShardReport, &repairpb.GetShardReportRequest{Shard: uint32(shard)})
 	if err != nil {
 		return scan, err
 	}

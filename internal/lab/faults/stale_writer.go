@@ -67,10 +67,7 @@ func (s *staleStore) close() {
 type metadataMethod[Request, Response any] func(metadatapb.MetadataClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
 func callShard[Request, Response any](ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request) (Response, error) {
-	return router.Call(metadata.NewOutgoingContext(ctx, s.headers), s.router, ids.LocateShard(s.bucket, key, s.shardCount).Group(),
-		func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-			return method(metadatapb.NewMetadataClient(connection), ctx, request)
-		})
+	return router.CallMethod(metadata.NewOutgoingContext(ctx, s.headers), s.router, ids.LocateShard(s.bucket, key, s.shardCount).Group(), metadatapb.NewMetadataClient, method, request)
 }
 
 // commitTwice sends request after a delay, and again in the background after it has returned.

@@ -64,7 +64,5 @@ func callLeader[Client, Request, Response any](ctx context.Context, coordinators
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return router.Call(ctx, coordinators, group, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(newClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, coordinators, group, newClient, method, request)
 }

@@ -59,9 +59,7 @@ func callShard[Request, Response any](ctx context.Context, customers *Customers,
 ) (Response, error) {
 	ctx = grpcmetadata.NewOutgoingContext(ctx, customers.credentials[object.Bucket-1])
 	group := ids.LocateShard(object.Bucket, object.Name, customers.data.ShardCount).Group()
-	return router.Call(ctx, customers.routers[rand.IntN(len(customers.routers))], group, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
-		return method(metadatapb.NewMetadataClient(connection), ctx, request)
-	})
+	return router.CallMethod(ctx, customers.routers[rand.IntN(len(customers.routers))], group, metadatapb.NewMetadataClient, method, request)
 }
 
 // Upload commits a new object with a random name in a random bucket.
