@@ -3,15 +3,14 @@ package segment
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/masterkey"
 )
 
 const (
@@ -23,7 +22,6 @@ const (
 	tagSize   = 16
 	nonceSize = 12
 
-	wrappingKeyLabel = "nimbara segment key wrapping v1"
 	// wrapNonceOffset selects the last 12 bytes of the segment ID as the nonce:
 	// 32 bits of its time and its 64 random bits.
 	wrapNonceOffset = len(ids.SegmentID{}) - nonceSize
@@ -60,10 +58,7 @@ type KeyWrapper struct {
 
 // NewKeyWrapper derives the wrapping subkey from the cluster's master key.
 func NewKeyWrapper(masterKey [32]byte) *KeyWrapper {
-	subkey, err := hkdf.Key(sha256.New, masterKey[:], nil, wrappingKeyLabel, KeySize)
-	if err != nil {
-		panic(fmt.Sprintf("segment: derive a subkey of %d bytes: %v", KeySize, err))
-	}
+	subkey := masterkey.DeriveSubkey(masterKey, masterkey.SegmentKeyWrapping)
 	return &KeyWrapper{aead: newAEAD(Key(subkey))}
 }
 
