@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/repair/fleetwait"
 	"github.com/nimbara/nimbara/internal/repair/queue"
@@ -91,10 +92,7 @@ func (current *term) run(ctx context.Context) {
 		}
 		if err := current.result.Load().err; err != nil {
 			current.checker.config.Logger.Error("scan failed", "shard", current.shard, "error", err)
-			select {
-			case <-time.After(failureDelay):
-			case <-ctx.Done():
-			}
+			_ = poll.SleepFor(ctx, failureDelay)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/transport"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -202,16 +203,8 @@ func (h *Host) updatePeers() {
 }
 
 func (h *Host) runTicks(ctx context.Context) error {
-	ticker := time.NewTicker(consensus.TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			h.updateNode((*consensus.Node).Tick)
-		}
-	}
+	poll.RunAtEachTick(ctx, consensus.TickInterval, func() { h.updateNode((*consensus.Node).Tick) })
+	return nil
 }
 
 func (h *Host) submitRequests(requests []func(*consensus.Node)) error {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -39,10 +40,7 @@ func (h *Host) runSnapshotSends(ctx context.Context) error {
 				<-permits
 				if err != nil && ctx.Err() == nil {
 					h.config.Logger.Warn("snapshot transfer failed", "group", ids.GroupID(send.header.Group).String(), "member", send.member, "error", err)
-					select {
-					case <-ctx.Done():
-					case <-time.After(snapshotRetryDelay):
-					}
+					_ = poll.SleepFor(ctx, snapshotRetryDelay)
 				}
 				h.updateNode(func(node *consensus.Node) { node.FinishSnapshotSend(send.header, err == nil) })
 			})

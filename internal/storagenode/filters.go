@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/piecestore"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -42,7 +43,7 @@ func (n *node) runFilterFetches(ctx context.Context) {
 		case <-n.filtersChanged:
 		}
 		// The whole fleet learns of a generation within one heartbeat interval.
-		if !sleepFor(ctx, rand.N(n.session.Load().heartbeatInterval)) {
+		if poll.SleepFor(ctx, rand.N(n.session.Load().heartbeatInterval)) != nil {
 			return
 		}
 		current := n.session.Load()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -68,7 +69,7 @@ func (n *node) runHeartbeats(ctx context.Context) error {
 			delay = retryDelay/2 + rand.N(retryDelay/2)
 			retryDelay = min(2*retryDelay, current.heartbeatInterval)
 		}
-		if !sleepFor(ctx, delay) {
+		if poll.SleepFor(ctx, delay) != nil {
 			return nil
 		}
 	}

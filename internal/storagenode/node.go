@@ -139,18 +139,6 @@ func (n *node) serveRequests(ctx context.Context) error {
 	return err
 }
 
-// sleepFor returns false if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // signalChannel sends to a channel of capacity 1 unless a signal is pending.
 func signalChannel(channel chan<- struct{}) {
 	select {

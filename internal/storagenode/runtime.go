@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -42,7 +44,7 @@ func (n *node) runTuning(ctx context.Context) {
 			runtime.GC() // A sync.Pool is empty only after two collections.
 			debug.FreeOSMemory()
 		}
-		if !sleepFor(ctx, tuningInterval) {
+		if poll.SleepFor(ctx, tuningInterval) != nil {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/piecestore"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -31,7 +32,7 @@ func (n *node) runScrub(ctx context.Context) {
 	}
 	reporter := damageReporter{node: n}
 	idleSteps := 0
-	for sleepFor(ctx, cmp.Or(n.options.ScrubInterval, defaultScrubInterval)) {
+	for poll.SleepFor(ctx, cmp.Or(n.options.ScrubInterval, defaultScrubInterval)) == nil {
 		if idleSteps > 0 {
 			idleSteps--
 		} else if err := n.scrubStep(ctx, &position); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/simulated"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/settings"
 )
@@ -156,7 +157,7 @@ func newMeasurementCommands() []*cobra.Command {
 	var rates Rates
 	var duration time.Duration
 	traffic := newSessionCommand("traffic", "Offer uploads and downloads, and answer audits", func(ctx context.Context, session *Session) (any, error) {
-		return session.MeasureTraffic(ctx, rates, func(ctx context.Context) error { return sleepFor(ctx, duration) })
+		return session.MeasureTraffic(ctx, rates, func(ctx context.Context) error { return poll.SleepFor(ctx, duration) })
 	})
 	addTrafficFlags(traffic.Flags(), &rates, &duration)
 

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -171,7 +173,7 @@ func (run *localRun) measureSteadyState(ctx context.Context) (err error) {
 		return err
 	}
 	run.Logger.Info("measuring traffic")
-	run.result.TrafficResult, err = run.session.MeasureTraffic(ctx, run.Rates, func(ctx context.Context) error { return sleepFor(ctx, run.Duration) })
+	run.result.TrafficResult, err = run.session.MeasureTraffic(ctx, run.Rates, func(ctx context.Context) error { return poll.SleepFor(ctx, run.Duration) })
 	return err
 }
 
@@ -194,7 +196,7 @@ func (run *localRun) measureFailover(ctx context.Context) error {
 	var leaderIndex int
 	err := run.measureUnderTraffic(ctx, "failover", func(ctx context.Context) (err error) {
 		// The delay includes the operations that are in progress at the kill.
-		err = sleepFor(ctx, time.Second)
+		err = poll.SleepFor(ctx, time.Second)
 		if err == nil {
 			leaderIndex, err = run.session.findControlLeader(ctx)
 		}
@@ -202,7 +204,7 @@ func (run *localRun) measureFailover(ctx context.Context) error {
 			return err
 		}
 		run.killCoordinator(leaderIndex)
-		return sleepFor(ctx, failoverDuration)
+		return poll.SleepFor(ctx, failoverDuration)
 	})
 	run.result.FailoverSeconds = run.result.TrafficByPhase["failover"].MaxUploadMilliseconds / 1000
 	if err != nil {

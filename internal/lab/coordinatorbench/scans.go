@@ -62,7 +62,7 @@ func (session *Session) MeasureScans(ctx context.Context) (result ScanResult, er
 	if err := scanShards(); err != nil {
 		return result, err
 	}
-	idleCPU, idleSeconds, err := session.measureCPU(ctx, func() error { return sleepFor(ctx, idleDuration) })
+	idleCPU, idleSeconds, err := session.measureCPU(ctx, func() error { return poll.SleepFor(ctx, idleDuration) })
 	if err != nil {
 		return result, err
 	}

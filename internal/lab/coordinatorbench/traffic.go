@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/simulated"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 )
 
@@ -97,7 +98,7 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 	offerContext, stopOffering := context.WithCancel(ctx)
 	generators.Go(func() { run.offerOperations(ctx, offerContext.Done(), rates) })
 	generators.Go(func() { challengeCount = simulated.AnswerChallenges(offerContext, routers[routerCount]) })
-	err := sleepFor(ctx, warmUpDuration)
+	err := poll.SleepFor(ctx, warmUpDuration)
 	cpuAtStart, startErr := session.readCPUSeconds(ctx)
 	start := time.Now()
 	if err == nil {
@@ -222,13 +223,4 @@ func summarizeSamples(samples measure.Samples, start, end time.Time) TrafficResu
 		result.WorstP99Milliseconds = max(result.WorstP99Milliseconds, window.GetQuantileMilliseconds(0.99))
 	}
 	return result
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

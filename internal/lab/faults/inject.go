@@ -38,21 +38,13 @@ func runSteps(steps ...step) error {
 	return nil
 }
 
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
 // injectFaults runs the schedule, and returns with every fault ended.
 func (r *run) injectFaults(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, lane := range r.schedule.Lanes {
 		group.Go(func() error {
 			for _, fault := range lane {
-				if err := sleepFor(ctx, fault.Gap); err != nil {
+				if err := poll.SleepFor(ctx, fault.Gap); err != nil {
 					return err
 				}
 				if fault.TargetsLeader {
@@ -85,7 +77,7 @@ func (r *run) targetLeader(ctx context.Context, fault *schedule.Fault) {
 }
 
 func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
-	wait := func() error { return sleepFor(ctx, fault.Duration) }
+	wait := func() error { return poll.SleepFor(ctx, fault.Duration) }
 	onTargets := func(action func(...string) error) step { return func() error { return action(fault.Targets...) } }
 	update := func(change func(*host.Conditions)) step {
 		return func() error { return r.environment.updateConditions(fault.Targets, change) }
@@ -157,7 +149,7 @@ func (r *run) partitionTargets(ctx context.Context, fault schedule.Fault) error 
 	} else if fault.Kind == schedule.KindOneWay {
 		flows = listFlows(fault.Targets, fault.Peers)
 	}
-	return errors.Join(r.environment.holdFlows(flows), sleepFor(ctx, fault.Duration), r.environment.releaseFlows(flows, fault.Resets))
+	return errors.Join(r.environment.holdFlows(flows), poll.SleepFor(ctx, fault.Duration), r.environment.releaseFlows(flows, fault.Resets))
 }
 
 func (r *run) loseReplies(ctx context.Context, fault schedule.Fault) error {
@@ -165,7 +157,7 @@ func (r *run) loseReplies(ctx context.Context, fault schedule.Fault) error {
 	cycleCount := fault.Duration / (replyPassTime + replyHoldTime)
 	fault.Duration = replyHoldTime
 	for range cycleCount {
-		if err := errors.Join(r.partitionTargets(ctx, fault), sleepFor(ctx, replyPassTime)); err != nil {
+		if err := errors.Join(r.partitionTargets(ctx, fault), poll.SleepFor(ctx, replyPassTime)); err != nil {
 			return err
 		}
 	}
@@ -183,7 +175,7 @@ func (r *run) offerStaleQuorum(ctx context.Context, fault schedule.Fault) error 
 	}
 	peersToCurrent := listFlowsBothWays(fault.Peers, current)
 	targetsToPeers, targetsToCurrent := listFlowsBothWays(fault.Targets, fault.Peers), listFlowsBothWays(fault.Targets, current)
-	wait := func() error { return sleepFor(ctx, fault.Duration/2) }
+	wait := func() error { return poll.SleepFor(ctx, fault.Duration/2) }
 	return runSteps(
 		func() error { return r.saveDisks(fault.Targets...) },
 		func() error { return r.environment.holdFlows(slices.Concat(peersToCurrent, targetsToPeers)) },

@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -42,7 +43,7 @@ func (r *run) getNodeAudit(ctx context.Context, alias ids.NodeAlias) (*auditpb.N
 }
 
 func (observer *auditObserver) observeDebts(ctx context.Context) {
-	for sleepFor(ctx, 2*observationInterval) == nil {
+	for poll.SleepFor(ctx, 2*observationInterval) == nil {
 		_ = observer.checkDebts(ctx) // The next round covers one that a fault interrupted.
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/verify"
@@ -77,7 +78,7 @@ func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan,
 func (r *run) observeShard(ctx context.Context, shard ids.ShardID) {
 	var firstShardTime clustertime.Time
 	var firstScanAt time.Time
-	for sleepFor(ctx, observationInterval) == nil {
+	for poll.SleepFor(ctx, observationInterval) == nil {
 		scan, err := r.scanShard(ctx, shard)
 		if err != nil {
 			continue

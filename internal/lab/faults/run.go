@@ -25,6 +25,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
 	"github.com/nimbara/nimbara/internal/lab/faults/wallclock"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -247,11 +248,11 @@ func (r *run) runPhases(ctx context.Context) error {
 	defer startTasks(ctx, observers...)()
 
 	r.Logf("Seed %d at %s (trace time %d): the cheaters are %v", r.options.Seed, time.Now().Format(time.RFC3339Nano), trace.GetTime(), r.schedule.Cheaters)
-	if err := errors.Join(r.preloadSegments(ctx), sleepFor(ctx, queueDelay), r.setSetting(ctx, "repair.paused", "false")); err != nil {
+	if err := errors.Join(r.preloadSegments(ctx), poll.SleepFor(ctx, queueDelay), r.setSetting(ctx, "repair.paused", "false")); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
 	stopCustomers := startTasks(ctx, r.runCustomers)
-	err := sleepFor(ctx, calmDuration)
+	err := poll.SleepFor(ctx, calmDuration)
 	r.faultsStartedAt = trace.GetTime()
 	err = errors.Join(err, r.injectFaults(ctx))
 	stopCustomers()

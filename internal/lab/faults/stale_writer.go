@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/transfer"
 	"github.com/nimbara/nimbara/internal/verify"
@@ -72,10 +73,10 @@ func callShard[Request, Response any](ctx context.Context, s *staleStore, key st
 
 // commitTwice sends request after a delay, and again in the background after it has returned.
 func commitTwice[Request, Response any](ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request) error {
-	_ = sleepFor(s.ctx, rand.N(maxCommitDelay)) // At the end of the run the commit is sent at once.
+	_ = poll.SleepFor(s.ctx, rand.N(maxCommitDelay)) // At the end of the run the commit is sent at once.
 	_, err := callShard(ctx, s, key, method, request)
 	s.replays.Go(func() {
-		if sleepFor(s.ctx, rand.N(maxReplayDelay)) == nil {
+		if poll.SleepFor(s.ctx, rand.N(maxReplayDelay)) == nil {
 			ctx, cancel := context.WithTimeout(s.ctx, operationTimeout)
 			defer cancel()
 			_, err := callShard(ctx, s, key, method, request)

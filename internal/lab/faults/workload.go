@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -78,7 +79,7 @@ func (r *run) runCustomers(ctx context.Context) {
 		loopCount++
 		random := rand.New(rand.NewPCG(r.options.Seed, loopCount))
 		loops.Go(func() {
-			for sleepFor(ctx, time.Duration(random.Int64N(int64(maxThinkTime)))) == nil {
+			for poll.SleepFor(ctx, time.Duration(random.Int64N(int64(maxThinkTime)))) == nil {
 				_ = call(context.WithoutCancel(ctx), random)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 // calmPeriod is the interval whose CPU rate is subtracted from that of the storm.
@@ -21,7 +22,7 @@ type calmPeriod struct {
 }
 
 func (storm *run) observeCalm(ctx context.Context) (calm calmPeriod, err error) {
-	if err := sleep(ctx, warmUpDuration); err != nil {
+	if err := poll.SleepFor(ctx, warmUpDuration); err != nil {
 		return calm, err
 	}
 	before, err := storm.CPU.Read()
@@ -32,7 +33,7 @@ func (storm *run) observeCalm(ctx context.Context) (calm calmPeriod, err error) 
 		if _, err := observe(ctx, storm.Session, false); err != nil {
 			return calm, err
 		}
-		if err := sleep(ctx, observationInterval); err != nil {
+		if err := poll.SleepFor(ctx, observationInterval); err != nil {
 			return calm, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/settings"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -137,7 +138,7 @@ func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, e
 	line, loggedAt := timeline{observer.first}, time.Now()
 	hasSecondFault := observer.loss.InjectSecondFault != nil
 	for {
-		if err := sleep(ctx, observationInterval); err != nil {
+		if err := poll.SleepFor(ctx, observationInterval); err != nil {
 			return line, fmt.Errorf("%d segments are still below the threshold: %w", line.getLast().belowThreshold, err)
 		}
 		current, err := observe(ctx, observer.session, false)

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/settings"
 )
 
@@ -133,7 +134,7 @@ func (storm *run) measure(ctx context.Context) error {
 		return err
 	}
 	// A storm shorter than the window is followed by enough traffic to fill it.
-	if err := sleep(ctx, time.Until(frozenAt.Add(Window))); err != nil {
+	if err := poll.SleepFor(ctx, time.Until(frozenAt.Add(Window))); err != nil {
 		return err
 	}
 	endedAt := time.Now()
@@ -146,15 +147,6 @@ func (storm *run) measure(ctx context.Context) error {
 		storm.Logf("%d of %d requests failed, first: %v", samples.CountFailures(), len(samples), *firstError)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func listNames(processes []devcluster.Process) (names []string) {

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/repair/fleetwait"
 	"github.com/nimbara/nimbara/internal/repair/ranking"
@@ -80,7 +81,7 @@ func (registry *leaseRegistry) groupByShard() map[ids.ShardID][]*lease {
 func (worker *Worker) renewLeases(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for waitFor(ctx, renewInterval) {
+	for poll.SleepFor(ctx, renewInterval) == nil {
 		byteLimit := worker.getBatchByteLimit()
 		for shard, leases := range worker.leases.groupByShard() {
 			request := &repairpb.RenewLeasesRequest{Shard: uint32(shard)}

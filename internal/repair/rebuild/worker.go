@@ -21,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/repair/bandwidth"
 	"github.com/nimbara/nimbara/internal/settings"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -116,7 +117,7 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, runsUnderLimit bool, act
 		next, err := worker.leaseBatch(ctx)
 		if err != nil && ctx.Err() == nil {
 			worker.Logger.Warn("cannot lease repair work", "error", err)
-			waitFor(ctx, errorDelay)
+			_ = poll.SleepFor(ctx, errorDelay)
 		}
 		if next == nil {
 			activeBatches.Release(1)
@@ -150,7 +151,7 @@ func (worker *Worker) waitUntilUnlimited(ctx context.Context) bool {
 
 // waitForBandwidth returns when less than one batch waits for byte leases.
 func (worker *Worker) waitForBandwidth(ctx context.Context) {
-	for worker.getBandwidthLimit() != 0 && waitFor(ctx, backlogPollInterval) {
+	for worker.getBandwidthLimit() != 0 && poll.SleepFor(ctx, backlogPollInterval) == nil {
 		if worker.pacer.GetBacklog()+worker.putWindow.GetBacklog() <= worker.getBatchByteLimit() {
 			return
 		}
@@ -174,14 +175,4 @@ func (worker *Worker) leaseBytes(ctx context.Context, byteCount int64) (time.Tim
 	sentAt := time.Now()
 	response, err := worker.Coordinator.LeaseBytes(ctx, &repairpb.LeaseBytesRequest{ByteCount: uint64(byteCount)})
 	return sentAt.Add(time.Duration(response.GetValidForUs()) * time.Microsecond), err
-}
-
-// waitFor reports whether duration passed before ctx ended.
-func waitFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

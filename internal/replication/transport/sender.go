@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
+
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -47,10 +49,8 @@ func (s *sender) run() {
 			lastLogged = time.Now()
 		}
 		s.outbox.reset()
-		select {
-		case <-s.ctx.Done():
+		if poll.SleepFor(s.ctx, reconnectInterval) != nil {
 			return
-		case <-time.After(reconnectInterval):
 		}
 	}
 }

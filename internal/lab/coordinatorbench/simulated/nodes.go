@@ -243,10 +243,7 @@ func (n *node) sendHeartbeats(ctx context.Context, address string) {
 				n.host.goroutines.Go(func() { n.fetchAllFilters(ctx) })
 			}
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		_ = poll.SleepFor(ctx, delay)
 	}
 }
 
