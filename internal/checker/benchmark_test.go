@@ -94,9 +94,9 @@ func BenchmarkScan(b *testing.B) {
 		b.Run(fleetAge.name+"/iterate", func(b *testing.B) {
 			runScans(b, func() func(record.View) { return func(record.View) {} })
 		})
-		b.Run(fleetAge.name+"/census", func(b *testing.B) {
+		b.Run(fleetAge.name+"/aggregator", func(b *testing.B) {
 			runScans(b, func() func(record.View) {
-				return newCensus(Scan{Fleet: view}, queue.New(DefaultQueueCapacity, time.Now())).observeSegment
+				return newAggregator(Scan{Fleet: view}, queue.New(DefaultQueueCapacity, time.Now())).observeSegment
 			})
 		})
 	}

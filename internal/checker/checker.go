@@ -39,9 +39,9 @@ type Checker struct {
 	// terms is indexed by shard, and has nil for a shard with another leader.
 	terms    []atomic.Pointer[term]
 	assessor atomic.Pointer[ranking.Assessor]
-	// periodicTurn lets one periodic scan run at a time. cores bounds all scans, and
+	// periodicLock lets one periodic scan run at a time. cores bounds all scans, and
 	// leaves a quarter of the cores to requests.
-	periodicTurn, cores chan struct{}
+	periodicLock, cores chan struct{}
 }
 
 // New returns a Checker that does nothing until Run.
@@ -52,7 +52,7 @@ func New(config Config) *Checker {
 	return &Checker{
 		config:       config,
 		terms:        make([]atomic.Pointer[term], config.Groups.GetShardCount()),
-		periodicTurn: make(chan struct{}, 1),
+		periodicLock: make(chan struct{}, 1),
 		cores:        make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
 	}
 }
@@ -88,9 +88,9 @@ func (checker *Checker) GetAssessor() *ranking.Assessor {
 	return assessor
 }
 
-// NoteSegmentChanged queues segment at once if it needs work. It is the
+// RecordSegmentChange queues segment at once if it needs work. It is the
 // OnSegmentChanged hook of the shard state machines.
-func (checker *Checker) NoteSegmentChanged(segment record.View) {
+func (checker *Checker) RecordSegmentChange(segment record.View) {
 	shard := segment.GetID().Shard()
 	if int(shard) >= len(checker.terms) {
 		return

@@ -76,13 +76,13 @@ func encodeView(t testing.TB, segment *record.Segment) record.View {
 	return view
 }
 
-func TestCensusMatchesAssessorAndSlotCounts(t *testing.T) {
+func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 	const nodeCount = 300
 	random := rand.New(rand.NewPCG(1, 2))
 	factChoices := []fleet.Facts{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, fleet.Offline, fleet.Offline | fleet.OfflineBeyondGrace, fleet.Suspended, fleet.Exiting}
 	view := fleet.View{Nodes: newTable(nodeCount, func(int) fleet.Facts { return factChoices[random.IntN(len(factChoices))] })}
 	repairQueue, assessor := queue.New(10_000, time.Now()), ranking.NewAssessor(view)
-	counter := newCensus(Scan{Fleet: view}, repairQueue)
+	counter := newAggregator(Scan{Fleet: view}, repairQueue)
 	expected := Summary{Nodes: make([]NodeUsage, nodeCount+1)}
 	var expectedRanks [ranking.RankCount]int64
 	expectedAccount := AccountUsage{Account: 2}
@@ -282,8 +282,8 @@ func TestGetSummaryHonorsFreshness(t *testing.T) {
 func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
-		f.NoteSegmentChanged(f.writeSegment(45))
-		f.NoteSegmentChanged(f.writeSegment(52))
+		f.RecordSegmentChange(f.writeSegment(45))
+		f.RecordSegmentChange(f.writeSegment(52))
 		f.writeRow(ids.SegmentID{}, []byte("malformed"))
 		time.Sleep(time.Millisecond)
 		if _, err := f.GetSummary(t.Context(), 0, Freshness{IsFresh: true}); !errors.Is(err, record.ErrMalformed) {

@@ -85,7 +85,7 @@ func (current *term) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		if isPeriodic {
-			<-current.checker.periodicTurn
+			<-current.checker.periodicLock
 		}
 		if ctx.Err() != nil {
 			return
@@ -98,7 +98,7 @@ func (current *term) run(ctx context.Context) {
 }
 
 // waitUntilDue returns when a scan must start or ctx has ended. If the scan is
-// periodic, the caller holds Checker.periodicTurn.
+// periodic, the caller holds Checker.periodicLock.
 func (current *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 	last := current.result.Load()
 	if last.summary == nil || last.err != nil {
@@ -124,7 +124,7 @@ func (current *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 		}
 		var turn chan<- struct{}
 		if time.Since(last.startedAt) >= getScanPeriod(last.summary.Duration, len(current.checker.terms), view.Settings) {
-			turn = current.checker.periodicTurn
+			turn = current.checker.periodicLock
 		}
 		select {
 		case turn <- struct{}{}:
@@ -183,7 +183,7 @@ func (current *term) scanShard(ctx context.Context) (*Summary, error) {
 	}
 
 	startedAt := time.Now()
-	counter := newCensus(scan, current.queue)
+	counter := newAggregator(scan, current.queue)
 	var passes []Pass
 	for _, observer := range current.checker.config.Observers {
 		if pass := observer.BeginScan(scan); pass != nil {

@@ -54,7 +54,7 @@ func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.St
 	}
 	return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(segment record.View) {
 		if segmentChecker := machines.checker.Load(); segmentChecker != nil {
-			segmentChecker.NoteSegmentChanged(segment)
+			segmentChecker.RecordSegmentChange(segment)
 		}
 	}})
 }

@@ -165,7 +165,7 @@ func (store *Store) isLocatedAt(id ids.PieceID, at location) bool {
 // piece's earlier header in the same group, or nil.
 func (store *Store) mergeWithStored(next, previous *header) error {
 	if previous == nil {
-		stored, _, found := store.lookUpPiece(next.ID)
+		stored, _, found := store.findPiece(next.ID)
 		if !found {
 			return nil
 		}

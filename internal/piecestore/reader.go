@@ -32,7 +32,7 @@ type Reader struct {
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
-func (store *Store) lookUpPiece(id ids.PieceID) (stored entry, log *logFile, found bool) {
+func (store *Store) findPiece(id ids.PieceID) (stored entry, log *logFile, found bool) {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
 	if current := store.findEntry(id); current != nil {
@@ -50,7 +50,7 @@ func (store *Store) TryOpenPiece(id ids.PieceID) (*Reader, error) { return store
 
 func (store *Store) openPiece(id ids.PieceID, mayBlock bool) (*Reader, error) {
 	for {
-		stored, log, found := store.lookUpPiece(id)
+		stored, log, found := store.findPiece(id)
 		if !found {
 			return nil, ErrNotFound
 		}

@@ -116,7 +116,7 @@ func listFileNames(root *memoryDirectory, suffix string) (names []string) {
 
 // findRecord returns the file and the offset of a piece's record.
 func findRecord(store *Store, id ids.PieceID) (*memoryFile, int) {
-	stored, log, _ := store.lookUpPiece(id)
+	stored, log, _ := store.findPiece(id)
 	return store.directory.(*memoryDirectory).files[log.getFileName(logSuffix)], int(stored.location.offset)
 }
 

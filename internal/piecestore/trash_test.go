@@ -48,9 +48,9 @@ func TestRetentionSpansRestartsAndCompaction(t *testing.T) {
 	putEachPiece(t, store, pieces...)
 	requireFilterResult(t, store, newFilter(200, pieces[1:]...), FilterResult{TrashedCount: 1})
 	requireNoError(t, store.Purge([]ids.PieceID{pieces[1].ID}))
-	_, originalLog, _ := store.lookUpPiece(pieces[0].ID)
+	_, originalLog, _ := store.findPiece(pieces[0].ID)
 	requireNoError(t, store.Compact(t.Context()))
-	if _, log, _ := store.lookUpPiece(pieces[0].ID); log == originalLog {
+	if _, log, _ := store.findPiece(pieces[0].ID); log == originalLog {
 		t.Fatal("compaction did not move the trashed piece")
 	}
 	store = restartAfterPowerLoss(t, store)
@@ -149,7 +149,7 @@ func TestCompactionCopyNeverSupersedesLaterPut(t *testing.T) {
 	for _, isInSameGroup := range []bool{false, true} {
 		store, piece := openTestStore(t, newMemoryDirectory(), smallAllocation), newPiece(1, 100)
 		putEachPiece(t, store, piece)
-		stored, log, _ := store.lookUpPiece(piece.ID)
+		stored, log, _ := store.findPiece(piece.ID)
 		staleCopy, err := store.readForCopy(&stored, log)
 		requireNoError(t, err)
 		piece.CommitDeadline++
@@ -170,7 +170,7 @@ func TestCompactionCopyFailsWithThePutThatSupersedesIt(t *testing.T) {
 	root := newMemoryDirectory()
 	store, piece := openTestStore(t, root, smallAllocation), newPiece(1, 100)
 	putEachPiece(t, store, piece)
-	stored, log, _ := store.lookUpPiece(piece.ID)
+	stored, log, _ := store.findPiece(piece.ID)
 	copied, err := store.readForCopy(&stored, log)
 	requireNoError(t, err)
 	root.injectFault = func(operation string) error {

@@ -83,7 +83,7 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 	logger := slog.New(slog.DiscardHandler)
 	var scanner *checker.Checker
 	cluster.groups = replicationtest.NewGroups(shardCount, func(ids.GroupID) replication.StateMachine {
-		return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(changed record.View) { scanner.NoteSegmentChanged(changed) }})
+		return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(changed record.View) { scanner.RecordSegmentChange(changed) }})
 	})
 	cluster.maintainer = metadata.NewMaintainer(cluster.groups, cluster, logger)
 	scanner = checker.New(checker.Config{Groups: cluster.groups, Fleet: cluster, QueueCapacity: queueCapacity, Logger: logger})

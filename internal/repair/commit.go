@@ -20,7 +20,7 @@ import (
 
 // segmentsPerEntry bounds the time for which a customer's write waits behind the apply
 // of a repair entry to a few milliseconds.
-const segmentsPerEntry = schedule.SegmentsPerTurn
+const segmentsPerEntry = schedule.SegmentsPerQuantum
 
 // CommitResults implements repairpb.WorkServiceServer.
 func (service *Service) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {

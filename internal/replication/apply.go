@@ -51,7 +51,7 @@ func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResu
 		return result, err
 	}
 	g.appliedState.Store(result.State)
-	g.host.noteAppliedBytes(consensus.SumEntrySizes(entries))
+	g.host.recordAppliedBytes(consensus.SumEntrySizes(entries))
 	return result, nil
 }
 

@@ -80,7 +80,7 @@ func (h *Host) syncLog(writes []consensus.LogWrite) error {
 	return nil
 }
 
-func (h *Host) noteAppliedBytes(byteCount int) {
+func (h *Host) recordAppliedBytes(byteCount int) {
 	if h.unflushedBytes.Add(int64(byteCount)) >= flushBytes {
 		h.unflushedBytes.Store(0)
 		select {
@@ -104,7 +104,7 @@ func (h *Host) runFlushes(ctx context.Context) error {
 		}
 		h.updateNode(func(node *consensus.Node) {
 			for id, record := range records {
-				node.NoteFlushed(ids.GroupID(id), record.ReplicaId, record.State.GetIndex())
+				node.RecordFlush(ids.GroupID(id), record.ReplicaId, record.State.GetIndex())
 			}
 		})
 	}

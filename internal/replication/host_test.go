@@ -161,7 +161,7 @@ func TestFeatureVersionRisesWithLastUpgradeAndBlocksDowngrade(t *testing.T) {
 	}
 }
 
-func TestDirectoryIsNotReusedByMistake(t *testing.T) {
+func TestInitializedDirectoryIsNotReused(t *testing.T) {
 	t.Parallel()
 	cluster := newEmptyCluster(t, 2, 1, 3)
 	owner, other := cluster.members[0], cluster.members[1]

@@ -89,10 +89,10 @@ func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
 	case schedule.KindRestart:
 		return runSteps(onTargets(r.checkRunning), onTargets(r.Terminate), start, wait)
 	case schedule.KindPause:
-		defer r.noteRelease(fault)
+		defer r.recordRelease(fault)
 		return runSteps(onTargets(r.Pause), wait, onTargets(r.Resume))
 	case schedule.KindPartition, schedule.KindOneWay:
-		defer r.noteRelease(fault)
+		defer r.recordRelease(fault)
 		return r.partitionTargets(ctx, fault)
 	case schedule.KindLoseReplies:
 		return r.loseReplies(ctx, fault)
@@ -192,8 +192,8 @@ func (r *run) offerStaleQuorum(ctx context.Context, fault schedule.Fault) error 
 	)
 }
 
-// noteRelease records that the piece requests which fault delayed arrive now.
-func (r *run) noteRelease(fault schedule.Fault) {
+// recordRelease records that the piece requests which fault delayed arrive now.
+func (r *run) recordRelease(fault schedule.Fault) {
 	released := release{at: trace.GetTime()}
 	switch isPause := fault.Kind == schedule.KindPause; {
 	case fault.Role == devcluster.RoleNode && isPause:

@@ -20,8 +20,8 @@ const (
 	DefaultVerdictTimeout = 5 * time.Minute
 )
 
-// plantCheaters restarts each cheater with part of its pieces removed.
-func (storm *run) plantCheaters(ctx context.Context) error {
+// startCheaters restarts each cheater with part of its pieces removed.
+func (storm *run) startCheaters(ctx context.Context) error {
 	if len(storm.cheaters) == 0 {
 		return nil
 	}

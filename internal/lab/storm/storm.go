@@ -88,7 +88,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		}
 		storm.Testbed = bed
 		storm.lostNodes, storm.secondLoss, storm.cheaters = nodes[:lostCount], nodes[lostCount:secondLossEnd], nodes[len(nodes)-options.CheaterCount:]
-		for _, step := range []func(context.Context) error{storm.preload, storm.plantCheaters, storm.measure, storm.checkNodes, storm.checkData} {
+		for _, step := range []func(context.Context) error{storm.preload, storm.startCheaters, storm.measure, storm.checkNodes, storm.checkData} {
 			if err := step(ctx); err != nil {
 				return err
 			}

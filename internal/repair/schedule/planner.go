@@ -14,9 +14,9 @@ const (
 	// repairBytesPerMoveByte gives moves one eighth of the planned bytes while
 	// repairs wait and none is urgent. The guarantee is one tenth.
 	repairBytesPerMoveByte = 7
-	// SegmentsPerTurn is what one shard supplies before the next shard of equal rank.
+	// SegmentsPerQuantum is what one shard supplies before the next shard of equal rank.
 	// Shards lease and commit in parallel, and this many results fit in one log entry.
-	SegmentsPerTurn = 128
+	SegmentsPerQuantum = 128
 )
 
 // Assignment is the part of a batch that one shard supplies.
@@ -96,7 +96,7 @@ func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Lo
 		for offset := range planner.shards {
 			shard := (planner.firstShard + offset) % len(planner.shards)
 			waiting := &planner.shards[shard].waiting[rank]
-			turn := ranking.Load{SegmentCount: min(remaining.SegmentCount, SegmentsPerTurn), ByteCount: remaining.ByteCount}
+			turn := ranking.Load{SegmentCount: min(remaining.SegmentCount, SegmentsPerQuantum), ByteCount: remaining.ByteCount}
 			taken := takeLoad(waiting, turn, remaining == limit)
 			isExhausted = isExhausted && waiting.SegmentCount == 0
 			if taken.SegmentCount == 0 {

@@ -95,8 +95,8 @@ func TestBatchIsDividedAmongShardsOfEqualRank(t *testing.T) {
 	for shard := range ids.ShardID(shardCount) {
 		planner.SetHistogram(shard, waiting, origin)
 	}
-	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerTurn, ByteCount: 1e6}, urgentThreshold, origin)
-	if len(assignments) != shardCount || slices.ContainsFunc(assignments, func(next Assignment) bool { return next.Load.SegmentCount != 2*SegmentsPerTurn }) {
-		t.Fatalf("assignments are %v, expected %d segments from each of %d shards", assignments, 2*SegmentsPerTurn, shardCount)
+	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerQuantum, ByteCount: 1e6}, urgentThreshold, origin)
+	if len(assignments) != shardCount || slices.ContainsFunc(assignments, func(next Assignment) bool { return next.Load.SegmentCount != 2*SegmentsPerQuantum }) {
+		t.Fatalf("assignments are %v, expected %d segments from each of %d shards", assignments, 2*SegmentsPerQuantum, shardCount)
 	}
 }

@@ -40,8 +40,8 @@ type Service struct {
 // term is the state of one term of leadership.
 type term struct {
 	ended <-chan struct{}
-	// leaseTurn admits LeaseBytes calls one at a time in arrival order, and guards allocator.
-	leaseTurn chan struct{}
+	// leaseLock admits LeaseBytes calls one at a time in arrival order, and guards allocator.
+	leaseLock chan struct{}
 	allocator *bandwidth.Allocator
 
 	mutex   sync.Mutex
@@ -65,7 +65,7 @@ func (service *Service) Run(ctx context.Context) {
 	service.groups.GetGroup(ids.ControlGroup).RunWhileLeader(ctx, func(leaderContext context.Context) {
 		service.term.Store(&term{
 			ended:     leaderContext.Done(),
-			leaseTurn: make(chan struct{}, 1),
+			leaseLock: make(chan struct{}, 1),
 			allocator: bandwidth.NewAllocator(time.Now()),
 			planner:   NewPlanner(service.groups.GetShardCount()),
 			reported:  make(chan struct{}),
@@ -175,8 +175,8 @@ func (service *Service) LeaseBytes(ctx context.Context, request *repairpb.LeaseB
 
 func (service *Service) waitForBytes(ctx context.Context, current *term, byteCount int64) error {
 	select {
-	case current.leaseTurn <- struct{}{}:
-		defer func() { <-current.leaseTurn }()
+	case current.leaseLock <- struct{}{}:
+		defer func() { <-current.leaseLock }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -52,16 +52,16 @@ func (g *group) awaitElection() {
 	g.election.remainingTicks = ticks + g.node.random.IntN(ticks)
 }
 
-// noteContact is called with each message that was passed to Raft.
-func (g *group) noteContact(message *raftpb.Message) {
+// recordContact is called with each message that was passed to Raft.
+func (g *group) recordContact(message *raftpb.Message) {
 	kind := message.GetType()
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= g.term {
 		g.resetElectionTimer()
 	}
 }
 
-// noteResponse is called with each Raft message that leaves the replica.
-func (g *group) noteResponse(message *raftpb.Message) {
+// recordResponse is called with each Raft message that leaves the replica.
+func (g *group) recordResponse(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case message.GetReject():
 	case kind == raftpb.MsgVoteResp:

@@ -192,7 +192,7 @@ func (g *group) receiveRaft(member string, envelope Message) {
 	case g.admitMessage(message):
 		g.senders.remember(message.GetFrom(), member)
 		g.step(message)
-		g.noteContact(message)
+		g.recordContact(message)
 	}
 }
 
@@ -291,7 +291,7 @@ func (g *group) deliverMessage(message *raftpb.Message) {
 		g.step(message)
 		return
 	}
-	g.noteResponse(message)
+	g.recordResponse(message)
 	if member := g.findMember(message.GetTo()); member != "" {
 		g.node.environment.Send(member, Message{Group: g.id, Epoch: g.epoch, Raft: message})
 	}

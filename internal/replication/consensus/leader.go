@@ -66,9 +66,9 @@ func completeAll(completions []Completion, err error) {
 	}
 }
 
-// noteLeaderProgress is called when the leader has applied entries of its own
+// recordLeaderProgress is called when the leader has applied entries of its own
 // term. From the first of them on, its applied time is the highest in the log.
-func (g *group) noteLeaderProgress() {
+func (g *group) recordLeaderProgress() {
 	now := g.node.environment.GetElapsed()
 	if g.leadership == nil {
 		g.failProposals()

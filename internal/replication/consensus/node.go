@@ -127,8 +127,8 @@ func (n *Node) FinishLogWrite(id ids.GroupID) { n.groups[id].finishLogWrite() }
 // The result of an Install is ignored.
 func (n *Node) FinishApply(id ids.GroupID, result ApplyResult) { n.groups[id].finishApply(result) }
 
-// NoteFlushed reports that the store of a replica is durable through index.
-func (n *Node) NoteFlushed(id ids.GroupID, replicaID, index uint64) {
+// RecordFlush reports that the store of a replica is durable through index.
+func (n *Node) RecordFlush(id ids.GroupID, replicaID, index uint64) {
 	if group := n.groups[id]; group.replicaID == replicaID {
 		group.flushedIndex = max(group.flushedIndex, index)
 		group.truncateLog()

@@ -85,7 +85,7 @@ func (g *group) finishApply(result ApplyResult) {
 	g.completeProposals(result.Outcomes)
 	g.checkCaughtUp()
 	if g.role == raft.StateLeader && g.applied.Term == g.term {
-		g.noteLeaderProgress()
+		g.recordLeaderProgress()
 	}
 }
 

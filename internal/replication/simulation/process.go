@@ -135,7 +135,7 @@ func (p *process) scheduleFlush() {
 		p.flushStores()
 		for group, flushed := range p.stores {
 			p.schedule(p.simulation.drawDelay(p.simulation.parameters.syncLatency), func() {
-				p.node.NoteFlushed(ids.GroupID(group), flushed.replicaID, flushed.state.GetIndex())
+				p.node.RecordFlush(ids.GroupID(group), flushed.replicaID, flushed.state.GetIndex())
 			})
 		}
 		p.scheduleFlush()

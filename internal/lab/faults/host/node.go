@@ -29,7 +29,7 @@ func (process *hostedProcess) runNode(ctx context.Context, cheat Cheat) error {
 		}
 	}
 	tracer := &tracingHandler{writer: writer, activePuts: map[*activePut]bool{}}
-	process.disk.onSync = tracer.noteSyncedBytes
+	process.disk.onSync = tracer.recordSyncedBytes
 	return storagenode.Run(ctx, process.name, storagenode.Options{
 		Logger: cli.NewLogger(), Version: cli.GetVersion(), TuneRuntime: true, ScrubInterval: scrubInterval,
 		WrapFile: process.disk.wrapPieceFile,
@@ -69,7 +69,7 @@ type activePut struct {
 	isSynced []bool
 }
 
-func (h *tracingHandler) noteSyncedBytes(content []byte) {
+func (h *tracingHandler) recordSyncedBytes(content []byte) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for put := range h.activePuts {

@@ -31,8 +31,8 @@ type Summary struct {
 	Accounts []AccountUsage
 }
 
-// census builds a Summary and offers the segments that need work to the queue.
-type census struct {
+// aggregator builds a Summary and offers the segments that need work to the queue.
+type aggregator struct {
 	summary  Summary
 	policy   ranking.Policy
 	queue    *queue.Queue
@@ -40,16 +40,16 @@ type census struct {
 	accounts *accountCounter
 }
 
-func newCensus(scan Scan, repairQueue *queue.Queue) *census {
-	return &census{
+func newAggregator(scan Scan, repairQueue *queue.Queue) *aggregator {
+	return &aggregator{
 		summary: Summary{Scan: scan}, policy: ranking.NewPolicy(scan.Fleet), queue: repairQueue,
 		nodes: newNodeCounter(scan.Fleet.Nodes), accounts: newAccountCounter(),
 	}
 }
 
-func (census *census) observeSegment(segment record.View) {
-	census.accounts.countSegment(segment.GetAccount(), segment.GetPlaintextSize())
-	summary, counts, flags := &census.summary, census.nodes.countSlots(segment), segment.GetFlags()
+func (aggregator *aggregator) observeSegment(segment record.View) {
+	aggregator.accounts.countSegment(segment.GetAccount(), segment.GetPlaintextSize())
+	summary, counts, flags := &aggregator.summary, aggregator.nodes.countSlots(segment), segment.GetFlags()
 	summary.HealthHistogram[counts.Health]++
 	if counts.Retrievable < ids.RequiredPieces {
 		summary.UnrecoverableCount++
@@ -58,7 +58,7 @@ func (census *census) observeSegment(segment record.View) {
 		summary.InconsistentCount++
 	}
 
-	action := census.policy.ChooseRecordAction(counts, flags)
+	action := aggregator.policy.ChooseRecordAction(counts, flags)
 	if action == ranking.ActionNone {
 		return
 	}
@@ -66,31 +66,31 @@ func (census *census) observeSegment(segment record.View) {
 	if isBlocked {
 		summary.WaitingCount++
 	} else {
-		isBlocked = census.queue.Offer(NewItem(segment, counts, action))
+		isBlocked = aggregator.queue.Offer(NewItem(segment, counts, action))
 	}
 	if isBlocked && counts.Exiting > 0 {
-		census.countBlockedExits(segment)
+		aggregator.countBlockedExits(segment)
 	}
 }
 
-func (census *census) countBlockedExits(segment record.View) {
+func (aggregator *aggregator) countBlockedExits(segment record.View) {
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		if alias := segment.GetSlot(number).Alias; ranking.IsExitInProgress(census.summary.Fleet.Nodes.GetFacts(alias)) {
-			census.nodes.usage[alias].BlockedCount++
+		if alias := segment.GetSlot(number).Alias; ranking.IsExitInProgress(aggregator.summary.Fleet.Nodes.GetFacts(alias)) {
+			aggregator.nodes.usage[alias].BlockedCount++
 		}
 	}
 }
 
-func (census *census) completeSummary() *Summary {
-	summary := census.summary
+func (aggregator *aggregator) completeSummary() *Summary {
+	summary := aggregator.summary
 	for health, count := range summary.HealthHistogram {
 		summary.SegmentCount += count
-		if health < census.policy.Threshold {
+		if health < aggregator.policy.Threshold {
 			summary.BelowThresholdCount += count
 		}
 	}
-	census.nodes.flushWords()
-	summary.Nodes, summary.Accounts = census.nodes.usage, census.accounts.listUsage()
+	aggregator.nodes.flushWords()
+	summary.Nodes, summary.Accounts = aggregator.nodes.usage, aggregator.accounts.listUsage()
 	return &summary
 }
 
