@@ -19,6 +19,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 )
 
@@ -92,13 +93,8 @@ func newS3Access(bed *testbed.Testbed) (s3Access, error) {
 	if err != nil {
 		return s3Access{}, err
 	}
-	options := s3.Options{
-		BaseEndpoint: &endpoints[0], Region: config.DefaultRegion, UsePathStyle: true, Retryer: aws.NopRetryer{},
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: bed.GetCredentials().AccessKey, SecretAccessKey: bed.GetCredentials().SecretKey}, nil
-		}),
-	}
-	return s3Access{s3.New(options, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))}, nil
+	key, unsignedPayload := bed.GetCredentials(), s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+	return s3Access{s3client.NewSDKClient(endpoints[0], key.AccessKey, key.SecretKey, unsignedPayload)}, nil
 }
 
 func (via s3Access) putObject(ctx context.Context, key string, body io.Reader, size int64) error {

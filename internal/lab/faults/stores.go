@@ -14,8 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/lab/faults/history"
+	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 )
 
@@ -106,12 +106,7 @@ type s3Store struct{ *s3.Client }
 var s3Bucket = aws.String(testbed.Bucket)
 
 func newS3Store(endpoint string, credentials client.Credentials) s3Store {
-	return s3Store{s3.New(s3.Options{
-		BaseEndpoint: &endpoint, Region: config.DefaultRegion, UsePathStyle: true, Retryer: aws.NopRetryer{},
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: credentials.AccessKey, SecretAccessKey: credentials.SecretKey}, nil
-		}),
-	})}
+	return s3Store{s3client.NewSDKClient(endpoint, credentials.AccessKey, credentials.SecretKey)}
 }
 
 func (s s3Store) putObject(ctx context.Context, key string, content []byte, _ client.PutOptions) error {
