@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/storagenode"
 	"github.com/nimbara/nimbara/internal/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -25,19 +26,19 @@ func runCommand(t *testing.T, input string, arguments ...string) string {
 	root.SetIn(strings.NewReader(input))
 	root.SetOut(&output)
 	root.SetArgs(arguments)
-	nodetest.RequireNoError(t, root.ExecuteContext(t.Context()))
+	testcheck.RequireNoError(t, root.ExecuteContext(t.Context()))
 	return output.String()
 }
 
 func getStatus(t *testing.T, dataDirectory string) (status storagenode.Status) {
 	t.Helper()
-	nodetest.RequireNoError(t, json.Unmarshal([]byte(runCommand(t, "", "status", "--json", "--data-dir", dataDirectory)), &status))
+	testcheck.RequireNoError(t, json.Unmarshal([]byte(runCommand(t, "", "status", "--json", "--data-dir", dataDirectory)), &status))
 	return status
 }
 
 func TestBinaryLinksNoCoordinatorOrLabCode(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", ".").Output()
-	nodetest.RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	if !strings.Contains(string(output), "internal/piecestore") {
 		t.Fatalf("dependencies are %q, expected them to include the piece store", output)
 	}
@@ -86,7 +87,7 @@ func TestOwnerCommands(t *testing.T) {
 	}
 	for _, name := range []string{"identity.key", "node.toml", "session.json"} {
 		info, err := os.Stat(filepath.Join(dataDirectory, name))
-		if nodetest.RequireNoError(t, err); info.Mode().Perm() != 0o600 {
+		if testcheck.RequireNoError(t, err); info.Mode().Perm() != 0o600 {
 			t.Errorf("%s has mode %s, expected 0600", name, info.Mode())
 		}
 	}
@@ -107,7 +108,7 @@ func buildBinary(t testing.TB) string {
 func startProcess(t testing.TB, binary string, node *nodetest.Node) *exec.Cmd {
 	t.Helper()
 	process := exec.Command(binary, "run", "--data-dir", node.DataDirectory)
-	nodetest.RequireNoError(t, process.Start())
+	testcheck.RequireNoError(t, process.Start())
 	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
 	node.WaitForKeys(t)
 	return process
@@ -146,8 +147,8 @@ func TestReceiptedPiecesSurviveKilledProcess(t *testing.T) {
 	}
 	process := startProcess(t, binary, node)
 	for _, put := range receipted {
-		nodetest.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
+		testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
 	}
-	nodetest.RequireNoError(t, process.Process.Signal(syscall.SIGTERM))
-	nodetest.RequireNoError(t, process.Wait())
+	testcheck.RequireNoError(t, process.Process.Signal(syscall.SIGTERM))
+	testcheck.RequireNoError(t, process.Wait())
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -55,7 +56,7 @@ func FuzzFrameAccounting(f *testing.F) {
 
 func FuzzCountElements(f *testing.F) {
 	encoded, err := proto.Marshal(&metadatapb.CommitObjectRequest{Attributes: &metadatapb.Attributes{Tags: map[string]string{"a": "b", "c": "d"}}})
-	requireNoError(f, err)
+	testcheck.RequireNoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		request := &metadatapb.CommitObjectRequest{}

@@ -27,6 +27,7 @@ import (
 	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -49,20 +50,13 @@ type fixture struct {
 	joinedNodes sync.Map
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startServer also verifies at cleanup that every pool is empty.
 func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 	authority, err := pki.NewAuthority(time.Now())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	f := &fixture{t: t, authority: authority}
 	credentials, err := peerauth.NewServerCredentials(authority.CertificatePEM, *f.issueCertificate(pki.RoleCoordinator))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	limits := NewDefaultLimits(1024)
 	adjustLimits(&limits)
 	f.Server = NewServer(Config{
@@ -72,12 +66,12 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 	})
 	metadatapb.RegisterMetadataServer(f, echoService{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	f.address = listener.Addr().String()
 	var serving errgroup.Group
 	serving.Go(func() error { return f.Serve(t.Context(), listener) })
 	t.Cleanup(func() {
-		requireNoError(t, serving.Wait())
+		testcheck.RequireNoError(t, serving.Wait())
 		for _, checked := range []*pool{f.handshakes, f.publicConnections, f.nodeConnections, f.requestMemory} {
 			if usage, memberCount := checked.usage.Load(), len(checked.listMembers())+len(checked.membersByNode); usage != 0 || memberCount != 0 {
 				t.Errorf("pool %s has usage %d and %d members after Serve, expected none", checked.name, usage, memberCount)
@@ -89,31 +83,31 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 
 func (f *fixture) issueCertificate(role pki.Role) *tls.Certificate {
 	pair, err := pki.IssueCertificate(f.authority, role, "test", time.Now())
-	requireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 	certificate, err := pair.Parse()
-	requireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 	return &certificate
 }
 
 func (f *fixture) newNodeCertificate() (*tls.Certificate, ids.NodeID) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
-	requireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 	certificate, err := pki.NewNodeCertificate(key)
-	requireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 	return &certificate, ids.NodeID(publicKey)
 }
 
 func (f *fixture) newClientTLS(certificate *tls.Certificate) *tls.Config {
 	config, err := pki.NewClientTLS(f.authority.CertificatePEM, certificate)
-	requireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 	config.NextProtos = []string{"h2"}
 	return config
 }
 
 func (f *fixture) newClient(certificate *tls.Certificate) metadatapb.MetadataClient {
 	connection, err := grpc.NewClient("passthrough:///"+f.address, router.NewDialOptions(f.newClientTLS(certificate))...)
-	requireNoError(f.t, err)
-	f.t.Cleanup(func() { requireNoError(f.t, connection.Close()) })
+	testcheck.RequireNoError(f.t, err)
+	f.t.Cleanup(func() { testcheck.RequireNoError(f.t, connection.Close()) })
 	return metadatapb.NewMetadataClient(connection)
 }
 
@@ -126,7 +120,7 @@ func (f *fixture) waitForUsage(watched *pool, minimum, maximum int64) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
 	defer cancel()
-	requireNoError(f.t, poll.WaitUntil(ctx, time.Millisecond, func() error {
+	testcheck.RequireNoError(f.t, poll.WaitUntil(ctx, time.Millisecond, func() error {
 		if usage := watched.usage.Load(); usage < minimum || usage > maximum {
 			return fmt.Errorf("pool %s has usage %d, expected %d to %d", watched.name, usage, minimum, maximum)
 		}
@@ -153,10 +147,10 @@ func (f *fixture) sendFrames(frames []byte) net.Conn {
 	}
 	wire := appendFrame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), frameSettings, 0, 0, nil)
 	stream, err := tls.Dial("tcp", f.address, f.newClientTLS(nil))
-	requireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { _ = stream.Close() })
 	_, err = stream.Write(append(appendFrame(wire, frameHeaders, flagEndHeaders, 1, headers), frames...))
-	requireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 	return stream
 }
 
@@ -165,7 +159,7 @@ var largeResponseRequest = appendFrame(nil, frameData, flagEndStream, 1, []byte{
 
 func requireClosed(t *testing.T, stream net.Conn) {
 	t.Helper()
-	requireNoError(t, stream.SetReadDeadline(time.Now().Add(testTimeout)))
+	testcheck.RequireNoError(t, stream.SetReadDeadline(time.Now().Add(testTimeout)))
 	if _, err := io.Copy(io.Discard, stream); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("the connection is open after %s, expected the server to close it", testTimeout)
 	}
@@ -211,7 +205,7 @@ func TestCompletedAndCanceledRequestsReleaseTheirMemory(t *testing.T) {
 		})
 	}
 	calls.Wait()
-	requireNoError(t, f.sendRequest(customer, &metadatapb.CompleteUploadRequest{}))
+	testcheck.RequireNoError(t, f.sendRequest(customer, &metadatapb.CompleteUploadRequest{}))
 	f.waitForUsage(f.requestMemory, 0, 0)
 	f.waitForUsage(f.publicConnections, 1, 1)
 }
@@ -224,7 +218,7 @@ func TestUnreadResponsesCountTowardTheMemoryLimit(t *testing.T) {
 	// The connection that has been sent less of its response is the larger one.
 	requireClosed(t, f.sendFrames(largeResponseRequest))
 	f.waitForUsage(f.publicConnections, 1, 1)
-	requireNoError(t, f.sendRequest(f.newClient(nil), &metadatapb.CompleteUploadRequest{}))
+	testcheck.RequireNoError(t, f.sendRequest(f.newClient(nil), &metadatapb.CompleteUploadRequest{}))
 }
 
 func TestIncompleteRequestTimesOut(t *testing.T) {
@@ -244,38 +238,38 @@ func TestConnectionFloodKeepsJoinedNodesAndClusterProcesses(t *testing.T) {
 	})
 	certificate, id := f.newNodeCertificate()
 	node := f.newClient(certificate)
-	requireNoError(t, f.sendRequest(node, &metadatapb.CompleteUploadRequest{}))
+	testcheck.RequireNoError(t, f.sendRequest(node, &metadatapb.CompleteUploadRequest{}))
 	f.waitForUsage(f.publicConnections, 1, 1)
 	f.joinedNodes.Store(id, nil)
-	requireNoError(t, f.sendRequest(node, &metadatapb.CompleteUploadRequest{}))
+	testcheck.RequireNoError(t, f.sendRequest(node, &metadatapb.CompleteUploadRequest{}))
 	f.waitForUsage(f.publicConnections, 0, 0)
 
 	for range 3 * connectionLimit {
 		selfSigned, _ := f.newNodeCertificate()
-		requireNoError(t, f.sendRequest(f.newClient(selfSigned), &metadatapb.CompleteUploadRequest{}))
+		testcheck.RequireNoError(t, f.sendRequest(f.newClient(selfSigned), &metadatapb.CompleteUploadRequest{}))
 	}
 	f.waitForUsage(f.publicConnections, connectionLimit, connectionLimit)
 	f.waitForUsage(f.nodeConnections, 1, 1)
 	for range 2 * maxConnectionsPerNode {
-		requireNoError(t, f.sendRequest(f.newClient(certificate), &metadatapb.CompleteUploadRequest{}))
+		testcheck.RequireNoError(t, f.sendRequest(f.newClient(certificate), &metadatapb.CompleteUploadRequest{}))
 	}
 	f.waitForUsage(f.nodeConnections, maxConnectionsPerNode, maxConnectionsPerNode)
 
 	var silentConnections []net.Conn
 	for range 3 * connectionLimit {
 		silent, err := net.Dial("tcp", f.address)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		t.Cleanup(func() { _ = silent.Close() })
 		silentConnections = append(silentConnections, silent)
 	}
 	requireClosed(t, silentConnections[0])
-	requireNoError(t, f.sendRequest(f.newClient(f.issueCertificate(pki.RoleWorker)), &metadatapb.CompleteUploadRequest{}))
+	testcheck.RequireNoError(t, f.sendRequest(f.newClient(f.issueCertificate(pki.RoleWorker)), &metadatapb.CompleteUploadRequest{}))
 }
 
 func TestOversizedHandshakeIsRefused(t *testing.T) {
 	f := startServer(t, func(limits *Limits) { limits.HandshakeTimeout = 2 * testTimeout })
 	stream, err := net.Dial("tcp", f.address)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer stream.Close()
 	// Three TLS records of 16 KiB, which begin a ClientHello of 65,000 bytes.
 	record := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xfd, 0xe8}, make([]byte, 16<<10-4)...)

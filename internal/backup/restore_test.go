@@ -19,17 +19,11 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	"github.com/nimbara/nimbara/internal/reputation"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // writeEmptyBackup returns the directory of a backup of a control group and one shard.
 func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt time.Time) string {
@@ -38,13 +32,13 @@ func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt
 	for group := range ids.GroupID(2) {
 		var dump bytes.Buffer
 		header := &replicationpb.SnapshotHeader{Group: uint32(group), State: &replicationpb.AppliedState{Time: int64(replicationtest.StartTime)}}
-		requireNoError(t, storage.WriteDump(&dump, header, kv.NewMemory()))
-		requireNoError(t, os.WriteFile(getDumpPath(directory, group), dump.Bytes(), 0o600))
+		testcheck.RequireNoError(t, storage.WriteDump(&dump, header, kv.NewMemory()))
+		testcheck.RequireNoError(t, os.WriteFile(getDumpPath(directory, group), dump.Bytes(), 0o600))
 		manifest.Dumps = append(manifest.Dumps, replication.DumpInfo{Group: group, Time: replicationtest.StartTime})
 	}
 	content, err := json.Marshal(manifest)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), content, 0o600))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), content, 0o600))
 	return directory
 }
 
@@ -62,7 +56,7 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 		"correct it first":      func(string) error { return nil },
 	} {
 		directory := writeEmptyBackup(t, authority, createdAt)
-		requireNoError(t, damage(directory))
+		testcheck.RequireNoError(t, damage(directory))
 		if _, err := NewRestorer(directory, authority, 0, createdAt.Add(-time.Second)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("NewRestorer returned %v, expected an error with %q", err, expected)
 		}
@@ -84,7 +78,7 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 		{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{NodeId: id[:], TokenDigest: digest, Address: "127.0.0.1:1", ObservedIp: "127.0.0.1"}}},
 	} {
 		_, err := control.ProposeCore(t.Context(), group, command)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	// The second challenge stays issued, and the first becomes a debt.
 	proposer := auditstate.Proposer{Group: group}
@@ -93,21 +87,21 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 		round, err := proposer.IssueRound(t.Context(), []*auditpb.Stripe{{
 			SegmentId: make([]byte, len(ids.SegmentID{})), Root: make([]byte, len(ids.Hash{})), Aliases: []uint32{1}, PieceNumbers: []uint32{0}, Generations: []uint32{0},
 		}})
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		rounds = append(rounds, round)
 	}
 	_, err := proposer.RecordAttempts(t.Context(), &auditpb.RecordAttempts{
 		RoundId: uint64(rounds[0].ID), Aliases: []uint32{1}, ChallengeIds: []uint64{uint64(rounds[0].ID.GetChallengeID(0))},
 		Outcomes: []uint32{uint32(reputation.OutcomeUnanswered)}, Online: []bool{true}, Attributable: []bool{true}, PieceCounts: []int64{1},
 	})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	before, _ := core.GetView()
 
 	store := group.CloneStore()
-	requireNoError(t, amendControl(control.NewState(), store, group.GetTime().Add(time.Hour), DefaultAliasGap))
+	testcheck.RequireNoError(t, amendControl(control.NewState(), store, group.GetTime().Add(time.Hour), DefaultAliasGap))
 	restored := control.NewState()
 	audits := auditstate.Register(restored)
-	requireNoError(t, restored.Load(store))
+	testcheck.RequireNoError(t, restored.Load(store))
 	after, _ := restored.GetView()
 	if !before.Nodes.GetFacts(1).HasAny(fleet.Contained) || after.Nodes.GetFacts(1).HasAny(fleet.Contained) || !audits.AllowsGarbageCollection(1) {
 		t.Errorf("the facts went from %b to %b with standing %+v, expected the debt and the issued challenge to be void", before.Nodes.GetFacts(1), after.Nodes.GetFacts(1), audits.GetStanding(1))

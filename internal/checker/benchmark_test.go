@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/repair/queue"
 	"github.com/nimbara/nimbara/internal/repair/ranking"
 	"github.com/nimbara/nimbara/internal/replication/storage"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -37,9 +38,9 @@ func makeIndexPrefix(alias ids.NodeAlias) []byte {
 // loadStore returns a flushed store of rowCount segments and the time that it took to write.
 func loadStore(b *testing.B, rowCount, holderCount int, hasIndex bool) (kv.Reader, time.Duration) {
 	state, err := storage.OpenState(vfs.Default, b.TempDir(), 1, 64<<20, slog.New(slog.DiscardHandler))
-	requireSuccess(b, err)
-	b.Cleanup(func() { requireSuccess(b, state.Close()) })
-	requireSuccess(b, state.Install(storage.Replacement{ReplicaID: 1, State: &replicationpb.AppliedState{}}))
+	testcheck.RequireNoError(b, err)
+	b.Cleanup(func() { testcheck.RequireNoError(b, state.Close()) })
+	testcheck.RequireNoError(b, state.Install(storage.Replacement{ReplicaID: 1, State: &replicationpb.AppliedState{}}))
 	random := rand.New(rand.NewPCG(1, 2))
 	var writeTime time.Duration
 	const rowsPerTransaction = 100
@@ -61,13 +62,13 @@ func loadStore(b *testing.B, rowCount, holderCount int, hasIndex bool) (kv.Reade
 				}
 			}
 		}
-		requireSuccess(b, transaction.Commit(&replicationpb.AppliedState{}))
+		testcheck.RequireNoError(b, transaction.Commit(&replicationpb.AppliedState{}))
 		transaction.Close()
 		writeTime += time.Since(startedAt)
 	}
 	startedAt := time.Now()
 	_, err = state.Flush()
-	requireSuccess(b, err)
+	testcheck.RequireNoError(b, err)
 	view := state.GetGroup(0).OpenView()
 	b.Cleanup(func() { _ = view.Close() })
 	return view, writeTime + time.Since(startedAt)
@@ -83,7 +84,7 @@ func BenchmarkScan(b *testing.B) {
 		runScans := func(b *testing.B, newVisitor func() func(record.View)) {
 			for b.Loop() {
 				visit := newVisitor()
-				requireSuccess(b, metadata.ScanSegments(store, func(segment record.View) error {
+				testcheck.RequireNoError(b, metadata.ScanSegments(store, func(segment record.View) error {
 					visit(segment)
 					return nil
 				}))
@@ -111,7 +112,7 @@ func BenchmarkReverseIndex(b *testing.B) {
 				isAssessed := map[ids.SegmentID]bool{}
 				for alias := range ids.NodeAlias(offlineCount) {
 					prefix := makeIndexPrefix(alias + 1)
-					requireSuccess(b, kv.ScanPrefix(store, prefix, func(key, _ []byte) error {
+					testcheck.RequireNoError(b, kv.ScanPrefix(store, prefix, func(key, _ []byte) error {
 						id := ids.SegmentID(key[len(prefix):])
 						if isAssessed[id] {
 							return nil

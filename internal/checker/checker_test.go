@@ -21,16 +21,10 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const testPieceSize = 1088
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // makeSegmentKey mirrors the stored format, so that tests can write malformed rows.
 func makeSegmentKey(id ids.SegmentID) []byte { return append([]byte{'s'}, id[:]...) }
@@ -70,9 +64,9 @@ func newRandomSegment(random *rand.Rand, nodeCount, holderCount, accountCount in
 
 func encodeView(t testing.TB, segment *record.Segment) record.View {
 	encoded, err := segment.Encode()
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	view, err := record.NewView(segment.ID, encoded)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	return view
 }
 
@@ -205,7 +199,7 @@ func (f *fixture) setOfflineCount(count int) {
 
 func (f *fixture) writeRow(id ids.SegmentID, value []byte) {
 	_, err := f.group.Propose(f.t.Context(), append(makeSegmentKey(id), value...))
-	requireSuccess(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 }
 
 func (f *fixture) writeSegment(health int) record.View {
@@ -291,7 +285,7 @@ func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 		}
 		f.checkScans(1, 0)
 		repairQueue, err := f.GetQueue(0)
-		requireSuccess(t, err)
+		testcheck.RequireNoError(t, err)
 		if waiting := repairQueue.GetStatus().Waiting; f.failedCount != 1 || waiting[45].SegmentCount != 1 || waiting[52].SegmentCount != 0 {
 			t.Fatalf("%d scans failed and the queue is %v, expected 1 and one segment of health 45", f.failedCount, waiting)
 		}

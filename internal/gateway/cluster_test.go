@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // testSegmentSize makes objects of a few megabytes span several segments.
@@ -90,7 +91,7 @@ func (f fixture) withNewBucket(t *testing.T) *fixture {
 	t.Helper()
 	f.bucket = new(strings.ToLower(rand.Text()))
 	_, err := f.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return &f
 }
 
@@ -101,7 +102,7 @@ func (f *fixture) tryPut(t *testing.T, key string, content []byte) error {
 
 func (f *fixture) put(t *testing.T, key string, content []byte) {
 	t.Helper()
-	devtest.Check(t, f.tryPut(t, key, content))
+	testcheck.RequireNoError(t, f.tryPut(t, key, content))
 }
 
 func (f *fixture) tryGet(t *testing.T, key string, input s3.GetObjectInput) (*s3.GetObjectOutput, []byte, error) {
@@ -119,7 +120,7 @@ func (f *fixture) tryGet(t *testing.T, key string, input s3.GetObjectInput) (*s3
 func (f *fixture) checkContent(t *testing.T, key string, input s3.GetObjectInput, expected []byte) *s3.GetObjectOutput {
 	t.Helper()
 	output, actual, err := f.tryGet(t, key, input)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Errorf("GET %q returned %d bytes that differ from the expected %d", key, len(actual), len(expected))
 	}

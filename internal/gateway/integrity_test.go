@@ -23,6 +23,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -39,12 +40,12 @@ const (
 func (f *fixture) newRequest(t *testing.T, method, path string, body []byte, headers ...string) *http.Request {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, f.URL+"/"+*f.bucket+path, nil)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	request.Header.Set(payloadHeader, unsignedPayload)
 	for header := range slices.Chunk(headers, 2) {
 		request.Header.Set(header[0], header[1])
 	}
-	devtest.Check(t, v4.NewSigner().SignHTTP(t.Context(), aws.Credentials{AccessKeyID: f.key.AccessKey, SecretAccessKey: f.key.SecretKey},
+	testcheck.RequireNoError(t, v4.NewSigner().SignHTTP(t.Context(), aws.Credentials{AccessKeyID: f.key.AccessKey, SecretAccessKey: f.key.SecretKey},
 		request, request.Header.Get(payloadHeader), "s3", config.DefaultRegion, time.Now()))
 	setBody(request, body)
 	return request
@@ -59,10 +60,10 @@ func setBody(request *http.Request, body []byte) {
 func (f *fixture) send(t *testing.T, request *http.Request) (status int, body string) {
 	t.Helper()
 	response, err := f.HTTP.Do(request)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return response.StatusCode, string(content)
 }
 
@@ -174,26 +175,26 @@ type halfClosable interface {
 func (f *fixture) sendPrefix(t *testing.T, request *http.Request, body []byte, sentSize int) halfClosable {
 	t.Helper()
 	connection, err := net.Dial("tcp", f.Address)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	if request.URL.Scheme == "https" {
 		settings := f.HTTP.Transport.(*http.Transport).TLSClientConfig.Clone()
 		settings.ServerName = request.URL.Hostname()
 		connection = tls.Client(connection, settings)
 	}
 	t.Cleanup(func() { _ = connection.Close() })
-	devtest.Check(t, connection.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
+	testcheck.RequireNoError(t, connection.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
 	var encoded bytes.Buffer
 	setBody(request, body)
-	devtest.Check(t, request.Write(&encoded))
+	testcheck.RequireNoError(t, request.Write(&encoded))
 	_, err = connection.Write(encoded.Bytes()[:encoded.Len()-len(body)+sentSize])
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return connection.(halfClosable)
 }
 
 func readStatus(t *testing.T, connection net.Conn) int {
 	t.Helper()
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer response.Body.Close()
 	return response.StatusCode
 }
@@ -213,7 +214,7 @@ func testTruncatedBodyStoresNoObject(t *testing.T, f *fixture) {
 			}
 			request, body := encode("/object", content)
 			connection := f.sendPrefix(t, request, body, sentSize)
-			devtest.Check(t, connection.CloseWrite())
+			testcheck.RequireNoError(t, connection.CloseWrite())
 			f.checkRejected(t, fmt.Sprintf("%s closed after %d of %d bytes", name, sentSize, len(body)), "object", readStatus(t, connection))
 
 			if len(body) > len(content) {

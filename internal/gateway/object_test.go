@@ -24,8 +24,8 @@ import (
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func testObjectsRoundTrip(t *testing.T, f *fixture) {
@@ -42,12 +42,12 @@ func testObjectsRoundTrip(t *testing.T, f *fixture) {
 		checkErrorCode(t, err, "BucketNotEmpty")
 		for range 2 {
 			_, err = f.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: &key})
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 		}
 		f.checkAbsent(t, key)
 	}
 	_, err := f.s3.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: f.bucket})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	f.checkGetError(t, "empty", s3.GetObjectInput{}, "NoSuchBucket")
 }
 
@@ -84,9 +84,9 @@ func testAttributesAreStored(t *testing.T, f *fixture) {
 		Bucket: f.bucket, Key: new("object"), Body: bytes.NewReader(content), Metadata: metadata, Tagging: new("a=1&b=2"),
 		ContentType: new(contentType), ContentEncoding: new("br"), CacheControl: new("no-cache"), ContentMD5: new(computeMD5(content)),
 	})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	head, err := f.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket, Key: new("object")})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	checkEqual(t, "metadata", head.Metadata, metadata)
 	checkEqual(t, "headers", aws.ToStringSlice([]*string{head.ContentType, head.ContentEncoding, head.CacheControl, head.ETag}),
 		[]string{contentType, "br", "no-cache", computeETag(content)})
@@ -94,9 +94,9 @@ func testAttributesAreStored(t *testing.T, f *fixture) {
 
 	tags := []types.Tag{{Key: new("c"), Value: new("3")}}
 	_, err = f.s3.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{Bucket: f.bucket, Key: new("object"), Tagging: &types.Tagging{TagSet: tags}})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	tagging, err := f.s3.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket, Key: new("object")})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	checkEqual(t, "tags", tagging.TagSet, tags)
 	checkEqual(t, "metadata after tagging", f.checkContent(t, "object", s3.GetObjectInput{}, content).Metadata, metadata)
 }
@@ -111,7 +111,7 @@ func testConditionsAreEnforced(t *testing.T, f *fixture) {
 	}
 	firstETag, secondETag := new(computeETag(first)), new(computeETag(second))
 	checkErrorCode(t, putIf(first, firstETag, nil), "NoSuchKey")
-	devtest.Check(t, putIf(first, nil, new("*")))
+	testcheck.RequireNoError(t, putIf(first, nil, new("*")))
 	checkErrorCode(t, putIf(second, nil, new("*")), "PreconditionFailed")
 	checkErrorCode(t, putIf(second, secondETag, nil), "PreconditionFailed")
 	_, err := f.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("object"), IfMatch: secondETag})
@@ -121,7 +121,7 @@ func testConditionsAreEnforced(t *testing.T, f *fixture) {
 	f.checkContent(t, "object", s3.GetObjectInput{IfUnmodifiedSince: output.LastModified}, first)
 	f.checkGetError(t, "object", s3.GetObjectInput{IfModifiedSince: output.LastModified}, "NotModified")
 	f.checkGetError(t, "object", s3.GetObjectInput{IfNoneMatch: firstETag}, "NotModified")
-	devtest.Check(t, putIf(second, firstETag, nil))
+	testcheck.RequireNoError(t, putIf(second, firstETag, nil))
 	f.checkGetError(t, "object", s3.GetObjectInput{IfMatch: firstETag}, "PreconditionFailed")
 }
 
@@ -136,7 +136,7 @@ func testListingsPageThroughAllKeys(t *testing.T, f *fixture) {
 			return nil
 		}
 		decoded, err := url.QueryUnescape(*encoded)
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		return &decoded
 	}
 	// Each function returns the one entry of a page and the position of the next page.
@@ -150,17 +150,17 @@ func testListingsPageThroughAllKeys(t *testing.T, f *fixture) {
 	for name, listPage := range map[string]func(position *string) (entry, next *string){
 		"ListObjects": func(position *string) (*string, *string) {
 			page, err := f.s3.ListObjects(t.Context(), &s3.ListObjectsInput{Bucket: f.bucket, Delimiter: delimiter, MaxKeys: limit, EncodingType: encoding, Marker: position})
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 			return getEntry(page.Contents, page.CommonPrefixes), decode(page.NextMarker)
 		},
 		"ListObjectsV2": func(position *string) (*string, *string) {
 			page, err := f.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: f.bucket, Delimiter: delimiter, MaxKeys: limit, EncodingType: encoding, ContinuationToken: position})
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 			return getEntry(page.Contents, page.CommonPrefixes), page.NextContinuationToken
 		},
 		"ListObjectVersions": func(position *string) (*string, *string) {
 			page, err := f.s3.ListObjectVersions(t.Context(), &s3.ListObjectVersionsInput{Bucket: f.bucket, Delimiter: delimiter, MaxKeys: limit, EncodingType: encoding, KeyMarker: position})
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 			var objects []types.Object
 			for _, version := range page.Versions {
 				checkEqual(t, "version ID", aws.ToString(version.VersionId), "null")
@@ -183,12 +183,12 @@ func testBucketListingPages(t *testing.T, f *fixture) {
 	expected := []string{*f.bucket, *f.bucket + "-a", *f.bucket + "-b"}
 	for _, name := range expected[1:] {
 		_, err := f.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name})
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	var actual [][]string
 	for pages := s3.NewListBucketsPaginator(f.s3, &s3.ListBucketsInput{Prefix: f.bucket, MaxBuckets: new(int32(2))}); pages.HasMorePages(); {
 		page, err := pages.NextPage(t.Context())
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		var names []string
 		for _, bucket := range page.Buckets {
 			names = append(names, *bucket.Name)
@@ -203,16 +203,16 @@ func testCopiesPreserveBytes(t *testing.T, f *fixture) {
 	f.put(t, "a b", content)
 	source := new(*f.bucket + "/a%20b")
 	before, err := f.cluster.Client.Head(t.Context(), *f.bucket, "a b")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 
 	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: f.bucket, Key: new("a b"), CopySource: source})
 	checkErrorCode(t, err, "InvalidRequest")
 	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
 		Bucket: f.bucket, Key: new("a b"), CopySource: source, MetadataDirective: types.MetadataDirectiveReplace, Metadata: metadata,
 	})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	after, err := f.cluster.Client.Head(t.Context(), *f.bucket, "a b")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	checkEqual(t, "content version after a copy onto itself", after.Version, before.Version)
 
 	other := f.withNewBucket(t)
@@ -220,7 +220,7 @@ func testCopiesPreserveBytes(t *testing.T, f *fixture) {
 	checkErrorCode(t, err, "PreconditionFailed")
 	other.checkAbsent(t, "copy")
 	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: source})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	checkEqual(t, "copied metadata", other.checkContent(t, "copy", s3.GetObjectInput{}, content).Metadata, metadata)
 }
 
@@ -240,16 +240,16 @@ func testMultipartUploadsCombineChecksums(t *testing.T, f *fixture) {
 		upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{
 			Bucket: f.bucket, Key: &key, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32, ChecksumType: checksumType,
 		})
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		uploaded, err := f.s3.UploadPart(t.Context(), &s3.UploadPartInput{
 			Bucket: f.bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: bytes.NewReader(first),
 		})
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		copied, err := f.s3.UploadPartCopy(t.Context(), &s3.UploadPartCopyInput{
 			Bucket: f.bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(7)),
 			CopySource: new(*f.bucket + "/source"), CopySourceRange: new("bytes=10-19"),
 		})
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		completion := &s3.CompleteMultipartUploadInput{
 			Bucket: f.bucket, Key: &key, UploadId: upload.UploadId, ChecksumCRC32: new(computeCRC32(first)),
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{
@@ -264,7 +264,7 @@ func testMultipartUploadsCombineChecksums(t *testing.T, f *fixture) {
 		completion.ChecksumCRC32 = &expectedChecksum
 		for range 2 {
 			_, err = f.s3.CompleteMultipartUpload(t.Context(), completion)
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 		}
 		output := f.checkContent(t, key, s3.GetObjectInput{}, whole)
 		checkEqual(t, "checksum", aws.ToString(output.ChecksumCRC32), expectedChecksum)
@@ -281,7 +281,7 @@ func testPresignedV2Requests(t *testing.T, f *fixture) {
 		target := fmt.Sprintf("%s%s?AWSAccessKeyId=%s&Expires=%d&Signature=%s",
 			f.URL, path, signer.key.AccessKey, expires, url.QueryEscape(base64.StdEncoding.EncodeToString(digest.Sum(nil))))
 		request, err := http.NewRequestWithContext(t.Context(), method, target, strings.NewReader(content))
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		return f.send(t, request)
 	}
 	status, _ := sendPresigned(f, http.MethodPut, "content")
@@ -303,15 +303,15 @@ func testPresignedAndVirtualHostedRequests(t *testing.T, f *fixture) {
 		options.BaseEndpoint, options.UsePathStyle = new(scheme+"://"+gatewaytest.Domain), false
 	}))
 	put, err := presigner.PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: new("a/b c")})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	get, err := presigner.PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("a/b c")})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	if !strings.HasPrefix(get.URL, scheme+"://"+*f.bucket+".") {
 		t.Fatalf("URL %s is not virtual-hosted", get.URL)
 	}
 	sendUnsigned := func(method, target string, body io.Reader) (int, string) {
 		request, err := http.NewRequestWithContext(t.Context(), method, target, body)
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		return f.send(t, request)
 	}
 	status, _ := sendUnsigned(http.MethodPut, put.URL, strings.NewReader("content"))

@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
@@ -53,7 +54,7 @@ func testUnsupportedFeaturesAreRefused(t *testing.T, f *fixture) {
 func (f *fixture) withNewKey(t *testing.T, account string, scope admin.KeyScope) *fixture {
 	t.Helper()
 	key, err := f.cluster.Admin.CreateKey(t.Context(), account, scope)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return f.withKey(client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey})
 }
 
@@ -87,11 +88,11 @@ func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 	f.withKey(scoped.key).checkGetError(t, "object", s3.GetObjectInput{}, "AccessDenied")
 	_, err = scoped.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/object")})
 	checkErrorCode(t, err, "AccessDenied")
-	devtest.Check(t, f.cluster.Admin.RevokeKey(t.Context(), scoped.key.AccessKey))
+	testcheck.RequireNoError(t, f.cluster.Admin.RevokeKey(t.Context(), scoped.key.AccessKey))
 	scoped.checkGetError(t, "object", s3.GetObjectInput{}, "InvalidAccessKeyId")
 
 	_, err = f.cluster.Admin.CreateAccount(t.Context(), account, admin.AccountLimits{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	stranger := f.withNewKey(t, account, admin.KeyScope{})
 	stranger.checkGetError(t, "object", s3.GetObjectInput{}, "AccessDenied")
 	_, err = stranger.s3.GetBucketAcl(t.Context(), &s3.GetBucketAclInput{Bucket: f.bucket})
@@ -108,7 +109,7 @@ func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 		{admin.AccountChanges{Suspended: new(true)}, "AccountProblem"},
 	} {
 		_, err = f.cluster.Admin.UpdateAccount(t.Context(), account, step.changes)
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		limited.waitForPutError(t, step.expectedCode)
 	}
 }
@@ -119,13 +120,13 @@ func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
 	stalled.Gateway = gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) { settings.StallTimeout = time.Second })
 
 	silent, err := net.Dial("tcp", stalled.Address)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer silent.Close()
-	devtest.Check(t, silent.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
+	testcheck.RequireNoError(t, silent.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
 	connection := stalled.sendPrefix(t, stalled.newRequest(t, http.MethodPut, "/object", nil), newContent(1<<20), 100<<10)
 	f.checkRejected(t, "stalled body", "object", readStatus(t, connection))
 	_, err = io.Copy(io.Discard, silent)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 }
 
 func testUnreachableDataIsUnavailable(t *testing.T, f *fixture) {
@@ -133,12 +134,12 @@ func testUnreachableDataIsUnavailable(t *testing.T, f *fixture) {
 	content := newContent(48 << 20)
 	f.put(t, "object", content)
 	open, err := f.s3.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("object")})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer open.Body.Close()
 
 	nodes, err := f.cluster.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleNode })
-	devtest.Check(t, err)
-	devtest.Check(t, f.cluster.Kill(nodes[20:]...))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, f.cluster.Kill(nodes[20:]...))
 	received, err := io.ReadAll(open.Body)
 	if !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.HasPrefix(content, received) {
 		t.Errorf("read %d bytes with error %v, expected a prefix of the object and an aborted connection", len(received), err)

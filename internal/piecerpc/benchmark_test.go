@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -77,7 +78,7 @@ func TestServeBenchmarkNode(t *testing.T) {
 		}()
 	}
 	_, err := io.Copy(io.Discard, os.Stdin)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 }
 
 func startBenchmarkNodes(b *testing.B, mode string, nodeProcessors int) (nodes []Node, processIDs []int) {
@@ -85,10 +86,10 @@ func startBenchmarkNodes(b *testing.B, mode string, nodeProcessors int) (nodes [
 		command := exec.Command(os.Args[0], "-test.run=^TestServeBenchmarkNode$")
 		command.Env = append(os.Environ(), nodeModeVariable+"="+mode, "GOMAXPROCS="+strconv.Itoa(nodeProcessors))
 		input, err := command.StdinPipe()
-		requireNoError(b, err)
+		testcheck.RequireNoError(b, err)
 		output, err := command.StdoutPipe()
-		requireNoError(b, err)
-		requireNoError(b, command.Start())
+		testcheck.RequireNoError(b, err)
+		testcheck.RequireNoError(b, command.Start())
 		b.Cleanup(func() {
 			_ = input.Close()
 			_ = command.Wait()
@@ -96,8 +97,8 @@ func startBenchmarkNodes(b *testing.B, mode string, nodeProcessors int) (nodes [
 		var id string
 		var node Node
 		_, err = fmt.Fscanln(bufio.NewReader(output), &id, &node.Address)
-		requireNoError(b, err)
-		requireNoError(b, node.ID.UnmarshalText([]byte(id)))
+		testcheck.RequireNoError(b, err)
+		testcheck.RequireNoError(b, node.ID.UnmarshalText([]byte(id)))
 		nodes, processIDs = append(nodes, node), append(processIDs, command.Process.Pid)
 	}
 	return nodes, processIDs
@@ -107,10 +108,10 @@ func startBenchmarkNodes(b *testing.B, mode string, nodeProcessors int) (nodes [
 func readCPUTime(b *testing.B, processIDs ...int) (total time.Duration) {
 	for _, processID := range processIDs {
 		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
-		requireNoError(b, err)
+		testcheck.RequireNoError(b, err)
 		for _, field := range strings.Fields(string(stat))[13:15] {
 			tickCount, err := strconv.Atoi(field)
-			requireNoError(b, err)
+			testcheck.RequireNoError(b, err)
 			total += time.Duration(tickCount) * 10 * time.Millisecond
 		}
 	}
@@ -148,7 +149,7 @@ func newGRPCFetch(b *testing.B, nodes []Node) fetchFunc {
 	var connections []*grpc.ClientConn
 	for _, node := range nodes {
 		connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(credentials.NewTLS(pki.NewNodeDialTLS(node.ID))))
-		requireNoError(b, err)
+		testcheck.RequireNoError(b, err)
 		b.Cleanup(func() { _ = connection.Close() })
 		connections = append(connections, connection)
 	}
@@ -195,7 +196,7 @@ func BenchmarkGet(b *testing.B) {
 				fetch = newGRPCFetch(b, nodes)
 			}
 			for firstIndex := range nodes[:benchmarkNodeCount-benchmarkFanOut+1] {
-				requireNoError(b, fetch(firstIndex))
+				testcheck.RequireNoError(b, fetch(firstIndex))
 			}
 			clientStart, nodeStart := readCPUTime(b, os.Getpid()), readCPUTime(b, processIDs...)
 			b.ResetTimer()

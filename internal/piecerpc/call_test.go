@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // putAndGet stores items in one call, reads them in another and compares them.
@@ -58,17 +60,17 @@ func TestLargestBatchRoundTrips(t *testing.T) {
 	for index := range items {
 		items[index] = newPutItem(index, MaxBatchBytes/MaxItems-224)
 	}
-	requireNoError(t, putAndGet(t.Context(), pool, node.Node, Background, items...))
+	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Background, items...))
 }
 
 func TestItemsHaveIndependentStatuses(t *testing.T) {
 	node, pool := startNode(t, ServerConfig{}), newTestPool(t, PoolConfig{})
 	item := newPutItem(1, 3<<20)
-	requireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
+	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 	whole, limited := GetItem{Order: item.Order}, GetItem{Order: item.Order}
 	limited.Order.SizeLimit--
 	call := &Call{Node: node.Node, Gets: []GetItem{{}, whole, limited, whole, whole, {Order: item.Order, FirstStripe: 2, StripeCount: 3}}}
-	requireNoError(t, pool.Do(t.Context(), call))
+	testcheck.RequireNoError(t, pool.Do(t.Context(), call))
 
 	var actual []Status
 	for _, result := range call.GetResults {
@@ -102,13 +104,13 @@ func TestCancelStopsHandlerAndKeepsConnection(t *testing.T) {
 			call, done := newBlockingGet(node.Node, sizeLimit), make(chan *Call, 2)
 			pool.Start(t.Context(), call, done)
 			waitUntil(t, "the handler blocks", func() bool { return node.blockedCount.Load() == 1 })
-			requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+			testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 
 			call.Cancel()
 			call.Cancel()
 			requireError(t, (<-done).Err, context.Canceled)
 			if sizeLimit <= maxFramePayload {
-				requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+				testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 			}
 			waitUntil(t, "the handler returns", func() bool { return node.blockedCount.Load() == 0 })
 			if len(done) != 0 || !pool.IsConnected(node.ID) {
@@ -143,7 +145,7 @@ func TestConcurrentCallsSurviveRandomCancellation(t *testing.T) {
 	}
 	workers.Wait()
 
-	requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 	waitUntil(t, "every request is answered", func() bool { return !pool.listConnections()[0].isStalledFor(0) })
 	node.pieces.Range(func(_, value any) bool {
 		if data := value.(PutItem).Data; len(data) >= 16 && bytes.HasSuffix(data, make([]byte, 16)) {
@@ -158,7 +160,7 @@ func TestConcurrentCallsSurviveRandomCancellation(t *testing.T) {
 
 func TestFrozenNodeBlocksNoCallerAndRetainsNoPayload(t *testing.T) {
 	node, pool := startScriptedNode(t, func(*tls.Conn) {}), newTestPool(t, PoolConfig{})
-	requireNoError(t, pool.Connect(t.Context(), node))
+	testcheck.RequireNoError(t, pool.Connect(t.Context(), node))
 	item, done := newPutItem(1, largestPieceSize), make(chan *Call, MaxCallsPerConnection+1)
 	ctx, cancel := context.WithCancel(t.Context())
 	for range MaxCallsPerConnection + 1 {

@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -114,11 +115,11 @@ func newMissingGet(node Node) *Call { return &Call{Node: node, Gets: make([]GetI
 func listenAsNode(t testing.TB) (net.Listener, Node, *tls.Config) {
 	t.Helper()
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	certificate, err := pki.NewNodeCertificate(privateKey)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener, Node{ID: ids.NodeID(publicKey), Address: listener.Addr().String()}, pki.NewNodeServerTLS(certificate)
 }
@@ -197,13 +198,6 @@ func newTestPool(t testing.TB, config PoolConfig) *Pool {
 	pool := NewPool(config)
 	t.Cleanup(pool.Close)
 	return pool
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }
 
 func requireError(t testing.TB, actual, expected error) {

@@ -1,6 +1,10 @@
 package piecerpc
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/testcheck"
+)
 
 func TestEveryRequestToBackloggedConnectionsIsAnswered(t *testing.T) {
 	const connectionCount, callsPerConnection = connectionsPerFlusher + 10, 5
@@ -8,7 +12,7 @@ func TestEveryRequestToBackloggedConnectionsIsAnswered(t *testing.T) {
 	nodes := make([]Node, connectionCount)
 	for index := range nodes {
 		nodes[index] = startNode(t, ServerConfig{}).Node
-		requireNoError(t, pool.Connect(t.Context(), nodes[index]))
+		testcheck.RequireNoError(t, pool.Connect(t.Context(), nodes[index]))
 		// This call stays unanswered, so all later writes are deferred.
 		pool.Start(t.Context(), newBlockingGet(nodes[index], 1), make(chan *Call, 1))
 	}
@@ -20,7 +24,7 @@ func TestEveryRequestToBackloggedConnectionsIsAnswered(t *testing.T) {
 	}
 	for range cap(done) {
 		call := <-done
-		requireNoError(t, call.Err)
+		testcheck.RequireNoError(t, call.Err)
 		if status := call.GetResults[0].Status; status != StatusNotFound {
 			t.Fatalf("status is %v, expected %v", status, StatusNotFound)
 		}

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func TestCallIsRetriedOnceAfterNodeAcceptedIt(t *testing.T) {
@@ -28,7 +30,7 @@ func TestCallIsRetriedOnceAfterNodeAcceptedIt(t *testing.T) {
 			pool := newTestPool(t, PoolConfig{})
 
 			remainingDrops.Store(1)
-			requireNoError(t, pool.Do(t.Context(), newCall(node.Node)))
+			testcheck.RequireNoError(t, pool.Do(t.Context(), newCall(node.Node)))
 			remainingDrops.Store(2)
 			requireError(t, pool.Do(t.Context(), newCall(node.Node)), ErrConnectionLost)
 		})
@@ -39,7 +41,7 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	first, second, third := startNode(t, ServerConfig{}), startNode(t, ServerConfig{}), startNode(t, ServerConfig{})
 	pool := newTestPool(t, PoolConfig{MaxConnections: 2})
 	for _, node := range []*testNode{first, second, first, third} {
-		requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+		testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 	}
 	if actual := [...]bool{pool.IsConnected(first.ID), pool.IsConnected(second.ID), pool.IsConnected(third.ID)}; actual != [...]bool{true, false, true} {
 		t.Fatalf("IsConnected returned %v, expected only the second node to be disconnected", actual)
@@ -53,7 +55,7 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	requireError(t, pool.Do(t.Context(), newMissingGet(second.Node)), ErrLocal)
 
 	blocked.Cancel()
-	requireNoError(t, pool.Do(t.Context(), newMissingGet(second.Node)))
+	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(second.Node)))
 	if resumedCount := second.resumedCount.Load(); resumedCount != 1 {
 		t.Errorf("%d sessions were resumed, expected 1", resumedCount)
 	}
@@ -76,12 +78,12 @@ func TestRefusedDialIsCachedPerAddress(t *testing.T) {
 	if refusedCount.Load() != 1 {
 		t.Errorf("dialed %d times, expected 1", refusedCount.Load())
 	}
-	requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 }
 
 func TestNodeWithAnotherKeyIsRefused(t *testing.T) {
 	node, pool := startNode(t, ServerConfig{}), newTestPool(t, PoolConfig{})
-	requireNoError(t, pool.Probe(t.Context(), node.Node))
+	testcheck.RequireNoError(t, pool.Probe(t.Context(), node.Node))
 	other := node.Node
 	other.ID[0]++
 	requireError(t, pool.Probe(t.Context(), other), ErrRefused)
@@ -99,7 +101,7 @@ func TestFrozenNodesDoNotExhaustDialLimit(t *testing.T) {
 	waitUntil(t, "a dial slot is in use", func() bool { return len(pool.dialer.slots) > 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	requireNoError(t, pool.Do(ctx, newMissingGet(node.Node)))
+	testcheck.RequireNoError(t, pool.Do(ctx, newMissingGet(node.Node)))
 	pool.Close()
 	for range cap(done) {
 		requireError(t, (<-done).Err, ErrLocal)

@@ -11,14 +11,15 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func dialRaw(t *testing.T, node Node) *tls.Conn {
 	t.Helper()
 	stream, err := tls.Dial("tcp", node.Address, pki.NewNodeDialTLS(node.ID))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { _ = stream.NetConn().Close() })
-	requireNoError(t, stream.SetDeadline(time.Now().Add(testTimeout)))
+	testcheck.RequireNoError(t, stream.SetDeadline(time.Now().Add(testTimeout)))
 	return stream
 }
 
@@ -49,19 +50,19 @@ func TestServerClosesConnectionOnMalformedRequest(t *testing.T) {
 			t.Errorf("%s: read %d bytes with error %v, expected a closed connection", name, readCount, err)
 		}
 	}
-	requireNoError(t, newTestPool(t, PoolConfig{}).Do(t.Context(), newMissingGet(node.Node)))
+	testcheck.RequireNoError(t, newTestPool(t, PoolConfig{}).Do(t.Context(), newMissingGet(node.Node)))
 }
 
 func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 	node, pool := startNode(t, ServerConfig{MemoryLimit: MinMemoryLimit}), newTestPool(t, PoolConfig{})
 	item := newPutItem(1, largestPieceSize)
-	requireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
+	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 	var wire []byte
 	for callID := range 100 {
 		wire = appendGetFrame(wire, callID, GetItem{Order: item.Order})
 	}
 	_, err := dialRaw(t, node.Node).Write(wire)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	waitUntil(t, "responses hold memory", func() bool {
 		const probeSize = MinMemoryLimit * 3 / 8
 		if node.server.responseBudget.TryAcquire(probeSize) {
@@ -70,7 +71,7 @@ func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 		}
 		return true
 	})
-	requireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
+	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 }
 
 func TestRequestBeyondMemoryLimitIsRefusedAsBusy(t *testing.T) {
@@ -84,19 +85,19 @@ func TestRequestBeyondMemoryLimitIsRefusedAsBusy(t *testing.T) {
 	}
 	waitUntil(t, "both puts block", func() bool { return node.blockedCount.Load() == 2 })
 	requireError(t, pool.Do(t.Context(), &Call{Node: node.Node, Puts: []PutItem{item}}), ErrBusy)
-	requireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 
 	cancel()
 	<-done
 	<-done
 	waitUntil(t, "both puts return", func() bool { return node.blockedCount.Load() == 0 })
-	requireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
+	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 }
 
 func TestConnectionLimitEvictsOnlyIdleConnections(t *testing.T) {
 	node := startNode(t, ServerConfig{MaxConnections: 1})
 	idlePool, activePool := newTestPool(t, PoolConfig{}), newTestPool(t, PoolConfig{})
-	requireNoError(t, idlePool.Do(t.Context(), newMissingGet(node.Node)))
+	testcheck.RequireNoError(t, idlePool.Do(t.Context(), newMissingGet(node.Node)))
 	activePool.Start(t.Context(), newBlockingGet(node.Node, 1), make(chan *Call, 1))
 	waitUntil(t, "the second client replaces the first", func() bool {
 		return node.blockedCount.Load() == 1 && !idlePool.IsConnected(node.ID)

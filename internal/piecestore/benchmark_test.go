@@ -11,13 +11,14 @@ import (
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 var benchmarkPieceCount = flag.Int("piece-count", 1_000_000, "pieces in the store of BenchmarkLargeStore")
 
 func openBenchmarkStore(b *testing.B, path string) *Store {
 	store, err := Open(path, Options{Allocation: 1 << 40})
-	requireNoError(b, err)
+	testcheck.RequireNoError(b, err)
 	return store
 }
 
@@ -31,7 +32,7 @@ func BenchmarkPut(b *testing.B) {
 				for index := range batch {
 					batch[index].ID, serial = newPieceID(0, serial), serial+1
 				}
-				requireNoError(b, errors.Join(store.Put(batch)...))
+				testcheck.RequireNoError(b, errors.Join(store.Put(batch)...))
 			}
 		})
 	}
@@ -40,7 +41,7 @@ func BenchmarkPut(b *testing.B) {
 func BenchmarkReadSmallPiece(b *testing.B) {
 	store, pieces := openBenchmarkStore(b, b.TempDir()), newPieces(10_000, 1024)
 	defer store.Close()
-	requireNoError(b, errors.Join(store.Put(pieces)...))
+	testcheck.RequireNoError(b, errors.Join(store.Put(pieces)...))
 	buffer := make([]byte, 1024)
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
@@ -62,11 +63,11 @@ func BenchmarkLargeStore(b *testing.B) {
 		for index := range batch {
 			batch[index].ID, serial = newPieceID(ids.ShardID(serial/2%shardCount), serial), serial+1
 		}
-		requireNoError(b, errors.Join(store.Put(batch)...))
+		testcheck.RequireNoError(b, errors.Join(store.Put(batch)...))
 	}
-	requireNoError(b, store.Compact(b.Context()))
+	testcheck.RequireNoError(b, store.Compact(b.Context()))
 	for b.Loop() {
-		requireNoError(b, store.Close())
+		testcheck.RequireNoError(b, store.Close())
 		store = openBenchmarkStore(b, path)
 	}
 	defer store.Close()
@@ -79,10 +80,10 @@ func BenchmarkLargeStore(b *testing.B) {
 	for round := range 2 * shardCount {
 		filter := Filter{Shard: ids.ShardID(round % shardCount), Time: clustertime.Time(1 + round), Contains: func(id ids.PieceID) bool { return id.Number%2 == 0 }}
 		_, err := store.ApplyFilter(filter)
-		requireNoError(b, err)
+		testcheck.RequireNoError(b, err)
 	}
 	b.ReportMetric(time.Since(startedAt).Seconds()/2, "filter-seconds")
 	startedAt = time.Now()
-	requireNoError(b, store.Compact(b.Context()))
+	testcheck.RequireNoError(b, store.Compact(b.Context()))
 	b.ReportMetric(time.Since(startedAt).Seconds(), "compaction-seconds")
 }

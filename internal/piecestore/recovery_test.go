@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // crashModel records what the store has acknowledged, independently of it.
@@ -107,7 +108,7 @@ func TestDamagedDerivedFilesLoseNoPiece(t *testing.T) {
 	store, pieces := openTestStore(t, newMemoryDirectory(), smallAllocation), newPieces(100, 5000)
 	putEachPiece(t, store, pieces...)
 	requireFilterResult(t, store, newFilter(200, pieces[10:]...), FilterResult{TrashedCount: 10})
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	for name, damageContent := range damageFunctions {
 		t.Run(name, func(t *testing.T) {
 			root := store.directory.(*memoryDirectory).cloneAfterPowerLoss(nil)
@@ -118,7 +119,7 @@ func TestDamagedDerivedFilesLoseNoPiece(t *testing.T) {
 			recovered := openTestStore(t, root, smallAllocation)
 			requireStored(t, recovered, pieces...)
 			requireTrashCount(t, recovered, 0)
-			requireNoError(t, recovered.Compact(t.Context()))
+			testcheck.RequireNoError(t, recovered.Compact(t.Context()))
 			if rebuilt := listFileNames(root, indexSuffix); len(indexNames) < 3 || !slices.Equal(rebuilt, indexNames) {
 				t.Fatalf("index files are %v, expected at least 3, equal to %v", rebuilt, indexNames)
 			}
@@ -129,7 +130,7 @@ func TestDamagedDerivedFilesLoseNoPiece(t *testing.T) {
 func TestOpenReadsOnlyIndexFilesAndTheActiveLog(t *testing.T) {
 	store := openTestStore(t, newMemoryDirectory(), smallAllocation)
 	putEachPiece(t, store, newPieces(200, 10_000)...)
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	root := restartAfterPowerLoss(t, store).directory.(*memoryDirectory)
 	if limit := 2 * int(store.logSizeLimit); root.readByteCount > limit {
 		t.Fatalf("Open read %d of %d bytes, expected at most %d", root.readByteCount, root.getUsedBytes(), limit)
@@ -181,7 +182,7 @@ func TestTransientReadErrorAtStartLosesNoPiece(t *testing.T) {
 	requireStored(t, store, pieces[2])
 	requireReadError(t, store, ErrNotFound, pieces[1])
 	putEachPiece(t, store, newPiece(9, 100))
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	requireStored(t, restartAfterPowerLoss(t, store), pieces...)
 }
 
@@ -208,7 +209,7 @@ func TestDiskFillsDuringPut(t *testing.T) {
 	if err := store.Purge([]ids.PieceID{pieces[0].ID, pieces[1].ID, pieces[2].ID, pieces[3].ID}); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Purge on a full disk returned %v, expected %v", err, syscall.ENOSPC)
 	}
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	putEachPiece(t, store, refused)
 	requireStored(t, restartAfterPowerLoss(t, store), pieces[4:]...)
 }
@@ -248,8 +249,8 @@ func FuzzRecovery(f *testing.F) {
 		root := newMemoryDirectory()
 		writer := openTestStore(t, root, largeAllocation)
 		root.files[log.getFileName(logSuffix)] = &memoryFile{directory: root, content: bytes.Clone(logContent)}
-		requireNoError(t, writer.writeDerivedFile(log.getFileName(indexSuffix), append([]byte(indexMagic), indexContent...), new(int64)))
-		requireNoError(t, writer.writeDerivedFile(getTrashFileName(0), append([]byte(trashMagic), trashContent...), new(int64)))
+		testcheck.RequireNoError(t, writer.writeDerivedFile(log.getFileName(indexSuffix), append([]byte(indexMagic), indexContent...), new(int64)))
+		testcheck.RequireNoError(t, writer.writeDerivedFile(getTrashFileName(0), append([]byte(trashMagic), trashContent...), new(int64)))
 
 		store, added := openTestStore(t, root, largeAllocation), newPiece(2, 10)
 		for _, summary := range store.ListPieces() {
@@ -258,7 +259,7 @@ func FuzzRecovery(f *testing.F) {
 			}
 		}
 		putEachPiece(t, store, added)
-		requireNoError(t, store.Compact(t.Context()))
+		testcheck.RequireNoError(t, store.Compact(t.Context()))
 		requireStored(t, store, added)
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -56,17 +57,10 @@ func newPieces(count, dataSize int) []Piece {
 	return pieces
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestStore(t testing.TB, root directory, allocation int64) *Store {
 	t.Helper()
 	store, err := openDirectory(root, Options{Allocation: allocation})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return store
 }
 
@@ -81,7 +75,7 @@ func putPiece(store *Store, piece Piece) error { return store.Put([]Piece{piece}
 func putEachPiece(t testing.TB, store *Store, pieces ...Piece) {
 	t.Helper()
 	for _, piece := range pieces {
-		requireNoError(t, putPiece(store, piece))
+		testcheck.RequireNoError(t, putPiece(store, piece))
 	}
 }
 
@@ -129,15 +123,15 @@ func flipRecordByte(store *Store, id ids.PieceID, recordOffset int) {
 func TestPiecesSurviveReopeningOnDisk(t *testing.T) {
 	path := t.TempDir()
 	store, err := Open(path, Options{Allocation: 16 << 20})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	pieces := []Piece{newPiece(1, 0), newPiece(2, 1), newPiece(3, 2<<20), newPiece(4, writeBufferSize), newPiece(5, 1024)}
 	putEachPiece(t, store, pieces...)
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	expectedUsage := store.GetUsage()
-	requireNoError(t, store.Close())
+	testcheck.RequireNoError(t, store.Close())
 
 	store, err = Open(path, Options{Allocation: 16 << 20})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer store.Close()
 	requireStored(t, store, pieces...)
 	if actual := store.GetUsage(); actual != expectedUsage {
@@ -149,14 +143,14 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 	t.Parallel()
 	path := t.TempDir()
 	store, err := Open(path, Options{})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	if _, err := Open(path, Options{}); !errors.Is(err, ErrLocked) {
 		t.Fatalf("second Open returned %v, expected %v", err, ErrLocked)
 	}
 	if isLocked, err := IsLocked(path); !isLocked || err != nil {
 		t.Fatalf("IsLocked returned %t, %v for an open store", isLocked, err)
 	}
-	requireNoError(t, store.Close())
+	testcheck.RequireNoError(t, store.Close())
 	if isLocked, err := IsLocked(path); isLocked || err != nil {
 		t.Fatalf("IsLocked returned %t, %v for a closed store", isLocked, err)
 	}
@@ -198,7 +192,7 @@ func TestPutRefusesOversizedRecord(t *testing.T) {
 func TestBatchPutSyncsOnce(t *testing.T) {
 	root := newMemoryDirectory()
 	store, pieces := openTestStore(t, root, largeAllocation), newPieces(200, 1024)
-	requireNoError(t, errors.Join(store.Put(pieces)...))
+	testcheck.RequireNoError(t, errors.Join(store.Put(pieces)...))
 	if root.syncCount != 1 {
 		t.Fatalf("a batch of %d pieces made %d syncs, expected 1", len(pieces), root.syncCount)
 	}
@@ -237,12 +231,12 @@ func TestRangeReadReadsOnlyTheRange(t *testing.T) {
 		t.Fatalf("TryOpenPiece of a large piece returned %v, expected %v", err, ErrWouldBlock)
 	}
 	reader, err := store.OpenPiece(piece.ID)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer reader.Close()
 	path, leafHashes, err := reader.ReadHashes()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	share := make([]byte, 4096)
-	requireNoError(t, reader.ReadData(share, 1<<20))
+	testcheck.RequireNoError(t, reader.ReadData(share, 1<<20))
 	if !bytes.Equal(path, piece.Path) || !bytes.Equal(leafHashes, piece.LeafHashes) || !bytes.Equal(share, piece.Data[1<<20:][:4096]) {
 		t.Fatal("the hashes or the share differ from the stored piece")
 	}
@@ -263,7 +257,7 @@ func TestDescriptorCountIsBounded(t *testing.T) {
 	if logCount := len(listFileNames(root, logSuffix)); logCount != len(pieces) || root.openCount > maxCachedFiles {
 		t.Fatalf("%d of %d logs are open, expected at most %d of %d", root.openCount, logCount, maxCachedFiles, len(pieces))
 	}
-	requireNoError(t, store.Close())
+	testcheck.RequireNoError(t, store.Close())
 	if root.openCount != 0 {
 		t.Fatalf("%d files are open after Close, expected 0", root.openCount)
 	}

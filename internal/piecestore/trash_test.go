@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func newFilter(filterTime clustertime.Time, listed ...Piece) Filter {
@@ -47,9 +48,9 @@ func TestRetentionSpansRestartsAndCompaction(t *testing.T) {
 	store, pieces := openTestStore(t, newMemoryDirectory(), smallAllocation), newPieces(3, 100)
 	putEachPiece(t, store, pieces...)
 	requireFilterResult(t, store, newFilter(200, pieces[1:]...), FilterResult{TrashedCount: 1})
-	requireNoError(t, store.Purge([]ids.PieceID{pieces[1].ID}))
+	testcheck.RequireNoError(t, store.Purge([]ids.PieceID{pieces[1].ID}))
 	_, originalLog, _ := store.findPiece(pieces[0].ID)
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	if _, log, _ := store.findPiece(pieces[0].ID); log == originalLog {
 		t.Fatal("compaction did not move the trashed piece")
 	}
@@ -97,19 +98,19 @@ func TestFullStoreCompactsWithinItsAllocation(t *testing.T) {
 		piece := newPiece(serial, 4000)
 		if err := putPiece(store, piece); errors.Is(err, ErrFull) {
 			break
-		} else if requireNoError(t, err); serial%2 == 0 {
+		} else if testcheck.RequireNoError(t, err); serial%2 == 0 {
 			kept = append(kept, piece)
 		} else {
 			deleted = append(deleted, piece)
 		}
 	}
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	if usage := store.GetUsage(); usage.PieceBytes < smallAllocation*9/10 || usage.DiskBytes != root.getUsedBytes() {
 		t.Fatalf("full store has usage %+v and %d bytes of files, expected equal sizes and 90%% of the allocation in pieces", usage, root.getUsedBytes())
 	}
 	requireFilterResult(t, store, newFilter(200, kept...), FilterResult{TrashedCount: len(deleted)})
 	requireFilterResult(t, store, newFilter(5000, kept...), FilterResult{PurgedCount: len(deleted)})
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	if usage := store.GetUsage(); root.getUsedBytes() > smallAllocation*55/100 || usage.DiskBytes != root.getUsedBytes() {
 		t.Fatalf("compacted store has usage %+v and %d bytes of files, expected equal sizes of about half the allocation", usage, root.getUsedBytes())
 	}
@@ -136,8 +137,8 @@ func TestCompactionReportsPieceWithDamagedHeader(t *testing.T) {
 	putEachPiece(t, store, pieces...)
 	flipRecordByte(store, pieces[0].ID, 30)
 	flipRecordByte(store, pieces[1].ID, 1000)
-	requireNoError(t, store.Purge([]ids.PieceID{pieces[2].ID}))
-	requireNoError(t, store.Compact(t.Context()))
+	testcheck.RequireNoError(t, store.Purge([]ids.PieceID{pieces[2].ID}))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	if actual := store.TakeDamagedPieces(); !slices.Equal(actual, []ids.PieceID{pieces[0].ID}) {
 		t.Fatalf("damaged pieces are %v, expected %s", actual, pieces[0].ID)
 	}
@@ -151,14 +152,14 @@ func TestCompactionCopyNeverSupersedesLaterPut(t *testing.T) {
 		putEachPiece(t, store, piece)
 		stored, log, _ := store.findPiece(piece.ID)
 		staleCopy, err := store.readForCopy(&stored, log)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		piece.CommitDeadline++
 		records := []pendingRecord{{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}}, staleCopy}
 		if !isInSameGroup {
 			putEachPiece(t, store, piece)
 			records = records[1:]
 		}
-		requireNoError(t, store.commitCopies(records))
+		testcheck.RequireNoError(t, store.commitCopies(records))
 		requireStored(t, store, piece)
 		requireStored(t, restartAfterPowerLoss(t, store), piece)
 	}
@@ -172,7 +173,7 @@ func TestCompactionCopyFailsWithThePutThatSupersedesIt(t *testing.T) {
 	putEachPiece(t, store, piece)
 	stored, log, _ := store.findPiece(piece.ID)
 	copied, err := store.readForCopy(&stored, log)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	root.injectFault = func(operation string) error {
 		if operation == "sync" {
 			return syscall.ENOSPC

@@ -26,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/repairpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -65,13 +66,6 @@ type testCluster struct {
 type upload struct {
 	id      ids.SegmentID
 	encoded *segment.Encoded
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
@@ -149,7 +143,7 @@ func (cluster *testCluster) publishView(changes []fleet.Node, overrides map[stri
 		changes[index].ChangedAt = epoch
 	}
 	values, err := view.Settings.WithOverrides(overrides)
-	requireSuccess(cluster.t, err)
+	testcheck.RequireNoError(cluster.t, err)
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	close(cluster.viewChanged)
@@ -186,7 +180,7 @@ func (cluster *testCluster) encodeSegment(size int) *upload {
 	plaintext := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(len(cluster.uploads))}).Read(plaintext)
 	encoded, err := segment.Encode(segment.NewKey(), id, plaintext)
-	requireSuccess(cluster.t, err)
+	testcheck.RequireNoError(cluster.t, err)
 	return &upload{id: id, encoded: encoded}
 }
 
@@ -203,7 +197,7 @@ func (cluster *testCluster) commitSegment(added *upload, health int) {
 		cluster.nodes[index+1].storePiece(ids.PieceID{Segment: added.id, Number: piece.Number}, piece.Data, piece.Path)
 	}
 	encoded, err := stored.Encode()
-	requireSuccess(cluster.t, err)
+	testcheck.RequireNoError(cluster.t, err)
 	cluster.proposeMutation(added.id, &shardpb.Mutation{Key: added.id.String(), Operation: &shardpb.Mutation_CommitObject{
 		CommitObject: &shardpb.CommitObject{Content: &shardpb.NewContent{Record: encoded}},
 	}})
@@ -218,16 +212,16 @@ func (cluster *testCluster) addSegments(count, size, health int) {
 
 func (cluster *testCluster) proposeMutation(id ids.SegmentID, mutation *shardpb.Mutation) {
 	view, _ := cluster.GetView()
-	requireSuccess(cluster.t, cluster.maintainer.SyncFleet(cluster.t.Context(), id.Shard(), view.Nodes.GetEpoch()))
+	testcheck.RequireNoError(cluster.t, cluster.maintainer.SyncFleet(cluster.t.Context(), id.Shard(), view.Nodes.GetEpoch()))
 	mutation.Id, mutation.BucketId, mutation.Deadline = id[:], bucketID, int64(replicationtest.StartTime.Add(time.Hour))
 	_, err := metadata.Propose(cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
-	requireSuccess(cluster.t, err)
+	testcheck.RequireNoError(cluster.t, err)
 }
 
 // readSegment returns nil for a deleted segment.
 func (cluster *testCluster) readSegment(id ids.SegmentID) *record.Segment {
 	segments, err := metadata.GetSegments(cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), []ids.SegmentID{id})
-	requireSuccess(cluster.t, err)
+	testcheck.RequireNoError(cluster.t, err)
 	return segments[0]
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 type behavior int32
@@ -43,11 +44,11 @@ type testNode struct {
 
 func startNode(t testing.TB, tasks *sync.WaitGroup, alias ids.NodeAlias, keys *order.Keyring) *testNode {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	certificate, err := pki.NewNodeCertificate(privateKey)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	node := &testNode{
 		row: fleet.Node{
 			Alias: alias, ID: ids.NodeID(publicKey), Address: listener.Addr().String(),

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/merkle"
 	"github.com/nimbara/nimbara/internal/repair/workwire"
 	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/repairpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -205,7 +206,7 @@ func TestStaleCommitChangesNothing(t *testing.T) {
 	expected := cluster.readSegment(repaired).Slots
 	for _, request := range requests {
 		_, err := cluster.CommitResults(t.Context(), request)
-		requireSuccess(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	if revived, slots := cluster.readSegment(deleted), cluster.readSegment(repaired).Slots; revived != nil || slots != expected {
 		t.Fatalf("deleted segment is %v and slots are %v, expected nil and %v", revived, slots, expected)

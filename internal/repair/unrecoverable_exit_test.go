@@ -6,6 +6,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // An uploader can store a segment that is never repaired and so loses its other holders.
@@ -33,7 +34,7 @@ func TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt(t *testing.T) {
 				_, err := metadata.ChangeSegments(t.Context(), cluster.groups.GetGroup(added.id.Shard().Group()), metadata.ChangeBatch{
 					Segments: []metadata.SegmentChange{{Segment: added.id, FlagInconsistent: true, MarkLost: []metadata.SlotRef{metadata.NewSlotRef(stored, number)}}},
 				})
-				requireSuccess(t, err)
+				testcheck.RequireNoError(t, err)
 			}
 			cluster.setFacts(2, fleet.Exiting)
 		},

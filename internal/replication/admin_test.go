@@ -17,12 +17,13 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 func (c *testCluster) connect(member *testMember) *grpc.ClientConn {
 	connection, err := grpc.NewClient(member.Address, grpc.WithTransportCredentials(credentials.NewTLS(c.clientTLS)), grpc.WithNoProxy())
-	requireNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return connection
 }
@@ -54,8 +55,8 @@ func TestAddedMemberTakesOverFromRemovedOne(t *testing.T) {
 	cluster.putAll("key", "value")
 	removed, added := cluster.members[0], cluster.newMember()
 	cluster.start(added)
-	requireNoError(t, cluster.changeMembership(newAddRequest(added.Name, added.Address)))
-	requireNoError(t, cluster.changeMembership(newRemoveRequest(removed.Name)))
+	testcheck.RequireNoError(t, cluster.changeMembership(newAddRequest(added.Name, added.Address)))
+	testcheck.RequireNoError(t, cluster.changeMembership(newRemoveRequest(removed.Name)))
 	cluster.waitUntil("the removed member has left", func() bool {
 		members := added.host.GetStatus().Members
 		return len(members) == 3 && members[2].Name == added.Name
@@ -176,7 +177,7 @@ func TestRestoredClusterContinuesFromDumps(t *testing.T) {
 		t.Errorf("Restore from swapped dumps returned %v, expected a refusal", err)
 	}
 	for _, member := range restored.members {
-		requireNoError(t, replication.Restore(t.Context(), member.directory, member.Name, newRestoreConfig(restored, dumps)))
+		testcheck.RequireNoError(t, replication.Restore(t.Context(), member.directory, member.Name, newRestoreConfig(restored, dumps)))
 	}
 	restored.start(restored.members...)
 	restored.expectAll("key", "amended")

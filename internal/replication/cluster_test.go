@@ -24,6 +24,7 @@ import (
 	"github.com/nimbara/nimbara/internal/kv"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 var logsReplication = flag.Bool("replication.log", false, "print the hosts' logs")
@@ -106,23 +107,16 @@ func (m *testMember) forwardConnections() {
 	}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // newEmptyCluster returns stopped members with empty directories.
 func newEmptyCluster(t testing.TB, memberCount, shardCount, replicaCount int) *testCluster {
 	authority, err := pki.NewAuthority(time.Now())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	pair, err := pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	certificate, err := pair.Parse()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, &certificate)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	cluster := &testCluster{
 		t: t, serverTLS: pki.NewCoordinatorServerTLS(certificate), clientTLS: clientTLS,
 		config: replication.BootstrapConfig{ShardCount: shardCount, ReplicaCount: replicaCount, StartTime: testStartTime},
@@ -136,7 +130,7 @@ func newEmptyCluster(t testing.TB, memberCount, shardCount, replicaCount int) *t
 func startCluster(t testing.TB, memberCount, shardCount, replicaCount int) *testCluster {
 	cluster := newEmptyCluster(t, memberCount, shardCount, replicaCount)
 	for _, member := range cluster.members {
-		requireNoError(t, replication.Bootstrap(member.directory, member.Name, cluster.config))
+		testcheck.RequireNoError(t, replication.Bootstrap(member.directory, member.Name, cluster.config))
 	}
 	cluster.start(cluster.members...)
 	cluster.waitUntilRecovered()
@@ -145,7 +139,7 @@ func startCluster(t testing.TB, memberCount, shardCount, replicaCount int) *test
 
 func (c *testCluster) newMember() *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	member := &testMember{
 		Member:    replication.Member{Name: fmt.Sprintf("coordinator-%d", len(c.members)), Address: listener.Addr().String()},
 		directory: filepath.Join(c.t.TempDir(), "replication"), listener: listener,
@@ -174,7 +168,7 @@ func (c *testCluster) newConfig(member *testMember) replication.Config {
 func (c *testCluster) start(members ...*testMember) {
 	for _, member := range members {
 		host, err := replication.Open(c.newConfig(member))
-		requireNoError(c.t, err)
+		testcheck.RequireNoError(c.t, err)
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(c.serverTLS)), grpc.MaxRecvMsgSize(replication.MaxMessageSize),
 			grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))
 		host.Register(server)
@@ -187,7 +181,7 @@ func (c *testCluster) start(members ...*testMember) {
 		member.host, member.stop = host, func() {
 			cancel()
 			server.Stop()
-			requireNoError(c.t, errors.Join(<-result, host.Close()))
+			testcheck.RequireNoError(c.t, errors.Join(<-result, host.Close()))
 		}
 	}
 }
@@ -285,7 +279,7 @@ func (c *testCluster) expectAllOn(member *testMember, value string) {
 	c.t.Helper()
 	for _, other := range c.listRunning() {
 		if other != member {
-			requireNoError(c.t, other.host.Drain(c.t.Context()))
+			testcheck.RequireNoError(c.t, other.host.Drain(c.t.Context()))
 		}
 	}
 	c.waitUntil(member.Name+" leads every group", func() bool { return countLedGroups(member) == c.config.ShardCount+1 })

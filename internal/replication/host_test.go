@@ -13,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -97,7 +98,7 @@ func TestMemberWithEmptyDiskRejoins(t *testing.T) {
 	value := strings.Repeat("x", 2<<20)
 	cluster.putAll("key", value)
 	cluster.stop(member)
-	requireNoError(t, os.RemoveAll(member.directory))
+	testcheck.RequireNoError(t, os.RemoveAll(member.directory))
 	cluster.start(member)
 	cluster.waitUntilRecovered()
 	cluster.expectAllOn(member, value)
@@ -110,7 +111,7 @@ func TestRolledBackMemberWaitsForTheOnlyOtherCopy(t *testing.T) {
 	cluster.putAll("key", "old")
 	cluster.stop(rolledBack)
 	backup := filepath.Join(t.TempDir(), "backup")
-	requireNoError(t, os.CopyFS(backup, os.DirFS(rolledBack.directory)))
+	testcheck.RequireNoError(t, os.CopyFS(backup, os.DirFS(rolledBack.directory)))
 	cluster.start(rolledBack)
 	cluster.waitUntilRecovered()
 
@@ -165,7 +166,7 @@ func TestInitializedDirectoryIsNotReused(t *testing.T) {
 	t.Parallel()
 	cluster := newEmptyCluster(t, 2, 1, 3)
 	owner, other := cluster.members[0], cluster.members[1]
-	requireNoError(t, replication.Bootstrap(owner.directory, owner.Name, cluster.config))
+	testcheck.RequireNoError(t, replication.Bootstrap(owner.directory, owner.Name, cluster.config))
 	if err := replication.Bootstrap(owner.directory, owner.Name, cluster.config); err == nil || !strings.Contains(err.Error(), "already holds") {
 		t.Errorf("a second Bootstrap returned %v, expected a refusal", err)
 	}

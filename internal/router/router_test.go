@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -80,26 +81,19 @@ func (coordinator *fakeCoordinator) Check(ctx context.Context, request *grpc_hea
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startFakeCluster returns a router that is configured with the address of "a" only.
 func startFakeCluster(t *testing.T) (*fakeCluster, *Router) {
 	t.Helper()
 	authority, err := pki.NewAuthority(time.Now())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	pair, err := pki.IssueCertificate(authority, pki.RoleCoordinator, "any", time.Now())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	certificate, err := pair.Parse()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	cluster := &fakeCluster{frozenCalls: make(chan struct{}, 100)}
 	for _, name := range []string{"a", "b", "c"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		cluster.members = append(cluster.members, &clusterpb.Member{Name: name, Address: listener.Addr().String()})
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))))
 		coordinator := &fakeCoordinator{cluster: cluster, name: name}
@@ -109,10 +103,10 @@ func startFakeCluster(t *testing.T) (*fakeCluster, *Router) {
 		t.Cleanup(server.Stop)
 	}
 	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, nil)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	router, err := New(Config{Addresses: []string{cluster.members[0].GetAddress()}, TLS: clientTLS})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, router.Close()) })
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, router.Close()) })
 	return cluster, router
 }
 
@@ -129,7 +123,7 @@ func TestCallDiscoversAndFollowsLeader(t *testing.T) {
 	cluster, router := startFakeCluster(t)
 	for _, leader := range []string{"c", "a", "b"} {
 		cluster.setState(leader, "")
-		requireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+		testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
 	}
 	if err := callLeader(t.Context(), router, "x", time.Minute); !errors.Is(err, errTestRejected) || err.Error() != "service x: rejected" {
 		t.Errorf("Call returned %v, expected the handler's message and sentinel", err)
@@ -139,16 +133,16 @@ func TestCallDiscoversAndFollowsLeader(t *testing.T) {
 func TestCallLeavesFrozenLeader(t *testing.T) {
 	cluster, router := startFakeCluster(t)
 	cluster.setState("b", "")
-	requireNoError(t, callLeader(t.Context(), router, "", time.Minute))
+	testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
 	cluster.setState("b", "b")
 	result := make(chan error)
 	go func() { result <- callLeader(t.Context(), router, "", time.Minute) }()
 	<-cluster.frozenCalls
 	cluster.setState("c", "b")
-	requireNoError(t, <-result)
+	testcheck.RequireNoError(t, <-result)
 
 	topology, err := router.GetTopology(t.Context())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	if topology.Coordinators[1].State != StateUnreachable || !topology.Coordinators[2].LeadsControl {
 		t.Errorf("GetTopology returned %+v, expected b unreachable and c leading", topology)
 	}

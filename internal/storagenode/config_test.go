@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/storagenode"
 	"github.com/nimbara/nimbara/internal/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func TestInitRefusesInvalidConfigAndCreatesNothing(t *testing.T) {
@@ -36,7 +37,7 @@ func TestInitRefusesInvalidConfigAndCreatesNothing(t *testing.T) {
 func TestInitNeverReplacesIdentity(t *testing.T) {
 	node := nodetest.NewNetwork(t, 1).InitNode(t)
 	config, err := storagenode.LoadConfig(node.DataDirectory)
-	nodetest.RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	if _, err := storagenode.Init(node.DataDirectory, config); !errors.Is(err, storagenode.ErrAlreadyInitialized) {
 		t.Fatalf("second Init returned %v, expected %v", err, storagenode.ErrAlreadyInitialized)
 	}
@@ -49,13 +50,13 @@ func TestConfigAcceptsWindowsTextAndNamesUnknownKeys(t *testing.T) {
 	node := nodetest.NewNetwork(t, 1).InitNode(t)
 	path := filepath.Join(node.DataDirectory, "node.toml")
 	content, err := os.ReadFile(path)
-	nodetest.RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	edited := "\uFEFF" + strings.ReplaceAll(string(content), "\n", "\r\n")
-	nodetest.RequireNoError(t, os.WriteFile(path, []byte(edited), 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(path, []byte(edited), 0o600))
 	if config, err := storagenode.LoadConfig(node.DataDirectory); config.Address != node.Address {
 		t.Fatalf("address is %q with error %v, expected %q", config.Address, err, node.Address)
 	}
-	nodetest.RequireNoError(t, os.WriteFile(path, []byte(edited+"capacity = '2TB'\r\n"), 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(path, []byte(edited+"capacity = '2TB'\r\n"), 0o600))
 	if _, err := storagenode.LoadConfig(node.DataDirectory); err == nil || !strings.Contains(err.Error(), `"capacity"`) {
 		t.Fatalf("LoadConfig returned %v, expected an error that names the key", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/segment"
 	"github.com/nimbara/nimbara/internal/storagenode"
 	"github.com/nimbara/nimbara/internal/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func startJoinedNode(t *testing.T, coordinatorCount int) (node *nodetest.Node, stop func()) {
@@ -44,7 +45,7 @@ func TestStoredPiecesHaveReceiptsAndProofs(t *testing.T) {
 		}
 		for first := range stripeCount {
 			for count := range stripeCount - first + 1 {
-				nodetest.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{First: first, Count: count}))
+				testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{First: first, Count: count}))
 			}
 		}
 		for _, stripes := range [][2]uint32{{uint32(stripeCount), 0}, {0, uint32(stripeCount) + 1}, {math.MaxUint32, 0}, {1, math.MaxUint32}} {
@@ -115,7 +116,7 @@ func TestFullNodeRefusesPutsAndServesReads(t *testing.T) {
 			t.Fatalf("put %d of %d bytes has status %q, expected %q within 16 MiB", serial, len(put.Data), status, piecerpc.StatusFull)
 		}
 	}
-	nodetest.RequireNoError(t, node.VerifyStripes(t, template, merkle.StripeRange{}))
+	testcheck.RequireNoError(t, node.VerifyStripes(t, template, merkle.StripeRange{}))
 	node.Network.WaitForState(t, "the heartbeat reports no space", func(state *nodetest.State) bool {
 		return state.LastHeartbeat.GetFreeBytes() < uint64(len(template.Data))
 	})

@@ -21,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/piecestore"
 	"github.com/nimbara/nimbara/internal/storagenode"
 	"github.com/nimbara/nimbara/internal/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -30,7 +31,7 @@ func waitForOwnerStatus(t *testing.T, node *nodetest.Node, description string, i
 	t.Helper()
 	nodetest.WaitUntil(t, description, func() bool {
 		actual, err := storagenode.GetStatus(t.Context(), node.DataDirectory)
-		nodetest.RequireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		return actual.Space != nil && isSatisfied(actual)
 	})
 }
@@ -43,10 +44,10 @@ func TestRestartedNodeServesWithoutCoordinators(t *testing.T) {
 	stop()
 	node.Network.Coordinators[0].Stop()
 	stop = node.Start(t, storagenode.Options{})
-	nodetest.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
+	testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
 	stop()
 
-	nodetest.RequireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "session.json"), []byte(`{"order_k`), 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "session.json"), []byte(`{"order_k`), 0o600))
 	node.Start(t, storagenode.Options{})
 	requireGetStatus(t, node, node.NewGet(put), piecerpc.StatusUnavailable)
 	requireGetStatus(t, node, node.NewGet(node.NewPut(t, 1)), piecerpc.StatusUnavailable)
@@ -126,14 +127,14 @@ func TestFiltersFromAnyCoordinatorTrashAndThenPurge(t *testing.T) {
 	}
 	publishFilter(int64(nodetest.CommitDeadline) + 1)
 	waitForOwnerStatus(t, node, "one piece is in the trash", func(actual storagenode.Status) bool { return actual.Space.TrashCount == 1 })
-	nodetest.RequireNoError(t, node.VerifyStripes(t, garbage, merkle.StripeRange{}))
+	testcheck.RequireNoError(t, node.VerifyStripes(t, garbage, merkle.StripeRange{}))
 	publishFilter(int64(nodetest.CommitDeadline) + 1 + retention)
 	waitForOwnerStatus(t, node, "compaction has returned the space", func(actual storagenode.Status) bool {
 		logs, _ := filepath.Glob(filepath.Join(storagenode.GetPieceDirectory(node.DataDirectory), "0000000001-*.log"))
 		return actual.Space.PieceCount == 1 && len(logs) == 0
 	})
 	requireGetStatus(t, node, node.NewGet(garbage), piecerpc.StatusNotFound)
-	nodetest.RequireNoError(t, node.VerifyStripes(t, live, merkle.StripeRange{}))
+	testcheck.RequireNoError(t, node.VerifyStripes(t, live, merkle.StripeRange{}))
 }
 
 func TestScrubReportsDamageUntilAccepted(t *testing.T) {
@@ -143,11 +144,11 @@ func TestScrubReportsDamageUntilAccepted(t *testing.T) {
 	node.StorePieces(t, damaged, node.NewPut(t, 30_000))
 	stop()
 	logs, err := filepath.Glob(filepath.Join(storagenode.GetPieceDirectory(node.DataDirectory), "*.log"))
-	nodetest.RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	content, err := os.ReadFile(logs[0])
-	nodetest.RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	content[bytes.Index(content, damaged.Data)]++
-	nodetest.RequireNoError(t, os.WriteFile(logs[0], content, 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(logs[0], content, 0o600))
 
 	node.Network.AccessState(func(state *nodetest.State) { state.ReportError = status.Error(codes.ResourceExhausted, "deferred") })
 	node.Start(t, storagenode.Options{ScrubInterval: 10 * time.Millisecond})
@@ -164,9 +165,9 @@ func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {
 		state.Status = &nodepb.GetStatusResponse{State: "exiting", Exit: &nodepb.ExitProgress{Blocker: "<b>no eligible node</b>"}}
 	})
 	config, err := storagenode.LoadConfig(node.DataDirectory)
-	nodetest.RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	config.StatusAddress = nodetest.FindFreeAddress(t)
-	nodetest.RequireNoError(t, storagenode.SaveConfig(node.DataDirectory, config))
+	testcheck.RequireNoError(t, storagenode.SaveConfig(node.DataDirectory, config))
 	node.Start(t, storagenode.Options{})
 	for _, testCase := range []struct{ path, host, expected string }{
 		{"/", config.StatusAddress, "&lt;b&gt;no eligible node&lt;/b&gt;"},
@@ -174,12 +175,12 @@ func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {
 		{"/", "example.test", "the Host header is not localhost"},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+config.StatusAddress+testCase.path, nil)
-		nodetest.RequireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		request.Host, request.Close = testCase.host, true
 		response, err := new(http.Transport).RoundTrip(request)
-		nodetest.RequireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		body, err := io.ReadAll(response.Body)
-		nodetest.RequireNoError(t, errors.Join(err, response.Body.Close()))
+		testcheck.RequireNoError(t, errors.Join(err, response.Body.Close()))
 		if !strings.Contains(string(body), testCase.expected) {
 			t.Errorf("GET %s with host %s returned %q, expected it to contain %q", testCase.path, testCase.host, body, testCase.expected)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/internal/verify"
 )
 
@@ -59,27 +60,20 @@ func (cluster *testCluster) Get(_ context.Context, _ piecerpc.Priority, item *pi
 	return status
 }
 
-func expectNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startCluster(t testing.TB) verify.Config {
 	encoded, err := segment.Encode(segment.Key{}, ids.SegmentID{}, make([]byte, 29<<10))
-	expectNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	cluster := &testCluster{keys: order.NewKeyring(order.RootKey{}), encoded: encoded}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	var nodes []fleet.Node
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
-		expectNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		certificate, err := pki.NewNodeCertificate(privateKey)
-		expectNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		expectNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		node := fleet.Node{Alias: ids.NodeAlias(number) + 1, ID: ids.NodeID(publicKey), Address: listener.Addr().String()}
 		if number == frozenPiece {
@@ -104,9 +98,9 @@ func newRecord(t testing.TB, config verify.Config, pieceCount int) record.View {
 		stored.Slots[number].Alias = ids.NodeAlias(number + 1)
 	}
 	row, err := stored.Encode()
-	expectNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	view, err := record.NewView(ids.SegmentID{byte(pieceCount)}, row)
-	expectNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return view
 }
 

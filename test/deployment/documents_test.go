@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const rulesPath = "deploy/prometheus/rules.yml"
@@ -27,7 +28,7 @@ func TestSettingsDocumentMatchesTheDefinitions(t *testing.T) {
 		expected += fmt.Sprintf("| `%s` | %s | %s | %s |\n", definition.Name, definition.Default, definition.Development, definition.Help)
 	}
 	if *updatesDocuments {
-		devtest.Check(t, os.WriteFile(filepath.Join(repositoryRoot, path), []byte(expected), 0o644))
+		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(repositoryRoot, path), []byte(expected), 0o644))
 	} else if actual != expected {
 		t.Errorf("%s is outdated: run \"go test ./test/deployment -run TestSettingsDocument -update\"", path)
 	}
@@ -75,7 +76,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, role := range []string{"coordinator", "worker", "gateway", "dashboard", "node"} {
 		name := "nimbara-" + role + ".service"
 		path, unit := filepath.Join(t.TempDir(), name), readRepositoryFile(t, "deploy/systemd/"+name)
-		devtest.Check(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/local/bin", binaryDirectory)), 0o644))
+		testcheck.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/local/bin", binaryDirectory)), 0o644))
 		// An unknown directive is only a warning.
 		if output, err := exec.Command(analyzer, "verify", path).CombinedOutput(); err != nil || strings.Contains(string(output), name) {
 			t.Errorf("systemd-analyze verify %s: %v\n%s", name, err, output)

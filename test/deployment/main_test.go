@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const repositoryRoot = "../.."
@@ -18,7 +19,7 @@ func TestMain(m *testing.M) { devtest.RunMain(m) }
 func readRepositoryFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(repositoryRoot, path))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return string(content)
 }
 

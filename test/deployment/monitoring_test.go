@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const metricNamePattern = `\b(nimbara_[a-z_]+)\b`
@@ -51,13 +52,13 @@ func startDashboard(t *testing.T, cluster *devtest.Cluster) string {
 	passwordFile := filepath.Join(t.TempDir(), "password")
 	command := cluster.NewCommand(t, "nimbara", "dashboard", "--listen", "127.0.0.1:0", "--password-file", passwordFile)
 	output, err := command.StdoutPipe()
-	devtest.Check(t, err)
-	devtest.Check(t, command.Start())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _, _ = command.Process.Signal(syscall.SIGTERM), command.Wait() })
 	line, err := bufio.NewReader(output).ReadString('\n')
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	password, err := os.ReadFile(passwordFile)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return "http://operator:" + strings.TrimSpace(string(password)) + "@" + listMatches(t, `http://([^/]+)/`, line)[0]
 }
 
@@ -65,7 +66,7 @@ func waitForPage(t *testing.T, address string, expectedTexts ...string) (page st
 	t.Helper()
 	devtest.WaitUntil(t, func(ctx context.Context) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err
@@ -87,12 +88,12 @@ func TestMetricsAndDashboardDescribeARealCluster(t *testing.T) {
 	const nodeCount, objectCount = 84, 12
 	cluster := devtest.Start(t, devtest.NewShape(nodeCount), nil)
 	endpoints, err := cluster.ListEndpoints()
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	store := s3client.New(endpoints[0], cluster.GetCredentials().AccessKey, cluster.GetCredentials().SecretKey)
 	defer store.Close()
-	devtest.Check(t, store.CreateBucket(t.Context(), "metrics"))
+	testcheck.RequireNoError(t, store.CreateBucket(t.Context(), "metrics"))
 	for index := range objectCount {
-		devtest.Check(t, store.Put(t.Context(), "metrics", strconv.Itoa(index), make([]byte, 100_000)))
+		testcheck.RequireNoError(t, store.Put(t.Context(), "metrics", strconv.Itoa(index), make([]byte, 100_000)))
 	}
 
 	names := listMatches(t, metricNamePattern, readRepositoryFile(t, rulesPath)+readRepositoryFile(t, "docs/monitoring.md"))
@@ -125,8 +126,8 @@ func TestMetricsAndDashboardDescribeARealCluster(t *testing.T) {
 	waitForPage(t, origin+nodePath, "Audits passed")
 
 	topology, err := cluster.Router.GetTopology(t.Context())
-	devtest.Check(t, err)
-	devtest.Check(t, cluster.Kill(topology.Leaders[0]))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, cluster.Kill(topology.Leaders[0]))
 	waitForMetrics(nil)
 	waitForPage(t, origin, "coordinator "+topology.Leaders[0]+" is unreachable", fmt.Sprintf("of %d segments", objectCount))
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // site runs processes by the commands in docs/deployment.md. Each host is a loopback
@@ -59,11 +60,11 @@ func (site *site) runCommand(format string, arguments ...any) []byte {
 
 func (site *site) startProcess(name, commandLine string) {
 	log, err := os.CreateTemp(site.directory, name+"-*.log")
-	devtest.Check(site.t, err)
+	testcheck.RequireNoError(site.t, err)
 	defer log.Close()
 	command := site.newCommand(commandLine)
 	command.Stderr, command.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	devtest.Check(site.t, command.Start())
+	testcheck.RequireNoError(site.t, command.Start())
 	site.processes[name] = command
 	site.t.Cleanup(func() {
 		_, _ = command.Process.Kill(), command.Wait()
@@ -77,14 +78,14 @@ func (site *site) startProcess(name, commandLine string) {
 func (site *site) startService(role, name, host string) {
 	path := filepath.Join(site.directory, "cluster", name, "nimbara.toml")
 	content, err := os.ReadFile(path)
-	devtest.Check(site.t, err)
+	testcheck.RequireNoError(site.t, err)
 	content = []byte(strings.NewReplacer("':7100'", "'"+host+":7100'", "'127.0.0.1:", "'"+host+":").Replace(string(content)))
-	devtest.Check(site.t, os.WriteFile(path, content, 0o600))
+	testcheck.RequireNoError(site.t, os.WriteFile(path, content, 0o600))
 	site.startProcess(name, fmt.Sprintf("nimbara %s --config cluster/%s/nimbara.toml", role, name))
 }
 
 // stopService requires the exit status 0 after SIGTERM.
 func (site *site) stopService(name string) {
-	devtest.Check(site.t, site.processes[name].Process.Signal(syscall.SIGTERM))
-	devtest.Check(site.t, site.processes[name].Wait())
+	testcheck.RequireNoError(site.t, site.processes[name].Process.Signal(syscall.SIGTERM))
+	testcheck.RequireNoError(site.t, site.processes[name].Wait())
 }

@@ -17,13 +17,14 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/workload"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // waitForStatus requires one alert that starts with each of alertPrefixes, and no other.
 func (site *site) waitForStatus(onlineCount int, alertPrefixes ...string) {
 	devtest.WaitUntil(site.t, func(context.Context) error {
 		var status admin.Status
-		devtest.Check(site.t, json.Unmarshal(site.runCommand("nimbara admin status --json"), &status))
+		testcheck.RequireNoError(site.t, json.Unmarshal(site.runCommand("nimbara admin status --json"), &status))
 		hasPrefix := func(alert admin.Alert, prefix string) bool { return strings.HasPrefix(alert.Message, prefix) }
 		if status.Nodes["online"] != onlineCount || !slices.EqualFunc(status.Alerts, alertPrefixes, hasPrefix) {
 			return fmt.Errorf("nodes are %v and alerts %v, expected %d online and alerts %q", status.Nodes, status.Alerts, onlineCount, alertPrefixes)
@@ -53,7 +54,7 @@ func (site *site) startCluster(coordinators []string, nodeCount int) (map[string
 	const regionCount = 5
 	for region := range regionCount {
 		var token admin.JoinToken
-		devtest.Check(site.t, json.Unmarshal(site.runCommand("nimbara admin token create --json --uses 0 --region region-%d", region), &token))
+		testcheck.RequireNoError(site.t, json.Unmarshal(site.runCommand("nimbara admin token create --json --uses 0 --region region-%d", region), &token))
 		for index := range nodeCount / regionCount {
 			name, address := fmt.Sprintf("node-%d-%d", region, index), site.allocateHost()+":7777"
 			site.runCommand("nimbara-node init --data-dir %s --token %s --address %s --listen-address %[3]s --allocation 1GB", name, token.Token, address)
@@ -66,7 +67,7 @@ func (site *site) startCluster(coordinators []string, nodeCount int) (map[string
 	site.waitForStatus(nodeCount)
 	var key admin.Key
 	site.runCommand("nimbara admin account create customer")
-	devtest.Check(site.t, json.Unmarshal(site.runCommand("nimbara admin key create customer --json"), &key))
+	testcheck.RequireNoError(site.t, json.Unmarshal(site.runCommand("nimbara admin key create customer --json"), &key))
 	waitForPage(site.t, "http://"+hosts["gateway"]+":7112/ready", "ready")
 	return hosts, s3client.New("http://"+hosts["gateway"]+":7180", key.AccessKey, key.SecretKey)
 }
@@ -75,19 +76,19 @@ func (site *site) startCluster(coordinators []string, nodeCount int) (map[string
 func (site *site) renewCertificate(role, name string) string {
 	site.runCommand("nimbara cluster renew --dir cluster --role %s --name %s", role, name)
 	bundle := filepath.Join(site.directory, "cluster", name)
-	devtest.Check(site.t, os.Rename(bundle+".pem", filepath.Join(bundle, "certificate.pem")))
+	testcheck.RequireNoError(site.t, os.Rename(bundle+".pem", filepath.Join(bundle, "certificate.pem")))
 	return filepath.Join(bundle, "nimbara.toml")
 }
 
 // checkServedCertificate requires the coordinator to present the certificate in its bundle.
 func checkServedCertificate(t *testing.T, configPath string) {
 	coordinator, err := config.LoadCoordinator(configPath)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	routerConfig, err := coordinator.GetRouterConfig()
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	routerConfig.TLS.NextProtos = []string{"h2"}
 	connection, err := tls.Dial("tcp", coordinator.Listen, routerConfig.TLS)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer connection.Close()
 	if actual, expected := connection.ConnectionState().PeerCertificates[0], coordinator.GetCertificate(); !actual.Equal(expected) {
 		t.Errorf("coordinator %s presents certificate %s, expected %s", coordinator.Name, actual.SerialNumber, expected.SerialNumber)
@@ -105,10 +106,10 @@ func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 	hosts, store := site.startCluster(coordinators, 80)
 	defer store.Close()
 	objects, err := workload.NewObjects("upgrade", 30_000)
-	devtest.Check(t, err)
-	devtest.Check(t, store.CreateBucket(t.Context(), "upgrade"))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, store.CreateBucket(t.Context(), "upgrade"))
 	for range preloadCount {
-		devtest.Check(t, objects.Put(t.Context(), store, objects.AddKey()))
+		testcheck.RequireNoError(t, objects.Put(t.Context(), store, objects.AddKey()))
 	}
 
 	traffic := workload.StartTraffic(t.Context(), objects, []workload.Store{store}, workload.TrafficOptions{WriteRate: 25, ReadRate: 50, Seed: 1})
@@ -153,6 +154,6 @@ func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 	}
 	store.Close()
 	for index := range objects.CountKeys() {
-		devtest.Check(t, objects.Get(t.Context(), store, index))
+		testcheck.RequireNoError(t, objects.Get(t.Context(), store, index))
 	}
 }

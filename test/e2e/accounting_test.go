@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func getOpenLedgerPeriod(t *testing.T, cluster *devtest.Cluster) ledgeradmin.Period {
@@ -42,7 +43,7 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 		"accounting.interval": "200ms", "accounting.node_pay_per_tb_month": "1000000000", "node.offline_timeout": "15s", "containment.overdue": "1h",
 	})
 	first := decodeAdminOutput[ledgeradmin.Period](t, cluster.Cluster, "ledger", "close")
-	devtest.Check(t, cluster.Kill(cluster.nodes[0].Name))
+	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[0].Name))
 	for range 3 {
 		restartControlLeader(t, cluster.Cluster)
 		waitForLedgerIntervals(t, cluster.Cluster, 3)
@@ -89,7 +90,7 @@ func TestQuotaFollowsStoredBytes(t *testing.T) {
 	t.Parallel()
 	cluster := startAuditCluster(t, map[string]string{"accounting.interval": "200ms"})
 	_, err := cluster.Admin.UpdateAccount(t.Context(), devcluster.AccountName, admin.AccountChanges{QuotaBytes: new(int64(auditObjectCount * auditObjectSize))})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	devtest.WaitUntil(t, func(ctx context.Context) error {
 		if err := cluster.putObject(ctx, 0); !errors.Is(err, client.ErrQuotaExceeded) {
 			return fmt.Errorf("an overwrite returned %q, expected %q", fmt.Sprint(err), client.ErrQuotaExceeded.Error())

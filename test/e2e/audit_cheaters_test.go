@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // Nodes cheat in different ways, one of them wiped and exiting, while honest nodes are
@@ -33,7 +33,7 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 		{"exits wiped with generic errors", "error", []string{"--drop", "1"}, []string{"deadline_exceeded"}},
 	}
 	exitingIndex, killed, paused := len(cheaters)-1, cluster.nodes[10].Name, cluster.nodes[11].Name
-	devtest.Check(t, errors.Join(cluster.Kill(killed), cluster.Pause(paused)))
+	testcheck.RequireNoError(t, errors.Join(cluster.Kill(killed), cluster.Pause(paused)))
 	var cheaterIndexes []int
 	for index, cheater := range cheaters {
 		cluster.restartNode(index, cheater.behavior, cheater.damage...)
@@ -42,8 +42,8 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	// Orders under a new key are rejected until the node's next heartbeat.
 	for _, node := range cluster.nodes[10:20] {
 		var id ids.NodeID
-		devtest.Check(t, id.UnmarshalText([]byte(node.NodeID)))
-		devtest.Check(t, cluster.Admin.RotateNodeKey(t.Context(), id))
+		testcheck.RequireNoError(t, id.UnmarshalText([]byte(node.NodeID)))
+		testcheck.RequireNoError(t, cluster.Admin.RotateNodeKey(t.Context(), id))
 	}
 	startTime := time.Now()
 	cluster.Run(t, "nimbara-node", "exit", "--data-dir", cluster.nodes[exitingIndex].DataDirectory)
@@ -73,8 +73,8 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 		t.Errorf("admin node show printed no evidence:\n%s", output)
 	}
 
-	devtest.Check(t, errors.Join(cluster.Start(killed), cluster.Resume(paused)))
+	testcheck.RequireNoError(t, errors.Join(cluster.Start(killed), cluster.Resume(paused)))
 	cluster.requireNoPenalty(cheaterIndexes...)
-	devtest.Check(t, cluster.Admin.SetSettings(t.Context(), map[string]string{"repair.threshold": "80"}))
+	testcheck.RequireNoError(t, cluster.Admin.SetSettings(t.Context(), map[string]string{"repair.threshold": "80"}))
 	cluster.WaitForStatus(t, "the cheaters' pieces to be rebuilt", func(status admin.Status) bool { return status.Segments.MinHealth == ids.TotalPieces })
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -38,15 +39,15 @@ func startAuditCluster(t *testing.T, settings map[string]string) *auditCluster {
 	cluster := &auditCluster{Cluster: devtest.Start(t, devtest.NewShape(auditNodeCount), settings), t: t}
 	var err error
 	cluster.nodes, err = cluster.ListProcesses(devcluster.RoleNode)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	_, err = cluster.Client.CreateBucket(t.Context(), auditBucket)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	var uploads errgroup.Group
 	uploads.SetLimit(4)
 	for index := range auditObjectCount {
 		uploads.Go(func() error { return cluster.putObject(t.Context(), index) })
 	}
-	devtest.Check(t, uploads.Wait())
+	testcheck.RequireNoError(t, uploads.Wait())
 	cluster.waitForAllNodes("pieces and a passed audit", nil, func(node admin.Node) bool { return node.PieceCount > 0 && node.AuditsPassed > 0 })
 	return cluster
 }
@@ -62,15 +63,15 @@ func (cluster *auditCluster) putObject(ctx context.Context, index int) error {
 // behavior, or as the real node if behavior is empty.
 func (cluster *auditCluster) restartNode(index int, behavior string, damage ...string) {
 	node := cluster.nodes[index]
-	devtest.Check(cluster.t, cluster.Kill(node.Name))
+	testcheck.RequireNoError(cluster.t, cluster.Kill(node.Name))
 	if len(damage) > 0 {
 		cluster.Run(cluster.t, "nimbara-lab", append([]string{"damage", "--data-dir", node.DataDirectory}, damage...)...)
 	}
 	if behavior == "" {
-		devtest.Check(cluster.t, cluster.Start(node.Name))
+		testcheck.RequireNoError(cluster.t, cluster.Start(node.Name))
 		return
 	}
-	devtest.Check(cluster.t, cluster.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", behavior))
+	testcheck.RequireNoError(cluster.t, cluster.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", behavior))
 }
 
 func (cluster *auditCluster) listNames(firstIndex, endIndex int) (names []string) {
@@ -133,6 +134,6 @@ func (cluster *auditCluster) requireNoPenalty(cheaterIndexes ...int) []admin.Nod
 func (cluster *auditCluster) runNodeCommand(action string, index int) (report admin.NodeAudit) {
 	cluster.t.Helper()
 	output := cluster.Run(cluster.t, "nimbara", "admin", "node", action, cluster.nodes[index].NodeID[:12], "--json")
-	devtest.Check(cluster.t, json.Unmarshal(output, &report))
+	testcheck.RequireNoError(cluster.t, json.Unmarshal(output, &report))
 	return report
 }

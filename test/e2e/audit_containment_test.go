@@ -8,9 +8,9 @@ import (
 
 	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // A wiped node stalls its audits and goes offline, and the control leader is killed. An
@@ -22,13 +22,13 @@ func TestAuditDebtsSurviveFailover(t *testing.T) {
 	cluster.restartNode(hungIndex, "stall")
 	cluster.restartNode(wipedIndex, "stall-missing", "--drop", "1")
 	owed := cluster.waitForNode(wipedIndex, "a debt", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 }).Owed[0]
-	devtest.Check(t, cluster.Kill(cluster.nodes[wipedIndex].Name))
+	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[wipedIndex].Name))
 	status := cluster.WaitForStatus(t, "an offline node", func(status admin.Status) bool { return status.Nodes[fleet.StateOffline] > 0 })
 	leader := status.Coordinators[slices.IndexFunc(status.Coordinators, func(coordinator router.Coordinator) bool { return coordinator.LeadsControl })]
-	devtest.Check(t, cluster.Kill(leader.Name))
+	testcheck.RequireNoError(t, cluster.Kill(leader.Name))
 
 	hung := cluster.waitForNode(hungIndex, "an overdue debt", func(report admin.NodeAudit) bool { return report.State == fleet.StateContained && !report.Paid })
-	devtest.Check(t, cluster.putObject(t.Context(), auditObjectCount))
+	testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount))
 	cluster.restartNode(wipedIndex, "")
 	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report admin.NodeAudit) bool {
 		return slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool {
@@ -69,21 +69,21 @@ func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
 	expectedCount := countPieces()
 
 	unreachable := cluster.listNames(auditNodeCount/10, auditNodeCount)
-	devtest.Check(t, cluster.Pause(unreachable...))
+	testcheck.RequireNoError(t, cluster.Pause(unreachable...))
 	cluster.WaitForStatus(t, "the brake alert", func(status admin.Status) bool { return hasAlert(status, "brake") })
-	devtest.Check(t, cluster.Kill("worker-0"))
+	testcheck.RequireNoError(t, cluster.Kill("worker-0"))
 	cluster.WaitForStatus(t, "the alert about workers", func(status admin.Status) bool { return hasAlert(status, "no worker") })
-	devtest.Check(t, errors.Join(cluster.Resume(unreachable...), cluster.Start("worker-0")))
+	testcheck.RequireNoError(t, errors.Join(cluster.Resume(unreachable...), cluster.Start("worker-0")))
 	cluster.requireNoPenalty()
 	cluster.WaitForStatus(t, "no audit alert", func(status admin.Status) bool { return !hasAlert(status, "brake") && !hasAlert(status, "no worker") })
 
-	devtest.Check(t, cluster.Down())
+	testcheck.RequireNoError(t, cluster.Down())
 	services, err := cluster.ListNames(func(process devcluster.Process) bool { return process.Role != devcluster.RoleNode })
-	devtest.Check(t, errors.Join(err, cluster.Start(services...)))
+	testcheck.RequireNoError(t, errors.Join(err, cluster.Start(services...)))
 	const batchSize = 33
 	for firstIndex := 0; firstIndex < auditNodeCount; firstIndex += batchSize {
 		cluster.waitForNode(auditNodeCount-1, "a new debt", func(report admin.NodeAudit) bool { return len(report.Owed) > firstIndex/batchSize })
-		devtest.Check(t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...))
+		testcheck.RequireNoError(t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...))
 	}
 	if count := countPieces(); count != expectedCount {
 		t.Errorf("the nodes hold %d pieces that are not lost, expected %d", count, expectedCount)

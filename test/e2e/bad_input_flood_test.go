@@ -26,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -43,23 +44,23 @@ func findNumber(t *testing.T, content []byte, pattern string) int {
 		t.Fatalf("%d bytes of output do not match %q", len(content), pattern)
 	}
 	number, err := strconv.Atoi(string(match[1]))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return number
 }
 
 func readPeakResidentSize(t *testing.T, process devcluster.Process) int {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.PID))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return findNumber(t, content, `VmHWM:\s+(\d+) kB`) << 10
 }
 
 // readLiveHeapSize forces a collection, so the result does not depend on its pacing.
 func readLiveHeapSize(t *testing.T, process devcluster.Process) int {
 	response, err := http.Get("http://" + process.MetricsAddress + "/debug/pprof/heap?gc=1&debug=1")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return findNumber(t, content, `# HeapAlloc = (\d+)`)
 }
 
@@ -88,15 +89,15 @@ func requireEndlessWriteFails(t *testing.T, connection net.Conn, chunk []byte) {
 func sendPrefix(t *testing.T, address string, clientTLS *tls.Config, prefix []byte) net.Conn {
 	t.Helper()
 	connection, err := net.Dial("tcp", address)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	devtest.Check(t, connection.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
+	testcheck.RequireNoError(t, connection.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
 	stream := connection
 	if clientTLS != nil {
 		stream = tls.Client(connection, clientTLS)
 	}
 	_, err = stream.Write(prefix)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return stream
 }
 
@@ -138,7 +139,7 @@ func floodCoordinator(t *testing.T, cluster *smallCluster) {
 			body := newStalledBody(incomplete)
 			context.AfterFunc(ctx, func() { _ = body.Close() })
 			request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+cluster.coordinator.Address+metadatapb.Metadata_CompleteUpload_FullMethodName, body)
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 			request.Header.Set("Content-Type", "application/grpc")
 			requests.Go(func() {
 				if response, err := transport.RoundTrip(request); err == nil {
@@ -153,7 +154,7 @@ func floodCoordinator(t *testing.T, cluster *smallCluster) {
 	peakHeap, roundTripCount, startedAt := 0, 0, time.Now()
 	for ticks := time.Tick(200 * time.Millisecond); floodContext.Err() == nil; <-ticks {
 		peakHeap = max(peakHeap, readLiveHeapSize(t, cluster.coordinator))
-		devtest.Check(t, cluster.putObject(t.Context(), 1))
+		testcheck.RequireNoError(t, cluster.putObject(t.Context(), 1))
 		requireAuditObjects(t, cluster.Cluster, 1, 2)
 		roundTripCount++
 	}
@@ -219,14 +220,14 @@ func testGatewaySurvivesFlood(t *testing.T, cluster *smallCluster) {
 	s3 := s3client.New("http://"+gateway.Address, cluster.GetCredentials().AccessKey, cluster.GetCredentials().SecretKey)
 	defer s3.Close()
 	var received strings.Builder
-	devtest.Check(t, errors.Join(s3.Put(t.Context(), auditBucket, "during-flood", filler), s3.Get(t.Context(), auditBucket, "during-flood", &received)))
+	testcheck.RequireNoError(t, errors.Join(s3.Put(t.Context(), auditBucket, "during-flood", filler), s3.Get(t.Context(), auditBucket, "during-flood", &received)))
 	if received.String() != string(filler) {
 		t.Errorf("read %d bytes during the flood, expected the %d that were written", received.Len(), len(filler))
 	}
 	// An unsigned document reaches authentication only if the gateway had memory for it.
 	complete := sendPrefix(t, gateway.Address, nil, append(newHeaders(deleteTarget, fmt.Sprint("Content-Length: ", len(filler))), filler...))
 	response, err := http.ReadResponse(bufio.NewReader(complete), nil)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusForbidden {
 		t.Errorf("a complete document during the flood got status %d, expected %d", response.StatusCode, http.StatusForbidden)

@@ -20,14 +20,15 @@ import (
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/segment"
 	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 func loadJoinSecret(t *testing.T, node devcluster.Process) []byte {
 	nodeConfig, err := storagenode.LoadConfig(node.DataDirectory)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	token, err := jointoken.Parse(nodeConfig.JoinToken)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return token.Secret
 }
 
@@ -40,7 +41,7 @@ type grant struct {
 
 func (cluster *smallCluster) listGrants(t *testing.T, segmentID []byte, orders *metadatapb.Orders) (grants []grant) {
 	resolved, err := cluster.metadata.ResolveNodes(cluster.newOwnerContext(t), &metadatapb.ResolveNodesRequest{Aliases: orders.GetAliases()})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	action := order.ActionPut
 	if orders.GetCommitDeadline() == 0 {
 		action = order.ActionGet
@@ -67,9 +68,9 @@ type manualUpload struct {
 
 func (cluster *smallCluster) beginUpload(t *testing.T, key string, size int) *manualUpload {
 	begin, err := cluster.metadata.BeginSegment(cluster.newOwnerContext(t), &metadatapb.BeginSegmentRequest{BucketId: cluster.bucketID, Key: key, MaxSize: uint32(size)})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	encoded, err := segment.Encode(segment.Key(begin.GetSegmentKey()), ids.SegmentID(begin.GetSegmentId()), generateSeededBytes(0, size))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return &manualUpload{cluster: cluster, key: key, size: size, begin: begin, encoded: encoded, grants: cluster.listGrants(t, begin.GetSegmentId(), begin.GetOrders())}
 }
 
@@ -81,7 +82,7 @@ func (upload *manualUpload) newPutItem(target grant) piecerpc.PutItem {
 func (cluster *smallCluster) putPiece(t *testing.T, node piecerpc.Node, item piecerpc.PutItem) piecerpc.PutResult {
 	t.Helper()
 	call := &piecerpc.Call{Node: node, Puts: []piecerpc.PutItem{item}}
-	devtest.Check(t, cluster.pool.Do(t.Context(), call))
+	testcheck.RequireNoError(t, cluster.pool.Do(t.Context(), call))
 	return call.PutResults[0]
 }
 
@@ -128,14 +129,14 @@ func testForgedOrdersAreRefused(t *testing.T, cluster *smallCluster) {
 
 	var err error
 	upload.encoded, err = segment.Encode(segment.Key{}, target.order.Piece.Segment, make([]byte, upload.size))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	if actual := cluster.putPiece(t, target.node, upload.newPutItem(target)).Status; actual != piecerpc.StatusConflict {
 		t.Errorf("an order replayed with other content has status %s, expected %s", actual, piecerpc.StatusConflict)
 	}
 	relabeled := target.order
 	relabeled.Action = order.ActionGet
 	call := &piecerpc.Call{Node: target.node, Gets: []piecerpc.GetItem{{Order: target.order}, {Order: relabeled}}}
-	devtest.Check(t, cluster.pool.Do(t.Context(), call))
+	testcheck.RequireNoError(t, cluster.pool.Do(t.Context(), call))
 	defer call.Release()
 	for _, result := range call.GetResults {
 		if result.Status != piecerpc.StatusInvalidOrder {
@@ -176,19 +177,19 @@ func testForgedAndReplayedWritesAreRefused(t *testing.T, cluster *smallCluster) 
 
 	// A replay returns the first result and has no effect.
 	_, err := cluster.metadata.CommitObject(ctx, commit)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	requireObjectBytes(t, cluster.Cluster, key, generateSeededBytes(0, size))
 	mutation, err := cluster.metadata.BeginMutation(ctx, &metadatapb.BeginMutationRequest{BucketId: cluster.bucketID, Keys: []string{key}})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	deletion := &metadatapb.DeleteObjectsRequest{BucketId: cluster.bucketID, Ticket: mutation.GetTicket(), Objects: []*metadatapb.ObjectToDelete{{Key: key}}}
 	_, deleteError := cluster.metadata.DeleteObjects(ctx, deletion)
 	_, replayError := cluster.metadata.CommitObject(ctx, commit)
-	devtest.Check(t, errors.Join(deleteError, replayError))
+	testcheck.RequireNoError(t, errors.Join(deleteError, replayError))
 	_, err = cluster.Client.Get(t.Context(), auditBucket, key, client.GetOptions{})
 	requireErrorIs(t, err, objecterror.ErrObjectNotFound)
 	_, commitError := cluster.metadata.CommitObject(ctx, later.storePieces(t))
 	_, replayError = cluster.metadata.DeleteObjects(ctx, deletion)
-	devtest.Check(t, errors.Join(commitError, replayError))
+	testcheck.RequireNoError(t, errors.Join(commitError, replayError))
 	requireObjectBytes(t, cluster.Cluster, key, generateSeededBytes(0, size))
 }
 

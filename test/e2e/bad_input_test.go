@@ -36,6 +36,7 @@ import (
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -60,26 +61,26 @@ func startSmallCluster(t *testing.T, settings map[string]string) *smallCluster {
 	t.Cleanup(cluster.pool.Close)
 	var err error
 	cluster.nodes, err = cluster.ListProcesses(devcluster.RoleNode)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	cluster.coordinator = cluster.getFirstProcess(devcluster.RoleCoordinator)
 	_, err = cluster.Client.CreateBucket(t.Context(), auditBucket)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	connection := cluster.dialCoordinator(t, nil)
 	bucket, err := controlpb.NewBucketsClient(connection).ResolveBucket(cluster.newOwnerContext(t), &controlpb.ResolveBucketRequest{Name: auditBucket})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	cluster.bucketID, cluster.metadata = bucket.GetId(), metadatapb.NewMetadataClient(connection)
 	return cluster
 }
 
 func (cluster *smallCluster) getFirstProcess(role devcluster.Role) devcluster.Process {
 	processes, err := cluster.ListProcesses(role)
-	devtest.Check(cluster.t, err)
+	testcheck.RequireNoError(cluster.t, err)
 	return processes[0]
 }
 
 func (cluster *smallCluster) newClientTLS(t *testing.T, certificate *tls.Certificate) *tls.Config {
 	clientTLS, err := pki.NewClientTLS(cluster.Config.AuthorityPEM, certificate)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return clientTLS
 }
 
@@ -89,8 +90,8 @@ func (cluster *smallCluster) dialCoordinator(t *testing.T, certificate *tls.Cert
 		return rpcerror.FromStatus(invoke(ctx, method, request, response, connection, options...))
 	})
 	connection, err := grpc.NewClient("passthrough:///"+cluster.coordinator.Address, append(router.NewDialOptions(cluster.newClientTLS(t, certificate)), convertError)...)
-	devtest.Check(t, err)
-	t.Cleanup(func() { devtest.Check(t, connection.Close()) })
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, connection.Close()) })
 	return connection
 }
 
@@ -104,16 +105,16 @@ func (cluster *smallCluster) newOwnerContext(t *testing.T) context.Context {
 
 func newNodeCertificate(t *testing.T, key ed25519.PrivateKey) *tls.Certificate {
 	certificate, err := pki.NewNodeCertificate(key)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return &certificate
 }
 
 func loadNodeCertificate(t *testing.T, node devcluster.Process) *tls.Certificate {
 	content, err := os.ReadFile(filepath.Join(node.DataDirectory, "identity.key"))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	block, _ := pem.Decode(content)
 	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return newNodeCertificate(t, key.(ed25519.PrivateKey))
 }
 
@@ -124,7 +125,7 @@ func newStrangerCertificate(t *testing.T) *tls.Certificate {
 func TestBadInputIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := startSmallCluster(t, map[string]string{"node.offline_timeout": "30s"})
-	devtest.Check(t, cluster.putObject(t.Context(), 0))
+	testcheck.RequireNoError(t, cluster.putObject(t.Context(), 0))
 	for name, test := range map[string]func(*testing.T, *smallCluster){
 		"WrongRoles":             testWrongRolesAreRefused,
 		"AnotherAccount":         testAnotherAccountIsRefused,
@@ -189,7 +190,7 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 	gateway, gatewayError := config.LoadGateway(cluster.GetConfigPath(cluster.getFirstProcess(devcluster.RoleGateway).Name))
 	worker, workerError := config.LoadWorker(cluster.GetConfigPath(cluster.getFirstProcess(devcluster.RoleWorker).Name))
 	coordinator, coordinatorError := config.LoadCoordinator(cluster.GetConfigPath(cluster.coordinator.Name))
-	devtest.Check(t, errors.Join(gatewayError, workerError, coordinatorError))
+	testcheck.RequireNoError(t, errors.Join(gatewayError, workerError, coordinatorError))
 	refusalCount := 0
 	for caller, certificate := range map[string]*tls.Certificate{
 		"customer": nil, "node": loadNodeCertificate(t, cluster.nodes[0]), "gateway": gateway.Certificate,
@@ -219,11 +220,11 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 	t.Logf("%d combinations of caller and method were refused", refusalCount)
 
 	otherAuthority, err := pki.NewAuthority(time.Now())
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	pair, err := pki.IssueCertificate(otherAuthority, pki.RoleAdmin, "admin", time.Now())
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	forged, err := pair.Parse()
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	err = cluster.dialCoordinator(t, &forged).Invoke(t.Context(), "/nimbara.admin.v1.Admin/Absent", &emptypb.Empty{}, &emptypb.Empty{})
 	if !errors.Is(err, rpcerror.ErrUnavailable) && !errors.Is(err, rpcerror.ErrPermissionDenied) {
 		t.Errorf("an admin certificate of another authority got %v, expected a refused handshake or %v", err, rpcerror.ErrPermissionDenied)
@@ -232,13 +233,13 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 
 func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 	_, err := cluster.Admin.CreateAccount(t.Context(), "stranger", admin.AccountLimits{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	key, err := cluster.Admin.CreateKey(t.Context(), "stranger", admin.KeyScope{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	stranger := newCustomerContext(t, client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey})
 	incorrectSecret := newCustomerContext(t, client.Credentials{AccessKey: cluster.GetCredentials().AccessKey, SecretKey: key.SecretKey})
 	object, err := cluster.metadata.GetObject(cluster.newOwnerContext(t), &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: "object-0"})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 
 	connection := cluster.dialCoordinator(t, nil)
 	methods := metadatapb.File_metadatapb_metadata_proto.Services().ByName("Metadata").Methods()
@@ -261,7 +262,7 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 	_, err = buckets.DeleteBucket(stranger, &controlpb.DeleteBucketRequest{BucketId: cluster.bucketID})
 	requireErrorIs(t, err, rpcerror.ErrPermissionDenied)
 	own, err := buckets.CreateBucket(stranger, &controlpb.CreateBucketRequest{Name: "stranger", RequestId: make([]byte, len(ids.SegmentID{}))})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	_, err = cluster.metadata.GetSegment(stranger, &metadatapb.GetSegmentRequest{BucketId: own.GetId(), SegmentId: object.GetSegment().GetSegmentId()})
 	if status.Code(err) != codes.NotFound {
 		t.Errorf("reading a segment through another bucket returned %v, expected code %s", err, codes.NotFound)
@@ -271,7 +272,7 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 // newBucketRequest sets those fields of a request of the Metadata service that select its target.
 func newBucketRequest(t *testing.T, input protoreflect.MessageDescriptor, bucketID uint64, key string, segmentID []byte) any {
 	requestType, err := protoregistry.GlobalTypes.FindMessageByName(input.FullName())
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	request := requestType.New()
 	for name, value := range map[protoreflect.Name]any{"bucket_id": bucketID, "key": key, "segment_id": segmentID} {
 		if field := input.Fields().ByName(name); field != nil {
@@ -305,7 +306,7 @@ func testNodeCannotActAsAnother(t *testing.T, cluster *smallCluster) {
 	// The first node reports every piece of a segment but its own as damaged.
 	getSegment := func() *metadatapb.Segment {
 		object, err := cluster.metadata.GetObject(cluster.newOwnerContext(t), &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: "object-0"})
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		return object.GetSegment()
 	}
 	stored, report := getSegment(), &nodepb.ReportDamagedPiecesRequest{}
@@ -323,7 +324,7 @@ func testNodeCannotActAsAnother(t *testing.T, cluster *smallCluster) {
 		t.Errorf("holder statuses are %v after a report by another node, expected none to be lost", statuses)
 	}
 	nodes, err := cluster.Admin.ListNodes(t.Context())
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	if len(nodes) != smallClusterNodeCount || slices.ContainsFunc(nodes, func(node admin.Node) bool { return node.Facts.HasAny(fleet.Exiting) }) {
 		t.Errorf("the nodes are %+v, expected %d and no exit", nodes, smallClusterNodeCount)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/storm"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func TestStormRepairsEveryInjuredSegment(t *testing.T) {
@@ -19,8 +20,8 @@ func TestStormRepairsEveryInjuredSegment(t *testing.T) {
 		SegmentCount:   300, ObjectSize: 29 << 10, Health: workload.HealthRange{Min: 52, Max: 60},
 		CalmDuration: time.Second, RepairTimeout: devtest.WaitTimeout, KillsLeader: true,
 	})
-	devtest.Check(t, err)
-	devtest.Check(t, result.Check())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, result.Check())
 	if result.InjuredSegments < 200 || result.BytesMoved < result.MinimumBytes/2 || result.MinVerifiedPieces < 52 {
 		t.Errorf("the storm reported %+v, expected at least 200 injured segments, all repaired", result)
 	}
@@ -34,7 +35,7 @@ func TestLoadChecksEachOperation(t *testing.T) {
 				Options:   testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(40), Progress: t.Output()},
 				Operation: operation, UsesS3: true, ObjectSize: 1 << 10, MaxUploadBytes: 1 << 20, Concurrency: 2, Duration: time.Second,
 			})
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 			if result.Operations == 0 || result.CPUMillisecondsPerOperation <= 0 {
 				t.Errorf("load reported %+v, expected operations that cost CPU time", result)
 			}

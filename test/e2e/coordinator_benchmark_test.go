@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // RunLocal itself fails on a wrong answer, a lost upload or an incorrect count of injured segments.
@@ -26,7 +27,7 @@ func TestCoordinatorBenchmarkCompletesEveryPhase(t *testing.T) {
 		CoordinatorCount: 3, Rates: coordinatorbench.Rates{Uploads: 10, Downloads: 30}, Duration: time.Second,
 		BinaryDirectory: binaryDirectory, ParentDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	if result.RowCount != segmentCount || result.QueuedCount == 0 || result.PieceCount < 52*segmentCount || result.UploadsReadBack == 0 {
 		t.Errorf("the benchmark reported %+v, expected scans and filters of %d segments, a queue and uploads", result, segmentCount)
 	}

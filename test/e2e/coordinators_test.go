@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func runCoordinatorAdmin(t *testing.T, cluster *devtest.Cluster, arguments ...string) []byte {
@@ -40,15 +41,15 @@ func waitForCoordinatorAdminFailure(t *testing.T, cluster *devtest.Cluster, expe
 // startExtraCoordinator runs a coordinator that is not a member yet, and returns its address.
 func startExtraCoordinator(t *testing.T, cluster *devtest.Cluster, name string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	address := listener.Addr().String()
 	authority, err := clustersetup.LoadAuthority(cluster.Options.Directory)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	directory := filepath.Join(t.TempDir(), name)
 	bundle := clustersetup.Bundle{Role: pki.RoleCoordinator, Name: name, Listen: address, MetricsListen: "127.0.0.1:0"}
-	devtest.Check(t, errors.Join(authority.SetMember(name, address), authority.WriteBundle(directory, bundle), listener.Close()))
+	testcheck.RequireNoError(t, errors.Join(authority.SetMember(name, address), authority.WriteBundle(directory, bundle), listener.Close()))
 	command := cluster.NewCommand(t, "nimbara", "coordinator", "--config", filepath.Join(directory, clustersetup.ConfigFileName))
-	devtest.Check(t, command.Start())
+	testcheck.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Kill() // The end of the test's context may have killed it already.
 		_ = command.Wait()         // Wait reports the signal.
@@ -61,27 +62,27 @@ func TestCoordinatorsAreReplacedWithoutLosingObjects(t *testing.T) {
 	cluster := devtest.Start(t, devtest.NewShape(ids.MinimumCommitPieces), nil)
 	bucket := newCheckedBucket(t, cluster, "replaced", 1000, 20)
 	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	runCoordinatorAdmin(t, cluster, "wait")
 	runCoordinatorAdmin(t, cluster, "safe-to-stop", "coordinator-0")
 
-	devtest.Check(t, errors.Join(cluster.Kill("coordinator-0"), os.RemoveAll(coordinators[0].DataDirectory)))
+	testcheck.RequireNoError(t, errors.Join(cluster.Kill("coordinator-0"), os.RemoveAll(coordinators[0].DataDirectory)))
 	waitForCoordinatorAdminFailure(t, cluster, "would keep 1", "safe-to-stop", "coordinator-1")
-	devtest.Check(t, cluster.Start("coordinator-0"))
+	testcheck.RequireNoError(t, cluster.Start("coordinator-0"))
 	runCoordinatorAdmin(t, cluster, "wait")
 
-	devtest.Check(t, cluster.Kill("coordinator-1"))
+	testcheck.RequireNoError(t, cluster.Kill("coordinator-1"))
 	waitForCoordinatorAdminFailure(t, cluster, "would leave 2 coordinators", "remove", "coordinator-1")
 	runCoordinatorAdmin(t, cluster, "replace", "coordinator-1", "coordinator-3", startExtraCoordinator(t, cluster, "coordinator-3"))
 	runCoordinatorAdmin(t, cluster, "wait")
 
 	// Both remaining coordinators have all of their data from snapshots.
-	devtest.Check(t, cluster.Terminate("coordinator-2"))
+	testcheck.RequireNoError(t, cluster.Terminate("coordinator-2"))
 	bucket.requireAllReadable(t)
 	var listing struct {
 		Coordinators []struct{ Name, State string }
 	}
-	devtest.Check(t, json.Unmarshal(runCoordinatorAdmin(t, cluster, "list", "--json"), &listing))
+	testcheck.RequireNoError(t, json.Unmarshal(runCoordinatorAdmin(t, cluster, "list", "--json"), &listing))
 	if actual, expected := fmt.Sprint(listing.Coordinators), "[{coordinator-0 active} {coordinator-2 down} {coordinator-3 active}]"; actual != expected {
 		t.Errorf("coordinators are %s, expected %s", actual, expected)
 	}
@@ -91,13 +92,13 @@ func TestColdStartWithoutOneCoordinatorNeedsOverride(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(ids.MinimumCommitPieces), nil)
 	bucket := newCheckedBucket(t, cluster, "overridden", 1000, 20)
-	devtest.Check(t, errors.Join(cluster.Kill("coordinator-0", "coordinator-1", "coordinator-2"), cluster.Start("coordinator-0", "coordinator-1")))
+	testcheck.RequireNoError(t, errors.Join(cluster.Kill("coordinator-0", "coordinator-1", "coordinator-2"), cluster.Start("coordinator-0", "coordinator-1")))
 	waitForCoordinatorAdminFailure(t, cluster, "waiting for a poll reply from coordinator-2", "safe-to-stop", "coordinator-0")
 	waitForCoordinatorAdminFailure(t, cluster, "--accept-data-loss", "override-recovery", "coordinator-2")
 	waitForCoordinatorAdminFailure(t, cluster, "coordinator-1 is running", "override-recovery", "coordinator-1", "coordinator-2", "--accept-data-loss")
 	runCoordinatorAdmin(t, cluster, "override-recovery", "coordinator-2", "--accept-data-loss")
 	current, err := cluster.Admin.ListSettings(t.Context())
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, setting := range current {
 		if slices.Contains([]string{"audit.paused", "gc.paused", "accounting.paused"}, setting.Name) && setting.Value != "true" {
 			t.Errorf("setting %s is %s after the override, expected true", setting.Name, setting.Value)
@@ -105,19 +106,19 @@ func TestColdStartWithoutOneCoordinatorNeedsOverride(t *testing.T) {
 	}
 	waitForOfflineCount(t, cluster, 0)
 	bucket.requireAllReadable(t)
-	devtest.Check(t, cluster.Start("coordinator-2"))
+	testcheck.RequireNoError(t, cluster.Start("coordinator-2"))
 	runCoordinatorAdmin(t, cluster, "wait")
 }
 
 func TestOverrideWithOneSurvivorSkipsIdentifiersAndResumes(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(ids.MinimumCommitPieces), nil)
-	devtest.Check(t, cluster.Kill("coordinator-2"))
+	testcheck.RequireNoError(t, cluster.Kill("coordinator-2"))
 	// With two members, the survivor has every acknowledged entry.
 	bucket := newCheckedBucket(t, cluster, "survivor", 1000, 20)
 	before, err := cluster.Admin.CreateAccount(t.Context(), "before", admin.AccountLimits{})
-	devtest.Check(t, err)
-	devtest.Check(t, cluster.Kill("coordinator-1"))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, cluster.Kill("coordinator-1"))
 	devtest.WaitUntil(t, func(context.Context) error {
 		output, err := cluster.NewCommand(t, "nimbara", "admin", "coordinator", "override-recovery", "coordinator-1", "coordinator-2", "--accept-data-loss").CombinedOutput()
 		if err != nil || !strings.Contains(string(output), "are paused") {
@@ -131,7 +132,7 @@ func TestOverrideWithOneSurvivorSkipsIdentifiersAndResumes(t *testing.T) {
 	cluster.Run(t, "nimbara", "admin", "reconcile")
 	cluster.Run(t, "nimbara", "admin", "set", "audit.paused=false", "accounting.paused=false", "gc.paused=false")
 	after, err := cluster.Admin.CreateAccount(t.Context(), "after", admin.AccountLimits{})
-	if devtest.Check(t, err); after.ID-before.ID <= 1<<32 {
+	if testcheck.RequireNoError(t, err); after.ID-before.ID <= 1<<32 {
 		t.Errorf("the account IDs around the override are %d and %d, expected a gap of 2^32", before.ID, after.ID)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/demo"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func TestReadsNeedExactly29GoodPieces(t *testing.T) {
@@ -32,17 +33,17 @@ func TestReadsNeedExactly29GoodPieces(t *testing.T) {
 	})
 	cluster.Run(t, "nimbara", "admin", "set", "repair.paused=true")
 
-	devtest.Check(t, cluster.Kill(formatNodeNames(0, 51)...))
+	testcheck.RequireNoError(t, cluster.Kill(formatNodeNames(0, 51)...))
 	for _, bucket := range buckets {
 		bucket.requireAllReadable(t)
 	}
 
 	// The 29th holder now answers every request promptly, with corrupt shares.
 	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
-	devtest.Check(t, errors.Join(err, cluster.Kill("node-51")))
+	testcheck.RequireNoError(t, errors.Join(err, cluster.Kill("node-51")))
 	waitForOfflineCount(t, cluster, 52)
 	cluster.Run(t, "nimbara-lab", "damage", "--data-dir", nodes[51].DataDirectory, "--corrupt", "1")
-	devtest.Check(t, cluster.Start("node-51"))
+	testcheck.RequireNoError(t, cluster.Start("node-51"))
 	waitForOfflineCount(t, cluster, 51)
 	for _, bucket := range buckets {
 		if result := bucket.CheckAll(t.Context(), bucket.gateway, checkedConcurrency); result.LostCount != bucket.CountKeys() || result.WrongCount != 0 {
@@ -53,7 +54,7 @@ func TestReadsNeedExactly29GoodPieces(t *testing.T) {
 		t.Errorf("admin verify reported %+v, expected 14 segments with 28 verified pieces and 1 corrupt piece each", report)
 	}
 
-	devtest.Check(t, cluster.Start("node-0"))
+	testcheck.RequireNoError(t, cluster.Start("node-0"))
 	waitForOfflineCount(t, cluster, 50)
 	for _, bucket := range buckets {
 		bucket.requireAllReadable(t)
@@ -74,7 +75,7 @@ func TestUploadsNeedExactly35Nodes(t *testing.T) {
 			t.Fatalf("Head of the refused object returned %v, expected %v", err, client.ErrObjectNotFound)
 		}
 	}
-	devtest.Check(t, cluster.Kill("node-0"))
+	testcheck.RequireNoError(t, cluster.Kill("node-0"))
 	requireRefusal(client.ErrTooFewPieces)
 	waitForOfflineCount(t, cluster, 1)
 	requireRefusal(client.ErrTooFewNodes)
@@ -82,9 +83,9 @@ func TestUploadsNeedExactly35Nodes(t *testing.T) {
 		t.Fatalf("S3 PUT with 34 usable nodes returned %v, expected status 503", err)
 	}
 
-	devtest.Check(t, cluster.Start("node-0"))
+	testcheck.RequireNoError(t, cluster.Start("node-0"))
 	waitForOfflineCount(t, cluster, 0)
-	devtest.Check(t, bucket.Put(t.Context(), bucket.gateway, bucket.AddKey()))
+	testcheck.RequireNoError(t, bucket.Put(t.Context(), bucket.gateway, bucket.AddKey()))
 	bucket.requireAllReadable(t)
 }
 
@@ -118,7 +119,7 @@ func TestRepairNeverRevivesDeletedOrOverwrittenObjects(t *testing.T) {
 	const objectCount = 300
 	cluster, bucket := startCappedRepair(t, objectCount)
 	change := func(firstIndex, endIndex int) {
-		devtest.Check(t, workload.ForEachIndex(endIndex-firstIndex, checkedConcurrency, func(offset int) error {
+		testcheck.RequireNoError(t, workload.ForEachIndex(endIndex-firstIndex, checkedConcurrency, func(offset int) error {
 			switch index := firstIndex + offset; index % 3 {
 			case 0:
 				return bucket.Delete(t.Context(), bucket.gateway, index)
@@ -130,9 +131,9 @@ func TestRepairNeverRevivesDeletedOrOverwrittenObjects(t *testing.T) {
 		}))
 	}
 	// A paused worker commits its leased segments after they have changed.
-	devtest.Check(t, cluster.Pause("worker-0"))
+	testcheck.RequireNoError(t, cluster.Pause("worker-0"))
 	change(0, objectCount/2)
-	devtest.Check(t, cluster.Resume("worker-0"))
+	testcheck.RequireNoError(t, cluster.Resume("worker-0"))
 	change(objectCount/2, objectCount)
 	finishRepair(t, cluster, objectCount*2/3)
 	bucket.requireAllReadable(t)
@@ -150,11 +151,11 @@ func TestRepairSurvivesLeaderDeaths(t *testing.T) {
 		}
 		waitForCoordinatorsReady(t, cluster)
 		topology, err := cluster.Router.GetTopology(t.Context())
-		devtest.Check(t, errors.Join(err, cluster.Kill(topology.Leaders[group])))
-		devtest.Check(t, workload.ForEachIndex(24, checkedConcurrency, func(int) error {
+		testcheck.RequireNoError(t, errors.Join(err, cluster.Kill(topology.Leaders[group])))
+		testcheck.RequireNoError(t, workload.ForEachIndex(24, checkedConcurrency, func(int) error {
 			return bucket.Put(t.Context(), bucket.gateway, bucket.AddKey())
 		}))
-		devtest.Check(t, cluster.Start(topology.Leaders[group]))
+		testcheck.RequireNoError(t, cluster.Start(topology.Leaders[group]))
 	}
 	finishRepair(t, cluster, bucket.CountKeys())
 	bucket.requireAllReadable(t)
@@ -172,7 +173,7 @@ func countOnlineCoordinators(status admin.Status) (count int) {
 func waitForCoordinatorsReady(t *testing.T, cluster *devtest.Cluster) {
 	t.Helper()
 	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, coordinator := range coordinators {
 		devtest.WaitUntil(t, func(ctx context.Context) error {
 			_, err := coordinator.FetchPage(ctx, "/ready")
@@ -185,15 +186,15 @@ func TestFullRestartKeepsAllData(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(60), nil)
 	bucket := newCheckedBucket(t, cluster, "restarted", 200<<10, 50)
-	devtest.Check(t, bucket.Delete(t.Context(), bucket.gateway, 0))
-	devtest.Check(t, bucket.Put(t.Context(), bucket.gateway, 1))
+	testcheck.RequireNoError(t, bucket.Delete(t.Context(), bucket.gateway, 0))
+	testcheck.RequireNoError(t, bucket.Put(t.Context(), bucket.gateway, 1))
 
 	cluster.Run(t, "nimbara", "dev", "down", "--dir", cluster.Directory)
 	bucket.gateway.Close()
 	cluster.Run(t, "nimbara", "dev", "up", "--dir", cluster.Directory, "--detach")
 
 	bucket.requireAllReadable(t)
-	devtest.Check(t, bucket.Put(t.Context(), bucket.gateway, bucket.AddKey()))
+	testcheck.RequireNoError(t, bucket.Put(t.Context(), bucket.gateway, bucket.AddKey()))
 	finishRepair(t, cluster, 50)
 }
 
@@ -201,7 +202,7 @@ func TestDemoPasses(t *testing.T) {
 	t.Parallel()
 	var output strings.Builder
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	sourceDirectory := filepath.Join(strings.TrimSpace(string(goRoot)), "src", "go")
 	if err := demo.Run(t.Context(), sourceDirectory, devtest.Reserve(t), &output); err != nil {
 		t.Fatalf("the demo failed: %v\n%s", err, output.String())

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func requestNodeExit(t *testing.T, cluster *devtest.Cluster, node devcluster.Process) {
@@ -43,7 +44,7 @@ func isFinalStatus(status *storagenode.NetworkStatus) bool {
 // stops them, so that "admin verify" counts such a slot as unread.
 func requireNoListedPiece(t *testing.T, cluster *devtest.Cluster, nodes ...string) {
 	t.Helper()
-	devtest.Check(t, cluster.Kill(nodes...))
+	testcheck.RequireNoError(t, cluster.Kill(nodes...))
 	if report := runVerify(t, cluster); report.UnreadPieces != 0 {
 		t.Fatalf("verify returned %+v after stopping %v, expected no piece on them", report, nodes)
 	}
@@ -79,7 +80,7 @@ func TestExitCompletesThroughRestartsAndUploads(t *testing.T) {
 		requireNoListedPiece(t, cluster.Cluster, damaged.Name)
 	}
 	isDone.Store(true)
-	devtest.Check(t, uploads.Wait())
+	testcheck.RequireNoError(t, uploads.Wait())
 	requireAuditObjects(t, cluster.Cluster, 0, auditObjectCount)
 }
 
@@ -91,7 +92,7 @@ func TestExitIsBlockedUntilThereIsASpareNode(t *testing.T) {
 		return status.Segments.Total == 20 && status.Segments.MinHealth == ids.TotalPieces
 	})
 	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	requestNodeExit(t, cluster, nodes[0])
 	waitForOwnerStatus(t, cluster, nodes[0], "a blocked exit", func(status *storagenode.NetworkStatus) bool {
 		return status.State == string(fleet.StateExiting) && status.Exit.RemainingPieceCount == 20 && strings.Contains(status.Exit.Blocker, "no eligible node")

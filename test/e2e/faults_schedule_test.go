@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/faults"
 	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
 	"github.com/nimbara/nimbara/internal/lab/faults/wallclock"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // runFaults fails the test on any violation, and unless every one of expectedFaults occurred.
@@ -18,8 +19,8 @@ func runFaults(t *testing.T, seed uint64, kinds []schedule.Kind, expectedFaults 
 	options.Launch, options.Progress, options.HealTimeout = devtest.Reserve(t), t.Output(), devtest.WaitTimeout
 	options.Seed, options.Kinds, options.Duration = seed, kinds, 12*time.Second
 	result, err := faults.Run(t.Context(), options)
-	devtest.Check(t, err)
-	devtest.Check(t, result.GetError())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, result.GetError())
 	for _, fault := range expectedFaults {
 		if result.Faults[fault] == 0 {
 			t.Errorf("the faults were %v, expected %s among them", result.Faults, fault)

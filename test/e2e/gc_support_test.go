@@ -27,6 +27,7 @@ import (
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/piecestore"
 	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // getFastGCSettings returns settings under which a piece that a filter wrongly lacks is
@@ -41,7 +42,7 @@ func getFastGCSettings(overrides map[string]string) map[string]string {
 
 func decodeCommandOutput[Result any](t *testing.T, cluster *devtest.Cluster, program string, arguments ...string) (result Result) {
 	t.Helper()
-	devtest.Check(t, json.Unmarshal(cluster.Run(t, program, append(arguments, "--json")...), &result))
+	testcheck.RequireNoError(t, json.Unmarshal(cluster.Run(t, program, append(arguments, "--json")...), &result))
 	return result
 }
 
@@ -64,7 +65,7 @@ func generateSeededBytes(seed, size int) []byte {
 func requireObjectBytes(t *testing.T, cluster *devtest.Cluster, key string, expected []byte) {
 	t.Helper()
 	reader, err := cluster.Client.Get(t.Context(), auditBucket, key, client.GetOptions{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer reader.Close()
 	if actual, err := io.ReadAll(reader); err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("read of %s returned %d bytes and %v, expected the %d uploaded bytes", key, len(actual), err, len(expected))
@@ -82,7 +83,7 @@ func requireAuditObjects(t *testing.T, cluster *devtest.Cluster, firstIndex, end
 func deleteAuditObjects(t *testing.T, cluster *devtest.Cluster, firstIndex, endIndex int) {
 	t.Helper()
 	for index := firstIndex; index < endIndex; index++ {
-		devtest.Check(t, cluster.Client.Delete(t.Context(), auditBucket, fmt.Sprint("object-", index), client.Conditions{}))
+		testcheck.RequireNoError(t, cluster.Client.Delete(t.Context(), auditBucket, fmt.Sprint("object-", index), client.Conditions{}))
 	}
 }
 
@@ -104,11 +105,11 @@ func sumFilterResults(t *testing.T, cluster *devtest.Cluster, nodes []devcluster
 	t.Helper()
 	for _, node := range nodes {
 		content, err := os.ReadFile(cluster.GetLogPath(node.Name))
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 		for _, match := range filterLogPattern.FindAllSubmatch(content, -1) {
 			for index, total := range []*int{&sum.TrashedCount, &sum.RestoredCount, &sum.PurgedCount} {
 				count, err := strconv.Atoi(string(match[index+1]))
-				devtest.Check(t, err)
+				testcheck.RequireNoError(t, err)
 				*total += count
 			}
 		}
@@ -143,26 +144,26 @@ func restartControlLeader(t *testing.T, cluster *devtest.Cluster) {
 		}
 		return leader != "" && countOnlineCoordinators(status) == len(status.Coordinators)
 	})
-	devtest.Check(t, cluster.Kill(leader))
-	devtest.Check(t, cluster.Start(leader))
+	testcheck.RequireNoError(t, cluster.Kill(leader))
+	testcheck.RequireNoError(t, cluster.Start(leader))
 }
 
 // startAdditionalNode runs a new node in the test process, with the join token of template.
 func startAdditionalNode(t *testing.T, template devcluster.Process) ids.NodeID {
 	t.Helper()
 	config, err := storagenode.LoadConfig(template.DataDirectory)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	config.Address = listener.Addr().String()
 	directory := filepath.Join(t.TempDir(), "node")
 	id, err := storagenode.Init(directory, config)
-	devtest.Check(t, err)
-	devtest.Check(t, listener.Close())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, listener.Close())
 	var run errgroup.Group
 	run.Go(func() error {
 		return storagenode.Run(t.Context(), directory, storagenode.Options{Logger: slog.New(slog.DiscardHandler)})
 	})
-	t.Cleanup(func() { devtest.Check(t, run.Wait()) })
+	t.Cleanup(func() { testcheck.RequireNoError(t, run.Wait()) })
 	return id
 }

@@ -17,14 +17,15 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func startUploadWithPart(t *testing.T, cluster *devtest.Cluster, key string, content []byte) (uploadID string, part client.Part) {
 	t.Helper()
 	uploadID, err := cluster.Client.CreateUpload(t.Context(), auditBucket, key, client.Attributes{}, client.Checksum{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	part, err = cluster.Client.PutPart(t.Context(), auditBucket, key, uploadID, 1, bytes.NewReader(content), int64(len(content)), client.PartOptions{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return uploadID, part
 }
 
@@ -35,7 +36,7 @@ func TestGCFreesTheSpaceOfDeletedObjectsAndAbandonedUploads(t *testing.T) {
 	startUploadWithPart(t, cluster.Cluster, "abandoned", generateSeededBytes(1, 8<<20))
 	deleteAuditObjects(t, cluster.Cluster, keptCount, auditObjectCount)
 	bytesBefore, err := measurePieceDirectories(cluster.nodes)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 
 	// Compaction leaves at most a quarter of garbage; the factor also covers headers,
 	// hashes, index and trash files. The abandoned part alone is three times this limit.
@@ -70,9 +71,9 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 	// With 70 slow nodes fewer than 35 pieces are stored at once, and those wait for the
 	// commit through several cycles.
 	slowNames := cluster.listNames(0, 70)
-	devtest.Check(t, cluster.Kill(slowNames...))
+	testcheck.RequireNoError(t, cluster.Kill(slowNames...))
 	for _, node := range cluster.nodes[:len(slowNames)] {
-		devtest.Check(t, cluster.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", "slow", "--delay", "4s"))
+		testcheck.RequireNoError(t, cluster.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", "slow", "--delay", "4s"))
 	}
 	for _, node := range cluster.nodes[:len(slowNames)] {
 		waitForNodeListener(t, node.Address)
@@ -84,9 +85,9 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 		return err
 	})
 	waitForGCCycles(t, cluster.Cluster, 2)
-	devtest.Check(t, upload.Wait())
-	devtest.Check(t, cluster.Kill(slowNames...))
-	devtest.Check(t, cluster.Start(slowNames...))
+	testcheck.RequireNoError(t, upload.Wait())
+	testcheck.RequireNoError(t, cluster.Kill(slowNames...))
+	testcheck.RequireNoError(t, cluster.Start(slowNames...))
 
 	applyAssignments(t, cluster.Cluster, "repair.threshold=78", "repair.bandwidth_limit=4MB")
 	killRegions(t, cluster.Cluster, "region-0")
@@ -101,7 +102,7 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 		t.Fatalf("verify returned %+v, expected no missing piece", report)
 	}
 	_, err := cluster.Client.CompleteUpload(t.Context(), auditBucket, "multipart", uploadID, []client.CompletedPart{{Number: 1, ETag: part.ETag}}, client.CompleteOptions{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	requireObjectBytes(t, cluster.Cluster, "multipart", partContent)
 	requireObjectBytes(t, cluster.Cluster, "slow", slowContent)
 	requireAuditObjects(t, cluster.Cluster, 0, auditObjectCount)
@@ -113,9 +114,9 @@ func TestScrubReportRepairsDamageWithoutPenalty(t *testing.T) {
 	cluster.WaitForStatus(t, "complete segments", func(status admin.Status) bool { return status.Segments.BelowThreshold == 0 })
 	// With audits paused only the scrub, a minute after the node starts, finds the damage.
 	applyAssignments(t, cluster.Cluster, "audit.paused=true")
-	devtest.Check(t, cluster.Kill(cluster.nodes[0].Name))
+	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[0].Name))
 	flipStoredBit(t, storagenode.GetPieceDirectory(cluster.nodes[0].DataDirectory))
-	devtest.Check(t, cluster.Start(cluster.nodes[0].Name))
+	testcheck.RequireNoError(t, cluster.Start(cluster.nodes[0].Name))
 	repairedBefore := cluster.WaitForStatus(t, "a status", func(admin.Status) bool { return true }).Repair.SegmentsRepaired
 	cluster.WaitForStatus(t, "a repair", func(status admin.Status) bool {
 		return status.Repair.SegmentsRepaired > repairedBefore && status.Segments.BelowThreshold == 0
@@ -135,10 +136,10 @@ func flipStoredBit(t *testing.T, pieceDirectory string) {
 		t.Fatalf("found the logs %v in %s with error %v, expected at least one", paths, pieceDirectory, err)
 	}
 	content, err := os.ReadFile(paths[0])
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	// A quarter of a share past the middle avoids the header of a record that starts there.
 	content[len(bytes.TrimRight(content, "\x00"))/2+1024] ^= 1
-	devtest.Check(t, os.WriteFile(paths[0], content, 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
 }
 
 func waitForNodeListener(t *testing.T, address string) {

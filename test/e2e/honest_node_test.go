@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // observedHandler calls afterServe when the node has served a piece and before it responds.
@@ -82,15 +83,15 @@ func (proxy *droppingProxy) dropConnections() {
 // moveFirstNodeInProcess runs the first node in the test process, behind proxy.
 func (cluster *smallCluster) moveFirstNodeInProcess(proxy *droppingProxy, afterServe func(context.Context, order.Order)) {
 	t, node := cluster.t, cluster.nodes[0]
-	devtest.Check(t, cluster.Terminate(node.Name))
+	testcheck.RequireNoError(t, cluster.Terminate(node.Name))
 	nodeConfig, err := storagenode.LoadConfig(node.DataDirectory)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	public, err := net.Listen("tcp", node.Address)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	private, err := net.Listen("tcp", "127.0.0.1:0")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	nodeConfig.ListenAddress = private.Addr().String()
-	devtest.Check(t, errors.Join(storagenode.SaveConfig(node.DataDirectory, nodeConfig), private.Close()))
+	testcheck.RequireNoError(t, errors.Join(storagenode.SaveConfig(node.DataDirectory, nodeConfig), private.Close()))
 	var run errgroup.Group
 	run.Go(func() error { proxy.forwardConnections(public, nodeConfig.ListenAddress); return nil })
 	run.Go(func() error {
@@ -99,7 +100,7 @@ func (cluster *smallCluster) moveFirstNodeInProcess(proxy *droppingProxy, afterS
 			WrapHandler: func(handler piecerpc.Handler) piecerpc.Handler { return observedHandler{handler, afterServe} },
 		})
 	})
-	t.Cleanup(func() { devtest.Check(t, errors.Join(public.Close(), run.Wait())) })
+	t.Cleanup(func() { testcheck.RequireNoError(t, errors.Join(public.Close(), run.Wait())) })
 	waitForNodeListener(t, nodeConfig.ListenAddress)
 }
 
@@ -155,13 +156,13 @@ func TestCollectionBetweenSamplingAndVerdictCostsNoReputation(t *testing.T) {
 	})
 	for index := range objectCount {
 		_, err := cluster.metadata.CommitObject(cluster.newOwnerContext(t), cluster.beginUpload(t, fmt.Sprint("object-", index), 1000).storePieces(t))
-		devtest.Check(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	isDelaying.Store(true)
 	cluster.waitForNode(0, "an owed audit", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 })
 
 	deleteAuditObjects(t, cluster.Cluster, 1, objectCount)
-	devtest.Check(t, cluster.putObject(t.Context(), 0))
+	testcheck.RequireNoError(t, cluster.putObject(t.Context(), 0))
 	devtest.WaitUntil(t, func(context.Context) error {
 		expected := objectCount * (smallClusterNodeCount - 1)
 		if purgedCount := sumFilterResults(t, cluster.Cluster, cluster.nodes[1:]).PurgedCount; purgedCount < expected {
@@ -175,6 +176,6 @@ func TestCollectionBetweenSamplingAndVerdictCostsNoReputation(t *testing.T) {
 	cluster.waitForNode(0, "no owed audit", func(report admin.NodeAudit) bool { return len(report.Owed) == 0 })
 	cluster.waitForAllNodes("no open challenge", nil, func(node admin.Node) bool { return node.AuditsPending == 0 })
 	_, err := cluster.metadata.CommitObject(cluster.newOwnerContext(t), cluster.beginUpload(t, "later", 1000).storePieces(t))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	cluster.requireNoPenalty()
 }

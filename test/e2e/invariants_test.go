@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -198,11 +199,11 @@ func (run *invariantRun) listPrefixes(ctx context.Context, customer *client.Clie
 func newStreamingClient(t *testing.T, cluster *devtest.Cluster) *client.Client {
 	t.Helper()
 	options, err := client.LoadOptionsFile(cluster.GetClientConfigPath())
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	options.SegmentSize = streamSegmentSize
 	customer, err := client.New(options)
-	devtest.Check(t, err)
-	t.Cleanup(func() { devtest.Check(t, customer.Close()) })
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, customer.Close()) })
 	return customer
 }
 
@@ -214,9 +215,9 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 	run := &invariantRun{caseCounts: map[string]int{}, incrementedValues: map[int]bool{}}
 	first, second, third := newStreamingClient(t, cluster), newStreamingClient(t, cluster), newStreamingClient(t, cluster)
 	_, err := first.CreateBucket(t.Context(), invariantBucket)
-	devtest.Check(t, errors.Join(err, putText(t.Context(), first, invariantBucket, "counter", "0", client.Conditions{}), run.overwriteStream(t.Context(), first, 1)))
+	testcheck.RequireNoError(t, errors.Join(err, putText(t.Context(), first, invariantBucket, "counter", "0", client.Conditions{}), run.overwriteStream(t.Context(), first, 1)))
 	for index := range 4 * listedPrefixCount {
-		devtest.Check(t, putText(t.Context(), first, invariantBucket, fmt.Sprint(formatListedPrefix(index/4), index), "", client.Conditions{}))
+		testcheck.RequireNoError(t, putText(t.Context(), first, invariantBucket, fmt.Sprint(formatListedPrefix(index/4), index), "", client.Conditions{}))
 	}
 
 	stopContext, stopLoops := context.WithCancel(t.Context())
@@ -264,18 +265,18 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 			stop, resume = cluster.Pause, cluster.Resume
 		}
 		names := append(formatNodeNames(0, 6), leader)
-		devtest.Check(t, stop(names...))
+		testcheck.RequireNoError(t, stop(names...))
 		run.waitForCases(loopContext, t, kinds...)
-		devtest.Check(t, resume(names...))
+		testcheck.RequireNoError(t, resume(names...))
 		run.waitForCases(loopContext, t, kinds...)
 	}
 	stopLoops()
-	devtest.Check(t, loops.Wait())
+	testcheck.RequireNoError(t, loops.Wait())
 	t.Logf("successful calls: %v", run.caseCounts)
 
 	// No overwrite, failed upload or bucket deletion leaves a segment behind.
 	waitForCoordinatorsReady(t, cluster)
-	devtest.Check(t, emptyRecreatedBucket(t.Context(), second))
+	testcheck.RequireNoError(t, emptyRecreatedBucket(t.Context(), second))
 	cluster.WaitForStatus(t, "only the segments of the counter and the stream", func(status admin.Status) bool { return status.Segments.Total == 1+streamSegmentCount })
 	waitForGCCycles(t, cluster, 3)
 	if report := runVerify(t, cluster); report.MissingPieces+report.CorruptPieces != 0 || report.Unrecoverable != 0 {
@@ -294,12 +295,12 @@ func TestColdStartWithLateCoordinatorsDeletesNothing(t *testing.T) {
 	cluster := startAuditCluster(t, getFastGCSettings(map[string]string{"repair.paused": "true", "containment.deadline": "25s"}))
 	nodes := cluster.requireNoPenalty()
 	expected := runVerify(t, cluster.Cluster)
-	devtest.Check(t, cluster.Down())
+	testcheck.RequireNoError(t, cluster.Down())
 
-	devtest.Check(t, cluster.Start(append(cluster.listNames(0, auditNodeCount/2), "worker-0")...))
+	testcheck.RequireNoError(t, cluster.Start(append(cluster.listNames(0, auditNodeCount/2), "worker-0")...))
 	for index := range cluster.Options.CoordinatorCount {
 		name := fmt.Sprint("coordinator-", index)
-		devtest.Check(t, cluster.Start(name))
+		testcheck.RequireNoError(t, cluster.Start(name))
 		devtest.WaitUntil(t, func(ctx context.Context) error {
 			topology, err := cluster.Router.GetTopology(ctx)
 			if err == nil && topology.Coordinators[index].State == router.StateUnreachable {
@@ -310,7 +311,7 @@ func TestColdStartWithLateCoordinatorsDeletesNothing(t *testing.T) {
 	}
 	waitForOfflineCount(t, cluster.Cluster, auditNodeCount/2)
 	waitForGCCycles(t, cluster.Cluster, 3)
-	devtest.Check(t, cluster.Start(cluster.listNames(auditNodeCount/2, auditNodeCount)...))
+	testcheck.RequireNoError(t, cluster.Start(cluster.listNames(auditNodeCount/2, auditNodeCount)...))
 	for index, node := range cluster.requireNoPenalty() {
 		if node.PieceCount < nodes[index].PieceCount {
 			t.Errorf("node %s holds %d pieces that are not lost, expected %d", node.NodeID, node.PieceCount, nodes[index].PieceCount)

@@ -13,12 +13,13 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func readFileTree(t *testing.T, directory string) map[string]string {
 	t.Helper()
 	files := map[string]string{}
-	devtest.Check(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+	testcheck.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -41,7 +42,7 @@ func TestObjectCommands(t *testing.T) {
 	requireNames := func(expected []string, arguments ...string) {
 		t.Helper()
 		var entries []struct{ Name string }
-		devtest.Check(t, json.Unmarshal(run(append([]string{"ls", "--json"}, arguments...)...), &entries))
+		testcheck.RequireNoError(t, json.Unmarshal(run(append([]string{"ls", "--json"}, arguments...)...), &entries))
 		if !slices.EqualFunc(entries, expected, func(entry struct{ Name string }, name string) bool { return entry.Name == name }) {
 			t.Fatalf("ls %v printed %v, expected %v", arguments, entries, expected)
 		}
@@ -51,8 +52,8 @@ func TestObjectCommands(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(large)
 	files, source := map[string]string{"empty": "", "a b/ü.txt": "text", "a b/c/large": string(large)}, t.TempDir()
 	for name, content := range files {
-		devtest.Check(t, os.MkdirAll(filepath.Dir(filepath.Join(source, name)), 0o700))
-		devtest.Check(t, os.WriteFile(filepath.Join(source, name), []byte(content), 0o600))
+		testcheck.RequireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(source, name)), 0o700))
+		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(source, name), []byte(content), 0o600))
 	}
 	run("mb", "nimbara://commands")
 	requireFailure("use -r", "cp", source, "nimbara://commands/tree")
@@ -71,7 +72,7 @@ func TestObjectCommands(t *testing.T) {
 	// A key that leads outside the destination fails, and the others are still copied.
 	upload := cluster.NewCommand(t, "nimbara", "cp", "-", "nimbara://commands/tree-copy/../outside")
 	upload.Stdin = strings.NewReader("outside")
-	devtest.Check(t, upload.Run())
+	testcheck.RequireNoError(t, upload.Run())
 	parent := t.TempDir()
 	requireFailure("1 of 4 files were not copied", "cp", "-r", "nimbara://commands/tree-copy", filepath.Join(parent, "restored"))
 	if restored := readFileTree(t, filepath.Join(parent, "restored")); !maps.Equal(restored, files) || len(readFileTree(t, parent)) != len(files) {

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/workload"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/internal/verify"
 )
 
@@ -29,13 +30,13 @@ type checkedBucket struct {
 func newCheckedBucket(t *testing.T, cluster *devtest.Cluster, name string, objectSize, objectCount int) checkedBucket {
 	t.Helper()
 	endpoints, err := cluster.ListEndpoints()
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	gateway := s3client.New(endpoints[0], cluster.GetCredentials().AccessKey, cluster.GetCredentials().SecretKey)
 	t.Cleanup(gateway.Close)
-	devtest.Check(t, gateway.CreateBucket(t.Context(), name))
+	testcheck.RequireNoError(t, gateway.CreateBucket(t.Context(), name))
 	objects, err := workload.NewObjects(name, objectSize)
-	devtest.Check(t, err)
-	devtest.Check(t, workload.ForEachIndex(objectCount, checkedConcurrency, func(int) error {
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, workload.ForEachIndex(objectCount, checkedConcurrency, func(int) error {
 		return objects.Put(t.Context(), gateway, objects.AddKey())
 	}))
 	return checkedBucket{objects, gateway}
@@ -58,7 +59,7 @@ func formatNodeNames(firstIndex, endIndex int) (names []string) {
 func killRegions(t *testing.T, cluster *devtest.Cluster, regions ...string) (nodeCount int) {
 	t.Helper()
 	names, err := cluster.ListNames(func(process devcluster.Process) bool { return slices.Contains(regions, process.Region) })
-	devtest.Check(t, errors.Join(err, cluster.Kill(names...)))
+	testcheck.RequireNoError(t, errors.Join(err, cluster.Kill(names...)))
 	return len(names)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/piecestore"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/internal/verify"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -31,11 +32,11 @@ type issuedIDs struct {
 func issueIDs(t *testing.T, cluster *auditCluster, node ids.NodeID) (issued issuedIDs) {
 	t.Helper()
 	account, err := cluster.Admin.CreateAccount(t.Context(), "later", admin.AccountLimits{})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	_, err = cluster.Client.CreateBucket(t.Context(), "later")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	bucket, err := verify.CallInspection(t.Context(), cluster.Router, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, &shardpb.ResolveBucketRequest{Name: "later"})
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	issued.account, issued.bucket = account.ID, bucket.BucketId
 	devtest.WaitUntil(t, func(ctx context.Context) error {
 		members, err := cluster.Admin.ListMembers(ctx)
@@ -72,16 +73,16 @@ func deleteAndCountPieces(t *testing.T, cluster *devtest.Cluster, firstIndex, en
 func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory string) {
 	t.Helper()
 	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, coordinator := range coordinators {
-		devtest.Check(t, cluster.Kill(coordinator.Name))
-		devtest.Check(t, os.RemoveAll(coordinator.DataDirectory))
+		testcheck.RequireNoError(t, cluster.Kill(coordinator.Name))
+		testcheck.RequireNoError(t, os.RemoveAll(coordinator.DataDirectory))
 	}
 	outputDirectory := filepath.Join(t.TempDir(), "restored")
 	cluster.Run(t, "nimbara", "cluster", "restore", "--dir", cluster.Directory, "--backup", backupDirectory, "--output", outputDirectory)
 	for _, coordinator := range coordinators {
-		devtest.Check(t, os.Rename(filepath.Join(outputDirectory, coordinator.Name, clustersetup.DataDirectoryName), coordinator.DataDirectory))
-		devtest.Check(t, cluster.Start(coordinator.Name))
+		testcheck.RequireNoError(t, os.Rename(filepath.Join(outputDirectory, coordinator.Name, clustersetup.DataDirectoryName), coordinator.DataDirectory))
+		testcheck.RequireNoError(t, cluster.Start(coordinator.Name))
 	}
 	waitForCoordinatorsReady(t, cluster)
 }
@@ -110,7 +111,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	waitForFilterResults(t, cluster, fmt.Sprint(trashedCount, " more trashed pieces"), func(sum piecestore.FilterResult) bool {
 		return sum.TrashedCount-sum.RestoredCount >= purged.PurgedCount+trashedCount
 	})
-	devtest.Check(t, cluster.putObject(t.Context(), auditObjectCount))
+	testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount))
 	lateNode := startAdditionalNode(t, cluster.nodes[1])
 	before := issueIDs(t, cluster, lateNode)
 	lastTime := getOpenLedgerPeriod(t, cluster.Cluster).End
@@ -153,7 +154,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	// the late node have no piece to be audited on until the next uploads.
 	applyAssignments(t, cluster.Cluster, "audit.paused=false", "accounting.paused=false")
 	for index := range 10 {
-		devtest.Check(t, cluster.putObject(t.Context(), auditObjectCount+index))
+		testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount+index))
 	}
 	cluster.requireNoPenalty()
 	waitForLedgerIntervals(t, cluster.Cluster, 1)

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const toolsVariable = "NIMBARA_TEST_S3_CLIENTS"
@@ -57,12 +58,12 @@ func TestClients(t *testing.T) {
 func newSession(t *testing.T, cluster *devtest.Cluster, gateway *gatewaytest.Gateway, bucket string) *session {
 	directory, key := t.TempDir(), cluster.GetCredentials()
 	certificatePath := filepath.Join(directory, "certificate.pem")
-	devtest.Check(t, os.WriteFile(certificatePath, gateway.CertificatePEM, 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(certificatePath, gateway.CertificatePEM, 0o600))
 	for name, size := range sourceSizes {
 		content, path := make([]byte, size), filepath.Join(directory, "source", name)
 		_, _ = rand.NewChaCha8([32]byte{byte(len(name))}).Read(content)
-		devtest.Check(t, os.MkdirAll(filepath.Dir(path), 0o700))
-		devtest.Check(t, os.WriteFile(path, content, 0o600))
+		testcheck.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	}
 	return &session{
 		T: t, gateway: gateway, cluster: cluster, directory: directory, bucket: bucket, certificatePath: certificatePath,
@@ -87,7 +88,7 @@ func (session *session) run(tool string, arguments ...string) string {
 
 func (session *session) readTree(name string) map[string][]byte {
 	tree, files := os.DirFS(filepath.Join(session.directory, name)), map[string][]byte{}
-	devtest.Check(session, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+	testcheck.RequireNoError(session, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			files[path], err = fs.ReadFile(tree, path)
 		}
@@ -106,7 +107,7 @@ func (session *session) checkEqualsSource(name string) {
 func (session *session) checkBucketDeleted() {
 	session.Helper()
 	buckets, err := session.cluster.Client.ListBuckets(session.Context())
-	devtest.Check(session, err)
+	testcheck.RequireNoError(session, err)
 	if slices.ContainsFunc(buckets, func(bucket client.Bucket) bool { return bucket.Name == session.bucket }) {
 		session.Errorf("bucket %s still exists", session.bucket)
 	}
@@ -130,7 +131,7 @@ func exerciseAWS(session *session) {
 func exerciseBoto3(session *session) {
 	session.environment = append(session.environment, "AWS_CA_BUNDLE="+session.certificatePath)
 	script, err := filepath.Abs("testdata/exercise_boto3.py")
-	devtest.Check(session, err)
+	testcheck.RequireNoError(session, err)
 	session.run("python", script, session.bucket)
 	session.checkEqualsSource("restored")
 	session.checkBucketDeleted()
@@ -170,7 +171,7 @@ func exerciseS3cmd(session *session) {
 	settings := fmt.Sprintf("[default]\nhost_base = %[1]s\nhost_bucket = %[1]s\nuse_https = %t\nca_certs_file = %s\naccess_key = %s\nsecret_key = %s\n",
 		session.gateway.Address, strings.HasPrefix(session.gateway.URL, "https"), session.certificatePath,
 		session.cluster.GetCredentials().AccessKey, session.cluster.GetCredentials().SecretKey)
-	devtest.Check(session, os.WriteFile(filepath.Join(session.directory, ".s3cfg"), []byte(settings), 0o600))
+	testcheck.RequireNoError(session, os.WriteFile(filepath.Join(session.directory, ".s3cfg"), []byte(settings), 0o600))
 	bucket := "s3://" + session.bucket
 	session.run("s3cmd", "mb", bucket)
 	session.run("s3cmd", "sync", "source/", bucket+"/first/")

@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // suiteGroups are the name prefixes of the suite's tests of supported calls.
@@ -35,7 +36,7 @@ func startCluster(t *testing.T) *devtest.Cluster {
 // readExcludedTests returns the names in the exclusion file, whose comments give the reasons.
 func readExcludedTests(t *testing.T) (names []string) {
 	content, err := os.ReadFile("testdata/excluded_suite_tests.txt")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	for line := range strings.Lines(string(content)) {
 		if name := strings.TrimSpace(line); name != "" && !strings.HasPrefix(name, "#") {
 			names = append(names, name)
@@ -72,7 +73,7 @@ func TestVersitySuite(t *testing.T) {
 				if group != "ListBuckets" {
 					t.Parallel()
 				}
-				devtest.Check(t, tests[name](settings))
+				testcheck.RequireNoError(t, tests[name](settings))
 			})
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -68,7 +69,7 @@ func GetBinaryDirectory(t testing.TB) string {
 	if directory := os.Getenv(BinaryVariable); directory != "" {
 		return directory
 	}
-	Check(t, buildBinaries())
+	testcheck.RequireNoError(t, buildBinaries())
 	return temporaryBinaries
 }
 
@@ -86,19 +87,19 @@ func Start(t testing.TB, shape devcluster.Shape, settings map[string]string) *Cl
 	t.Helper()
 	options := devcluster.Options{Launch: Reserve(t), Directory: filepath.Join(t.TempDir(), "cluster"), Shape: shape, Settings: settings}
 	started, err := devcluster.Up(t.Context(), options)
-	Check(t, err)
+	testcheck.RequireNoError(t, err)
 	cluster := &Cluster{Cluster: started, Options: options}
 	t.Cleanup(func() {
-		Check(t, cluster.Down())
+		testcheck.RequireNoError(t, cluster.Down())
 		cluster.checkLogs(t)
-		Check(t, started.Close())
+		testcheck.RequireNoError(t, started.Close())
 	})
 	cluster.Clients, err = cluster.Connect()
-	Check(t, err)
-	t.Cleanup(func() { Check(t, cluster.Clients.Close()) })
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, cluster.Clients.Close()) })
 	cluster.Client, err = cluster.NewClient()
-	Check(t, err)
-	t.Cleanup(func() { Check(t, cluster.Client.Close()) })
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, cluster.Client.Close()) })
 	return cluster
 }
 
@@ -109,16 +110,16 @@ func Reserve(t testing.TB) devcluster.Launch {
 		t.Skip("starts real processes")
 	}
 	launch := devcluster.Launch{BinaryDirectory: GetBinaryDirectory(t)}
-	Check(t, poll.WaitUntil(t.Context(), pollInterval, func() (err error) {
+	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), pollInterval, func() (err error) {
 		for slot := range max(1, runtime.NumCPU()/coresPerCluster) {
 			path := filepath.Join(os.TempDir(), fmt.Sprintf("nimbara-test-%d-%d.lock", os.Getuid(), slot))
 			lock, openError := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
-			Check(t, openError)
+			testcheck.RequireNoError(t, openError)
 			if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-				t.Cleanup(func() { Check(t, lock.Close()) })
+				t.Cleanup(func() { testcheck.RequireNoError(t, lock.Close()) })
 				return nil
 			}
-			Check(t, lock.Close())
+			testcheck.RequireNoError(t, lock.Close())
 		}
 		return err
 	}))
@@ -127,10 +128,10 @@ func Reserve(t testing.TB) devcluster.Launch {
 
 func (cluster *Cluster) checkLogs(t testing.TB) {
 	processes, err := cluster.ListProcesses()
-	Check(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, process := range processes {
 		content, err := os.ReadFile(cluster.GetLogPath(process.Name))
-		Check(t, err)
+		testcheck.RequireNoError(t, err)
 		for _, marker := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
 			if _, report, found := strings.Cut("\n"+string(content), marker); found {
 				t.Errorf("%s reported%s%.4000s", process.Name, marker, report)
@@ -142,20 +143,12 @@ func (cluster *Cluster) checkLogs(t testing.TB) {
 	}
 }
 
-// Check ends the test if err is not nil.
-func Check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // WaitUntil ends the test with the last error of check unless it passes within WaitTimeout.
 func WaitUntil(t testing.TB, check func(ctx context.Context) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), WaitTimeout)
 	defer cancel()
-	Check(t, poll.WaitUntil(ctx, pollInterval, func() error { return check(ctx) }))
+	testcheck.RequireNoError(t, poll.WaitUntil(ctx, pollInterval, func() error { return check(ctx) }))
 }
 
 // WaitForStatus returns the first complete status that matches.
@@ -174,7 +167,7 @@ func (cluster *Cluster) WaitForStatus(t testing.TB, description string, matches 
 func (cluster *Cluster) NewCommand(t testing.TB, program string, arguments ...string) *exec.Cmd {
 	t.Helper()
 	variables, err := cluster.ListEnvironment()
-	Check(t, err)
+	testcheck.RequireNoError(t, err)
 	command := exec.CommandContext(t.Context(), filepath.Join(GetBinaryDirectory(t), program), arguments...)
 	command.Env = append(os.Environ(), variables...)
 	return command

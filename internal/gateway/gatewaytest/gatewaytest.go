@@ -24,6 +24,7 @@ import (
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // Schemes lists the values that Start accepts.
@@ -45,9 +46,9 @@ type Gateway struct {
 func Start(t *testing.T, cluster *devtest.Cluster, scheme string, adjust func(*gateway.Config)) *Gateway {
 	t.Helper()
 	file, err := config.LoadGateway(cluster.GetConfigPath("gateway-0"))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	settings, err := gateway.NewConfig(file, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	certificate := newCertificate(t)
 	if scheme == "https" {
 		settings.Certificate = &certificate
@@ -78,7 +79,7 @@ func Start(t *testing.T, cluster *devtest.Cluster, scheme string, adjust func(*g
 	}}
 	t.Cleanup(func() {
 		started.HTTP.CloseIdleConnections()
-		devtest.Check(t, <-stopped)
+		testcheck.RequireNoError(t, <-stopped)
 	})
 	return started
 }
@@ -99,7 +100,7 @@ func (gateway *Gateway) NewS3Client(key client.Credentials, options ...func(*s3.
 
 func newCertificate(t *testing.T) tls.Certificate {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: Domain},
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(24 * time.Hour),
@@ -107,6 +108,6 @@ func newCertificate(t *testing.T) tls.Certificate {
 		DNSNames: []string{Domain, "*." + Domain}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/segment"
 	"github.com/nimbara/nimbara/internal/storagenode"
 	"github.com/nimbara/nimbara/internal/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // newStoppedNode stores 10 pieces of 2 stripes, oldest first. Piece 4 is the largest.
@@ -67,7 +68,7 @@ func TestDamageAffectsExactlyTheSelectedShares(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			node, puts := newStoppedNode(t)
-			nodetest.RequireNoError(t, runDamageCommand(t, node, testCase.arguments...))
+			testcheck.RequireNoError(t, runDamageCommand(t, node, testCase.arguments...))
 			node.Start(t, storagenode.Options{})
 			for stripe, expected := range testCase.expected {
 				if actual := listUnverifiable(t, node, puts, stripe); !slices.Equal(actual, expected) {
@@ -82,7 +83,7 @@ func TestRandomSelectionDependsOnlyOnSeed(t *testing.T) {
 	t.Parallel()
 	listDamaged := func(seed string) []int {
 		node, puts := newStoppedNode(t)
-		nodetest.RequireNoError(t, runDamageCommand(t, node, "--drop", "0.5", "--seed", seed))
+		testcheck.RequireNoError(t, runDamageCommand(t, node, "--drop", "0.5", "--seed", seed))
 		node.Start(t, storagenode.Options{})
 		return listUnverifiable(t, node, puts, 0)
 	}
@@ -121,7 +122,7 @@ func TestBehaviors(t *testing.T) {
 			t.Parallel()
 			node, puts := newStoppedNode(t)
 			wrapHandler, err := NewHandlerWrapper(behavior, delay)
-			nodetest.RequireNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			node.Start(t, storagenode.Options{WrapHandler: wrapHandler})
 			for index, put := range []piecerpc.PutItem{puts[0], node.NewPut(t, 1)} {
 				timeout := time.Minute
@@ -132,7 +133,7 @@ func TestBehaviors(t *testing.T) {
 				defer cancel()
 				call, startedAt, actual := piecerpc.Call{Gets: []piecerpc.GetItem{node.NewGet(put)}}, time.Now(), stalled
 				if err := node.SendCall(ctx, &call); !errors.Is(err, piecerpc.ErrTimeout) {
-					nodetest.RequireNoError(t, err)
+					testcheck.RequireNoError(t, err)
 					if actual = call.GetResults[0].Status.String(); call.GetResults[0].Status == piecerpc.StatusOK && !slices.Equal(call.GetResults[0].Data, put.Data) {
 						actual = "wrong bytes"
 					}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -18,11 +19,11 @@ func TestCommandsMeasureAndCheckARegionLoss(t *testing.T) {
 	const segmentCount = 100
 	cluster := devtest.Start(t, devtest.NewShape(98), nil)
 	endpoints, err := cluster.ListEndpoints()
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	logPath := filepath.Join(t.TempDir(), "writes.log")
 	runFleet := func(result any, arguments ...string) {
 		t.Helper()
-		devtest.Check(t, json.Unmarshal(cluster.Run(t, "nimbara-lab", append([]string{"fleet", "--json"}, arguments...)...), result))
+		testcheck.RequireNoError(t, json.Unmarshal(cluster.Run(t, "nimbara-lab", append([]string{"fleet", "--json"}, arguments...)...), result))
 	}
 	runFleet(&preloadResult{}, "preload", "--log", logPath, "--segments", "100", "--concurrency", "8", "--health", "52-52")
 
@@ -30,17 +31,17 @@ func TestCommandsMeasureAndCheckARegionLoss(t *testing.T) {
 	observer := cluster.NewCommand(t, "nimbara-lab", "fleet", "observe", "--region", "region-0", "--json")
 	observer.Stdout, observer.Stderr = &output, nil
 	progress, err := observer.StderrPipe()
-	devtest.Check(t, err)
-	devtest.Check(t, observer.Start())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, observer.Start())
 	if line, err := bufio.NewReader(progress).ReadString('\n'); !strings.Contains(line, "Ready") {
 		t.Fatalf("observe printed %q (%v), expected Ready", line, err)
 	}
 	lostNodes, err := cluster.ListRegion("region-0")
-	devtest.Check(t, err)
-	devtest.Check(t, cluster.Kill(lostNodes...))
-	devtest.Check(t, observer.Wait())
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, cluster.Kill(lostNodes...))
+	testcheck.RequireNoError(t, observer.Wait())
 	var observed observation
-	devtest.Check(t, json.Unmarshal(output.Bytes(), &observed))
+	testcheck.RequireNoError(t, json.Unmarshal(output.Bytes(), &observed))
 	if observed.LostNodeCount != len(lostNodes) || observed.InjuredSegments < segmentCount*9/10 || observed.BytesMoved < observed.MinimumBytes/2 {
 		t.Errorf("observe reported %+v, expected %d lost nodes and the repair of nearly all segments", observed, len(lostNodes))
 	}
@@ -57,8 +58,8 @@ func TestCommandsMeasureAndCheckARegionLoss(t *testing.T) {
 
 	// A write that is acknowledged in the log and absent from the cluster must fail the check.
 	log, err := os.ReadFile(logPath)
-	devtest.Check(t, err)
-	devtest.Check(t, os.WriteFile(logPath, append(log, "put 500 1\nack 500 1\n"...), 0o600))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, os.WriteFile(logPath, append(log, "put 500 1\nack 500 1\n"...), 0o600))
 	failingCheck := cluster.NewCommand(t, "nimbara-lab", "fleet", "check", "--log", logPath, "--endpoint", endpoints[0])
 	if output, err := failingCheck.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("object-00000500")) {
 		t.Errorf("check returned %v and printed %q, expected a failure for key 500", err, output)

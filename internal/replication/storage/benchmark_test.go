@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -30,7 +31,7 @@ func encodeBenchmarkKey(index int) []byte {
 func measureCPU(b *testing.B, rowsPerCall int, call func()) {
 	readCPU := func() time.Duration {
 		var usage syscall.Rusage
-		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		testcheck.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
 	start := readCPU()
@@ -42,7 +43,7 @@ func measureCPU(b *testing.B, rowsPerCall int, call func()) {
 
 func BenchmarkState(b *testing.B) {
 	state, err := OpenState(vfs.Default, b.TempDir(), 2, *benchmarkCacheSize, discardLogger)
-	requireNoError(b, err)
+	testcheck.RequireNoError(b, err)
 	defer state.Close()
 	createReplicas(b, state)
 	store, random, value := state.GetGroup(0), rand.NewChaCha8([32]byte{}), make([]byte, benchmarkValueSize)
@@ -52,17 +53,17 @@ func BenchmarkState(b *testing.B) {
 			_, _ = random.Read(value) // ChaCha8.Read never fails.
 			transaction.Set(encodeBenchmarkKey(index), value)
 		}
-		requireNoError(b, transaction.Commit(&pb.AppliedState{}))
+		testcheck.RequireNoError(b, transaction.Commit(&pb.AppliedState{}))
 		transaction.Close()
 	}
-	requireNoError(b, state.database.Compact(b.Context(), []byte{0}, []byte{0xff}, true))
+	testcheck.RequireNoError(b, state.database.Compact(b.Context(), []byte{0}, []byte{0xff}, true))
 	view := store.OpenView()
 	defer view.Close()
 
 	b.Run("scan", func(b *testing.B) {
 		measureCPU(b, *benchmarkRowCount, func() {
 			byteCount := 0
-			requireNoError(b, kv.ScanPrefix(view, nil, func(_, value []byte) error {
+			testcheck.RequireNoError(b, kv.ScanPrefix(view, nil, func(_, value []byte) error {
 				byteCount += len(value)
 				return nil
 			}))
@@ -83,10 +84,10 @@ func BenchmarkState(b *testing.B) {
 			reader, writer := io.Pipe()
 			go func() { writer.CloseWithError(WriteDump(writer, &pb.SnapshotHeader{State: view.Record.State}, view)) }()
 			dump, err := NewDumpReader(reader)
-			requireNoError(b, err)
+			testcheck.RequireNoError(b, err)
 			rows, err := state.Stage(b.Context(), dump)
-			requireNoError(b, err)
-			requireNoError(b, state.Install(Replacement{Group: 1, ReplicaID: 1, State: view.Record.State, Rows: rows}))
+			testcheck.RequireNoError(b, err)
+			testcheck.RequireNoError(b, state.Install(Replacement{Group: 1, ReplicaID: 1, State: view.Record.State, Rows: rows}))
 		})
 	})
 }

@@ -9,24 +9,26 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
+
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 // FuzzLogLoad stores any header and one entry row. Pebble's checksums cover the bytes
 // below that level.
 func FuzzLogLoad(f *testing.F) {
 	log, err := OpenLog(vfs.NewMem(), "log", discardLogger)
-	requireNoError(f, err)
-	f.Cleanup(func() { requireNoError(f, log.Close()) })
+	testcheck.RequireNoError(f, err)
+	f.Cleanup(func() { testcheck.RequireNoError(f, log.Close()) })
 	f.Add(uint64(4), uint64(5), uint64(5), []byte("an entry with its header"))
 	f.Add(uint64(9), uint64(5), uint64(5), []byte("short"))
 	f.Add(uint64(math.MaxUint64), uint64(0), uint64(0), make([]byte, entryValueHeaderSize))
 	f.Fuzz(func(t *testing.T, baseIndex, lastIndex, entryIndex uint64, value []byte) {
 		batch, key := log.database.NewBatch(), appendEntryKey(nil, 1, entryIndex)
 		defer batch.Close()
-		requireNoError(t, setMessage(batch, encodeHeaderKey(1), &pb.LogHeader{BaseIndex: baseIndex, LastIndex: lastIndex}))
-		requireNoError(t, batch.Set(key, value, nil))
-		requireNoError(t, batch.Commit(pebble.NoSync))
-		defer func() { requireNoError(t, log.database.Delete(key, pebble.NoSync)) }()
+		testcheck.RequireNoError(t, setMessage(batch, encodeHeaderKey(1), &pb.LogHeader{BaseIndex: baseIndex, LastIndex: lastIndex}))
+		testcheck.RequireNoError(t, batch.Set(key, value, nil))
+		testcheck.RequireNoError(t, batch.Commit(pebble.NoSync))
+		defer func() { testcheck.RequireNoError(t, log.database.Delete(key, pebble.NoSync)) }()
 		_, entries, err := log.Load(1)
 		if err != nil {
 			return

@@ -16,28 +16,22 @@ import (
 	"github.com/nimbara/nimbara/internal/kv"
 	"github.com/nimbara/nimbara/internal/kv/kvtest"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestState(t testing.TB, fileSystem vfs.FS) *State {
 	state, err := OpenState(fileSystem, "state", 2, 1<<20, discardLogger)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, state.Close()) })
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, state.Close()) })
 	return state
 }
 
 func createReplicas(t testing.TB, state *State) {
 	for group := range ids.GroupID(2) {
-		requireNoError(t, state.Install(Replacement{Group: group, ReplicaID: 1, State: &pb.AppliedState{Index: 1}}))
+		testcheck.RequireNoError(t, state.Install(Replacement{Group: group, ReplicaID: 1, State: &pb.AppliedState{Index: 1}}))
 	}
 }
 
@@ -45,7 +39,7 @@ func commitRow(t testing.TB, store *GroupStore, index uint64, key, value string)
 	transaction := store.Begin()
 	defer transaction.Close()
 	transaction.Set([]byte(key), []byte(value))
-	requireNoError(t, transaction.Commit(&pb.AppliedState{Index: index}))
+	testcheck.RequireNoError(t, transaction.Commit(&pb.AppliedState{Index: index}))
 }
 
 // expectView closes view.
@@ -53,7 +47,7 @@ func expectView(t *testing.T, view *View, expectedIndex uint64, expectedRows ...
 	t.Helper()
 	defer view.Close()
 	var rows []string
-	requireNoError(t, kv.ScanPrefix(view, nil, func(key, value []byte) error {
+	testcheck.RequireNoError(t, kv.ScanPrefix(view, nil, func(key, value []byte) error {
 		rows = append(rows, fmt.Sprintf("%s=%s", key, value))
 		return nil
 	}))
@@ -68,7 +62,7 @@ func encodeDump(t testing.TB, keys ...string) []byte {
 		rows.Set([]byte(key), []byte("dumped"))
 	}
 	var dump bytes.Buffer
-	requireNoError(t, WriteDump(&dump, &pb.SnapshotHeader{State: &pb.AppliedState{Index: 9}}, rows))
+	testcheck.RequireNoError(t, WriteDump(&dump, &pb.SnapshotHeader{State: &pb.AppliedState{Index: 9}}, rows))
 	return dump.Bytes()
 }
 
@@ -82,8 +76,8 @@ func stageDump(t testing.TB, state *State, encoded []byte) (*StagedRows, error) 
 
 func installDump(t testing.TB, state *State, keys ...string) {
 	rows, err := stageDump(t, state, encodeDump(t, keys...))
-	requireNoError(t, err)
-	requireNoError(t, state.Install(Replacement{Group: 0, ReplicaID: 2, State: &pb.AppliedState{Index: 9}, Rows: rows}))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, state.Install(Replacement{Group: 0, ReplicaID: 2, State: &pb.AppliedState{Index: 9}, Rows: rows}))
 }
 
 func simulatePowerLoss(fileSystem *vfs.MemFS) *vfs.MemFS {
@@ -97,11 +91,11 @@ func TestTransactionConformsBesideAnotherGroup(t *testing.T) {
 	transaction := state.GetGroup(0).Begin()
 	roundCount := 0
 	kvtest.CheckTransaction(t, func() kv.Transaction {
-		requireNoError(t, transaction.Commit(&pb.AppliedState{}))
+		testcheck.RequireNoError(t, transaction.Commit(&pb.AppliedState{}))
 		transaction.Close()
 		if roundCount++; roundCount%50 == 0 {
 			_, err := state.Flush()
-			requireNoError(t, err)
+			testcheck.RequireNoError(t, err)
 		}
 		transaction = state.GetGroup(0).Begin()
 		return transaction
@@ -120,8 +114,8 @@ func TestViewIsUnaffectedByCommitInstallAndDeletion(t *testing.T) {
 	second := store.OpenView()
 	installDump(t, state, "c")
 	third := store.OpenView()
-	requireNoError(t, state.Install(Replacement{Group: 0, Tombstone: &pb.Configuration{Index: 10}}))
-	requireNoError(t, state.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	testcheck.RequireNoError(t, state.Install(Replacement{Group: 0, Tombstone: &pb.Configuration{Index: 10}}))
+	testcheck.RequireNoError(t, state.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	expectView(t, first, 2, "a=first")
 	expectView(t, second, 3, "a=first", "b=second")
 	expectView(t, third, 9, "c=dumped")
@@ -134,7 +128,7 @@ func TestPowerLossRevertsRowsAndRecordToLastFlush(t *testing.T) {
 	createReplicas(t, state)
 	commitRow(t, state.GetGroup(0), 2, "a", "flushed")
 	records, err := state.Flush()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	commitRow(t, state.GetGroup(0), 3, "b", "unflushed")
 	expectView(t, openTestState(t, simulatePowerLoss(fileSystem)).GetGroup(0).OpenView(), records[0].State.Index, "a=flushed")
 }
@@ -145,7 +139,7 @@ func TestInstallIsAtomicUnderPowerLoss(t *testing.T) {
 	createReplicas(t, state)
 	installDump(t, state, "old")
 	_, err := stageDump(t, state, encodeDump(t, "abandoned"))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 
 	fileSystem = simulatePowerLoss(fileSystem)
 	state = openTestState(t, fileSystem)
@@ -192,7 +186,7 @@ func FuzzDumpReader(f *testing.F) {
 func TestLogSurvivesPowerLossAfterEveryWrite(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	log, err := OpenLog(fileSystem, "log", discardLogger)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer log.Close()
 	newEntries := func(term uint64, indexes ...uint64) (entries []*raftpb.Entry) {
 		for _, index := range indexes {
@@ -211,11 +205,11 @@ func TestLogSurvivesPowerLossAfterEveryWrite(t *testing.T) {
 		{consensus.LogWrite{Entries: newEntries(3, 3), Header: &pb.LogHeader{BaseIndex: 2, LastIndex: 3}}, []string{"3/3"}},
 	} {
 		otherGroup := consensus.LogWrite{Group: 1, DeleteThrough: math.MaxUint64, Header: &pb.LogHeader{}}
-		requireNoError(t, log.Write([]consensus.LogWrite{step.write, otherGroup}))
+		testcheck.RequireNoError(t, log.Write([]consensus.LogWrite{step.write, otherGroup}))
 		recovered, err := OpenLog(simulatePowerLoss(fileSystem), "log", discardLogger)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		_, entries, err := recovered.Load(0)
-		requireNoError(t, errors.Join(err, recovered.Close()))
+		testcheck.RequireNoError(t, errors.Join(err, recovered.Close()))
 		var actual []string
 		for _, entry := range entries {
 			if label := fmt.Sprintf("%d/%d", entry.GetTerm(), entry.GetIndex()); label == string(entry.Data) {

@@ -21,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/jointoken"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -77,14 +78,6 @@ type Coordinator struct {
 	server  *grpc.Server
 }
 
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // WaitUntil polls isSatisfied, and ends the test if it does not become true.
 func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	t.Helper()
@@ -99,11 +92,11 @@ func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 func NewNetwork(t testing.TB, coordinatorCount int) *Network {
 	t.Helper()
 	authority, err := pki.NewAuthority(time.Now())
-	RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	pair, err := pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())
-	RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	certificate, err := pair.Parse()
-	RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	network := &Network{Keyring: order.NewKeyring(order.RootKey{1}), state: State{
 		JoinSecret: []byte("join secret"), ControlTime: StartTime, KeyVersions: []uint16{1},
 		HeartbeatInterval: 50 * time.Millisecond, OfflineTimeout: 8 * time.Second,
@@ -111,7 +104,7 @@ func NewNetwork(t testing.TB, coordinatorCount int) *Network {
 	}}
 	for range coordinatorCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		RequireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))))
 		coordinator := &Coordinator{network: network, address: listener.Addr().String(), server: server}
 		nodepb.RegisterNodeServiceServer(server, coordinator)

@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/segment"
 	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 const (
@@ -54,7 +55,7 @@ func (network *Network) InitNode(t testing.TB) *Node {
 	t.Helper()
 	dataDirectory := t.TempDir()
 	_, err := storagenode.Init(dataDirectory, storagenode.Config{JoinToken: network.Token, Address: FindFreeAddress(t), Allocation: "16MiB"})
-	RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return network.LoadNode(t, dataDirectory)
 }
 
@@ -62,9 +63,9 @@ func (network *Network) InitNode(t testing.TB) *Node {
 func (network *Network) LoadNode(t testing.TB, dataDirectory string) *Node {
 	t.Helper()
 	config, err := storagenode.LoadConfig(dataDirectory)
-	RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	id, err := storagenode.LoadNodeID(dataDirectory)
-	RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	node := &Node{Node: piecerpc.Node{ID: id, Address: config.Address}, DataDirectory: dataDirectory, Network: network, pool: piecerpc.NewPool(piecerpc.PoolConfig{})}
 	t.Cleanup(func() { node.pool.Close() })
 	return node
@@ -122,7 +123,7 @@ func (node *Node) NewSegmentPut(t testing.TB, id ids.SegmentID, plaintextSize in
 	plaintext := make([]byte, plaintextSize)
 	_, _ = rand.Read(plaintext)
 	encoded, err := segment.Encode(segment.NewKey(), id, plaintext)
-	RequireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	piece := encoded.Pieces[pieceNumber]
 	return piecerpc.PutItem{
 		Order: node.SignOrder(order.Order{
@@ -149,7 +150,7 @@ func (node *Node) SendCall(ctx context.Context, call *piecerpc.Call) error {
 func (node *Node) PutPieces(t testing.TB, items ...piecerpc.PutItem) []piecerpc.PutResult {
 	t.Helper()
 	call := piecerpc.Call{Puts: items}
-	RequireNoError(t, node.SendCall(t.Context(), &call))
+	testcheck.RequireNoError(t, node.SendCall(t.Context(), &call))
 	return call.PutResults
 }
 
@@ -167,7 +168,7 @@ func (node *Node) StorePieces(t testing.TB, items ...piecerpc.PutItem) {
 func (node *Node) GetPiece(t testing.TB, item piecerpc.GetItem) piecerpc.GetResult {
 	t.Helper()
 	call := piecerpc.Call{Gets: []piecerpc.GetItem{item}}
-	RequireNoError(t, node.SendCall(t.Context(), &call))
+	testcheck.RequireNoError(t, node.SendCall(t.Context(), &call))
 	return call.GetResults[0]
 }
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/piecestore"
+	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
 type osPieceFile struct {
@@ -39,14 +39,14 @@ func expectStoredContent(t *testing.T, path, expected string) {
 
 func TestPieceFileStoresOnlySyncedBytes(t *testing.T) {
 	handle, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer handle.Close()
 	var volatile disk
 	file := volatile.wrapPieceFile("log", osPieceFile{handle: handle})
 	_, err = file.WriteAt([]byte("one"), 0)
-	devtest.Check(t, errors.Join(err, file.SyncData()))
+	testcheck.RequireNoError(t, errors.Join(err, file.SyncData()))
 	_, err = file.WriteAt([]byte("two"), 3)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	expectStoredContent(t, handle.Name(), "one\x00\x00\x00")
 	buffer := make([]byte, 4)
 	if _, err := volatile.wrapPieceFile("log", osPieceFile{handle: handle}).ReadAt(buffer, 1); err != nil || string(buffer) != "netw" {
@@ -56,36 +56,36 @@ func TestPieceFileStoresOnlySyncedBytes(t *testing.T) {
 	if count, err := file.WriteAt([]byte("three"), 6); count == 5 || !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("a write to the full disk stored %d bytes (%v), expected a prefix and ENOSPC", count, err)
 	}
-	devtest.Check(t, errors.Join(file.Truncate(5), file.SyncData()))
+	testcheck.RequireNoError(t, errors.Join(file.Truncate(5), file.SyncData()))
 	expectStoredContent(t, handle.Name(), "onetw")
 }
 
 func TestPebbleFileStoresOnlySyncedBytes(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
 	file, err := pebbleFileSystem{FS: vfs.Default, disk: &disk{}}.Create(path, vfs.WriteCategoryUnspecified)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer file.Close()
 	_, err = file.Write([]byte("one"))
-	devtest.Check(t, errors.Join(err, file.SyncData()))
+	testcheck.RequireNoError(t, errors.Join(err, file.SyncData()))
 	_, err = file.Write([]byte("two"))
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	expectStoredContent(t, path, "one")
 }
 
 func TestLinkHoldsOneDirectionAndThenDeliversOrDiscards(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer listener.Close()
 	address, proxies := listener.Addr().String(), newNetwork()
 	dialed, err := proxies.dialAddress(t.Context(), "tcp", address)
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer dialed.Close()
 	accepted, err := listener.Accept()
-	devtest.Check(t, err)
+	testcheck.RequireNoError(t, err)
 	defer accepted.Close()
 	expectRead := func(connection net.Conn, timeout time.Duration, expected error) {
 		t.Helper()
-		devtest.Check(t, connection.SetReadDeadline(time.Now().Add(timeout)))
+		testcheck.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(timeout)))
 		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, expected) {
 			t.Fatalf("Read returned %v, expected %v", err, expected)
 		}
@@ -94,7 +94,7 @@ func TestLinkHoldsOneDirectionAndThenDeliversOrDiscards(t *testing.T) {
 		proxies.setLinks(map[string]Link{address: {HoldsSent: true}})
 		for _, connection := range []net.Conn{dialed, accepted} {
 			_, err := connection.Write([]byte{1})
-			devtest.Check(t, err)
+			testcheck.RequireNoError(t, err)
 		}
 		expectRead(dialed, time.Minute, nil)
 		expectRead(accepted, 50*time.Millisecond, os.ErrDeadlineExceeded)
