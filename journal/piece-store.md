@@ -119,8 +119,9 @@ Real processes with a heartbeat every 1.25 s (production sends them less often):
 Memory is anonymous RSS; directly after the burst it was 12 to 15 MiB, so the node returns unused memory
 once it has been idle for 10 s. Under load (30 nodes, one request at a time each, three runs) the settings
 were indistinguishable: 376 to 607 µs of node CPU per put and 80 to 101 µs per get. Two of the twelve put
-runs (at 1 and at 32) fell to 7,234 and 5,373 a second, probably from other load. The default is 2, so
-that hashing a large piece does not delay every other request. Large-piece throughput at 2 is unmeasured.
+runs (at 1 and at 32) fell to 7,234 and 5,373 a second, probably from other load. The default was 2, so
+that hashing a large piece does not delay every other request. A finer measurement later changed it to 1
+(journal/data-path-speed.md).
 
 ## Bloom filter seeds
 

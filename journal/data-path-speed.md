@@ -1,0 +1,180 @@
+# Speed of uploads and downloads
+
+## Problem
+
+A 29 KiB download cost 4.4-7.4 ms of CPU against a budget of 3.2 ms (5,000 a second on 16 cores), and an
+upload 21-39 ms. Nodes used over half of the first and four fifths of the second. With 400 node
+processes, the calm traffic of the storm benchmark nearly filled the machine.
+
+Every figure here is from one 32-core virtual machine (AMD EPYC with AVX-512, ext4 on a virtual disk)
+that other benchmarks and builds loaded throughout, at load averages of 35 to 470. The same binary varied
+by a factor of two in CPU per operation from one minute to the next, so alternating runs could not resolve
+a 10% change. Node builds were therefore compared **inside one cluster**: node *i* runs build *i* mod 6,
+all receive the same traffic at the same time, and CPU time and context switches come from
+`/proc/PID/task/*/schedstat`. Two builds that differ only in the get path agree within 1-2% on puts.
+
+## Roofline
+
+The floor is a C program: 100 single-threaded servers on 16 cores, plain TCP, `pread`, or `pwrite` and
+`fdatasync` into written blocks. It has no TLS, hashing, metadata or runtime.
+
+| Two runs, at load averages of 175 and 56 | Client, µs a piece | Node, µs a piece | p50 of one client |
+|---|---|---|---|
+| 29 gets, one client | 22, 26 | 45, 46 | 2.7, 0.94 ms |
+| 29 gets, 32 clients | 18, 25 | 32, 30 | |
+| 80 puts, one client | 27, 30 | 165, 183 | 19.9, 4.8 ms |
+| 80 puts, 32 clients | 18, 17 | 118, 159 | |
+
+With 32 clients it reached 560 and 3,485 downloads and 221 and 276 uploads a second. It serves one request per
+wake-up and per sync, so it is a floor only for unbatched traffic: the saturated product now passes it.
+
+Arithmetic is small beside that. A 29 KiB upload encodes and hashes in 0.15 ms, and a download verifies and
+decodes in 0.12 ms. In the first profile, 43% of a node's samples during downloads were in the kernel's
+task switch and wake-up functions, and 16% were in the Go runtime's monitor thread. **The unit of cost
+is the context switch**: a get needs one, and a put four (the request and three waits for the disk).
+
+Per GiB of a large object, an upload handles 2.76 GiB of pieces:
+
+| Step | Rate on one core | Upload, s | Download, s |
+|---|---|---|---|
+| SHA-256 at the client and, for a put, at the node | 1.4 GB/s; 3 GB/s in 16 lanes | 4.2; 2.0 | 0.8; 0.4 |
+| AES-GCM: the segment, and TLS at both ends | 4.7 GB/s | 1.5 | 0.7 |
+| Coding, CRC-32C and the copies in user space (from the profile) | | 1.6 | 0.7 |
+| Kernel: TCP, page cache, disk (from the profile) | | 5 to 11 | 1.4 |
+| The benchmark's own generation and comparison of content | | 0.3 | 0.5 |
+
+## The node: each change by itself
+
+Node CPU in µs per piece, and context switches in parentheses. Each row adds one change to the row above.
+Each column is one run of 5 s with 17 nodes per build, at a load average of 215 to 290. The one-client
+columns include the heartbeats, at 25 to 29 requests a second.
+
+| Build | Put, saturated | Put, one client | Get, saturated | Get, one client |
+|---|---|---|---|---|
+| Start | 283 (9.1) | 556 (14.4) | 131 (2.9) | 323 (5.4) |
+| Release the processor before `fdatasync` | 261 (7.6) | 555 (13.0) | 133 (2.9) | 342 (5.5) |
+| Raw `preadv2` | 260 (7.6) | 568 (13.3) | **92 (1.3)** | 291 (3.7) |
+| One processor instead of two | **230 (6.1)** | 522 (11.9) | 89 (1.1) | 256 (2.7) |
+| Sync thread | **201 (4.5)** | 471 (7.9) | 90 (1.2) | 239 (2.5) |
+| Reused handler goroutines | **189 (4.5)** | 448 (7.9) | 91 (1.2) | 258 (2.6) |
+
+- **Raw `preadv2`.** Any ordinary system call wakes the monitor thread, which then polls every 20 µs until
+  the process is idle. A read with `RWF_NOWAIT` cannot block, so the scheduler need not know of it.
+- **One processor.** With an idle second one, each goroutine that becomes runnable wakes a thread. An
+  earlier measurement found no gain (journal/piece-store.md), but its noise was larger than the 12%. A node
+  adds processors, up to four, when it uses half a core for 10 s. With the monitor thread asleep nothing
+  preempts a reader, so every 33rd consecutive read of a socket is an ordinary call.
+- **Sync thread.** Even a call that releases its processor wakes one thread to poll the network, and the
+  monitor thread on return. Now one thread stays inside what the runtime sees as a single system call, and
+  loops over `read(eventfd)`, `pwrite`, `fdatasync` and `write(eventfd)`. The put waits in the network
+  poller. It depends on two runtime symbols that Go promises to keep. Options that were not built:
+  - Syncing on the reading goroutine saves two more switches, but a download would wait behind an upload's
+    sync at one of its 29 nodes most of the time.
+  - io_uring has the same number of switches, and container profiles commonly forbid it.
+  - Linux AIO moves the sync to kernel workers, whose CPU time no process is charged for. The benchmark
+    would improve more than the machine.
+- **Handler reuse.** Stack growth of the new goroutine was 5% of a put.
+- **The status file** was replaced after every heartbeat in which the usage had changed: 11% of a node's
+  samples at 21 puts a second. It is now replaced at most every 10 s. This was not timed by itself.
+
+## Shared writes
+
+The client's `write` and the node's wake-up are paid per request. A request to a connection that already
+has an unanswered call is now queued, and a flusher goroutine writes the queued connections in turn.
+Requests that arrive meanwhile share the write, the wake-up and the response. An idle connection is still
+written at once, and no timer is involved. CPU in ms per saturated 29 KiB download, all processes:
+
+| Deferred from call | Connections per flusher | Series 1 | Series 2 |
+|---|---|---|---|
+| never | | 4.34, 5.83 | 3.40 |
+| 3 | 64 | 4.39 | 2.90 |
+| 3 | 128 | 4.17 | |
+| 2 | 64 | | 2.61 |
+| **2** | **128** | 3.52 | 2.15 |
+
+The gain needs several requests per node at a time: a busy gateway and a small fleet. With 20,000 nodes it
+will be near zero. The cost is a wait behind at most about 128 writes, or 3 ms.
+
+## Hashing 16 shares at a time
+
+SHA-256 was 34% of the client's samples and 21% of the nodes' in 32 MiB uploads. The SHA instructions work
+on one message, but shares are independent and equally long, so internal/sha256batch hashes 16 in the lanes
+of AVX-512 registers. The format is unchanged, and other processors use crypto/sha256. In three alternating
+runs it reached 1.7-3.0 GB/s against 0.5-0.8 GB/s under the same load; hashing fell to 13% and 7% of the
+samples. The tree levels of a range proof, 14% of a node's samples in large downloads, use it too.
+
+A wrong guess: shares lie 4 KiB apart, so the first kernel, which read each block in four parts, was
+expected to suffer from L1 conflicts. Reading whole blocks was not measurably faster. It was kept because it
+has fewer instructions.
+
+All node changes together took a 1.15 MB put from 6.3 ms and 78 context switches to 4.8 ms and 38.
+
+## What gained nothing
+
+- **Evicting large pieces from the page cache.** In one profile of 32 MiB uploads, half of the nodes' CPU
+  was the kernel zeroing new page cache pages, presumably because the hypervisor supplies a page at its
+  first touch. `POSIX_FADV_DONTNEED` after the sync should recycle them. It gave 15.8 and 17.3 CPU-seconds
+  per GiB against 16.1 and 15.1, with pages that the previous run had just freed, and it sends the first read
+  to the disk. It was not kept. It may gain on a virtual machine whose memory is untouched.
+- **Larger download windows.** 32 stripes cost 4.9 and 4.8 CPU-seconds per GiB, 64 cost 4.5 and 4.7, and 128
+  cost 4.5. Five percent is not worth halving the downloads that fit in a gateway's memory.
+
+## One client
+
+A 4.6 ms download at a load average of 130 was 1.9 ms for the metadata call with its ReadIndex round, 1.7 ms
+for 29 writes in sequence, and 0.6 ms for the last answers. The writes are now split among goroutines while
+the process has idle processors. The variants took turns within one run; these are medians of 100 transfers,
+without the metadata calls:
+
+| Goroutines | Fetch, ms | Store, ms |
+|---|---|---|
+| 1 | 1.85, 2.00, 2.09 | 6.5, 8.3 |
+| 2 | 1.56, 1.82, 1.87 | 6.0, 7.1 |
+| **4** | 1.44, 1.58, 1.61 | 5.9, 7.0 |
+| 8 | 1.21, 1.52, 1.52 | 5.9, 7.0 |
+
+The targets of 1.5 and 8 ms are missed, at 2.9 and 10 ms. The bare pieces take 0.94 and 4.8 ms on this
+machine. The rest is mostly metadata: one linearizable read, or a begin and a replicated commit.
+
+## Pieces requested, and the upload's grace
+
+`nimbara-lab tails`, 100 writes and 300 reads a second, 4 s per cell, so about 400 writes and 1,200 reads.
+The variants were temporary builds that changed one constant each, run in turn at load averages of 54 to 120.
+The chosen one ran first and last; the difference between its two runs is the noise.
+
+| Pieces requested at once | Read p50 / p99, calm | Region frozen | 5% slow nodes |
+|---|---|---|---|
+| **29, then hedges** | 3.9 / 9.1; 4.4 / 11.8 | 3.7 / 6.4; 4.2 / 10.7 | 3.6 / 6.5; 5.3 / 18.6 |
+| 29, in the run with a long grace | 4.1 / 9.2 | 3.7 / 7.6 | 3.9 / 8.0 |
+| 31 | 3.8 / 10.0 | 3.6 / 6.4 | 3.7 / 7.8 |
+| 35 | 4.2 / 10.2 | 3.8 / 7.4 | 3.7 / 8.0 |
+
+Extra pieces gain nothing measurable, because a client avoids a frozen or slow node after one hedge. They cost
+7% and 21% more piece requests. With 20,000 nodes a client knows less about each, and this was not measured.
+
+| Grace after 60 receipts | Write p50 / p99, calm | Region frozen | 5% slow nodes | Pieces at acknowledgement, calm |
+|---|---|---|---|---|
+| None | 14.9 / 29 | 11.8 / 22 | 11.7 / 24 | 63.2 |
+| The time to 60 | 14.5 / 27 | 13.0 / 41 | 19.2 / 34 | 80.0 |
+| **The same, skipping known slow nodes** | 13.4 / 49; 16.2 / 31 | 12.8 / 24; 15.0 / 37 | 12.3 / 21; 17.6 / 43 | 80.0 |
+| Three times the time to 60 | 14.0 / 26 | 14.0 / 48 | 39.2 / 77 | 80.0 |
+
+Without a grace a calm upload is no faster, and is acknowledged with 17 fewer pieces. A longer grace adds no
+piece. A slow node used to make every upload wait out its grace, since only a node that never answered was
+skipped. Now so is one whose last put took four times as long as its upload's quorum. Its receipt is still
+added after the commit.
+
+## Breadth
+
+The worst gap was one large upload: 552 MiB/s through the Go client, but 280 through S3 and 261 through the CLI,
+which compute the MD5 ETag on the goroutine that reads the body. internal/asynchash moves it to another:
+
+| 512 MiB, alternating runs | S3, MiB/s | CLI, MiB/s |
+|---|---|---|
+| Before | 245, 256 | 217, 236 |
+| After | 374, 372, 346 | 285, 301, 308 |
+
+Two gaps remain. A listing through S3 is seven times slower than through the Go client: of 21 ms a page, the
+SDK in the benchmark used 15 ms of CPU and the gateway 10. A CLI command takes about 55 ms longer than the Go
+client, for the start of the process and its TLS handshakes.
+
