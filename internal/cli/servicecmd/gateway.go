@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -25,7 +26,10 @@ func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logg
 	if gatewayConfig.Certificate != nil {
 		monitoring.PublishCertificate(monitoring.HTTPSCertificate, gatewayConfig.Certificate.Leaf)
 	}
-	debug.SetMemoryLimit(gatewayConfig.Client.GetRuntimeMemoryLimit())
+	// A gateway with about 15,000 node connections needs more (journal/fleet-scale.md).
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(gatewayConfig.Client.GetRuntimeMemoryLimit())
+	}
 	var isListening atomic.Bool
 	gatewayConfig.OnListen = func(net.Addr) { isListening.Store(true) }
 
