@@ -62,7 +62,7 @@ pipeline differ too, so this does not isolate the gain of the memory limit.
 
 **The first attempt was abandoned before the loss: cold gateways collapsed.** All 80 received their full 200 requests a second at once.
 Requests queued behind 15,000 handshakes each, and the queue and the connections filled the fixed runtime limit of 896 MiB. After 45 s,
-ten gateways still had a median latency of 1 to 21 s, each at about 860 MB and 95% CPU, and one was failing requests. One of them spent
+nine gateways still had a median latency of 1 to 21 s, each at about 860 MB and 95% CPU, and one was failing requests. One of them spent
 35% of its CPU on garbage collection and 2% on dials. The gateway now obeys `GOMEMLIMIT`; the measured run restarted the gateways with
 1,600 MiB and gave them 10 s at a quarter of the rate first. The two changes were not measured separately.
 
