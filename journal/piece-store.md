@@ -103,7 +103,7 @@ The crash test loses random unsynced sectors, sizes and directory entries at a r
 | The location check of a trash row | the crash test and 1 other |
 | The check that a compaction copy is still current | nothing at first, not even the concurrent test; it now has a deterministic test |
 
-The simulated disk assumes atomic 512-byte sectors. No real power cut has been tested.
+The simulated disk assumes atomic 512-byte sectors. [power-loss.md](power-loss.md) has the later test on virtual machines.
 
 ## An idle node
 
