@@ -49,3 +49,47 @@ verified below the threshold.
 - CPU less the calm rate understates the cost of repair ([baseline.md](baseline.md)), so that row does not show that its target is met.
 - The ranges of the storm p99 overlap. The candidate's repair also fills less of the 10 s window over which that p99 is taken.
 - The disk and transport floors were not measured in these runs.
+
+## Repair alone, audits, one client and 32 MiB objects
+
+Candidate: `0d3326717fbb0ef154cd68541270b3dd4f1bc3f2`, on a fresh machine of the same type.
+
+```
+bin/nimbara-lab storm --segments 20000 --calm 1s --uploads 0 --downloads 0 --json
+bin/nimbara-lab load --duration 2s --operation audit --json
+bin/nimbara-lab load --duration 2s --operation upload --concurrency 1 --json
+bin/nimbara-lab load --duration 2s --operation download --concurrency 1 --json
+bin/nimbara-lab load --duration 2s --operation upload --size 32MiB --max-upload 1GiB --json
+bin/nimbara-lab load --duration 2s --operation download --size 32MiB --max-upload 1GiB --json
+```
+
+| Figure | Baseline | Candidate | Target |
+|---|---|---|---|
+| Wall time of the run, s | 97.6, **97.0**, 96.5 | **66.9**, 67.3, 66.3 | |
+| Wait for the host's CPUs, s | 165.6, **23.9**, 7.2 | 19.5, **2.9**, 1.8 | |
+| Injured segments | 17,520, **17,770**, 17,803 | **17,481**, 17,475, 17,594 | |
+| Seconds to safe | 4.13, **3.23**, 3.16 | 1.88, **1.39**, 1.38 | |
+| Segments repaired a second | 4,236, **5,500**, 5,623 | 9,261, **12,533**, 12,676 | 10,000 with traffic |
+| CPU per segment less the idle rate, ms | 2.953, 2.146, **2.156** | 1.822, 1.446, **1.486** | 1.5 |
+| Of that, the nodes, ms | 1.764, 1.313, **1.314** | 0.957, **0.696**, 0.690 | |
+| Of that, the worker, ms | 0.933, **0.638**, 0.629 | 0.713, **0.665**, 0.654 | |
+| CPU per segment including the idle rate, ms | not reported | 2.12, **1.80**, 1.79 | |
+| Stripe audits a second | 1,975, **2,001**, 2,017 | 6,478, 5,808, **6,414** | |
+| CPU per stripe audit, ms | 7.19, **7.04**, 6.95 | 2.02, 2.26, **2.06** | 12 |
+| One client, upload p50, ms | 8.65, **8.06**, 8.02 | **6.63**, 6.85, 6.37 | 8 |
+| One client, download p50, ms | 2.19, **2.11**, 1.88 | **1.81**, 1.99, 1.78 | 1.5 |
+| 32 MiB uploads a second | 19.67, 19.15, **19.64** | 19.78, **18.06**, 17.42 | |
+| 32 MiB upload, CPU-seconds per GiB | **19.69**, 20.68, 18.76 | 18.96, 19.68, **19.52** | 12 |
+| 32 MiB downloads a second | **56.2**, 54.9, 65.8 | **72.7**, 77.1, 67.7 | |
+| 32 MiB download, CPU-seconds per GiB | **8.06**, 8.29, 6.91 | **6.25**, 5.96, 6.91 | 4 |
+
+No command failed. Every storm had 0 lost objects, 0 wrong objects, 0 honest nodes penalised and no segment verified below the
+threshold.
+
+- Three targets are missed in every run: the download p50 of one client and the CPU per GiB of both 32 MiB operations.
+- The median CPU per repaired segment is 1% under its target, and the run with the longest wait for the host is 21% over it.
+  The repair lasted under 2 s and the idle rate comes from a 1 s sample, so that margin is within the noise.
+- 32 MiB uploads did not improve: the CPU per GiB is inside the baseline's range and the median rate is 8% lower. The
+  coordinators' CPU per such upload doubled, from 16.2, 17.1 and 15.9 ms to 35.6, 36.8 and 36.8 ms; the cause was not
+  investigated. Each run was only 32 uploads, 8 at a time.
+- The ranges of the download p50 of one client overlap.
