@@ -21,7 +21,7 @@ dist:
 		name=nimbara-$(VERSION)-linux-$$architecture; \
 		GOOS=linux GOARCH=$$architecture go build -trimpath -o dist/$$name/bin/ \
 			-ldflags '-s -w -X github.com/nimbara/nimbara/internal/cli.version=$(VERSION)' ./cmd/...; \
-		cp -R LICENSE README.md deploy docs dist/$$name/; \
+		cp -R CHANGELOG.md LICENSE README.md deploy docs journal dist/$$name/; \
 		tar -C dist --owner=0 --group=0 -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

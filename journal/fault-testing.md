@@ -40,7 +40,7 @@ days. The AWS SDK adopted that offset from the responses and still signed with i
 the gateway rightly refused the final put; with retries enabled the SDK would have corrected itself. The final put
 now uses a new SDK client and must still succeed at the first attempt.
 
-A reviewer who did not write that change (07caa10) found the check as strict as before: the seed, schedule, timeout and
+A model that did not write that change (07caa10) found the check as strict as before: the seed, schedule, timeout and
 single attempt are unchanged. It is stricter in one case, since a gateway whose clock stayed wrong now fails the put, where
 the old client's offset could have hidden it. The put no longer reuses a connection from before the faults.
 
@@ -96,5 +96,4 @@ recur with every seed.
 | 1000 and 20 following seeds | Bug 2 on seed 1000. The batch was stopped for the fix. |
 | 2000-2049, without `cluster_time` | 49 passed; seed 2021 showed the error of the harness. 250,280 operations were linearized and 34,757 acknowledgements checked. |
 | 3000-3049, all checks, 6 at a time | 33 passed, among them 3021-3049. The other 17 have no verdict: the shared machine could not start processes (EAGAIN from fork). |
-
-No batch of 50 has yet passed without exception.
+| 5000-5049 at `3cdb1de`, after the speed work and both reviews' fixes, all checks, 5 at a time | All 50 passed. 274,121 operations were linearized and 37,381 acknowledgements checked. |

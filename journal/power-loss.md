@@ -47,6 +47,22 @@ A wrong guess: three times, writes took 15 s after a cut of every machine, which
 gateway had been cut too, so no such timeout was running. The delay equals the TCP keep-alive of the traffic generator, whose requests
 were waiting on connections that the dead gateway never closed.
 
+## After the piece store's sync thread
+
+The runs above predate the thread that writes and syncs outside the Go scheduler, which the fault test's wrapped files bypass. So
+`75bb4a8` was tested again, each machine with a whole `nimbara dev up` cluster of 84 nodes on its data disk, 3,000 preloaded segments
+under capped repair, and 40 writes and 40 reads a second. The write log was on a disk that keeps unsynced data. There were 5 cuts.
+
+| | Product | Product | That thread's `fdatasync` removed |
+|---|---|---|---|
+| Cuts under traffic | 5 | 2 | 4 |
+| Keys that `fleet check` rejected | **0** of 4,218 | **0** of 3,342 | **1,992** of 4,079 |
+| Listed pieces missing or corrupt | **0** of 317,750 | **0** of 204,575 | **167,777** of 265,287 |
+| Failed audits | **0** (2,611 passed) | **0** (818 passed) | 562 |
+
+The other cuts found the cluster stopped, because a node's restart had failed with "address already in use". `dev up` assumed that
+ephemeral ports start at 32768, and on these machines they start at 16384. It now reads the range from the kernel.
+
 ## Limits
 
 - The disk model loses unsynced writes, but never tears a 4 KiB block, and any fsync also saves earlier creates and renames. A missing

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// The range ends below Linux's ephemeral ports, so that no outgoing connection
-	// takes the port of a stopped process.
-	minPort = 10000
-	maxPort = 32767
+	// ephemeralRangePath holds the ports that the kernel gives to outgoing connections.
+	// A cluster stays below them, or a connection could take the port of a stopped process.
+	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
+	minPort            = 10000
 
 	maxPortAttempts = 200
 )
@@ -57,10 +57,18 @@ func openPortLockFile() (*os.File, error) {
 
 // allocatePorts reserves count free ports through lockFile.
 func allocatePorts(lockFile *os.File, count int) (portRange, error) {
-	if count > maxPort-minPort {
-		return portRange{}, fmt.Errorf("the cluster needs %d ports, expected at most %d", count, maxPort-minPort)
+	content, err := os.ReadFile(ephemeralRangePath)
+	if err != nil {
+		return portRange{}, err
 	}
-	var err error
+	var maxPort int
+	if _, err := fmt.Sscan(string(content), &maxPort); err != nil {
+		return portRange{}, fmt.Errorf("parse %s: %w", ephemeralRangePath, err)
+	}
+	if count > maxPort-minPort {
+		return portRange{}, fmt.Errorf("the cluster needs %d ports from %d up, but the ephemeral ports start at %d: raise the first number in %s",
+			count, minPort, maxPort, ephemeralRangePath)
+	}
 	for range maxPortAttempts {
 		ports := portRange{First: minPort + rand.IntN(maxPort-minPort-count+1), Count: count}
 		if err = ports.lock(lockFile, unix.F_WRLCK); err != nil {

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// FormatVersion identifies the encoding that this package implements.
-	FormatVersion = 1
 	// ShareSize is the size of a share in every stripe but the last, in bytes.
 	// It is the share size of every piece's geometry, also for a piece that is
 	// shorter.
