@@ -56,13 +56,15 @@ func (remote *remoteSegment) contains(position int64) bool {
 
 // read appends the plaintext of stripes to buffer. If the holders are exhausted,
 // it reads the record again by ID, because repair may have moved the pieces or
-// the orders may have expired.
+// the orders may have expired, and dials the holders that recently refused, because
+// they may have restarted.
 func (remote *remoteSegment) read(ctx context.Context, buffer []byte, stripes merkle.StripeRange) ([]byte, error) {
 	plaintext, err := remote.readFromSource(ctx, buffer, stripes)
 	if errors.Is(err, transfer.ErrSourcesExhausted) {
 		if err := remote.reloadRecord(ctx); err != nil {
 			return nil, err
 		}
+		remote.source.Load().ExpireDialFailures()
 		plaintext, err = remote.readFromSource(ctx, buffer, stripes)
 	}
 	switch {

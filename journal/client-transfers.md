@@ -68,3 +68,13 @@ which limited those uploads to about 400 MiB/s per process.
 Asking each of 16 shards for a full page fetches 16 times the result. Asking for the expected share plus
 three standard deviations fetched 69,220 entries for 50,000 keys. Common prefixes that occur in every
 shard are still returned by each.
+
+## A cached dial failure made a readable segment unavailable
+
+With exactly 29 good holders, a read just after one of them restarted failed with 503. The pool repeats a failed dial's error for
+500 ms, and the second pass over the holders, which exists as the last resort, got that cached error too. A loaded machine hid it,
+because the restart took longer than 500 ms there; on an idle one `TestReadsNeedExactly29GoodPieces` failed 21 of 32 runs.
+
+Waiting in the test would have hidden a real refusal, and a shorter cache only narrows the window. The second pass now expires the
+cached failures of the segment's holders first. That costs up to 80 dials, and only for a read that would otherwise fail.
+The unchanged test then passed 32 of 32 runs.

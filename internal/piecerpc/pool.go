@@ -230,6 +230,16 @@ func (pool *Pool) retryOrFail(call *Call, err error) {
 	call.fail(err)
 }
 
+// ExpireDialFailure makes the next call to the node id dial, even within
+// DialFailureTTL of a failed dial.
+func (pool *Pool) ExpireDialFailure(id ids.NodeID) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if known := pool.peers[id]; known != nil {
+		known.dialErrorExpiry = 0
+	}
+}
+
 // acquire returns the connection to node, which may still be dialing.
 func (pool *Pool) acquire(node Node) (*clientConnection, error) {
 	pool.mutex.Lock()

@@ -78,6 +78,11 @@ func TestRefusedDialIsCachedPerAddress(t *testing.T) {
 	if refusedCount.Load() != 1 {
 		t.Errorf("dialed %d times, expected 1", refusedCount.Load())
 	}
+	pool.ExpireDialFailure(node.ID)
+	requireError(t, pool.Do(t.Context(), newMissingGet(Node{ID: node.ID, Address: oldAddress})), ErrRefused)
+	if refusedCount.Load() != 2 {
+		t.Errorf("dialed %d times after ExpireDialFailure, expected 2", refusedCount.Load())
+	}
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 }
 

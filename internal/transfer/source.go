@@ -56,6 +56,13 @@ func (engine *Engine) NewSource(ctx context.Context, resolve Resolver, record *m
 	return source, nil
 }
 
+// ExpireDialFailures makes the next Read dial the holders whose last dial failed.
+func (source *Source) ExpireDialFailures() {
+	for _, holder := range source.holders {
+		source.engine.pool.ExpireDialFailure(holder.endpoint.ID)
+	}
+}
+
 func parseKey(field []byte) (segment.Key, error) {
 	if len(field) != segment.KeySize {
 		return segment.Key{}, fmt.Errorf("key has %d bytes, expected %d", len(field), segment.KeySize)
