@@ -97,3 +97,4 @@ recur with every seed.
 | 2000-2049, without `cluster_time` | 49 passed; seed 2021 showed the error of the harness. 250,280 operations were linearized and 34,757 acknowledgements checked. |
 | 3000-3049, all checks, 6 at a time | 33 passed, among them 3021-3049. The other 17 have no verdict: the shared machine could not start processes (EAGAIN from fork). |
 | 5000-5049 at `3cdb1de`, after the speed work and both reviews' fixes, all checks, 5 at a time | All 50 passed. 274,121 operations were linearized and 37,381 acknowledgements checked. |
+| 6000-6014 at `9fc0c96` | All 15 passed. |
