@@ -90,7 +90,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: order.NewKeyring(order.DeriveRootKey(with.masterKey)),
-		SyncFleet: metadata.NewMaintainer(host, state, logger).SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
+		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 	})
 	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 		return checker.FetchReports(ctx, peers, request)

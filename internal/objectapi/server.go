@@ -91,6 +91,12 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 // until ctx is canceled.
 func (server *Server) Run(ctx context.Context) error { return server.maintainer.Run(ctx) }
 
+// SyncFleet returns once shard has applied at least epoch. It uses the server's
+// maintainer, so that a coordinator proposes one fleet delta per shard at a time.
+func (server *Server) SyncFleet(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
+	return server.maintainer.SyncFleet(ctx, shard, epoch)
+}
+
 // scope is an authorized request on one shard of one bucket.
 type scope struct {
 	account ids.AccountID
