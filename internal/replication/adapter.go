@@ -42,6 +42,10 @@ func (a hostAdapter) ReceiveMessages(member string, messages []consensus.Message
 	})
 }
 
+func (a hostAdapter) ReportRefusal(member string) {
+	a.host.updateNode(func(node *consensus.Node) { node.SuspectMember(member) })
+}
+
 func (a hostAdapter) ReceiveSnapshot(ctx context.Context, member string, dump io.Reader) error {
 	return a.host.useStorage(func() error { return a.host.receiveSnapshot(ctx, member, dump) })
 }

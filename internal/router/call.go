@@ -76,7 +76,9 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 		}
 		router.mutex.RUnlock()
 
+		var replaced <-chan struct{}
 		if err == nil {
+			replaced = selected.ctx.Done()
 			var result R
 			if result, err = callOnce(ctx, router, selected, call); err == nil {
 				return result, nil
@@ -88,6 +90,11 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 		router.requestRefresh()
 		select {
 		case <-time.After(delay):
+		case <-replaced:
+			if router.ctx.Err() != nil {
+				return zero, ErrClosed
+			}
+			delay = minRetryDelay // A new leader refuses requests until it has applied an entry.
 		case <-router.ctx.Done():
 			return zero, ErrClosed
 		case <-ctx.Done():

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// refreshInterval is the least time between topology polls of a coordinator.
-	refreshInterval = 50 * time.Millisecond
+	// The time between consecutive topology polls of a coordinator grows by a quarter
+	// from minRefreshInterval, so that a quick election is seen soon, to refreshInterval.
+	minRefreshInterval = 8 * time.Millisecond
+	refreshInterval    = 50 * time.Millisecond
 	// pollTimeout is the silence after which a coordinator counts as unreachable.
 	pollTimeout = 2 * time.Second
 )
@@ -147,11 +149,15 @@ func (router *Router) requestRefresh() {
 // runRefreshLoop polls the coordinators independently, so that a frozen one does
 // not delay the answers of the others.
 func (router *Router) runRefreshLoop() {
-	for {
+	for interval := minRefreshInterval; ; interval = min(interval+interval/4, refreshInterval) {
+		idleSince := time.Now()
 		select {
 		case <-router.refreshRequests:
 		case <-router.ctx.Done():
 			return
+		}
+		if time.Since(idleSince) > maxRetryDelay {
+			interval = minRefreshInterval
 		}
 		router.mutex.Lock()
 		for _, target := range router.endpoints {
@@ -167,7 +173,7 @@ func (router *Router) runRefreshLoop() {
 		}
 		router.mutex.Unlock()
 		select {
-		case <-time.After(refreshInterval):
+		case <-time.After(interval):
 		case <-router.ctx.Done():
 			return
 		}

@@ -333,6 +333,7 @@ type Signal struct {
 	//	*Signal_Poll
 	//	*Signal_PollReply
 	//	*Signal_Grant
+	//	*Signal_Nomination
 	Kind          isSignal_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -411,6 +412,15 @@ func (x *Signal) GetGrant() *Grant {
 	return nil
 }
 
+func (x *Signal) GetNomination() *Nomination {
+	if x != nil {
+		if x, ok := x.Kind.(*Signal_Nomination); ok {
+			return x.Nomination
+		}
+	}
+	return nil
+}
+
 type isSignal_Kind interface {
 	isSignal_Kind()
 }
@@ -431,6 +441,10 @@ type Signal_Grant struct {
 	Grant *Grant `protobuf:"bytes,4,opt,name=grant,proto3,oneof"`
 }
 
+type Signal_Nomination struct {
+	Nomination *Nomination `protobuf:"bytes,5,opt,name=nomination,proto3,oneof"`
+}
+
 func (*Signal_Gossip) isSignal_Kind() {}
 
 func (*Signal_Poll) isSignal_Kind() {}
@@ -438,6 +452,8 @@ func (*Signal_Poll) isSignal_Kind() {}
 func (*Signal_PollReply) isSignal_Kind() {}
 
 func (*Signal_Grant) isSignal_Kind() {}
+
+func (*Signal_Nomination) isSignal_Kind() {}
 
 // Gossip is the periodic report of one coordinator to every other.
 type Gossip struct {
@@ -886,6 +902,52 @@ func (x *Grant) GetMatchTerm() uint64 {
 	return 0
 }
 
+// Nomination asks a voter that rejected the sender's pre-vote to campaign instead.
+type Nomination struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the suspected leader.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Nomination) Reset() {
+	*x = Nomination{}
+	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Nomination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Nomination) ProtoMessage() {}
+
+func (x *Nomination) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Nomination.ProtoReflect.Descriptor instead.
+func (*Nomination) Descriptor() ([]byte, []int) {
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Nomination) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused within a group.
@@ -900,7 +962,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +974,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +987,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -973,7 +1035,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1047,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1060,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Configuration) GetEpoch() uint64 {
@@ -1050,7 +1112,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1124,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1137,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetName() string {
@@ -1115,7 +1177,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1189,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1202,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assignment) GetVoters() []string {
@@ -1165,7 +1227,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1239,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1252,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1238,7 +1300,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1312,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1325,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1330,7 +1392,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1404,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1417,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaRecord) GetReplicaId() uint64 {
@@ -1403,7 +1465,7 @@ type LogHeader struct {
 
 func (x *LogHeader) Reset() {
 	*x = LogHeader{}
-	mi := &file_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1477,7 @@ func (x *LogHeader) String() string {
 func (*LogHeader) ProtoMessage() {}
 
 func (x *LogHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1490,7 @@ func (x *LogHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHeader.ProtoReflect.Descriptor instead.
 func (*LogHeader) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogHeader) GetReplicaId() uint64 {
@@ -1494,7 +1556,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1568,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1581,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1568,7 +1630,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1642,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1655,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetHello() *Hello {
@@ -1632,13 +1694,16 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\x126\n" +
-	"\x06signal\x18\x04 \x01(\v2\x1e.nimbara.replication.v1.SignalR\x06signal\"\xf9\x01\n" +
+	"\x06signal\x18\x04 \x01(\v2\x1e.nimbara.replication.v1.SignalR\x06signal\"\xbf\x02\n" +
 	"\x06Signal\x128\n" +
 	"\x06gossip\x18\x01 \x01(\v2\x1e.nimbara.replication.v1.GossipH\x00R\x06gossip\x122\n" +
 	"\x04poll\x18\x02 \x01(\v2\x1c.nimbara.replication.v1.PollH\x00R\x04poll\x12B\n" +
 	"\n" +
 	"poll_reply\x18\x03 \x01(\v2!.nimbara.replication.v1.PollReplyH\x00R\tpollReply\x125\n" +
-	"\x05grant\x18\x04 \x01(\v2\x1d.nimbara.replication.v1.GrantH\x00R\x05grantB\x06\n" +
+	"\x05grant\x18\x04 \x01(\v2\x1d.nimbara.replication.v1.GrantH\x00R\x05grant\x12D\n" +
+	"\n" +
+	"nomination\x18\x05 \x01(\v2\".nimbara.replication.v1.NominationH\x00R\n" +
+	"nominationB\x06\n" +
 	"\x04kind\"\xd0\x02\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1684,7 +1749,10 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\vmatch_index\x18\x04 \x01(\x04R\n" +
 	"matchIndex\x12\x1d\n" +
 	"\n" +
-	"match_term\x18\x05 \x01(\x04R\tmatchTerm\"n\n" +
+	"match_term\x18\x05 \x01(\x04R\tmatchTerm\" \n" +
+	"\n" +
+	"Nomination\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"n\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x19\n" +
@@ -1774,7 +1842,7 @@ func file_replicationpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replicationpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_replicationpb_replication_proto_goTypes = []any{
 	(ReplicaState)(0),       // 0: nimbara.replication.v1.ReplicaState
 	(*Acknowledgement)(nil), // 1: nimbara.replication.v1.Acknowledgement
@@ -1787,16 +1855,17 @@ var file_replicationpb_replication_proto_goTypes = []any{
 	(*Poll)(nil),            // 8: nimbara.replication.v1.Poll
 	(*PollReply)(nil),       // 9: nimbara.replication.v1.PollReply
 	(*Grant)(nil),           // 10: nimbara.replication.v1.Grant
-	(*Replica)(nil),         // 11: nimbara.replication.v1.Replica
-	(*Configuration)(nil),   // 12: nimbara.replication.v1.Configuration
-	(*Member)(nil),          // 13: nimbara.replication.v1.Member
-	(*Assignment)(nil),      // 14: nimbara.replication.v1.Assignment
-	(*Membership)(nil),      // 15: nimbara.replication.v1.Membership
-	(*AppliedState)(nil),    // 16: nimbara.replication.v1.AppliedState
-	(*ReplicaRecord)(nil),   // 17: nimbara.replication.v1.ReplicaRecord
-	(*LogHeader)(nil),       // 18: nimbara.replication.v1.LogHeader
-	(*SnapshotHeader)(nil),  // 19: nimbara.replication.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),   // 20: nimbara.replication.v1.SnapshotChunk
+	(*Nomination)(nil),      // 11: nimbara.replication.v1.Nomination
+	(*Replica)(nil),         // 12: nimbara.replication.v1.Replica
+	(*Configuration)(nil),   // 13: nimbara.replication.v1.Configuration
+	(*Member)(nil),          // 14: nimbara.replication.v1.Member
+	(*Assignment)(nil),      // 15: nimbara.replication.v1.Assignment
+	(*Membership)(nil),      // 16: nimbara.replication.v1.Membership
+	(*AppliedState)(nil),    // 17: nimbara.replication.v1.AppliedState
+	(*ReplicaRecord)(nil),   // 18: nimbara.replication.v1.ReplicaRecord
+	(*LogHeader)(nil),       // 19: nimbara.replication.v1.LogHeader
+	(*SnapshotHeader)(nil),  // 20: nimbara.replication.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),   // 21: nimbara.replication.v1.SnapshotChunk
 }
 var file_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: nimbara.replication.v1.MessageBatch.hello:type_name -> nimbara.replication.v1.Hello
@@ -1806,29 +1875,30 @@ var file_replicationpb_replication_proto_depIdxs = []int32{
 	8,  // 4: nimbara.replication.v1.Signal.poll:type_name -> nimbara.replication.v1.Poll
 	9,  // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
 	10, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
-	15, // 7: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
-	7,  // 8: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
-	0,  // 9: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
-	12, // 10: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
-	12, // 11: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
-	11, // 12: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
-	13, // 13: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
-	14, // 14: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
-	12, // 15: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
-	15, // 16: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
-	16, // 17: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
-	12, // 18: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
-	16, // 19: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
-	2,  // 20: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
-	3,  // 21: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
-	20, // 22: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
-	1,  // 23: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
-	1,  // 24: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
+	16, // 8: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
+	7,  // 9: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
+	0,  // 10: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
+	13, // 11: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
+	13, // 12: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
+	12, // 13: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
+	14, // 14: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
+	15, // 15: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
+	13, // 16: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
+	16, // 17: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
+	17, // 18: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
+	13, // 19: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
+	17, // 20: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
+	2,  // 21: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
+	3,  // 22: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
+	21, // 23: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
+	1,  // 24: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
+	1,  // 25: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
+	24, // [24:26] is the sub-list for method output_type
+	22, // [22:24] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_replication_proto_init() }
@@ -1841,6 +1911,7 @@ func file_replicationpb_replication_proto_init() {
 		(*Signal_Poll)(nil),
 		(*Signal_PollReply)(nil),
 		(*Signal_Grant)(nil),
+		(*Signal_Nomination)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1848,7 +1919,7 @@ func file_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_replication_proto_rawDesc), len(file_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

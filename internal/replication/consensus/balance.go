@@ -74,16 +74,22 @@ func (g *group) isDiskBehind() bool {
 	return g.getWriteAgeTicks() >= slowWriteTicks || g.unappliedBytes > maxUnappliedBytes/2
 }
 
+// acceptsLeadership is false for a failed member before its groups have been taken over,
+// which makes it look underloaded. A transfer to it would block writes for checkQuorumTicks.
+func (n *Node) acceptsLeadership(member string) bool {
+	known := n.peers[member]
+	return known != nil && !known.isSuspected && n.tickCount-known.lastGossipTick < leaderLeaseTicks && !known.gossip.DeclinesLeadership
+}
+
 // chooseSuccessor returns the healthy voter that leads the fewest groups, or nil.
 func (g *group) chooseSuccessor(transferCounts map[string]int) (successor *pb.Replica, ledCount int) {
 	progress := g.getProgress()
 	for _, replica := range g.applied.Configuration.Replicas {
-		gossip := g.node.getGossip(replica.Member)
-		if gossip == nil || gossip.DeclinesLeadership || !replica.IsVoter || !g.isHealthy(replica, progress) || g.getIntendedRole(replica.Member) != roleVoter {
+		if !g.node.acceptsLeadership(replica.Member) || !replica.IsVoter || !g.isHealthy(replica, progress) || g.getIntendedRole(replica.Member) != roleVoter {
 			continue
 		}
 		count := transferCounts[replica.Member]
-		for _, report := range gossip.Groups {
+		for _, report := range g.node.getGossip(replica.Member).Groups {
 			if report.State == pb.ReplicaState_REPLICA_STATE_LEADER {
 				count++
 			}

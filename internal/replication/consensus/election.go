@@ -38,6 +38,7 @@ type electionTimer struct {
 	electionCount int
 	// campaignTerm is the last term in which the replica requested votes.
 	campaignTerm uint64
+	suspicion    suspicion
 }
 
 func (g *group) resetElectionTimer() {

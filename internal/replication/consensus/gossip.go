@@ -25,6 +25,8 @@ type peer struct {
 	gossip             *pb.Gossip
 	lastGossipTick     int64
 	reachableSinceTick int64
+	// isSuspected is set from a call of SuspectMember until the next gossip.
+	isSuspected bool
 }
 
 // announcement is the latest GroupReport of a group's leader.
@@ -96,7 +98,7 @@ func (n *Node) receiveGossip(member string, gossip *pb.Gossip) {
 		known = &peer{reachableSinceTick: n.tickCount}
 		n.peers[member], n.isGossipDue = known, true
 	}
-	known.gossip, known.lastGossipTick = gossip, n.tickCount
+	known.gossip, known.lastGossipTick, known.isSuspected = gossip, n.tickCount, false
 	n.adoptMembership(gossip.Membership)
 	for id, report := range gossip.Groups {
 		n.groups[id].receiveReport(member, report)

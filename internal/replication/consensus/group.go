@@ -204,7 +204,9 @@ func (g *group) admitMessage(message *raftpb.Message) bool {
 		return g.maySupport(g.log.getLast())
 	case raftpb.MsgApp:
 		return g.unappliedBytes < maxUnappliedBytes || len(g.pendingApplies)+len(g.pendingWrites) == 0
-	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgPreVoteResp:
+		return g.admitPreVoteResponse(message)
+	case raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		return true
 	default:
 		return false

@@ -101,6 +101,8 @@ func (n *Node) Receive(member string, message Message) {
 		group.receivePollReply(member, signal.PollReply)
 	case *pb.Signal_Grant:
 		group.receiveGrant(signal.Grant)
+	case *pb.Signal_Nomination:
+		group.receiveNomination(signal.Nomination)
 	}
 }
 

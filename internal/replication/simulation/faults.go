@@ -27,6 +27,8 @@ var faults = []fault{
 	{"rollback", (*simulation).injectRollback},
 	{"isolation", (*simulation).injectIsolation},
 	{"one_way_partition", (*simulation).injectOneWayPartition},
+	{"kill", (*simulation).injectKill},
+	{"false_refusal", (*simulation).injectFalseRefusal},
 	{"membership_change", (*simulation).injectMembershipChange},
 }
 
@@ -57,6 +59,25 @@ func (s *simulation) runFaults() {
 func (s *simulation) injectCrash(target *member, duration time.Duration) bool {
 	target.crash()
 	s.schedule(duration, target.start)
+	return true
+}
+
+// injectKill is a crash whose machine keeps running and refuses connections.
+func (s *simulation) injectKill(target *member, duration time.Duration) bool {
+	s.injectCrash(target, duration)
+	for _, observer := range s.members {
+		s.reportRefusals(observer, target, duration)
+	}
+	return true
+}
+
+// injectFalseRefusal makes any subset of the members suspect target, which keeps running.
+func (s *simulation) injectFalseRefusal(target *member, duration time.Duration) bool {
+	for _, observer := range s.members {
+		if s.random.IntN(3) != 0 {
+			s.reportRefusals(observer, target, duration)
+		}
+	}
 	return true
 }
 

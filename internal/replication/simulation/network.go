@@ -66,6 +66,24 @@ func (p *process) receive(sender *process, message consensus.Message) {
 	}
 }
 
+// reportRefusals redials target from observer as the real transport does, and reports
+// each attempt within duration as refused, possibly after target has restarted.
+func (s *simulation) reportRefusals(observer, target *member, duration time.Duration) {
+	end := s.now + duration
+	var redial func(delay time.Duration)
+	redial = func(delay time.Duration) {
+		s.schedule(delay+s.drawDelay(2*s.network.latency), func() {
+			if p := observer.process; p != nil && observer != target {
+				p.run(func() { p.node.SuspectMember(target.name) })
+			}
+			if s.now < end {
+				redial(min(delay+delay/2, consensus.TickInterval))
+			}
+		})
+	}
+	redial(2 * time.Millisecond)
+}
+
 // SendSnapshot implements consensus.Environment.
 func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
 	s := p.simulation

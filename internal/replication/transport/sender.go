@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// reconnectInterval is short because a restarted member waits for its peers.
-	reconnectInterval = 100 * time.Millisecond
+	// The delay before a new connection grows by half from minReconnectDelay, which is
+	// short because each refusal advances a failover, to maxReconnectDelay, which is
+	// short because a restarted member waits for its peers.
+	minReconnectDelay = 2 * time.Millisecond
+	maxReconnectDelay = 100 * time.Millisecond
 	// acknowledgementTimeout ends a connection that delivers nothing, rather than
 	// waiting for TCP's retransmission backoff after a partition.
 	acknowledgementTimeout = 5 * time.Second
@@ -39,7 +42,8 @@ func newSender(transport *Transport, name, address string) *sender {
 func (s *sender) run() {
 	logger := s.transport.config.Logger.With("member", s.name, "address", s.address)
 	var lastLogged time.Time
-	for {
+	for delay := minReconnectDelay; ; delay = min(delay+delay/2, maxReconnectDelay) {
+		startTime := time.Now()
 		wasConnected, err := s.runConnection()
 		if s.ctx.Err() != nil {
 			return
@@ -48,15 +52,18 @@ func (s *sender) run() {
 			logger.Warn("cannot reach coordinator", "error", err)
 			lastLogged = time.Now()
 		}
+		if wasConnected && time.Since(startTime) > maxReconnectDelay {
+			delay = minReconnectDelay
+		}
 		s.outbox.reset()
-		if poll.SleepFor(s.ctx, reconnectInterval) != nil {
+		if poll.SleepFor(s.ctx, delay) != nil {
 			return
 		}
 	}
 }
 
 func (s *sender) runConnection() (wasConnected bool, err error) {
-	connection, err := s.transport.dial(s.address)
+	connection, err := s.transport.dial(s.name, s.address)
 	if err != nil {
 		return false, err
 	}

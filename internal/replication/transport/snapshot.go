@@ -31,7 +31,7 @@ func (t *Transport) StreamSnapshot(ctx context.Context, member string, writeDump
 	if target == nil {
 		return fmt.Errorf("coordinator %q has no known address", member)
 	}
-	connection, err := t.dial(target.address)
+	connection, err := t.dial(member, target.address)
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,13 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"sync"
+	"syscall"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -25,6 +28,8 @@ type Handler interface {
 	// connection follows one of a later connection.
 	ReceiveMessages(member string, messages []consensus.Message)
 	ReceiveSnapshot(ctx context.Context, member string, dump io.Reader) error
+	// ReportRefusal is called each time that the address of member refuses a connection.
+	ReportRefusal(member string)
 }
 
 // Config configures a Transport.
@@ -116,7 +121,15 @@ func (t *Transport) checkHello(hello *pb.Hello) error {
 	return nil
 }
 
-func (t *Transport) dial(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(t.config.TLS)),
+func (t *Transport) dial(member, address string) (*grpc.ClientConn, error) {
+	// gRPC reduces the error of a dial to its text.
+	dialTCP := func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			t.config.Handler.ReportRefusal(member)
+		}
+		return connection, err
+	}
+	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(t.config.TLS)), grpc.WithContextDialer(dialTCP),
 		grpc.WithNoProxy(), grpc.WithWriteBufferSize(256<<10), grpc.WithDisableRetry())
 }

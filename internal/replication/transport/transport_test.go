@@ -5,18 +5,31 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-type recordingHandler struct{ messages chan consensus.Message }
+type recordingHandler struct {
+	messages chan consensus.Message
+	refusals chan string
+}
+
+func (h recordingHandler) ReportRefusal(member string) {
+	select {
+	case h.refusals <- member:
+	default:
+	}
+}
 
 func (recordingHandler) GetClusterID() uint64                                     { return 7 }
 func (recordingHandler) ReceiveSnapshot(context.Context, string, io.Reader) error { return nil }
@@ -51,7 +64,7 @@ func (s testStream) Send(*pb.Acknowledgement) error {
 }
 
 func newTestTransport(t *testing.T) (*Transport, recordingHandler) {
-	handler := recordingHandler{make(chan consensus.Message, 1)}
+	handler := recordingHandler{make(chan consensus.Message, 1), make(chan string)}
 	transport := New(Config{Name: "local", ShardCount: 4, Handler: handler, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(transport.Close)
 	return transport, handler
@@ -63,6 +76,24 @@ func openStream(t *testing.T, transport *Transport, hello *pb.Hello) testStream 
 	stream.batches <- &pb.MessageBatch{Hello: hello}
 	go func() { stream.result <- transport.Exchange(stream) }()
 	return stream
+}
+
+func TestRefusedConnectionsAreReportedRepeatedly(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, listener.Close())
+	transport, handler := newTestTransport(t)
+	transport.SetPeers(map[string]string{"peer": listener.Addr().String()})
+	for range 3 {
+		select {
+		case member := <-handler.refusals:
+			if member != "peer" {
+				t.Fatalf("ReportRefusal was called with %q, expected peer", member)
+			}
+		case <-time.After(time.Minute):
+			t.Fatal("ReportRefusal was not called for a closed port")
+		}
+	}
 }
 
 func TestStreamFromMisconfiguredPeerIsRefused(t *testing.T) {
