@@ -1,9 +1,11 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/merkle"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/poll"
 )
 
 const (
@@ -21,15 +24,36 @@ const (
 	orderLifetime = time.Hour
 	// offlineTimeoutDivisor shortens the handshake timeout for a node that is already offline.
 	offlineTimeoutDivisor = 5
-	// retryDelay outlasts the pool's cache of failed dials.
-	retryDelay = 600 * time.Millisecond
+	// maxAttempts calls that time out last longer than the cluster takes to mark a
+	// frozen node offline.
+	maxAttempts = 5
+	// An online node that failed all attempts is skipped for skipFactor retry delays.
+	skipFactor = 60
 )
+
+// errRefused reports a call in which the node answered that it cannot serve some pieces.
+var errRefused = errors.New("node did not serve a piece")
 
 // nodeState serializes the calls to one node, so that a frozen node costs its
 // timeouts once and holds the memory of at most one call.
 type nodeState struct {
-	mutex         sync.Mutex
-	isUnreachable bool
+	mutex sync.Mutex
+	// isFailing is set while the last batch failed. The next then gets one attempt.
+	isFailing bool
+	// skipUntil is set while the last batch had no answer.
+	skipUntil time.Time
+	// lastError is the last failure that left a piece unread.
+	lastError      error
+	wasUnreachable bool
+}
+
+func (state *nodeState) isSkipped(facts fleet.Facts) bool {
+	return !state.skipUntil.IsZero() && (!facts.IsReachable() || time.Now().Before(state.skipUntil))
+}
+
+func (run *verifier) getNode(alias ids.NodeAlias) *fleet.Node {
+	view, _ := run.config.Cluster.GetView()
+	return view.Nodes.GetNode(alias)
 }
 
 func (run *verifier) getNodeState(alias ids.NodeAlias) *nodeState {
@@ -42,27 +66,52 @@ func (run *verifier) getNodeState(alias ids.NodeAlias) *nodeState {
 }
 
 // readNode sets the outcomes of reads. It fails only for a fault of this process.
-func (run *verifier) readNode(ctx context.Context, node *fleet.Node, reads []pieceRead) error {
-	state := run.getNodeState(node.Alias)
+func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []pieceRead) error {
+	state := run.getNodeState(alias)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	for len(reads) > 0 && !state.isUnreachable {
-		count, byteCount := run.measureBatch(reads)
-		err := run.readBatch(ctx, node, reads[:count], byteCount)
-		if err != nil && ctx.Err() == nil && node.Facts.IsReachable() {
-			time.Sleep(retryDelay)
-			err = run.readBatch(ctx, node, reads[:count], byteCount)
+	for len(reads) > 0 {
+		node := run.getNode(alias)
+		if node == nil || state.isSkipped(node.Facts) {
+			return nil
 		}
+		attemptLimit := maxAttempts
+		if state.isFailing {
+			attemptLimit = 1
+		}
+		count, byteCount := run.measureBatch(reads)
+		err := run.readWithRetries(ctx, node, reads[:count], byteCount, attemptLimit)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if errors.Is(err, piecerpc.ErrLocal) {
 			return fmt.Errorf("read from node %s: %w", node.ID, err)
 		}
-		state.isUnreachable = err != nil
+		state.isFailing, state.skipUntil, state.lastError = err != nil, time.Time{}, cmp.Or(err, state.lastError)
+		if err != nil && !errors.Is(err, errRefused) {
+			state.skipUntil, state.wasUnreachable = time.Now().Add(skipFactor*run.config.RetryDelay), true
+		}
 		reads = reads[count:]
 	}
 	return nil
+}
+
+// readWithRetries repeats the unread part of reads, and returns the last failure. It
+// reorders reads.
+func (run *verifier) readWithRetries(ctx context.Context, node *fleet.Node, reads []pieceRead, byteCount int64, attemptLimit int) error {
+	for attempt := 1; ; attempt++ {
+		err := run.readBatch(ctx, node, reads, byteCount)
+		if err == nil || attempt == attemptLimit || errors.Is(err, piecerpc.ErrLocal) || !run.getNode(node.Alias).Facts.IsReachable() {
+			return err
+		}
+		if err := poll.SleepFor(ctx, run.config.RetryDelay<<(attempt-1)); err != nil {
+			return err
+		}
+		// The node may have moved or rotated its key.
+		node = run.getNode(node.Alias)
+		run.config.Pool.ExpireDialFailure(node.ID)
+		reads = slices.DeleteFunc(reads, func(read pieceRead) bool { return *read.outcome != pieceUnread })
+	}
 }
 
 // measureBatch returns the number of reads in the next call, and their size.
@@ -110,10 +159,13 @@ func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pi
 		return err
 	}
 	defer call.Release()
+	var refusal error
 	for index, read := range reads {
-		*read.outcome = run.classifyResult(read, call.GetResults[index])
+		if *read.outcome = run.classifyResult(read, call.GetResults[index]); *read.outcome == pieceUnread {
+			refusal = fmt.Errorf("%w: status is %q", errRefused, call.GetResults[index].Status)
+		}
 	}
-	return nil
+	return refusal
 }
 
 func (run *verifier) connectNode(ctx context.Context, node piecerpc.Node, facts fleet.Facts) error {

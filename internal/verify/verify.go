@@ -4,6 +4,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -27,10 +28,10 @@ const (
 	concurrentNodes = 1024
 	// memoryLimit bounds the piece bytes of all calls in flight.
 	memoryLimit = 512 << 20
-	// maxListedSegments bounds Report.UnrecoverableSegments.
-	maxListedSegments = 100
 	// DefaultNodeTimeout is the default of Config.NodeTimeout.
 	DefaultNodeTimeout = 10 * time.Second
+	// defaultRetryDelay spreads maxAttempts refused calls over 7.5 s.
+	defaultRetryDelay = 500 * time.Millisecond
 )
 
 // Cluster provides the fleet and the authority to read from it.
@@ -48,9 +49,11 @@ type PageSource func(ctx context.Context, visit func([]record.View) error) error
 type Config struct {
 	Cluster Cluster
 	Pool    *piecerpc.Pool
-	// NodeTimeout limits one call to a node. A node is skipped for the rest of the run
-	// after two consecutive calls fail, or one if the cluster considers it offline.
+	// NodeTimeout limits one call to a node. A failed call is repeated while the cluster
+	// considers the node online, for at most maxAttempts in all.
 	NodeTimeout time.Duration
+	// RetryDelay precedes the second attempt, and doubles for each further one.
+	RetryDelay time.Duration
 	// FirstShareOnly reads one share of each piece, which shows that the node holds it.
 	FirstShareOnly bool
 	// ReportDefects, if set, is called concurrently, once per page, with the segments
@@ -63,27 +66,6 @@ type Defects struct {
 	Segment record.View
 	// Invalid pieces are missing or corrupt.
 	Invalid, Unread []ids.PieceNumber
-}
-
-// Report is the result of a verification. Every count is of verified pieces: a piece
-// that is marked lost counts if it verifies, and one on an unreachable node does not.
-type Report struct {
-	Segments int `json:"segments"`
-	// BelowThreshold counts the segments below repair.threshold.
-	BelowThreshold int `json:"below_threshold"`
-	// Unrecoverable counts the segments below ids.RequiredPieces.
-	Unrecoverable int `json:"unrecoverable"`
-	// MinVerifiedPieces is ids.TotalPieces if there is no segment.
-	MinVerifiedPieces int `json:"min_verified_pieces"`
-
-	VerifiedPieces int64 `json:"verified_pieces"`
-	MissingPieces  int64 `json:"missing_pieces"`
-	CorruptPieces  int64 `json:"corrupt_pieces"`
-	// UnreadPieces counts the pieces of unreachable nodes, and those that a node refused to serve.
-	UnreadPieces     int64 `json:"unread_pieces"`
-	UnreachableNodes int   `json:"unreachable_nodes"`
-	// UnrecoverableSegments lists at most maxListedSegments.
-	UnrecoverableSegments []ids.SegmentID `json:"unrecoverable_segments"`
 }
 
 // pieceOutcome is the result of reading one slot.
@@ -108,24 +90,24 @@ type verifier struct {
 	config Config
 	memory *semaphore.Weighted
 
-	// mutex guards nodes and report.
-	mutex  sync.Mutex
-	nodes  map[ids.NodeAlias]*nodeState
-	report Report
+	// mutex guards the following fields.
+	mutex       sync.Mutex
+	nodes       map[ids.NodeAlias]*nodeState
+	nodeReports map[ids.NodeAlias]*NodeReport
+	report      Report
 }
 
 // VerifySegments verifies every record of source, in memory that does not depend on
 // their number. A segment that is repaired meanwhile may be reported with its
 // earlier pieces.
 func VerifySegments(ctx context.Context, config Config, source PageSource) (Report, error) {
-	if config.NodeTimeout == 0 {
-		config.NodeTimeout = DefaultNodeTimeout
-	}
+	config.NodeTimeout, config.RetryDelay = cmp.Or(config.NodeTimeout, DefaultNodeTimeout), cmp.Or(config.RetryDelay, defaultRetryDelay)
 	run := &verifier{
-		config: config,
-		memory: semaphore.NewWeighted(memoryLimit),
-		nodes:  map[ids.NodeAlias]*nodeState{},
-		report: Report{MinVerifiedPieces: ids.TotalPieces, UnrecoverableSegments: []ids.SegmentID{}},
+		config:      config,
+		memory:      semaphore.NewWeighted(memoryLimit),
+		nodes:       map[ids.NodeAlias]*nodeState{},
+		nodeReports: map[ids.NodeAlias]*NodeReport{},
+		report:      Report{MinVerifiedPieces: ids.TotalPieces, UnrecoverableSegments: []ids.SegmentID{}, Nodes: []NodeReport{}},
 	}
 	pages, pagesContext := errgroup.WithContext(ctx)
 	pages.SetLimit(concurrentPages)
@@ -139,12 +121,7 @@ func VerifySegments(ctx context.Context, config Config, source PageSource) (Repo
 	if sourceError != nil {
 		return Report{}, sourceError
 	}
-	for _, node := range run.nodes {
-		if node.isUnreachable {
-			run.report.UnreachableNodes++
-		}
-	}
-	return run.report, nil
+	return run.completeReport(), nil
 }
 
 func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
@@ -158,13 +135,10 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 			}
 		}
 	}
-	view, _ := run.config.Cluster.GetView()
 	nodes, nodesContext := errgroup.WithContext(ctx)
 	nodes.SetLimit(concurrentNodes)
 	for alias, reads := range readsByNode {
-		if node := view.Nodes.GetNode(alias); node != nil {
-			nodes.Go(func() error { return run.readNode(nodesContext, node, reads) })
-		}
+		nodes.Go(func() error { return run.readNode(nodesContext, alias, reads) })
 	}
 	if err := nodes.Wait(); err != nil {
 		return err
@@ -174,11 +148,12 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 			return err
 		}
 	}
+	view, _ := run.config.Cluster.GetView()
 	threshold := settings.RepairThreshold.Get(view.Settings)
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
 	for index := range page {
-		run.report.addSegment(page[index].GetID(), &outcomes[index], threshold)
+		run.addSegment(page[index], &outcomes[index], view.Nodes, threshold)
 	}
 	return nil
 }
@@ -200,28 +175,4 @@ func listDefects(page []record.View, outcomes [][ids.TotalPieces]pieceOutcome) (
 		}
 	}
 	return list
-}
-
-func (report *Report) addSegment(id ids.SegmentID, outcomes *[ids.TotalPieces]pieceOutcome, threshold int) {
-	var counts [pieceCorrupt + 1]int64
-	for _, outcome := range outcomes {
-		counts[outcome]++
-	}
-	report.VerifiedPieces += counts[pieceVerified]
-	report.MissingPieces += counts[pieceMissing]
-	report.CorruptPieces += counts[pieceCorrupt]
-	report.UnreadPieces += counts[pieceUnread]
-
-	verifiedCount := int(counts[pieceVerified])
-	report.Segments++
-	report.MinVerifiedPieces = min(report.MinVerifiedPieces, verifiedCount)
-	if verifiedCount < threshold {
-		report.BelowThreshold++
-	}
-	if verifiedCount < ids.RequiredPieces {
-		report.Unrecoverable++
-		if len(report.UnrecoverableSegments) < maxListedSegments {
-			report.UnrecoverableSegments = append(report.UnrecoverableSegments, id)
-		}
-	}
 }

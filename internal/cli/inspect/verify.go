@@ -12,6 +12,9 @@ import (
 	"github.com/nimbara/nimbara/internal/verify"
 )
 
+// maxListedNodes bounds the text report. The JSON report lists every node.
+const maxListedNodes = 20
+
 type verifyOptions struct {
 	bucketName     string
 	sampleFraction float64
@@ -74,14 +77,30 @@ func formatVerification(report verify.Report) []string {
 	}
 	lines := []string{
 		fmt.Sprintf("segments\t%d", report.Segments),
-		fmt.Sprintf("below threshold\t%d", report.BelowThreshold),
+		fmt.Sprintf("below threshold\t%d (%d await repair, %d by unread pieces, %d by missing or corrupt pieces)",
+			report.BelowThreshold, report.Causes.AwaitingRepair, report.Causes.Unread, report.Causes.Invalid),
 		fmt.Sprintf("unrecoverable\t%d", report.Unrecoverable),
 		fmt.Sprintf("fewest verified pieces\t%d", report.MinVerifiedPieces),
-		fmt.Sprintf("pieces\t%d verified, %d missing, %d corrupt, %d unread", report.VerifiedPieces, report.MissingPieces, report.CorruptPieces, report.UnreadPieces),
+		fmt.Sprintf("pieces\t%d verified, %s", report.VerifiedPieces, formatDefects(report.DefectCounts)),
+		"counted as healthy\t" + formatDefects(report.Unexpected),
 		fmt.Sprintf("unreachable nodes\t%d", report.UnreachableNodes),
 	}
 	for _, id := range report.UnrecoverableSegments {
 		lines = append(lines, fmt.Sprintf("unrecoverable segment\t%s", id))
 	}
+	for _, node := range report.Nodes[:min(len(report.Nodes), maxListedNodes)] {
+		line := fmt.Sprintf("node\t%s at %q, %s: %s", node.ID, node.Address, node.State, formatDefects(node.DefectCounts))
+		if node.LastError != "" {
+			line += fmt.Sprintf(" (%q)", node.LastError)
+		}
+		lines = append(lines, line)
+	}
+	if omittedCount := len(report.Nodes) - maxListedNodes; omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("more nodes\t%d, listed by --json", omittedCount))
+	}
 	return lines
+}
+
+func formatDefects(counts verify.DefectCounts) string {
+	return fmt.Sprintf("%d missing, %d corrupt, %d unread", counts.MissingPieces, counts.CorruptPieces, counts.UnreadPieces)
 }

@@ -42,7 +42,7 @@ func newVerifyCommand() *cobra.Command {
 				if result.Report, err = session.VerifyPieces(command.Context(), scope); err != nil {
 					return err
 				}
-				return errors.Join(testbed.PrintResult(command, result), result.check())
+				return errors.Join(testbed.PrintResult(command, result), result.check(cheaterIDs))
 			})
 		},
 	}
@@ -52,13 +52,15 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-func (result verifyResult) check() error {
+func (result verifyResult) check(cheaterIDs storm.NodeIDSet) error {
 	if result.Unrecoverable+result.BelowThreshold+result.HonestNodesPenalised+result.CheatersMissed > 0 {
 		return fmt.Errorf("%d segments unrecoverable, %d below the threshold, %d honest nodes penalised and %d cheaters missed, expected 0 of each",
 			result.Unrecoverable, result.BelowThreshold, result.HonestNodesPenalised, result.CheatersMissed)
 	}
-	if result.CheatersCaught == 0 && result.MissingPieces+result.CorruptPieces > 0 {
-		return fmt.Errorf("%d receipted pieces are missing and %d corrupt, expected 0 without cheaters", result.MissingPieces, result.CorruptPieces)
+	for _, node := range result.Nodes {
+		if node.CountInvalid() > 0 && !cheaterIDs[node.ID.String()] {
+			return fmt.Errorf("node %s has %d missing and %d corrupt pieces, expected 0 since it is not in --cheaters", node.ID, node.MissingPieces, node.CorruptPieces)
+		}
 	}
 	return nil
 }
