@@ -90,13 +90,12 @@ func (shards *localShards) FetchUsage(context.Context) ([]*repairpb.NodeUsage, e
 		usage := &repairpb.NodeUsage{PieceCounts: make([]uint64, testNodeCount+1), PieceBytes: make([]uint64, testNodeCount+1)}
 		view, _ := shards.harness.core.GetView()
 		pass := shards.BeginScan(checker.Scan{Shard: shard, Time: group.GetTime(), Fleet: view})
-		var holders [ids.TotalPieces]ids.NodeAlias
+		var holders record.Holders
 		err := metadata.ScanSegments(group.CloneStore(), func(segment record.View) error {
-			if pass != nil {
-				pass.ObserveSegment(segment)
+			if segment.ReadHolders(&holders); pass != nil {
+				pass.ObserveSegment(segment, holders.GetAliases())
 			}
-			segment.ReadHolders(&holders)
-			for _, alias := range holders {
+			for _, alias := range holders.GetAliases() {
 				usage.PieceCounts[alias]++
 				usage.PieceBytes[alias] += uint64(segment.GetPieceSize())
 			}

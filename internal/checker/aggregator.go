@@ -38,6 +38,8 @@ type aggregator struct {
 	queue    *queue.Queue
 	nodes    *nodeCounter
 	accounts *accountCounter
+	// holders are those of the last segment.
+	holders record.Holders
 }
 
 func newAggregator(scan Scan, repairQueue *queue.Queue) *aggregator {
@@ -48,8 +50,9 @@ func newAggregator(scan Scan, repairQueue *queue.Queue) *aggregator {
 }
 
 func (aggregator *aggregator) observeSegment(segment record.View) {
+	segment.ReadHolders(&aggregator.holders)
 	aggregator.accounts.countSegment(segment.GetAccount(), segment.GetPlaintextSize())
-	summary, counts, flags := &aggregator.summary, aggregator.nodes.countSlots(segment), segment.GetFlags()
+	summary, counts, flags := &aggregator.summary, aggregator.nodes.countSlots(segment, &aggregator.holders), segment.GetFlags()
 	summary.HealthHistogram[counts.Health]++
 	if counts.Retrievable < ids.RequiredPieces {
 		summary.UnrecoverableCount++

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nimbara/nimbara/internal/audit/sample"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
@@ -26,7 +28,7 @@ import (
 const (
 	benchmarkNodeCount    = 20_000
 	benchmarkOfflineCount = 3000
-	benchmarkRowCount     = 400_000
+	benchmarkRowCount     = 1_400_000
 	// The index is built for fewer rows, because it takes 80 writes a row.
 	indexedRowCount = 50_000
 )
@@ -36,7 +38,7 @@ func makeIndexPrefix(alias ids.NodeAlias) []byte {
 }
 
 // loadStore returns a flushed store of rowCount segments and the time that it took to write.
-func loadStore(b *testing.B, rowCount, holderCount int, hasIndex bool) (kv.Reader, time.Duration) {
+func loadStore(b *testing.B, rowCount, holderCount int, hasIndex bool) (*storage.View, time.Duration) {
 	state, err := storage.OpenState(vfs.Default, b.TempDir(), 1, 64<<20, slog.New(slog.DiscardHandler))
 	testcheck.RequireNoError(b, err)
 	b.Cleanup(func() { testcheck.RequireNoError(b, state.Close()) })
@@ -74,33 +76,51 @@ func loadStore(b *testing.B, rowCount, holderCount int, hasIndex bool) (kv.Reade
 	return view, writeTime + time.Since(startedAt)
 }
 
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	testcheck.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkScan adds the stages of a scan one at a time. It reports the CPU time of the process.
 func BenchmarkScan(b *testing.B) {
-	view := fleet.View{Nodes: newOfflineTable(benchmarkNodeCount, benchmarkOfflineCount)}
-	for _, fleetAge := range []struct {
-		name        string
-		holderCount int
-	}{{"new", 80}, {"aged", 64}} {
-		store, writeTime := loadStore(b, benchmarkRowCount, fleetAge.holderCount, false)
-		runScans := func(b *testing.B, newVisitor func() func(record.View)) {
+	view := fleet.View{Nodes: newOfflineTable(benchmarkNodeCount, 0)}
+	injuredView := fleet.View{Nodes: newOfflineTable(benchmarkNodeCount, benchmarkOfflineCount)}
+	store, writeTime := loadStore(b, benchmarkRowCount, 64, false)
+	runScans := func(name string, scan func() error) {
+		b.Run(name, func(b *testing.B) {
+			testcheck.RequireNoError(b, scan())
+			startTime := readCPUTime(b)
 			for b.Loop() {
-				visit := newVisitor()
-				testcheck.RequireNoError(b, metadata.ScanSegments(store, func(segment record.View) error {
-					visit(segment)
-					return nil
-				}))
+				testcheck.RequireNoError(b, scan())
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/benchmarkRowCount, "ns/row")
+			b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N)/benchmarkRowCount, "cpu-ns/row")
 			b.ReportMetric(float64(writeTime)/benchmarkRowCount, "write-ns/row")
-		}
-		b.Run(fleetAge.name+"/iterate", func(b *testing.B) {
-			runScans(b, func() func(record.View) { return func(record.View) {} })
-		})
-		b.Run(fleetAge.name+"/aggregator", func(b *testing.B) {
-			runScans(b, func() func(record.View) {
-				return newAggregator(Scan{Fleet: view}, queue.New(DefaultQueueCapacity, time.Now())).observeSegment
-			})
 		})
 	}
+	ignoreSegment := func(record.View) error { return nil }
+	runScans("iterator", func() error { return metadata.ScanSegments(store, ignoreSegment) })
+	runScans("tables", func() error { return metadata.ScanSnapshotSegments(store, ignoreSegment) })
+	aggregate := func(view fleet.View, repairQueue *queue.Queue, samples *sample.Set) error {
+		counter := newAggregator(Scan{Fleet: view}, repairQueue)
+		return metadata.ScanSnapshotSegments(store, func(segment record.View) error {
+			if counter.observeSegment(segment); samples != nil {
+				samples.AddSegment(segment.GetID(), segment.GetPieceSize(), counter.holders.GetAliases())
+			}
+			return nil
+		})
+	}
+	repairQueue := queue.New(DefaultQueueCapacity, time.Now())
+	runScans("counters", func() error { return aggregate(view, repairQueue, nil) })
+	samples := sample.NewSet(sample.NewSecureRandom(), 0, nil)
+	sampleAndAggregate := func(view fleet.View) error {
+		previous := samples
+		samples = sample.NewSet(sample.NewSecureRandom(), benchmarkNodeCount+1, nil)
+		samples.InheritThresholds(previous)
+		return aggregate(view, repairQueue, samples)
+	}
+	runScans("samples", func() error { return sampleAndAggregate(view) })
+	runScans("injured", func() error { return sampleAndAggregate(injuredView) })
 }
 
 func BenchmarkReverseIndex(b *testing.B) {

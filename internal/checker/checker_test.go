@@ -132,7 +132,9 @@ func TestNodeCounterDoesNotOverflow(t *testing.T) {
 	segment.Slots[7].Alias = 1
 	counter, stored := newNodeCounter(newOfflineTable(2, 0)), encodeView(t, segment)
 	for range rowCount {
-		if counts := counter.countSlots(stored); counts.Health != 1 {
+		var holders record.Holders
+		stored.ReadHolders(&holders)
+		if counts := counter.countSlots(stored, &holders); counts.Health != 1 {
 			t.Fatalf("health is %d, expected 1", counts.Health)
 		}
 	}
@@ -185,10 +187,10 @@ func (f *fixture) GetView() (view fleet.View, changed <-chan struct{}) {
 	return view, changed
 }
 
-func (f *fixture) BeginScan(Scan) Pass        { f.update(func() { f.rowCount = 0 }); return f }
-func (f *fixture) ObserveSegment(record.View) { f.update(func() { f.rowCount++ }) }
-func (f *fixture) Complete()                  { f.update(func() { f.completedCount++ }) }
-func (f *fixture) Fail(error)                 { f.update(func() { f.failedCount++ }) }
+func (f *fixture) BeginScan(Scan) Pass                         { f.update(func() { f.rowCount = 0 }); return f }
+func (f *fixture) ObserveSegment(record.View, []ids.NodeAlias) { f.update(func() { f.rowCount++ }) }
+func (f *fixture) Complete()                                   { f.update(func() { f.completedCount++ }) }
+func (f *fixture) Fail(error)                                  { f.update(func() { f.failedCount++ }) }
 
 func (f *fixture) setOfflineCount(count int) {
 	f.update(func() {

@@ -34,7 +34,7 @@ const (
 
 // nodeCounter tallies the slots of rows and adds them to the usage of their holders.
 type nodeCounter struct {
-	// words and usage are indexed by alias. words[0] collects the empty and lost slots.
+	// words and usage are indexed by alias.
 	words []uint64
 	usage []NodeUsage
 	// tallies holds the distinct values of ranking.TallySlot, of which there are at most 64.
@@ -56,26 +56,29 @@ func newNodeCounter(nodes *fleet.Table) *nodeCounter {
 	return counter
 }
 
-func (counter *nodeCounter) countSlots(segment record.View) ranking.Counts {
-	var holders [ids.TotalPieces]ids.NodeAlias
-	segment.ReadHolders(&holders)
+func (counter *nodeCounter) countSlots(segment record.View, holders *record.Holders) ranking.Counts {
 	var sum ranking.Tally
-	// vacant lists the slots that are empty or lost. It is filled without a branch, and
-	// its length is a power of two so that the index needs no bounds check.
-	var vacant [128]ids.PieceNumber
-	vacantCount := uint32(0)
 	words, tallies := counter.words, &counter.tallies
 	increment := uint64(segment.GetPieceSize())<<bytesShift | 1<<countShift
-	for number, alias := range &holders {
-		vacant[vacantCount%uint32(len(vacant))] = ids.PieceNumber(number)
-		vacantCount += uint32(alias-1) >> 31
+	countHolder := func(alias ids.NodeAlias) {
 		if int(alias) < len(words) {
 			word := words[alias]
 			words[alias] = word + increment
 			sum += tallies[uint8(word)]
 		}
 	}
-	for _, number := range vacant[:vacantCount] {
+	aliases := holders.GetAliases()
+	for ; len(aliases) >= 4; aliases = aliases[4:] { // Loading the aliases before the stores saves a tenth.
+		first, second, third, fourth := aliases[0], aliases[1], aliases[2], aliases[3]
+		countHolder(first)
+		countHolder(second)
+		countHolder(third)
+		countHolder(fourth)
+	}
+	for _, alias := range aliases {
+		countHolder(alias)
+	}
+	for number := ids.PieceNumber(0); holders.HasLostSlot && number < ids.TotalPieces; number++ {
 		if slot := segment.GetSlot(number); slot.Lost && int(slot.Alias) < len(words) {
 			counter.usage[slot.Alias].LostCount++
 			sum += tallies[uint8(words[slot.Alias])].AsLost()
@@ -116,6 +119,11 @@ type accountRow struct {
 type accountCounter struct {
 	// pages is a sparse array. Account IDs are consecutive, so the map stays small.
 	pages map[ids.AccountID]*accountPage
+	// recentPages is a direct-mapped cache of pages.
+	recentPages [256]struct {
+		index ids.AccountID
+		page  *accountPage
+	}
 	// unflushed rows are added in one loop, in which their cache misses overlap.
 	unflushed []accountRow
 }
@@ -134,12 +142,15 @@ func (counter *accountCounter) countSegment(account ids.AccountID, plaintextSize
 
 func (counter *accountCounter) flushRows() {
 	for _, row := range counter.unflushed {
-		page := counter.pages[row.account/accountsPerPage]
-		if page == nil {
-			page = new(accountPage)
-			counter.pages[row.account/accountsPerPage] = page
+		index := row.account / accountsPerPage
+		recent := &counter.recentPages[uint8(index)]
+		if recent.page == nil || recent.index != index {
+			if counter.pages[index] == nil {
+				counter.pages[index] = new(accountPage)
+			}
+			recent.index, recent.page = index, counter.pages[index]
 		}
-		totals := &page[row.account%accountsPerPage]
+		totals := &recent.page[row.account%accountsPerPage]
 		totals.segmentCount++
 		totals.plaintextBytes += uint64(row.plaintextSize)
 	}

@@ -35,9 +35,9 @@ type Observer interface {
 // Pass receives one scan on one goroutine: ObserveSegment for each row in
 // ascending order of segment ID, then exactly one of Complete and Fail.
 type Pass interface {
-	// ObserveSegment must not block or retain segment. The budget of the whole
-	// scan is 500 ns a row.
-	ObserveSegment(segment record.View)
+	// ObserveSegment must not block or retain its arguments. holders omits the empty
+	// and lost slots. The budget of the whole scan is 500 ns a row.
+	ObserveSegment(segment record.View, holders []ids.NodeAlias)
 	// Complete reports that every row of the snapshot was observed.
 	Complete()
 	// Fail reports that the rows were incomplete because of err, such as the loss

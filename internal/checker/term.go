@@ -191,10 +191,10 @@ func (current *term) scanShard(ctx context.Context) (*Summary, error) {
 		}
 	}
 	rowCount := 0
-	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
+	err = metadata.ScanSnapshotSegments(snapshot, func(segment record.View) error {
 		counter.observeSegment(segment)
 		for _, pass := range passes {
-			pass.ObserveSegment(segment)
+			pass.ObserveSegment(segment, counter.holders.GetAliases())
 		}
 		if rowCount++; rowCount%rowsPerCancellationCheck == 0 {
 			return ctx.Err()

@@ -70,17 +70,25 @@ func ScanSegmentRange(store kv.Reader, lower, upper []byte, visit func(record.Vi
 		return err
 	}
 	for valid := iterator.First(); valid; valid = err == nil && iterator.Next() {
-		key := iterator.Key()
-		if len(key) != 1+idSize {
-			err = fmt.Errorf("segment row has key %x: %w", key, record.ErrMalformed)
-			break
-		}
-		var view record.View
-		if view, err = record.NewView(ids.SegmentID(key[1:]), iterator.Value()); err == nil {
-			err = visit(view)
-		}
+		err = visitSegmentRow(iterator.Key(), iterator.Value(), visit)
 	}
 	return errors.Join(err, iterator.Close())
+}
+
+// ScanSnapshotSegments is ScanSegments through replication.Snapshot.Scan.
+func ScanSnapshotSegments(snapshot replication.Snapshot, visit func(record.View) error) error {
+	return snapshot.Scan([]byte{tableSegment}, func(key, value []byte) error { return visitSegmentRow(key, value, visit) })
+}
+
+func visitSegmentRow(key, value []byte, visit func(record.View) error) error {
+	if len(key) != 1+idSize {
+		return fmt.Errorf("segment row has key %x: %w", key, record.ErrMalformed)
+	}
+	view, err := record.NewView(ids.SegmentID(key[1:]), value)
+	if err != nil {
+		return err
+	}
+	return visit(view)
 }
 
 // extent is the position of one segment in a stream, a part or an object.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/fleet"
@@ -63,12 +64,15 @@ func TestViewMatchesTheEncodedSegment(t *testing.T) {
 			t.Fatalf("decoded %+v, expected %+v", decoded, segment)
 		}
 		var expected record.Counts
-		var holders, expectedHolders [ids.TotalPieces]ids.NodeAlias
-		for number, slot := range segment.Slots {
+		var holders record.Holders
+		var expectedHolders []ids.NodeAlias
+		for _, slot := range segment.Slots {
 			if slot.Lost {
 				continue
 			}
-			expectedHolders[number] = slot.Alias
+			if !slot.IsEmpty() {
+				expectedHolders = append(expectedHolders, slot.Alias)
+			}
 			facts := table.GetFacts(slot.Alias)
 			for count, isMember := range map[*int]bool{
 				&expected.Healthy: facts.IsHealthy(), &expected.WithinGrace: facts.IsWithinGrace(),
@@ -82,8 +86,9 @@ func TestViewMatchesTheEncodedSegment(t *testing.T) {
 		if dense, sparse := view.CountSlots(facts), segment.CountSlots(table); dense != expected || sparse != expected {
 			t.Fatalf("counts are %+v and %+v, expected %+v", dense, sparse, expected)
 		}
-		if view.ReadHolders(&holders); holders != expectedHolders {
-			t.Fatalf("holders are %v, expected %v", holders, expectedHolders)
+		hasLostSlot := slices.ContainsFunc(segment.Slots[:], func(slot record.Slot) bool { return slot.Lost })
+		if view.ReadHolders(&holders); !slices.Equal(holders.GetAliases(), expectedHolders) || holders.HasLostSlot != hasLostSlot {
+			t.Fatalf("holders are %+v, expected %v and HasLostSlot %t", holders, expectedHolders, hasLostSlot)
 		}
 	}
 }

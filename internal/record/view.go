@@ -90,20 +90,6 @@ func (view View) GetSlot(number ids.PieceNumber) Slot {
 	}
 }
 
-// ReadHolders stores in holders the alias of every slot that is not lost, and 0
-// for empty and lost slots. It is several times faster than GetSlot in a loop.
-func (view View) ReadHolders(holders *[ids.TotalPieces]ids.NodeAlias) {
-	slots := view.getSlots()
-	for number := range holders {
-		word := binary.LittleEndian.Uint32(slots[number*slotSize:])
-		alias := ids.NodeAlias(word) & MaxAlias
-		if word&lostBit != 0 {
-			alias = 0
-		}
-		holders[number] = alias
-	}
-}
-
 // getSlots returns an array, so that loops over it need no bounds checks.
 func (view View) getSlots() *[slotsSize]byte { return (*[slotsSize]byte)(view.encoded[offsetSlots:]) }
 

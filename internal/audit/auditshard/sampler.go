@@ -52,12 +52,10 @@ type samplingPass struct {
 	shard   *sampler
 	samples *sample.Set
 	time    clustertime.Time
-	holders [ids.TotalPieces]ids.NodeAlias
 }
 
-func (pass *samplingPass) ObserveSegment(segment record.View) {
-	segment.ReadHolders(&pass.holders)
-	pass.samples.AddSegment(segment.GetID(), segment.GetPieceSize(), &pass.holders)
+func (pass *samplingPass) ObserveSegment(segment record.View, holders []ids.NodeAlias) {
+	pass.samples.AddSegment(segment.GetID(), segment.GetPieceSize(), holders)
 }
 
 func (pass *samplingPass) Complete() {

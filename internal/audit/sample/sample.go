@@ -88,16 +88,20 @@ func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
 	return set
 }
 
-// InheritThresholds starts the empty set one level below the final thresholds of the
-// previous scan, which avoids most insertions. A node that has shrunk gets a smaller
-// sample, still unbiased, and then starts from level 0 again.
+// InheritThresholds starts the empty set at the final thresholds of the previous scan, or
+// one level lower where that left a sample half empty, which avoids most insertions. A
+// node that has shrunk gets a smaller sample, still unbiased, and then starts from level 0.
 func (set *Set) InheritThresholds(previous *Set) {
 	for alias := range min(len(set.thresholds), len(previous.thresholds)) {
 		for weighting, threshold := range previous.thresholds[alias] {
-			isDepleted := previous.windows[alias][weighting].count < NormalCapacity/4
-			if threshold > 0 && !isDepleted && set.windows[alias][weighting].capacity == NormalCapacity {
-				set.thresholds[alias][weighting] = threshold - 1
+			count := previous.windows[alias][weighting].count
+			if threshold == 0 || count < NormalCapacity/4 || set.windows[alias][weighting].capacity != NormalCapacity {
+				continue
 			}
+			if count < NormalCapacity/2 {
+				threshold--
+			}
+			set.thresholds[alias][weighting] = threshold
 		}
 	}
 }
@@ -110,52 +114,62 @@ func drawLevel(random *rand.Rand, weight uint32) uint8 {
 	return uint8(math.Float64bits(quotient)>>exponentShift - exponentBias)
 }
 
-// AddSegment offers a segment to the samples of its holders. 0 in holders is an
-// empty or lost slot. pieceSize must be at least 1.
-func (set *Set) AddSegment(id ids.SegmentID, pieceSize uint32, holders *[ids.TotalPieces]ids.NodeAlias) {
+// AddSegment offers a segment to the samples of its holders, of which there are at most
+// ids.TotalPieces. 0 in holders is ignored. pieceSize must be at least 1.
+func (set *Set) AddSegment(id ids.SegmentID, pieceSize uint32, holders []ids.NodeAlias) {
 	drawn := levels{
 		schedule.ByCount: uint8(bits.LeadingZeros64(set.random.Uint64())),
 		schedule.ByBytes: drawLevel(set.random, pieceSize),
 	}
-	entryIndex := len(set.entries)
-	offer := func(alias ids.NodeAlias) {
-		if entryIndex == len(set.entries) {
-			set.entries = append(set.entries, entry{id: id, pieceSize: pieceSize})
-		}
-		set.insertEntry(alias, uint32(entryIndex), drawn)
+	if !set.reachesAnyThreshold(drawn, holders) {
+		return
 	}
-	thresholds := set.thresholds
-	if drawn.reaches(&thresholds[AnyNode]) {
-		offer(AnyNode)
-	}
-	for _, alias := range holders {
-		if int(alias) < len(thresholds) && drawn.reaches(&thresholds[alias]) && alias != AnyNode {
-			offer(alias)
-		}
-	}
-}
-
-// reaches reports whether either level is at least its threshold, with one branch.
-// Levels are below 128, so a byte keeps its top bit exactly if it needs no borrow.
-func (drawn *levels) reaches(threshold *levels) bool {
-	const topBits = 0x8080
-	return ((binary.LittleEndian.Uint16(drawn[:])|topBits)-binary.LittleEndian.Uint16(threshold[:]))&topBits != 0
-}
-
-func (set *Set) insertEntry(alias ids.NodeAlias, entryIndex uint32, drawn levels) {
+	entryIndex := uint32(len(set.entries))
+	set.entries = append(set.entries, entry{id: id, pieceSize: pieceSize})
 	for weighting, level := range drawn {
-		threshold, sample := &set.thresholds[alias][weighting], &set.windows[alias][weighting]
-		for level >= *threshold && sample.count == sample.capacity {
-			// The lowest level skips the thresholds that would remove nothing.
-			lowest := min(level, slices.Min(set.levels[sample.start:][:sample.count]))
-			*threshold = lowest + 1
-			set.removeMembers(sample, func(member uint32) bool { return set.levels[member] == lowest })
+		// Whether a level reaches a threshold is unpredictable here, so the samples are
+		// selected without a branch.
+		var selected [128]ids.NodeAlias
+		count := uint32(0)
+		for _, alias := range holders {
+			if alias != AnyNode && int(alias) < len(set.thresholds) {
+				selected[count%uint32(len(selected))] = alias
+				count += (uint32(set.thresholds[alias][weighting]) - uint32(level) - 1) >> 31
+			}
 		}
-		if level >= *threshold {
-			member := sample.start + uint32(sample.count)
-			set.levels[member], set.entryIndexes[member] = level, entryIndex
-			sample.count++
+		set.insertEntry(AnyNode, weighting, entryIndex, level)
+		for _, alias := range selected[:count] {
+			set.insertEntry(alias, weighting, entryIndex, level)
 		}
+	}
+}
+
+// reachesAnyThreshold is false for nearly every row. Levels are below 128, so a byte of
+// the difference keeps its top bit exactly if the level is at least the threshold.
+func (set *Set) reachesAnyThreshold(drawn levels, holders []ids.NodeAlias) bool {
+	const topBits = 0x8080
+	thresholds, minuend := set.thresholds, binary.LittleEndian.Uint16(drawn[:])|topBits
+	union := minuend - binary.LittleEndian.Uint16(thresholds[AnyNode][:])
+	for _, alias := range holders {
+		if int(alias) < len(thresholds) {
+			union |= minuend - binary.LittleEndian.Uint16(thresholds[alias][:])
+		}
+	}
+	return union&topBits != 0
+}
+
+func (set *Set) insertEntry(alias ids.NodeAlias, weighting int, entryIndex uint32, level uint8) {
+	threshold, sample := &set.thresholds[alias][weighting], &set.windows[alias][weighting]
+	for level >= *threshold && sample.count == sample.capacity {
+		// The lowest level skips the thresholds that would remove nothing.
+		lowest := min(level, slices.Min(set.levels[sample.start:][:sample.count]))
+		*threshold = lowest + 1
+		set.removeMembers(sample, func(member uint32) bool { return set.levels[member] == lowest })
+	}
+	if level >= *threshold {
+		member := sample.start + uint32(sample.count)
+		set.levels[member], set.entryIndexes[member] = level, entryIndex
+		sample.count++
 	}
 }
 

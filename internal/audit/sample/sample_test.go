@@ -48,7 +48,7 @@ func TestDrawsFollowTheWeighting(t *testing.T) {
 				set = NewSet(random, 2, nil)
 				set.InheritThresholds(previous)
 				for row := range rowCount {
-					set.AddSegment(makeSegmentID(row), getSize(row), &holders)
+					set.AddSegment(makeSegmentID(row), getSize(row), holders[:])
 				}
 				for weighting := range schedule.WeightingCount {
 					if id, found := set.DrawSegment(1, weighting); found {
@@ -78,7 +78,7 @@ func TestSamplesAreBoundedAndCompleteForSmallNodes(t *testing.T) {
 		if row%10_000 == 0 {
 			holders[3] = small
 		}
-		set.AddSegment(makeSegmentID(row), 1024, &holders)
+		set.AddSegment(makeSegmentID(row), 1024, holders[:])
 	}
 	set.RemoveSegment(small, makeSegmentID(0))
 	for alias, bounds := range map[ids.NodeAlias][2]int{large: {NormalCapacity / 4, NormalCapacity}, escalated: {LargeCapacity / 4, LargeCapacity}, small: {9, 9}} {
@@ -105,7 +105,7 @@ func BenchmarkScan(b *testing.B) {
 		set := NewSet(random, nodeCount+1, nil)
 		set.InheritThresholds(previous)
 		for row := range rowCount {
-			set.AddSegment(makeSegmentID(row), 64<<(row%16), (*[ids.TotalPieces]ids.NodeAlias)(aliases[row*83%(1<<18):]))
+			set.AddSegment(makeSegmentID(row), 64<<(row%16), aliases[row*83%(1<<18):][:ids.TotalPieces])
 		}
 		return set
 	}

@@ -192,3 +192,7 @@ type view struct {
 
 func (v view) Time() clustertime.Time { return v.now }
 func (v view) Close() error           { return nil }
+
+func (v view) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	return kv.ScanPrefix(v, prefix, visit)
+}

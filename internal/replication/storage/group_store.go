@@ -20,6 +20,7 @@ import (
 // GroupStore is the part of a State that belongs to one group.
 type GroupStore struct {
 	database *pebble.DB
+	state    *State
 	group    ids.GroupID
 
 	// mutex is held across a commit, so that a view's rows match its record.
@@ -27,6 +28,9 @@ type GroupStore struct {
 	record *pb.ReplicaRecord
 	// shared is the snapshot of all views opened since the last commit, or nil.
 	shared *sharedSnapshot
+	// lastKeys ends the list that starts at flushed.keys. View.Scan reads it.
+	lastKeys *writtenKeys
+	flushed  flushPoint
 }
 
 type sharedSnapshot struct {
@@ -59,8 +63,10 @@ func (s *GroupStore) replaceRecord(record *pb.ReplicaRecord) (previous *pb.Repli
 type View struct {
 	rowReader
 	// Record describes the last entry in the view.
-	Record *pb.ReplicaRecord
-	shared *sharedSnapshot
+	Record  *pb.ReplicaRecord
+	store   *GroupStore
+	flushed flushPoint
+	shared  *sharedSnapshot
 }
 
 // OpenView returns a view of the last commit, which the caller must close.
@@ -72,7 +78,7 @@ func (s *GroupStore) OpenView() *View {
 		s.shared.referenceCount.Store(1)
 	}
 	s.shared.referenceCount.Add(1)
-	return &View{rowReader: newRowReader(s.shared.snapshot, s.record), Record: s.record, shared: s.shared}
+	return &View{rowReader: newRowReader(s.shared.snapshot, s.record), Record: s.record, store: s, flushed: s.flushed, shared: s.shared}
 }
 
 // Time returns the replicated time of the last entry in the view.
@@ -91,6 +97,8 @@ type Transaction struct {
 	store  *GroupStore
 	record *pb.ReplicaRecord
 	batch  *pebble.Batch
+	// keys is the writtenKeys.encoded of the transaction.
+	keys []byte
 	// writeError is the first error of Set or Delete. Commit returns it.
 	writeError error
 }
@@ -118,6 +126,7 @@ func (t *Transaction) Delete(key []byte) {
 
 func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []byte) {
 	t.appendKey(operation.Key[:0], key)
+	t.keys = appendWrittenKey(t.keys, key)
 	if err := operation.Finish(); err != nil && t.writeError == nil {
 		t.writeError = err
 	}
@@ -135,6 +144,7 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 	if err := t.batch.Commit(pebble.NoSync); err != nil {
 		return fmt.Errorf("commit state of group %s: %w", store.group, err)
 	}
+	store.recordKeys(t.keys)
 	store.shared.release()
 	store.record, store.shared = record, nil
 	return nil

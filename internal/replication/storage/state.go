@@ -28,7 +28,8 @@ const (
 	stateMemTableSize = 64 << 20
 	// stateBlockSize trades the cost of a point read that misses the cache against
 	// the per-block cost of a scan; see journal/metadata-replication.md.
-	stateBlockSize = 32 << 10
+	stateBlockSize = 8 << 10
+	indexBlockSize = 32 << 10
 	tableSize      = 64 << 20
 )
 
@@ -36,6 +37,7 @@ const (
 type State struct {
 	database         *pebble.DB
 	options          *pebble.Options
+	directory        string
 	stagingDirectory string
 	lastGeneration   atomic.Uint32
 	groups           []*GroupStore
@@ -56,13 +58,14 @@ func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize in
 	options.Experimental.ReadSamplingMultiplier = -1                            // Periodic scans would trigger endless compactions.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // That path relies on the write-ahead log.
 	options.Levels[0].BlockSize = stateBlockSize
+	options.Levels[0].IndexBlockSize = indexBlockSize
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.EnsureDefaults()
 	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open state database %s: %w", directory, err)
 	}
-	state := &State{database: database, options: options, stagingDirectory: fileSystem.PathJoin(directory, "staging")}
+	state := &State{database: database, options: options, directory: directory, stagingDirectory: fileSystem.PathJoin(directory, "staging")}
 	if err := state.load(groupCount); err != nil {
 		return nil, errors.Join(fmt.Errorf("open state database %s: %w", directory, err), database.Close())
 	}
@@ -85,7 +88,9 @@ func (s *State) load(groupCount int) error {
 		if membership := record.State.GetMembership(); membership != nil && len(membership.Assignments) != groupCount {
 			return fmt.Errorf("the cluster has %d shards, but the configuration has %d", len(membership.Assignments)-1, groupCount-1)
 		}
-		s.groups = append(s.groups, &GroupStore{database: s.database, group: group, record: record})
+		store := &GroupStore{database: s.database, state: s, group: group, record: record, lastKeys: &writtenKeys{}}
+		store.flushed = store.getFlushPoint()
+		s.groups = append(s.groups, store)
 		generations = append(generations, record.Generation)
 	}
 	slices.Sort(generations)
@@ -125,11 +130,15 @@ func (s *State) GetGroup(group ids.GroupID) *GroupStore { return s.groups[group]
 // Flush makes the state durable and returns, per group, a record that is durable.
 func (s *State) Flush() ([]*pb.ReplicaRecord, error) {
 	records := make([]*pb.ReplicaRecord, len(s.groups))
+	points := make([]flushPoint, len(s.groups))
 	for group, store := range s.groups {
-		records[group] = store.GetRecord()
+		records[group], points[group] = store.GetRecord(), store.getFlushPoint()
 	}
 	if err := s.database.Flush(); err != nil {
 		return nil, fmt.Errorf("flush state: %w", err)
+	}
+	for group, store := range s.groups {
+		store.recordFlush(points[group])
 	}
 	return records, nil
 }
