@@ -154,6 +154,22 @@ func TestDisconnectedWorkerPenalizesNobody(t *testing.T) {
 	}
 }
 
+func TestFailoverDuringAMinorityOutageDoesNotEngageTheBrake(t *testing.T) {
+	h := newHarness(t, 50)
+	h.runFor(2 * time.Minute)
+	for alias := ids.NodeAlias(1); alias <= testNodeCount*4/10; alias++ {
+		h.behaviors[alias] = answerAlways(reputation.OutcomeUnanswered)
+	}
+	h.runFor(3 * time.Minute)
+	h.failOver()
+	for range 3 * time.Minute / stepDuration {
+		h.runFor(stepDuration)
+		if status := h.getStatus(); status.BrakeEngaged {
+			t.Fatalf("status is %v with 40%% of the nodes unreachable, expected no brake", status)
+		}
+	}
+}
+
 // All workers are down for longer than the deadline while a node owes a challenge.
 func TestDebtsDoNotAgeWithoutWorkers(t *testing.T) {
 	h := newHarness(t, 50)

@@ -119,6 +119,7 @@ func (service *Service) Run(ctx context.Context) error {
 			roundExpiries: map[auditstate.RoundID]clustertime.Time{}, repeatExpiries: map[ids.NodeAlias]clustertime.Time{},
 		}
 		current.usage.Store(&usageTable{})
+		service.inheritPasses(&current.brake, now)
 		service.term.Store(current)
 		defer service.term.Store(nil)
 		var loops sync.WaitGroup
@@ -127,6 +128,17 @@ func (service *Service) Run(ctx context.Context) error {
 		loops.Wait()
 	})
 	return nil
+}
+
+// inheritPasses gives brake the online nodes that the replicated state does not suspect.
+func (service *Service) inheritPasses(brake *schedule.Brake, now clustertime.Time) {
+	view, _ := service.config.Control.GetView()
+	for node := range view.Nodes.AllNodes() {
+		standing := service.config.State.GetStanding(node.Alias)
+		if node.Facts.IsHealthy() && standing.Passed > 0 && standing.Score == 0 && len(standing.Debts) == 0 {
+			brake.InheritPass(node.Alias, now)
+		}
+	}
 }
 
 func (service *Service) getTerm() (*term, error) {

@@ -43,6 +43,19 @@ type Brake struct {
 	// Suspects are challenged more often, and would dominate it.
 	recent      [recentResultCount]observation
 	recentCount int
+	// inherited has the nodes of InheritPass that have had no attempt since inheritedAt.
+	inherited   map[ids.NodeAlias]bool
+	inheritedAt clustertime.Time
+}
+
+// InheritPass tells a new leader's brake that the node passed its last challenge. Debts
+// are retried at once after a failover, while other nodes are challenged over a coverage
+// interval, so the first results alone overstate the share of failing nodes.
+func (brake *Brake) InheritPass(alias ids.NodeAlias, now clustertime.Time) {
+	if brake.inherited == nil {
+		brake.inherited = map[ids.NodeAlias]bool{}
+	}
+	brake.inherited[alias], brake.inheritedAt = true, now
 }
 
 // RecordOutcome records an attempt. wasSuspect is whether the node had a debt or a
@@ -56,6 +69,7 @@ func (brake *Brake) RecordOutcome(alias ids.NodeAlias, outcome reputation.Outcom
 	}
 	result := observation{time: now, failing: outcome != reputation.OutcomePassed}
 	brake.latest[alias] = result
+	delete(brake.inherited, alias)
 	if !wasSuspect {
 		brake.recent[brake.recentCount%recentResultCount] = result
 		brake.recentCount++
@@ -76,7 +90,10 @@ func (brake *Brake) GetState(policy *reputation.Policy, now clustertime.Time) (s
 			state.FailingCount++
 		}
 	}
-	state.Engaged = isMajority(state.FailingCount, state.ChallengedCount) || brake.isRecentMajorityFailing(policy.CoverageInterval, now)
+	if now.Sub(brake.inheritedAt) > 2*(policy.CoverageInterval+policy.Timeout) {
+		brake.inherited = nil
+	}
+	state.Engaged = isMajority(state.FailingCount, state.ChallengedCount+len(brake.inherited)) || brake.isRecentMajorityFailing(policy.CoverageInterval, now)
 	return state
 }
 
