@@ -113,8 +113,8 @@ func TestCancelStopsHandlerAndKeepsConnection(t *testing.T) {
 				testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 			}
 			waitUntil(t, "the handler returns", func() bool { return node.blockedCount.Load() == 0 })
-			if len(done) != 0 || !pool.IsConnected(node.ID) {
-				t.Errorf("%d further completions and IsConnected %t, expected 0 and true", len(done), pool.IsConnected(node.ID))
+			if len(done) != 0 || pool.GetConnectionState(node.ID) != Connected {
+				t.Errorf("%d further completions and connection state %d, expected 0 and %d", len(done), pool.GetConnectionState(node.ID), Connected)
 			}
 		})
 	}

@@ -17,9 +17,12 @@ import (
 type clientConnection struct {
 	pool *Pool
 	node Node
-	// element is the position in Pool.recency, guarded by Pool.mutex.
-	element    *list.Element
-	cancelDial context.CancelFunc
+	// element is the position in Pool.connections. Pool.mutex guards it and *peer.
+	element *list.Element
+	peer    *peer
+	// isRecentlyUsed is set by each call after the first, and cleared by eviction.
+	isRecentlyUsed atomic.Bool
+	cancelDial     context.CancelFunc
 	// dialed is closed once isEstablished or closeError is set.
 	dialed        chan struct{}
 	isEstablished atomic.Bool
@@ -91,6 +94,18 @@ func (connection *clientConnection) abandon(call *Call) {
 	}
 }
 
+// sendKeepAlive restarts both idle timeouts. The node ignores a cancel frame for a call
+// that it has answered.
+func (connection *clientConnection) sendKeepAlive() {
+	connection.mutex.Lock()
+	if len(connection.calls) == 0 {
+		connection.sender.enqueueCancel(connection.lastCallID)
+		connection.recordProgress(getMonotonicTime())
+	}
+	connection.mutex.Unlock()
+	connection.sender.flush()
+}
+
 func (connection *clientConnection) recordProgress(now time.Duration) {
 	connection.lastProgress.Store(int64(now))
 }
@@ -132,7 +147,7 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 func (connection *clientConnection) readResponses(socket *socket, stream *tls.Conn) error {
 	receiver := receiver{
 		stream: stream, admit: connection.admitResponse, onFrame: connection.recordProgress,
-		deadline: &socket.readDeadline, idleTimeout: serverIdleTimeout,
+		deadline: &socket.readDeadline,
 	}
 	defer receiver.close()
 	for {

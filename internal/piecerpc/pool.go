@@ -33,8 +33,8 @@ var (
 // PoolConfig configures a Pool. A zero field selects its default.
 type PoolConfig struct {
 	// MaxConnections includes dials. The default is three quarters of the
-	// process's descriptor limit. At the limit, the least recently used idle
-	// connection is closed.
+	// process's descriptor limit. At the limit, an idle connection that has not
+	// been used recently is closed.
 	MaxConnections int
 	// MaxConcurrentDials defaults to 256. See dialSlotLease.
 	MaxConcurrentDials int
@@ -62,8 +62,10 @@ type Pool struct {
 	mutex    sync.RWMutex
 	isClosed bool
 	peers    map[ids.NodeID]*peer
-	// recency lists each *clientConnection, most recently used first.
-	recency list.List
+	// connections lists each *clientConnection. Eviction examines the back.
+	connections list.List
+	// retention numbers the current list of WarmConnections.
+	retention uint64
 }
 
 // peer is the state of a node that outlives its connections.
@@ -71,6 +73,8 @@ type peer struct {
 	connection *clientConnection
 	sessions   sessionCache
 	lastDial   time.Duration
+	// retention is the last value of Pool.retention at which the node was retained.
+	retention uint64
 
 	dialError       error
 	dialErrorExpiry time.Duration
@@ -89,10 +93,11 @@ func NewPool(config PoolConfig) *Pool {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	pool := &Pool{
-		config:  config,
-		dialer:  dialer{dialTCP: config.Dial, timeout: config.DialTimeout, slots: make(chan struct{}, config.MaxConcurrentDials)},
-		stopped: make(chan struct{}),
-		peers:   make(map[ids.NodeID]*peer),
+		config:    config,
+		dialer:    dialer{dialTCP: config.Dial, timeout: config.DialTimeout, slots: make(chan struct{}, config.MaxConcurrentDials)},
+		stopped:   make(chan struct{}),
+		peers:     make(map[ids.NodeID]*peer),
+		retention: 1,
 	}
 	pool.flushes.goroutines = &pool.goroutines
 	pool.goroutines.Go(pool.runMaintenance)
@@ -150,19 +155,38 @@ func (pool *Pool) Do(ctx context.Context, call *Call) error {
 	return (<-done).Err
 }
 
-// IsConnected reports whether a call to node needs no handshake.
-func (pool *Pool) IsConnected(node ids.NodeID) bool {
+// ConnectionState says what a call to a node costs.
+type ConnectionState uint8
+
+const (
+	// Connected means that the call needs no handshake.
+	Connected ConnectionState = iota
+	// Expected means that it waits for a handshake that is in progress, or that
+	// WarmConnections would start anyway.
+	Expected
+	// Disconnected means that it causes an additional handshake.
+	Disconnected
+)
+
+// GetConnectionState returns the state of the connection to node.
+func (pool *Pool) GetConnectionState(node ids.NodeID) ConnectionState {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
-	known := pool.peers[node]
-	return known != nil && known.connection != nil && known.connection.isEstablished.Load()
+	switch known := pool.peers[node]; {
+	case known == nil || known.connection == nil && !pool.isRetained(known):
+		return Disconnected
+	case known.connection != nil && known.connection.isEstablished.Load():
+		return Connected
+	default:
+		return Expected
+	}
 }
 
 // GetConnectionCount returns the number of connections, including dials.
 func (pool *Pool) GetConnectionCount() int {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
-	return pool.recency.Len()
+	return pool.connections.Len()
 }
 
 // GetMaxConnections returns the effective PoolConfig.MaxConnections.
@@ -242,19 +266,18 @@ func (pool *Pool) ExpireDialFailure(id ids.NodeID) {
 
 // acquire returns the connection to node, which may still be dialing.
 func (pool *Pool) acquire(node Node) (*clientConnection, error) {
+	if connection := pool.findConnection(node); connection != nil {
+		return connection, nil
+	}
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	if pool.isClosed {
 		return nil, errPoolClosed
 	}
-	known := pool.peers[node.ID]
-	if known == nil {
-		known = &peer{}
-		pool.peers[node.ID] = known
-	}
+	known := pool.ensurePeer(node.ID)
 	if connection := known.connection; connection != nil {
 		if connection.node.Address == node.Address || !connection.isStalledFor(addressChangeDelay) {
-			pool.recency.MoveToFront(connection.element)
+			connection.isRecentlyUsed.Store(true)
 			return connection, nil
 		}
 		pool.evict(connection)
@@ -263,62 +286,49 @@ func (pool *Pool) acquire(node Node) (*clientConnection, error) {
 	if known.failedAddress == node.Address && now < known.dialErrorExpiry {
 		return nil, known.dialError
 	}
-	if pool.recency.Len() >= pool.config.MaxConnections && !pool.evictIdleConnection() {
+	if pool.connections.Len() >= pool.config.MaxConnections && !pool.evictIdleConnection() {
 		return nil, fmt.Errorf("all %d connections have active calls: %w", pool.config.MaxConnections, ErrLocal)
 	}
-	known.lastDial, known.connection = now, pool.startConnection(node, &known.sessions)
+	known.lastDial, known.connection = now, pool.startConnection(node, known)
 	return known.connection, nil
 }
 
-func (pool *Pool) startConnection(node Node, sessions *sessionCache) *clientConnection {
+// findConnection is the part of acquire that needs no exclusive lock.
+func (pool *Pool) findConnection(node Node) *clientConnection {
+	pool.mutex.RLock()
+	defer pool.mutex.RUnlock()
+	known := pool.peers[node.ID]
+	if pool.isClosed || known == nil || known.connection == nil || known.connection.node.Address != node.Address {
+		return nil
+	}
+	if !known.connection.isRecentlyUsed.Load() {
+		known.connection.isRecentlyUsed.Store(true)
+	}
+	return known.connection
+}
+
+// ensurePeer is called with mutex held.
+func (pool *Pool) ensurePeer(id ids.NodeID) *peer {
+	known := pool.peers[id]
+	if known == nil {
+		known = &peer{}
+		pool.peers[id] = known
+	}
+	return known
+}
+
+func (pool *Pool) startConnection(node Node, known *peer) *clientConnection {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &clientConnection{
-		pool: pool, node: node, cancelDial: cancel, dialed: make(chan struct{}), calls: make(map[uint32]*Call),
+		pool: pool, node: node, peer: known, cancelDial: cancel, dialed: make(chan struct{}), calls: make(map[uint32]*Call),
 	}
 	connection.recordProgress(getMonotonicTime())
 	connection.sender.goroutines = &pool.goroutines
 	connection.sender.onError = connection.closeAfterIOError
 	connection.sender.onProgress = func() { connection.recordProgress(getMonotonicTime()) }
-	connection.element = pool.recency.PushFront(connection)
-	pool.goroutines.Go(func() { connection.dial(ctx, sessions) })
+	connection.element = pool.connections.PushFront(connection)
+	pool.goroutines.Go(func() { connection.dial(ctx, &known.sessions) })
 	return connection
-}
-
-func (connection *clientConnection) isStalledFor(duration time.Duration) bool {
-	_, isWaiting, silence := connection.getActivity()
-	return isWaiting && silence >= duration
-}
-
-// evictIdleConnection is called with mutex held.
-func (pool *Pool) evictIdleConnection() bool {
-	for element := pool.recency.Back(); element != nil; element = element.Prev() {
-		connection := element.Value.(*clientConnection)
-		if activeCount, _, _ := connection.getActivity(); activeCount == 0 {
-			pool.evict(connection)
-			return true
-		}
-	}
-	return false
-}
-
-// evict is called with mutex held. The close needs another goroutine, because it
-// resubmits the calls that arrived meanwhile.
-func (pool *Pool) evict(connection *clientConnection) {
-	pool.unlink(connection)
-	pool.goroutines.Go(func() { connection.close(errReplaced) })
-}
-
-func (pool *Pool) remove(connection *clientConnection) {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	pool.unlink(connection)
-}
-
-func (pool *Pool) unlink(connection *clientConnection) {
-	if known := pool.peers[connection.node.ID]; known != nil && known.connection == connection {
-		known.connection = nil
-		pool.recency.Remove(connection.element)
-	}
 }
 
 func (pool *Pool) recordDialFailure(node Node, err error) {
@@ -327,49 +337,5 @@ func (pool *Pool) recordDialFailure(node Node, err error) {
 	if known := pool.peers[node.ID]; known != nil {
 		known.dialError, known.failedAddress = err, node.Address
 		known.dialErrorExpiry = getMonotonicTime() + pool.config.DialFailureTTL
-	}
-}
-
-func (pool *Pool) listConnections() []*clientConnection {
-	pool.mutex.RLock()
-	defer pool.mutex.RUnlock()
-	connections := make([]*clientConnection, 0, pool.recency.Len())
-	for element := pool.recency.Front(); element != nil; element = element.Next() {
-		connections = append(connections, element.Value.(*clientConnection))
-	}
-	return connections
-}
-
-// runMaintenance enforces the stall and idle timeouts with one timer for the pool
-// instead of one per call.
-func (pool *Pool) runMaintenance() {
-	ticker := time.NewTicker(pool.config.StallTimeout / 8)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-pool.stopped:
-			return
-		case <-ticker.C:
-		}
-		for _, connection := range pool.listConnections() {
-			switch _, isWaiting, silence := connection.getActivity(); {
-			case isWaiting && silence >= pool.config.StallTimeout && connection.isEstablished.Load():
-				connection.close(fmt.Errorf("no progress for %s: %w", silence.Round(time.Millisecond), ErrTimeout))
-			case !isWaiting && silence >= clientIdleTimeout:
-				connection.close(errReplaced)
-			}
-		}
-		pool.deleteUnusedPeers()
-	}
-}
-
-func (pool *Pool) deleteUnusedPeers() {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	now := getMonotonicTime()
-	for id, known := range pool.peers {
-		if known.connection == nil && now-known.lastDial > peerRetention {
-			delete(pool.peers, id)
-		}
 	}
 }

@@ -43,8 +43,9 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	for _, node := range []*testNode{first, second, first, third} {
 		testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 	}
-	if actual := [...]bool{pool.IsConnected(first.ID), pool.IsConnected(second.ID), pool.IsConnected(third.ID)}; actual != [...]bool{true, false, true} {
-		t.Fatalf("IsConnected returned %v, expected only the second node to be disconnected", actual)
+	actual := [...]ConnectionState{pool.GetConnectionState(first.ID), pool.GetConnectionState(second.ID), pool.GetConnectionState(third.ID)}
+	if actual != [...]ConnectionState{Connected, Disconnected, Connected} {
+		t.Fatalf("the connection states are %v, expected only the second node to be disconnected", actual)
 	}
 	waitUntil(t, "the evicted connection closes", func() bool { return second.server.GetConnectionCount() == 0 })
 
@@ -122,7 +123,7 @@ func TestSilentNodeTimesOut(t *testing.T) {
 	t.Run("stall", func(t *testing.T) {
 		node, pool := startScriptedNode(t, func(*tls.Conn) {}), newTestPool(t, PoolConfig{StallTimeout: timeout})
 		requireError(t, pool.Do(t.Context(), newMissingGet(node)), ErrTimeout)
-		if pool.IsConnected(node.ID) {
+		if pool.GetConnectionState(node.ID) != Disconnected {
 			t.Error("the stalled connection remains in the pool")
 		}
 	})

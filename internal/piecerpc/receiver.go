@@ -30,7 +30,8 @@ type receiver struct {
 	// onFrame is called after each frame with the monotonic time.
 	onFrame func(now time.Duration)
 	// deadline receives the monotonic time by which the next read must end.
-	deadline    *time.Duration
+	deadline *time.Duration
+	// idleTimeout is 0 for none, which saves a runtime timer per connection.
 	idleTimeout time.Duration
 
 	encodedHeader [frameHeaderSize]byte
@@ -59,9 +60,13 @@ func (receiver *receiver) close() { receiver.incomplete.payload.release() }
 
 func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool, err error) {
 	isInProgress := receiver.incomplete.header.size > 0
-	*receiver.deadline = getMonotonicTime() + receiver.idleTimeout
-	if isInProgress {
+	switch {
+	case isInProgress:
 		*receiver.deadline = min(getMonotonicTime()+frameTimeout, receiver.messageDeadline)
+	case receiver.idleTimeout > 0:
+		*receiver.deadline = getMonotonicTime() + receiver.idleTimeout
+	default:
+		*receiver.deadline = 0
 	}
 	if _, err := io.ReadFull(receiver.stream, receiver.encodedHeader[:]); err != nil {
 		return message, false, err

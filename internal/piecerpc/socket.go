@@ -30,7 +30,7 @@ type socket struct {
 	direct directIO
 
 	// These fields belong to the reading goroutine.
-	readDeadline    time.Duration // in monotonic time; 0 leaves the deadline unchanged
+	readDeadline    time.Duration // in monotonic time; 0 is none
 	appliedDeadline time.Duration
 	beforeRead      func()
 
@@ -63,8 +63,12 @@ func (socket *socket) Read(destination []byte) (int, error) {
 		socket.beforeRead()
 	}
 	if deadline := socket.readDeadline; deadline != socket.appliedDeadline &&
-		(deadline-socket.appliedDeadline).Abs() > (deadline-getMonotonicTime())/8 {
-		if err := socket.SetReadDeadline(processStart.Add(deadline)); err != nil {
+		(deadline == 0 || (deadline-socket.appliedDeadline).Abs() > (deadline-getMonotonicTime())/8) {
+		var expiry time.Time
+		if deadline != 0 {
+			expiry = processStart.Add(deadline)
+		}
+		if err := socket.SetReadDeadline(expiry); err != nil {
 			return 0, err
 		}
 		socket.appliedDeadline = deadline

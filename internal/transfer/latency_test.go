@@ -3,6 +3,8 @@ package transfer
 import (
 	"testing"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/piecerpc"
 )
 
 func requireClass(t *testing.T, estimate *latencyEstimate, now time.Duration, expected int) {
@@ -74,5 +76,18 @@ func TestGraceExcludesANodeOnlyAfterItsSlowPut(t *testing.T) {
 			t.Errorf("isExpectedInGrace after %+v returned %t", step, actual)
 		}
 		requireClass(t, &estimate, 0, 0)
+	}
+}
+
+func TestHandshakeRanksBetweenSlowAndStalledNodes(t *testing.T) {
+	costs := []uint32{
+		computeReadCost(0, piecerpc.Connected), computeReadCost(stalledClass-1, piecerpc.Connected),
+		computeReadCost(0, piecerpc.Expected), computeReadCost(0, piecerpc.Disconnected),
+		computeReadCost(stalledClass, piecerpc.Connected), computeReadCost(maxClass, piecerpc.Disconnected), rankOffline >> rankCostShift,
+	}
+	for index := range costs[1:] {
+		if costs[index] >= costs[index+1] {
+			t.Errorf("costs are %v, expected them to increase", costs)
+		}
 	}
 }

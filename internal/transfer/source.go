@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/order"
+	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/segment"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -72,14 +73,24 @@ func parseKey(field []byte) (segment.Key, error) {
 
 // The fields of a rank, from least to most significant. The lowest rank is read first.
 const (
-	rankIndexMask    = 1<<rankRandomShift - 1
-	rankRandomShift  = 8
-	rankRandomLimit  = 1 << 8
-	rankDisconnected = 1 << 16
-	rankClassShift   = 17
-	rankOffline      = 1 << 24
-	rankBad          = 1 << 25
+	rankIndexMask   = 1<<rankRandomShift - 1
+	rankRandomShift = 8
+	rankRandomLimit = 1 << 8
+	rankCostShift   = 16
+	rankOffline     = 1 << 24
+	rankBad         = 1 << 25
 )
+
+// computeReadCost orders holders by latency class and connection state. A handshake
+// triples the latency of a read and costs both sides far more CPU, so it ranks just before
+// stalledClass. Otherwise the noisy latencies of a busy process would cause dials, which
+// make it busier (journal/fleet-scale.md).
+func computeReadCost(class int, state piecerpc.ConnectionState) uint32 {
+	if state != piecerpc.Connected {
+		class += stalledClass - 1
+	}
+	return uint32(class*int(piecerpc.Disconnected+1) + int(state))
+}
 
 // rankHolders returns the index of every holder, in order of preference.
 func (source *Source) rankHolders() []uint32 {
@@ -87,10 +98,8 @@ func (source *Source) rankHolders() []uint32 {
 	ranks := make([]uint32, len(source.holders))
 	for index := range source.holders {
 		holder, status := &source.holders[index], metadatapb.HolderStatus(source.statuses[index])
-		rank := uint32(holder.latency.getClass(now))<<rankClassShift | rand.Uint32N(rankRandomLimit)<<rankRandomShift | uint32(index)
-		if !source.engine.pool.IsConnected(holder.endpoint.ID) {
-			rank |= rankDisconnected
-		}
+		cost := computeReadCost(holder.latency.getClass(now), source.engine.pool.GetConnectionState(holder.endpoint.ID))
+		rank := cost<<rankCostShift | rand.Uint32N(rankRandomLimit)<<rankRandomShift | uint32(index)
 		if status == metadatapb.HolderStatus_HOLDER_STATUS_OFFLINE {
 			rank |= rankOffline
 		}
