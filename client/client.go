@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -117,6 +118,8 @@ type sharedState struct {
 	engine     *transfer.Engine
 	buckets    bucketCache
 	subsetSeed uint32
+	// warmCount is positive during the first pass of KeepConnectionsWarm.
+	warmCount atomic.Uint32
 
 	// An upload acquires plaintextMemory before pieceMemory and never the reverse.
 	plaintextMemory *membudget.Budget

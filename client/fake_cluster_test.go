@@ -37,6 +37,7 @@ type fakeObject struct {
 // nodes[i] is i+1. Piece i is first assigned to nodes[i].
 type fakeCluster struct {
 	pb.UnimplementedMetadataServer
+	pb.UnimplementedUploadRingServer
 	controlpb.UnimplementedBucketsServer
 	clusterpb.UnimplementedTopologyServer
 	options Options
@@ -53,6 +54,8 @@ type fakeCluster struct {
 	outdatedIDError error
 	// afterDelete, if set, runs after the next deletion and replaces its reply.
 	afterDelete func() error
+	// onListRing runs at the start of ListRingNodes.
+	onListRing func()
 }
 
 func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
@@ -69,6 +72,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 	}
 	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))), grpc.UnaryInterceptor(cluster.interceptCall))
 	pb.RegisterMetadataServer(server, cluster)
+	pb.RegisterUploadRingServer(server, cluster)
 	controlpb.RegisterBucketsServer(server, cluster)
 	clusterpb.RegisterTopologyServer(server, cluster)
 	go func() { _ = server.Serve(listener) }()

@@ -55,7 +55,7 @@ func (upload *upload) beginSegment(plaintext []byte) (target location, store *tr
 		target = resolved
 		return callShard(upload.ctx, client, target.shard, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{
 			BucketId: target.bucketID, Key: key, MaxSize: uint32(len(plaintext)),
-			ConnectionLimit: uint32(client.shared.pool.GetMaxConnections()), SubsetSeed: client.shared.subsetSeed,
+			ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
 		})
 	})
 	if err == nil {

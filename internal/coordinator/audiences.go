@@ -19,6 +19,7 @@ var audiences = map[string]audience{
 	"nimbara.node.v1.FilterService": forNodes,
 
 	"nimbara.control.v1.Credentials": forRoles(pki.RoleGateway),
+	"nimbara.metadata.v1.UploadRing": forRoles(pki.RoleGateway),
 
 	"nimbara.audit.v1.AuditWork":        forRoles(pki.RoleWorker),
 	"nimbara.control.v1.Probes":         forRoles(pki.RoleWorker),

@@ -65,6 +65,7 @@ func TestGateway(t *testing.T) {
 		})
 	}
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
+	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
 	t.Run("UnreachableDataIsUnavailable", func(t *testing.T) {
 		testUnreachableDataIsUnavailable(t, newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", useSmallSegments)))
 	})

@@ -97,20 +97,21 @@ func findS3Error(err error) s3err.S3Error {
 	return s3err.GetAPIError(s3err.ErrInternalError)
 }
 
-// newReadErrorHandler answers a request that ended or stalled before its handler
+// newReadErrorHandler handles a request that ended or stalled before its handler
 // started. versitygw, the fallback, would log it and report an internal error.
 func newReadErrorHandler(fallback func(*fasthttp.RequestCtx, error)) func(*fasthttp.RequestCtx, error) {
 	return func(exchange *fasthttp.RequestCtx, err error) {
-		response := errIncompleteBody
-		if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.ErrUnexpectedEOF) {
+		switch _, isNetworkError := errors.AsType[net.Error](err); {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			// fasthttp also reports a connection that never sent a request. Its client
+			// would take a response for that of its next request.
+			_ = exchange.Conn().Close()
+		case isNetworkError || errors.Is(err, io.ErrUnexpectedEOF):
+			exchange.SetStatusCode(errIncompleteBody.StatusCode())
+			exchange.SetContentType(fiber.MIMEApplicationXML)
+			exchange.SetBody(errIncompleteBody.XMLBody("", ""))
+		default:
 			fallback(exchange, err)
-			return
 		}
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			response = errRequestTimeout
-		}
-		exchange.SetStatusCode(response.StatusCode())
-		exchange.SetContentType(fiber.MIMEApplicationXML)
-		exchange.SetBody(response.XMLBody("", ""))
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"log/slog"
 	"net"
 	"reflect"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -23,6 +25,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/membudget"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/router"
 )
@@ -53,12 +56,20 @@ type Config struct {
 	Client client.Options
 	// MaxConnections limits S3 connections, and defaults to 4,096.
 	MaxConnections int
+	// MaxActiveRequests limits the requests that are in their first second. Others wait,
+	// or receive SlowDown. It defaults to 64 per core, and at least 256.
+	MaxActiveRequests int
 	// StallTimeout closes a connection whose request or response makes no
 	// progress. It defaults to 30 s.
 	StallTimeout time.Duration
 	Logger       *slog.Logger
 	// OnListen, if set, receives the bound address before requests are served.
 	OnListen func(address net.Addr)
+	// OnWarm, if set, is called once the gateway has dialed its nodes. It serves
+	// requests before that, more slowly.
+	OnWarm func()
+	// LimitsRuntimeMemory makes the gateway set the memory limit of its process.
+	LimitsRuntimeMemory bool
 }
 
 // NewConfig converts a gateway's configuration file.
@@ -81,6 +92,7 @@ func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 func Run(ctx context.Context, settings Config) error {
 	settings.Region = cmp.Or(settings.Region, config.DefaultRegion)
 	settings.MaxConnections = cmp.Or(settings.MaxConnections, defaultMaxConnections)
+	settings.MaxActiveRequests = cmp.Or(settings.MaxActiveRequests, max(minSlotCount, slotsPerCore*runtime.GOMAXPROCS(0)))
 	settings.StallTimeout = cmp.Or(settings.StallTimeout, defaultStallTimeout)
 	settings.Logger = cmp.Or(settings.Logger, slog.New(slog.DiscardHandler))
 
@@ -101,7 +113,21 @@ func Run(ctx context.Context, settings Config) error {
 
 	// Requests outlive ctx during the graceful shutdown.
 	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer cancelRequests()
+	tasks.Go(func() {
+		cluster.KeepConnectionsWarm(requestContext, func() {
+			if settings.OnWarm != nil {
+				settings.OnWarm()
+			}
+		})
+	})
+	if settings.LimitsRuntimeMemory {
+		tasks.Go(func() {
+			membudget.RunRuntimeLimit(requestContext, settings.Client.GetRuntimeMemoryLimit(), cluster.GetConnectionCount)
+		})
+	}
 	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
 	app, err := newApp(settings, newRequestFilter(requestContext, cluster, credentials, settings))
 	if err != nil {

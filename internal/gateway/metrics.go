@@ -27,6 +27,10 @@ var (
 		Name: "nimbara_gateway_rate_limited_total",
 		Help: "S3 requests that received status 503 because their account exceeded its rate limit.",
 	})
+	overloadCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "nimbara_gateway_overload_refusals_total",
+		Help: "S3 requests that received status 503 because they waited too long in a saturated gateway.",
+	})
 	abortedResponseCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "nimbara_gateway_aborted_responses_total",
 		Help: "GET responses that were aborted because the object became unreadable after the headers.",

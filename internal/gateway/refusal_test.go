@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/testcheck"
 )
 
@@ -125,8 +126,31 @@ func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
 	testcheck.RequireNoError(t, silent.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
 	connection := stalled.sendPrefix(t, stalled.newRequest(t, http.MethodPut, "/object", nil), newContent(1<<20), 100<<10)
 	f.checkRejected(t, "stalled body", "object", readStatus(t, connection))
-	_, err = io.Copy(io.Discard, silent)
-	testcheck.RequireNoError(t, err)
+	if response, err := io.ReadAll(silent); err != nil || len(response) > 0 {
+		t.Errorf("the connection without a request received %q with error %v, expected it to be closed silently", response, err)
+	}
+}
+
+// Each stalled upload occupies the only slot for its lease, so the queue stands.
+func testSaturatedGatewayAnswersSlowDown(t *testing.T, cluster *devtest.Cluster) {
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) { settings.MaxActiveRequests = 1 }))
+	var connections []net.Conn
+	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), time.Millisecond, func() error {
+		for range 8 {
+			connections = append(connections, f.sendPrefix(t, f.newRequest(t, http.MethodPut, "/stalled", nil), newContent(1<<20), 16<<10))
+		}
+		if err := f.tryPut(t, "object", newContent(1<<10)); getErrorCode(err) != "SlowDown" {
+			if err = fmt.Errorf("PUT returned error code %q, expected SlowDown", getErrorCode(err)); len(connections) > 64 {
+				return poll.NewPermanentError(err)
+			}
+			return err
+		}
+		return nil
+	}))
+	for _, connection := range connections {
+		_ = connection.Close()
+	}
+	f.put(t, "object", newContent(1<<10))
 }
 
 func testUnreachableDataIsUnavailable(t *testing.T, f *fixture) {

@@ -71,8 +71,8 @@ func (request *request) getHeader(name string) string {
 	return string(request.http.Request.Header.Peek(name))
 }
 
-// requestFilter runs before versitygw's routes. It refuses unsupported features,
-// bounds request bodies and records metrics.
+// requestFilter runs before versitygw's routes. It refuses excess load and unsupported
+// features, bounds request bodies and records metrics.
 type requestFilter struct {
 	ctx            context.Context
 	cluster        *client.Client
@@ -80,6 +80,7 @@ type requestFilter struct {
 	domain         string
 	stallTimeout   time.Duration
 	documentMemory *semaphore.Weighted
+	admission      *admissionQueue
 	logger         *slog.Logger
 	// logLimit keeps an outage from logging every request.
 	logLimit *rate.Limiter
@@ -89,6 +90,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 	return &requestFilter{
 		ctx: ctx, cluster: cluster, credentials: credentials, domain: settings.Domain, stallTimeout: settings.StallTimeout, logger: settings.Logger,
 		documentMemory: semaphore.NewWeighted(documentMemoryLimit), logLimit: rate.NewLimiter(5, 50),
+		admission: newAdmissionQueue(settings.MaxActiveRequests),
 	}
 }
 
@@ -151,6 +153,12 @@ func (filter *requestFilter) authenticatePresignedV2(ctx fiber.Ctx, current *req
 }
 
 func (filter *requestFilter) serve(ctx fiber.Ctx, current *request, body *wireBody) (err error) {
+	release := filter.admission.admitRequest(filter.ctx)
+	if release == nil {
+		overloadCounter.Inc()
+		return errSlowDown
+	}
+	defer release()
 	if isPresignedV2(&current.http.Request, filter.domain) {
 		if err := filter.authenticatePresignedV2(ctx, current, body); err != nil {
 			return err

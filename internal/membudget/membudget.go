@@ -1,4 +1,5 @@
-// Package membudget makes goroutines wait for their share of a memory limit.
+// Package membudget makes goroutines wait for their share of a memory limit, and
+// sets the limit of the runtime.
 package membudget
 
 import (

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpcerror"
@@ -28,9 +29,13 @@ func (server *Server) ResolveNodes(ctx context.Context, request *metadatapb.Reso
 		if node == nil {
 			return nil, fmt.Errorf("node alias %d is unknown at fleet epoch %d: %w", alias, nodes.GetEpoch(), rpcerror.ErrUnavailable)
 		}
-		response.Nodes = append(response.Nodes, &metadatapb.NodeAddress{Alias: alias, NodeId: node.ID[:], Address: node.Address, AddressVersion: node.AddressVersion})
+		response.Nodes = append(response.Nodes, newNodeAddress(node))
 	}
 	return response, nil
+}
+
+func newNodeAddress(node *fleet.Node) *metadatapb.NodeAddress {
+	return &metadatapb.NodeAddress{Alias: uint32(node.Alias), NodeId: node.ID[:], Address: node.Address, AddressVersion: node.AddressVersion}
 }
 
 const (

@@ -47,7 +47,7 @@ func (cache *selectorCache) getSelector(connectionLimit, seed uint32, now cluste
 		return base
 	}
 	key := subsetKey{size: 1 << (bits.Len32(limit) - 1), seed: seed % subsetSeedCount}
-	step := int64(now) / int64(subsetStepDuration) % subsetStepCount
+	step := getSubsetStep(now)
 
 	cache.mutex.Lock()
 	if cache.base != base || cache.step != step {
@@ -62,4 +62,13 @@ func (cache *selectorCache) getSelector(connectionLimit, seed uint32, now cluste
 	}
 	cache.mutex.Unlock()
 	return getSubset()
+}
+
+// listRing returns the selectable nodes. Every subset with seed is a prefix of them.
+func (cache *selectorCache) listRing(seed uint32, now clustertime.Time) []*fleet.Node {
+	return cache.wholeFleet.GetSelector().ListRing(uint64(seed%subsetSeedCount), float64(getSubsetStep(now))/subsetStepCount)
+}
+
+func getSubsetStep(now clustertime.Time) int64 {
+	return int64(now) / int64(subsetStepDuration) % subsetStepCount
 }

@@ -1,6 +1,6 @@
 // Package objectapi serves the gRPC services of the shards: Metadata for customers,
-// Shards for other coordinators and Inspection for administrators. It authorizes
-// and validates requests, issues tickets and orders, and verifies receipts; package
+// UploadRing for gateways, Shards for other coordinators and Inspection for administrators.
+// It authorizes and validates requests, issues tickets and orders, and verifies receipts; package
 // metadata judges everything that depends on a shard's state.
 package objectapi
 
@@ -80,9 +80,10 @@ func NewServer(config Config) *Server {
 	}
 }
 
-// Register adds the three services to registrar.
+// Register adds the services to registrar.
 func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	metadatapb.RegisterMetadataServer(registrar, server)
+	metadatapb.RegisterUploadRingServer(registrar, &ringService{server: server})
 	shardpb.RegisterShardsServer(registrar, &shardService{server: server})
 	shardpb.RegisterInspectionServer(registrar, &inspectionService{server: server})
 }

@@ -119,6 +119,11 @@ func (selector *Selector) NewRotatingSubset(size int, seed uint64, phase float64
 	if size >= len(selector.nodes) {
 		return selector
 	}
+	return selector.restrictTo(slices.Clone(selector.ListRing(seed, phase)[:max(size, 0)]))
+}
+
+// ListRing returns all nodes in the order in which NewRotatingSubset takes them.
+func (selector *Selector) ListRing(seed uint64, phase float64) []*fleet.Node {
 	origin := uint64(int64((phase-float64(int64(phase)))*(1<<32))) << 32
 	type ringEntry struct {
 		distance uint64
@@ -129,11 +134,11 @@ func (selector *Selector) NewRotatingSubset(size int, seed uint64, phase float64
 		ring[index] = ringEntry{mixBits(seed+uint64(node.Alias)*fibonacciMultiplier) - origin, node}
 	}
 	slices.SortFunc(ring, func(left, right ringEntry) int { return cmp.Compare(left.distance, right.distance) })
-	nodes := make([]*fleet.Node, max(size, 0))
+	nodes := make([]*fleet.Node, len(ring))
 	for index := range nodes {
 		nodes[index] = ring[index].node
 	}
-	return selector.restrictTo(nodes)
+	return nodes
 }
 
 func (selector *Selector) restrictTo(nodes []*fleet.Node) *Selector {

@@ -124,6 +124,23 @@ func (engine *Engine) attachNodes(assignments []assignment, addressVersions []ui
 	return outdatedAliases
 }
 
+// AddNodes stores addresses in advance of their transfers, and returns their endpoints.
+func (engine *Engine) AddNodes(addresses []*metadatapb.NodeAddress) ([]piecerpc.Node, error) {
+	aliases, endpoints := make([]uint32, len(addresses)), make([]piecerpc.Node, len(addresses))
+	for index, address := range addresses {
+		aliases[index] = address.GetAlias()
+	}
+	if err := engine.storeAddresses(aliases, addresses); err != nil {
+		return nil, err
+	}
+	engine.mutex.RLock()
+	defer engine.mutex.RUnlock()
+	for index, alias := range aliases {
+		endpoints[index] = engine.nodes[alias].endpoint
+	}
+	return endpoints, nil
+}
+
 func (engine *Engine) storeAddresses(aliases []uint32, addresses []*metadatapb.NodeAddress) error {
 	if len(addresses) != len(aliases) {
 		return fmt.Errorf("coordinator returned %d addresses for %d aliases", len(addresses), len(aliases))

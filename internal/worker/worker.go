@@ -4,8 +4,6 @@ package worker
 import (
 	"context"
 	"log/slog"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/audit/suspect"
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/fleetwatch"
+	"github.com/nimbara/nimbara/internal/membudget"
 	"github.com/nimbara/nimbara/internal/monitoring"
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/poll"
@@ -24,10 +23,11 @@ const (
 	// runtimeMemoryLimit makes the garbage collector keep the process below 1 GiB,
 	// apart from its node connections.
 	runtimeMemoryLimit = 2 * rebuild.DefaultMemoryLimit
-	// connectionMemory covers the TLS buffers and the goroutine of one node connection,
-	// and the garbage collector's headroom for them (journal/fleet-scale.md).
-	connectionMemory    = 48 << 10
-	memoryLimitInterval = 250 * time.Millisecond
+	// warmDialsPerSecond opens 13,500 connections in 54 s. A worker that dials them when
+	// a repair starts makes no progress for seconds, and delays customers at the nodes.
+	warmDialsPerSecond = 250
+	// warmInterval is the delay after which offline sources are replaced by others.
+	warmInterval = 2 * time.Second
 )
 
 // Run works until ctx is canceled. It waits for the coordinators without a time limit.
@@ -61,18 +61,16 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, watcher.Refresh) })
-	if os.Getenv("GOMEMLIMIT") == "" {
-		group.Go(func() error { return runMemoryLimit(ctx, pool) })
-	}
+	group.Go(func() error {
+		membudget.RunRuntimeLimit(ctx, runtimeMemoryLimit, pool.GetConnectionCount)
+		return nil
+	})
+	group.Go(func() error {
+		poll.RunNowAndAtEachTick(ctx, warmInterval, func() {
+			_ = pool.WarmConnections(ctx, repairWorker.ListPreferredSources(), warmDialsPerSecond, nil) // It fails only when ctx ends.
+		})
+		return nil
+	})
 	logger.Info("worker started")
 	return group.Wait()
-}
-
-// runMemoryLimit raises the runtime's limit with the connections of pool. Under a fixed
-// limit, 15,000 connections leave no headroom and the collector runs continuously.
-func runMemoryLimit(ctx context.Context, pool *piecerpc.Pool) error {
-	poll.RunNowAndAtEachTick(ctx, memoryLimitInterval, func() {
-		debug.SetMemoryLimit(runtimeMemoryLimit + int64(pool.GetConnectionCount())*connectionMemory)
-	})
-	return nil
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"os"
-	"runtime/debug"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +15,7 @@ import (
 )
 
 // runGateway serves S3 and the monitoring endpoints. The gateway is ready while it
-// listens and has not begun to shut down.
+// listens, has dialed its nodes and has not begun to shut down.
 func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logger) error {
 	gatewayConfig, err := gateway.NewConfig(settings, logger)
 	if err != nil {
@@ -26,12 +24,10 @@ func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logg
 	if gatewayConfig.Certificate != nil {
 		monitoring.PublishCertificate(monitoring.HTTPSCertificate, gatewayConfig.Certificate.Leaf)
 	}
-	// A gateway with about 15,000 node connections needs more (journal/fleet-scale.md).
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(gatewayConfig.Client.GetRuntimeMemoryLimit())
-	}
-	var isListening atomic.Bool
+	var isListening, isWarm atomic.Bool
 	gatewayConfig.OnListen = func(net.Addr) { isListening.Store(true) }
+	gatewayConfig.OnWarm = func() { isWarm.Store(true) }
+	gatewayConfig.LimitsRuntimeMemory = true
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return gateway.Run(ctx, gatewayConfig) })
@@ -39,6 +35,9 @@ func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logg
 		return monitoring.Serve(ctx, settings.MetricsListen, func(context.Context) error {
 			if !isListening.Load() {
 				return errors.New("the S3 port is not open yet")
+			}
+			if !isWarm.Load() {
+				return errors.New("the connections to the nodes are still being opened")
 			}
 			return nil
 		})

@@ -1,0 +1,48 @@
+package membudget
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+func TestRuntimeLimitRisesOnlyAsFarAsConnectionsNeed(t *testing.T) {
+	const baseLimit = 900 << 20
+	for _, test := range []struct {
+		liveSize        int64
+		connectionCount int
+		expected        int64
+	}{
+		{300 << 20, 15_000, baseLimit},
+		{800 << 20, 0, baseLimit},
+		{800 << 20, 15_000, 1064 << 20},
+		{4 << 30, 1024, baseLimit + 64<<20},
+	} {
+		if actual := computeRuntimeLimit(baseLimit, test.liveSize, test.connectionCount); actual != test.expected {
+			t.Errorf("limit for %+v is %d", test, actual)
+		}
+	}
+}
+
+func TestRuntimeLimitFollowsTheLiveHeapUnlessTheEnvironmentSetsIt(t *testing.T) {
+	const liveSize = 64 << 20
+	initialLimit := debug.SetMemoryLimit(-1)
+	defer debug.SetMemoryLimit(initialLimit)
+	live := make([]byte, liveSize)
+	defer runtime.KeepAlive(live)
+	runtime.GC()
+	applyOnce := func(variable string) int64 {
+		t.Setenv("GOMEMLIMIT", variable)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		RunRuntimeLimit(ctx, 1<<20, func() int { cancel(); return 15_000 })
+		return debug.SetMemoryLimit(-1)
+	}
+	if limit := applyOnce("1GiB"); limit != initialLimit {
+		t.Errorf("limit is %d with GOMEMLIMIT, expected the unchanged %d", limit, initialLimit)
+	}
+	if limit := applyOnce(""); limit < liveSize*5/4 || limit > 2*liveSize {
+		t.Errorf("limit is %d, expected a third above the live %d bytes", limit, liveSize)
+	}
+}
