@@ -27,12 +27,12 @@ func newCheckCommand() *cobra.Command {
 			if concurrency < 1 {
 				return fmt.Errorf("--concurrency is %d, expected at least 1", concurrency)
 			}
-			return options.useObjects(func(objects *workload.Objects, stores []workload.Store) error {
-				check := objects.CheckAll(command.Context(), stores[0], concurrency)
+			return options.useObjects(func(objects *workload.Objects, store workload.Store) error {
+				check := objects.CheckAll(command.Context(), store, concurrency)
 				return errors.Join(testbed.PrintResult(command, checkResult{objects.CountKeys(), check.LostCount, check.WrongCount}), check.FirstError)
 			})
 		},
 	}
-	command.Flags().IntVar(&concurrency, "concurrency", 64, "number of reads in progress, all at the first endpoint")
+	command.Flags().IntVar(&concurrency, "concurrency", 64, "number of reads in progress")
 	return options.addFlags(command)
 }

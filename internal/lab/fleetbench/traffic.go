@@ -26,12 +26,12 @@ type customerOptions struct {
 
 func (options *customerOptions) addFlags(command *cobra.Command) *cobra.Command {
 	command.Flags().StringVar(&options.logPath, "log", "", `write log from "fleet preload"; one command at a time may use it`)
-	command.Flags().StringSliceVar(&options.endpoints, "endpoint", nil, "URL of a gateway (repeatable)")
+	command.Flags().StringSliceVar(&options.endpoints, "endpoint", nil, "URL of a gateway; if repeated, each request goes to the one with the fewest outstanding")
 	return requireFlags(command, "log", "endpoint")
 }
 
-// useObjects calls use with the model of the log and one store per gateway.
-func (options *customerOptions) useObjects(use func(*workload.Objects, []workload.Store) error) error {
+// useObjects calls use with the model of the log and a balancer over the gateways.
+func (options *customerOptions) useObjects(use func(*workload.Objects, workload.Store) error) error {
 	log, err := os.OpenFile(options.logPath, os.O_RDWR|os.O_APPEND, 0)
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func (options *customerOptions) useObjects(use func(*workload.Objects, []workloa
 		defer gateway.Close()
 		stores = append(stores, gateway)
 	}
-	return use(objects, stores)
+	return use(objects, newBalancer(stores))
 }
 
 type trafficOptions struct {
@@ -77,8 +77,8 @@ func newTrafficCommand() *cobra.Command {
 			if min(options.WriteRate, options.ReadRate) < 0 {
 				return fmt.Errorf("--uploads is %v and --downloads is %v, expected no negative rate", options.WriteRate, options.ReadRate)
 			}
-			return options.useObjects(func(objects *workload.Objects, stores []workload.Store) error {
-				return runTraffic(command, objects, stores, options)
+			return options.useObjects(func(objects *workload.Objects, store workload.Store) error {
+				return runTraffic(command, objects, store, options)
 			})
 		},
 	}
@@ -90,9 +90,9 @@ func newTrafficCommand() *cobra.Command {
 	return options.addFlags(command)
 }
 
-func runTraffic(command *cobra.Command, objects *workload.Objects, stores []workload.Store, options trafficOptions) error {
+func runTraffic(command *cobra.Command, objects *workload.Objects, store workload.Store, options trafficOptions) error {
 	// A signal ends the arrivals, and must not fail the requests in progress.
-	traffic := workload.StartTraffic(context.WithoutCancel(command.Context()), objects, stores, options.TrafficOptions)
+	traffic := workload.StartTraffic(context.WithoutCancel(command.Context()), objects, []workload.Store{store}, options.TrafficOptions)
 	ctx, cancel := context.WithTimeout(command.Context(), options.duration)
 	defer cancel()
 	reportProgress(ctx, command, traffic)

@@ -22,8 +22,10 @@ import (
 const (
 	unsignedPayload    = "UNSIGNED-PAYLOAD"
 	maxIdleConnections = 4096
-	maxErrorBodySize   = 1024
-	ioBufferSize       = 64 << 10
+	// idleTimeout is below the time for which a gateway keeps a connection without a request.
+	idleTimeout      = 20 * time.Second
+	maxErrorBodySize = 1024
+	ioBufferSize     = 64 << 10
 )
 
 // ErrNoSuchKey reports that the object does not exist.
@@ -44,7 +46,7 @@ func New(endpoint, accessKey, secretKey string) *Client {
 		credentials: aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: secretKey},
 		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
 		transport: &http.Transport{
-			MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true,
+			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
 			ReadBufferSize: ioBufferSize, WriteBufferSize: ioBufferSize,
 		},
 	}
