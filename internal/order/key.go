@@ -8,7 +8,7 @@ import (
 )
 
 // Key is the secret of one node at one key version. A node receives it from a
-// coordinator. Its methods do not allocate.
+// coordinator. Its methods for one order or receipt do not allocate.
 type Key [32]byte
 
 // SignOrder sets order.MAC.
@@ -18,7 +18,10 @@ func (key *Key) SignOrder(order *Order) { order.MAC = key.computeOrderMAC(order)
 // unexpired at control time now. Otherwise it returns ErrInvalid or ErrExpired.
 // key must be the key of order.KeyVersion.
 func (key *Key) CheckOrder(order *Order, action Action, now clustertime.Time) error {
-	expected := key.computeOrderMAC(order)
+	return order.check(key.computeOrderMAC(order), action, now)
+}
+
+func (order *Order) check(expected MAC, action Action, now clustertime.Time) error {
 	if subtle.ConstantTimeCompare(expected[:], order.MAC[:]) != 1 || order.Action != action {
 		return ErrInvalid
 	}
@@ -39,13 +42,16 @@ func (key *Key) VerifyReceipt(receipt *Receipt) bool {
 
 func (key *Key) computeOrderMAC(order *Order) MAC {
 	var buffer [orderFieldsSize]byte
-	digest := key.computeHMAC(order.appendFields(buffer[:0]))
-	return MAC(digest[:MACSize])
+	return key.computeMAC(order.appendFields(buffer[:0]))
 }
 
 func (key *Key) computeReceiptMAC(receipt *Receipt) MAC {
-	buffer := [1 + receiptFieldsSize]byte{receiptDomain}
-	digest := key.computeHMAC(receipt.appendFields(buffer[:1]))
+	var buffer [1 + receiptFieldsSize]byte
+	return key.computeMAC(receipt.appendMessage(buffer[:0]))
+}
+
+func (key *Key) computeMAC(message []byte) MAC {
+	digest := key.computeHMAC(message)
 	return MAC(digest[:MACSize])
 }
 

@@ -36,6 +36,11 @@ func (receipt *Receipt) Append(destination []byte) []byte {
 	return append(receipt.appendFields(destination), receipt.MAC[:]...)
 }
 
+// appendMessage appends the bytes that MAC authenticates.
+func (receipt *Receipt) appendMessage(destination []byte) []byte {
+	return receipt.appendFields(append(destination, receiptDomain))
+}
+
 func (receipt *Receipt) appendFields(destination []byte) []byte {
 	destination = append(destination, receipt.Node[:]...)
 	destination = append(destination, receipt.Piece.Segment[:]...)

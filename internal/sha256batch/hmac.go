@@ -1,0 +1,74 @@
+package sha256batch
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+)
+
+// MaxHMACMessageSize is the longest message whose padded form has two blocks.
+const MaxHMACMessageSize = 2*blockSize - 1 - lengthSize
+
+// HMAC computes HMAC-SHA-256 (RFC 2104) of many short messages under one key. It hashes
+// the two key blocks once instead of once per message.
+type HMAC struct {
+	inner, outer laneState
+}
+
+// HMACMessages holds one message at the start of each lane, and room for its padding.
+type HMACMessages [LaneCount][2 * blockSize]byte
+
+// IsVectorized reports whether this processor has the kernel that HMAC requires.
+func IsVectorized() bool { return hasKernel }
+
+// SetKey replaces the key. It panics unless IsVectorized.
+func (mac *HMAC) SetKey(key *[sha256.Size]byte) {
+	var blocks [2][blockSize]byte
+	for half, pad := range [...]byte{0x36, 0x5c} {
+		copy(blocks[half][:], key[:])
+		for index := range blocks[half] {
+			blocks[half][index] ^= pad
+		}
+	}
+	var pointers [LaneCount]*byte
+	for lane := range pointers {
+		pointers[lane] = &blocks[lane%2][0]
+	}
+	state := initialState
+	compressBlocks(&state, &pointers, 1)
+	for word := range state {
+		for lane := range LaneCount {
+			mac.inner[word][lane], mac.outer[word][lane] = state[word][0], state[word][1]
+		}
+	}
+}
+
+// ComputeMACs replaces the first messageSize bytes of every lane with their MAC, which has
+// sha256.Size bytes. The other bytes become unspecified.
+func (mac *HMAC) ComputeMACs(messages *HMACMessages, messageSize int) {
+	if messageSize < 0 || messageSize > MaxHMACMessageSize {
+		panic(fmt.Sprintf("sha256batch: messageSize is %d, expected 0 to %d", messageSize, MaxHMACMessageSize))
+	}
+	hashAfterKeyBlock(mac.inner, messages, messageSize)
+	hashAfterKeyBlock(mac.outer, messages, sha256.Size)
+}
+
+// hashAfterKeyBlock continues state, which has absorbed one block, with messageSize
+// bytes of each lane, and writes the digests over them.
+func hashAfterKeyBlock(state laneState, messages *HMACMessages, messageSize int) {
+	blockCount := (messageSize + 1 + lengthSize + blockSize - 1) / blockSize
+	var pointers [LaneCount]*byte
+	for lane := range messages {
+		padding := messages[lane][messageSize : blockCount*blockSize]
+		clear(padding)
+		padding[0] = 0x80
+		binary.BigEndian.PutUint64(padding[len(padding)-lengthSize:], 8*uint64(blockSize+messageSize))
+		pointers[lane] = &messages[lane][0]
+	}
+	compressBlocks(&state, &pointers, blockCount)
+	for lane := range messages {
+		for word := range state {
+			binary.BigEndian.PutUint32(messages[lane][4*word:], state[word][lane])
+		}
+	}
+}
