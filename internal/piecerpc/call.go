@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
 )
 
 // Call is one request to one node. It is used once and must not be copied.
@@ -26,7 +28,7 @@ type Call struct {
 	// Err is the failure of the whole call. A failed put may have been stored.
 	Err error
 	// If Err is nil, GetResults or PutResults has one entry per item.
-	// GetResults stays valid until Release.
+	// They stay valid until Release.
 	GetResults []GetResult
 	PutResults []PutResult
 
@@ -44,6 +46,13 @@ type Call struct {
 	// responseLimit bounds the memory that the node can make this process allocate.
 	responseLimit int
 
+	// A multi-item call holds this memory until it completes, and that of its
+	// results until Release.
+	pooledEncoding   *bufferpool.Buffer
+	pooledParts      *bufferpool.Slice[[]byte]
+	pooledGetResults *bufferpool.Slice[GetResult]
+	pooledPutResults *bufferpool.Slice[PutResult]
+
 	// A single-item call uses these arrays instead of allocating.
 	inlineEncoding  [putItemHeaderSize]byte
 	inlineParts     [3][]byte
@@ -51,17 +60,26 @@ type Call struct {
 	inlinePutResult [1]PutResult
 }
 
+var (
+	partSlices      bufferpool.SlicePool[[]byte]
+	getResultSlices bufferpool.SlicePool[GetResult]
+	putResultSlices bufferpool.SlicePool[PutResult]
+)
+
 // Cancel completes the call with context.Canceled, unless it is already complete.
 // It does not block on the node. The call is still sent to its done channel once.
 func (call *Call) Cancel() { call.fail(context.Canceled) }
 
-// Release recycles the memory of GetResults. It is optional, and allowed only
+// Release recycles the memory of the results. It is optional, and allowed only
 // after the call has completed.
 func (call *Call) Release() {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	call.response.release()
-	call.response, call.GetResults = nil, nil
+	call.pooledGetResults.Release()
+	call.pooledPutResults.Release()
+	call.response, call.pooledGetResults, call.pooledPutResults = nil, nil, nil
+	call.GetResults, call.PutResults = nil, nil
 }
 
 func (call *Call) encodeRequest() error {
@@ -81,7 +99,8 @@ func (call *Call) encodeRequest() error {
 func (call *Call) encodeGets() {
 	encoded := call.inlineEncoding[:0]
 	if len(call.Gets) > 1 {
-		encoded = make([]byte, 0, len(call.Gets)*getItemSize)
+		call.pooledEncoding = bufferpool.Get(len(call.Gets) * getItemSize)
+		encoded = call.pooledEncoding.Bytes[:0]
 	}
 	var responseLimit int64
 	for index := range call.Gets {
@@ -96,7 +115,8 @@ func (call *Call) encodeGets() {
 func (call *Call) encodePuts() error {
 	headers, parts := call.inlineEncoding[:0], call.inlineParts[:0]
 	if len(call.Puts) > 1 {
-		headers, parts = make([]byte, 0, len(call.Puts)*putItemHeaderSize), make([][]byte, 0, 3*len(call.Puts))
+		call.pooledEncoding, call.pooledParts = bufferpool.Get(len(call.Puts)*putItemHeaderSize), partSlices.Get(3*len(call.Puts))
+		headers, parts = call.pooledEncoding.Bytes[:0], call.pooledParts.Items[:0]
 	}
 	size := 0
 	for index := range call.Puts {
@@ -139,11 +159,7 @@ func (call *Call) succeed(response *buffer) (err error) {
 		response.release()
 		return nil
 	}
-	if len(call.Gets) > 0 {
-		call.GetResults, err = parseGetResults(call.inlineGetResult[:0], response.Bytes, call.Gets)
-	} else {
-		call.PutResults, err = parsePutResults(call.inlinePutResult[:0], response.Bytes, len(call.Puts))
-	}
+	err = call.parseResults(response.Bytes)
 	if err == nil && len(call.Gets) > 0 {
 		call.response = response
 	} else {
@@ -152,6 +168,25 @@ func (call *Call) succeed(response *buffer) (err error) {
 	// A node can answer before it has received the whole request.
 	call.connection.sender.withdraw(&call.request)
 	call.complete(err)
+	return err
+}
+
+func (call *Call) parseResults(message []byte) (err error) {
+	if len(call.Gets) > 0 {
+		results := call.inlineGetResult[:0]
+		if len(call.Gets) > 1 {
+			call.pooledGetResults = getResultSlices.Get(len(call.Gets))
+			results = call.pooledGetResults.Items[:0]
+		}
+		call.GetResults, err = parseGetResults(results, message, call.Gets)
+		return err
+	}
+	results := call.inlinePutResult[:0]
+	if len(call.Puts) > 1 {
+		call.pooledPutResults = putResultSlices.Get(len(call.Puts))
+		results = call.pooledPutResults.Items[:0]
+	}
+	call.PutResults, err = parsePutResults(results, message, len(call.Puts))
 	return err
 }
 
@@ -171,6 +206,9 @@ func (call *Call) fail(err error) {
 func (call *Call) complete(err error) {
 	call.isComplete, call.connection, call.request.parts = true, nil, nil
 	clear(call.inlineParts[:])
+	call.pooledEncoding.Release()
+	call.pooledParts.Release()
+	call.pooledEncoding, call.pooledParts = nil, nil
 	if err != nil {
 		call.GetResults, call.PutResults = nil, nil
 		call.Err = &callError{address: call.Node.Address, cause: err}

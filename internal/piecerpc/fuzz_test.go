@@ -49,7 +49,10 @@ func FuzzParseMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		getItems, err := parseGetItems(nil, message)
 		checkReencoding(t, message, getItems, err, appendGetItem)
-		putItems, err := parsePutItems(message)
+		putItems, err := parsePutItems(nil, message)
+		if count := countPutItems(message); err == nil && count != len(putItems) {
+			t.Fatalf("countPutItems returned %d, expected %d", count, len(putItems))
+		}
 		checkReencoding(t, message, putItems, err, func(encoded []byte, item *PutItem) []byte {
 			return slices.Concat(appendPutItemHeader(encoded, item), item.Path, item.Data)
 		})

@@ -82,9 +82,21 @@ func appendPutItemHeader(destination []byte, item *PutItem) []byte {
 	return binary.BigEndian.AppendUint32(destination, uint32(len(item.Data)))
 }
 
-// parsePutItems returns the items of message. They alias message.
-func parsePutItems(message []byte) ([]PutItem, error) {
-	var items []PutItem
+// countPutItems returns the number of items, at most MaxItems, of a well-formed message.
+func countPutItems(message []byte) (count int) {
+	for ; len(message) >= putItemHeaderSize && count < MaxItems; count++ {
+		pathSize, dataSize := getPutItemSizes(message)
+		message = message[min(int64(putItemHeaderSize)+pathSize+dataSize, int64(len(message))):]
+	}
+	return count
+}
+
+func getPutItemSizes(header []byte) (pathSize, dataSize int64) {
+	return int64(binary.BigEndian.Uint32(header[putItemHeaderSize-8:])), int64(binary.BigEndian.Uint32(header[putItemHeaderSize-4:]))
+}
+
+// parsePutItems appends the items of message to the empty slice items. They alias message.
+func parsePutItems(items []PutItem, message []byte) ([]PutItem, error) {
 	for len(message) > 0 || len(items) == 0 {
 		if len(items) == MaxItems {
 			return nil, fmt.Errorf("put request has more than %d items: %w", MaxItems, ErrProtocol)
@@ -97,12 +109,12 @@ func parsePutItems(message []byte) ([]PutItem, error) {
 			return nil, fmt.Errorf("%w: %w", err, ErrProtocol)
 		}
 		fields := message[order.OrderSize:putItemHeaderSize]
-		pathSize := int64(binary.BigEndian.Uint32(fields[36:]))
-		end := pathSize + int64(binary.BigEndian.Uint32(fields[40:]))
+		pathSize, dataSize := getPutItemSizes(message)
+		end := pathSize + dataSize
 		message = message[putItemHeaderSize:]
 		if pathSize > MaxProofSize || end > int64(len(message)) {
 			return nil, fmt.Errorf("put item %d has %d path bytes and %d data bytes with %d bytes remaining: %w",
-				len(items), pathSize, end-pathSize, len(message), ErrProtocol)
+				len(items), pathSize, dataSize, len(message), ErrProtocol)
 		}
 		items = append(items, PutItem{
 			Order:     parsed,

@@ -1,6 +1,19 @@
 package piecerpc
 
-import "context"
+import (
+	"context"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
+)
+
+// maxSharedResultBytes is the size of a buffer that holds the results of several small
+// gets. One buffer per result costs more than reading it from the page cache.
+const maxSharedResultBytes = 64 << 10
+
+var (
+	getItemSlices bufferpool.SlicePool[GetItem]
+	putItemSlices bufferpool.SlicePool[PutItem]
+)
 
 // serverCall is one request on a serverConnection. It implements Output.
 type serverCall struct {
@@ -16,9 +29,14 @@ type serverCall struct {
 	results []*buffer
 
 	// These fields describe the get item in progress.
-	ctx       context.Context // nil on the reading goroutine, which must not wait
-	item      *GetItem
-	allocated *buffer
+	ctx  context.Context // nil on the reading goroutine, which must not wait
+	item *GetItem
+	// unused is the end of the last entry of results. The item's result is its first
+	// allocatedSize bytes, or absent if that is 0.
+	unused        []byte
+	allocatedSize int
+	// laterItemCount counts the items after this one.
+	laterItemCount int
 	// reservedSize is the response size so far, plus a header for each remaining item.
 	reservedSize int
 	isStarved    bool
@@ -52,19 +70,36 @@ func (call *serverCall) dispatch(message incomingMessage) error {
 		return nil
 	}
 	if message.header.kind == framePut {
-		items, err := parsePutItems(message.payload.Bytes)
+		pooled := putItemSlices.Get(countPutItems(message.payload.Bytes))
+		items, err := parsePutItems(pooled.Items[:0], message.payload.Bytes)
 		if err == nil {
-			call.startHandler(func(ctx context.Context) { call.servePuts(ctx, priority, items) })
+			call.startHandler(func(ctx context.Context) {
+				defer pooled.Release()
+				call.servePuts(ctx, priority, items)
+			})
 		}
 		return err
 	}
-	items, err := parseGetItems(call.inlineItem[:0], message.payload.Bytes)
+	return call.dispatchGets(priority, message.payload.Bytes)
+}
+
+func (call *serverCall) dispatchGets(priority Priority, message []byte) error {
+	var pooled *bufferpool.Slice[GetItem]
+	storage := call.inlineItem[:0]
+	if itemCount := min(len(message)/getItemSize, MaxItems); itemCount > 1 {
+		pooled = getItemSlices.Get(itemCount)
+		storage, call.response.parts = pooled.Items[:0], make([][]byte, 0, itemCount)
+	}
+	items, err := parseGetItems(storage, message)
 	if err != nil {
 		return err
 	}
 	call.reservedSize = len(items) * getResultHeaderSize
 	if len(items) > 1 || !call.tryServeInline(&items[0]) {
-		call.startHandler(func(ctx context.Context) { call.serveGets(ctx, priority, items) })
+		call.startHandler(func(ctx context.Context) {
+			defer pooled.Release()
+			call.serveGets(ctx, priority, items)
+		})
 	}
 	return nil
 }
@@ -89,7 +124,9 @@ func (call *serverCall) startHandler(serve func(ctx context.Context)) {
 }
 
 func (call *serverCall) servePuts(ctx context.Context, priority Priority, items []PutItem) {
-	results := make([]PutResult, len(items))
+	pooled := putResultSlices.Get(len(items))
+	defer pooled.Release()
+	results := pooled.Items
 	call.connection.server.config.Handler.Put(ctx, priority, items, results)
 	output := newBuffer(len(results) * maxPutResultSize)
 	encoded := output.Bytes[:0]
@@ -103,7 +140,7 @@ func (call *serverCall) servePuts(ctx context.Context, priority Priority, items 
 func (call *serverCall) serveGets(ctx context.Context, priority Priority, items []GetItem) {
 	call.ctx, call.isStarved = ctx, false
 	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
-		call.item = &items[index]
+		call.item, call.laterItemCount = &items[index], len(items)-index-1
 		call.appendGetResult(call.connection.server.config.Handler.Get(ctx, priority, call.item, call))
 	}
 }
@@ -116,7 +153,7 @@ func (call *serverCall) tryServeInline(item *GetItem) bool {
 	call.item = item
 	status, served := handler.TryGet(item, call)
 	if !served || call.isStarved {
-		call.discardAllocation()
+		call.allocatedSize = 0
 		return false
 	}
 	call.appendGetResult(status)
@@ -127,42 +164,60 @@ func (call *serverCall) tryServeInline(item *GetItem) bool {
 
 // Allocate implements Output.
 func (call *serverCall) Allocate(dataSize, proofSize int) (data, proof []byte, status Status) {
-	call.discardAllocation()
+	call.allocatedSize = 0
 	if int64(dataSize) > int64(call.item.Order.SizeLimit) || proofSize > MaxProofSize ||
 		call.reservedSize+dataSize+proofSize > MaxMessageSize {
 		return nil, nil, StatusTooLarge
 	}
 	size := getResultHeaderSize + dataSize + proofSize
-	if call.ctx == nil || call.isStarved {
-		call.allocated = call.connection.responseBudgets.tryAllocate(size, 0)
-	} else {
-		call.allocated = call.connection.responseBudgets.allocate(call.ctx, size, 0)
-	}
-	if call.allocated == nil {
+	if len(call.unused) < size && !call.addResultBuffer(size) {
 		call.isStarved = true
 		return nil, nil, StatusUnavailable
 	}
-	encodeGetResultHeader(call.allocated.Bytes, StatusOK, dataSize, proofSize)
-	body := call.allocated.Bytes[getResultHeaderSize:]
+	call.allocatedSize = size
+	encodeGetResultHeader(call.unused, StatusOK, dataSize, proofSize)
+	body := call.unused[getResultHeaderSize:size:size]
 	return body[:dataSize], body[dataSize:], StatusOK
 }
 
-func (call *serverCall) discardAllocation() {
-	call.allocated.release()
-	call.allocated = nil
+// addResultBuffer reports whether it obtained memory for a result of size bytes. The
+// buffer has room for later results of that size too.
+func (call *serverCall) addResultBuffer(size int) bool {
+	call.releaseEmptyBuffer()
+	size *= min(1+call.laterItemCount, max(maxSharedResultBytes/size, 1))
+	var allocated *buffer
+	if call.ctx == nil || call.isStarved {
+		allocated = call.connection.responseBudgets.tryAllocate(size, 0)
+	} else {
+		allocated = call.connection.responseBudgets.allocate(call.ctx, size, 0)
+	}
+	if allocated != nil {
+		call.results, call.unused = append(call.results, allocated), allocated.Bytes
+	}
+	return allocated != nil
+}
+
+// releaseEmptyBuffer releases the last entry of results if it holds no result.
+func (call *serverCall) releaseEmptyBuffer() {
+	if last := len(call.results) - 1; last >= 0 && len(call.unused) == len(call.results[last].Bytes) {
+		call.results[last].release()
+		call.results, call.unused = call.results[:last], nil
+	}
 }
 
 func (call *serverCall) appendGetResult(status Status) {
-	if status == StatusOK && call.allocated != nil {
-		call.reservedSize += len(call.allocated.Bytes) - getResultHeaderSize
-		call.appendPart(call.allocated.Bytes)
-		call.results, call.allocated = append(call.results, call.allocated), nil
+	size := call.allocatedSize
+	call.allocatedSize = 0
+	if status == StatusOK && size > 0 {
+		call.reservedSize += size - getResultHeaderSize
+		call.appendPart(call.unused[:size])
+		call.unused = call.unused[size:]
 		return
 	}
 	if status == StatusOK || !status.isValid() {
 		status = StatusInternal
 	}
-	call.discardAllocation()
+	call.releaseEmptyBuffer()
 	call.appendPart(failedGetResults[status][:])
 }
 
@@ -195,7 +250,7 @@ func (call *serverCall) releaseBuffers() {
 	for _, result := range call.results {
 		result.release()
 	}
-	call.request, call.results = nil, nil
+	call.request, call.results, call.unused = nil, nil, nil
 }
 
 // releaseMessage ends the call once the sender has taken or dropped its response.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/ids"
 )
 
@@ -24,6 +25,8 @@ type pendingRecord struct {
 	err      error
 }
 
+var recordSlices bufferpool.SlicePool[pendingRecord]
+
 type commitRequest struct {
 	records []pendingRecord
 	size    int64
@@ -37,7 +40,9 @@ type commitRequest struct {
 // commit deadline and takes it out of the trash. With another root it fails with
 // ErrConflict.
 func (store *Store) Put(pieces []Piece) []error {
-	records := make([]pendingRecord, len(pieces))
+	storage := recordSlices.Get(len(pieces))
+	defer storage.Release()
+	records := storage.Items
 	var totalSize int
 	for index := range pieces {
 		piece, record := &pieces[index], &records[index]
@@ -125,7 +130,8 @@ func (store *Store) admitGroup(group []*commitRequest) (admitted, superseded []*
 	freeBytes := store.getFreeBytes()
 	store.mutex.RUnlock()
 	// latest has the headers that this group adds, which the index lacks.
-	latest := map[ids.PieceID]*header{}
+	latest := make(map[ids.PieceID]*header, len(group[0].records))
+	admitted = make([]*pendingRecord, 0, len(group[0].records))
 	for _, request := range group {
 		for index := range request.records {
 			record := &request.records[index]

@@ -124,7 +124,7 @@ func TestPiecesSurviveReopeningOnDisk(t *testing.T) {
 	path := t.TempDir()
 	store, err := Open(path, Options{Allocation: 16 << 20})
 	testcheck.RequireNoError(t, err)
-	pieces := []Piece{newPiece(1, 0), newPiece(2, 1), newPiece(3, 2<<20), newPiece(4, writeBufferSize), newPiece(5, 1024)}
+	pieces := []Piece{newPiece(1, 0), newPiece(2, 1), newPiece(3, 2<<20), newPiece(4, maxGatheredPartSize), newPiece(5, 1024)}
 	putEachPiece(t, store, pieces...)
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	expectedUsage := store.GetUsage()

@@ -5,7 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
+
+	"github.com/nimbara/nimbara/internal/bufferpool"
 )
 
 const (
@@ -19,18 +20,18 @@ const (
 	// more than the journal commit.
 	maxPreallocatedAppend = 32 << 10
 	// While repair batches alternate with customers' pieces, a batch overwrites the
-	// zeros that remain. A large append therefore resets the step to
-	// interleavedPreallocation, until small appends have filled minPreallocation.
-	interleavedPreallocation = 32 << 10
-	pageSize                 = 4 << 10
-	// writeBufferSize gathers small records into one system call.
-	writeBufferSize = 64 << 10
+	// zeros that remain. After a large append the step is therefore the size of the
+	// recent small appends, within these bounds, until they have filled minPreallocation.
+	minInterleavedPreallocation = 4 << 10
+	maxInterleavedPreallocation = 32 << 10
+	pageSize                    = 4 << 10
+	// Record parts of up to maxGatheredPartSize are copied into writes of up to
+	// maxGatheredWriteSize, so that a repair batch is one system call on the sync thread.
+	maxGatheredPartSize  = 64 << 10
+	maxGatheredWriteSize = 512 << 10
 )
 
-var (
-	zeroBytes    [maxPreallocation + pageSize]byte
-	writeBuffers = sync.Pool{New: func() any { return new([writeBufferSize]byte) }}
-)
+var zeroBytes [maxPreallocation + pageSize]byte
 
 // logWriter is the state of the commit token's holder.
 type logWriter struct {
@@ -92,9 +93,9 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	log, handle := store.writer.log, store.writer.handle
 	end := log.size + size
 	fileSize := max(log.fileSize, end)
-	storage := writeBuffers.Get().(*[writeBufferSize]byte)
-	defer writeBuffers.Put(storage)
-	unwritten, err := writeRecords(handle, log, records, storage[:0])
+	storage := bufferpool.Get(getGatherBufferSize(size))
+	defer storage.Release()
+	unwritten, err := writeRecords(handle, log, records, storage.Bytes[:0])
 	if step := store.writer.recordAppend(size, end); step > 0 && err == nil && end > log.fileSize {
 		target := min((end+step+pageSize-1)/pageSize*pageSize, max(store.logSizeLimit, end))
 		// Preallocation is optional, so a full disk must not fail the put here.
@@ -122,15 +123,27 @@ func (writer *logWriter) recordAppend(size, end int64) (step int64) {
 	if size > maxPreallocatedAppend {
 		// The customers' pieces before the next batch then need not extend the file.
 		if writer.hasLargeAppend && writer.smallAppendBytes > 0 {
-			step = interleavedPreallocation
+			step = writer.getInterleavedStep()
 		}
 		writer.hasLargeAppend, writer.smallAppendBytes = true, 0
 		return step
 	}
 	if writer.smallAppendBytes += size; writer.hasLargeAppend && writer.smallAppendBytes < minPreallocation {
-		return interleavedPreallocation
+		return writer.getInterleavedStep()
 	}
 	return min(max(end/4, minPreallocation), maxPreallocation)
+}
+
+func (writer *logWriter) getInterleavedStep() int64 {
+	return min(max(writer.smallAppendBytes, minInterleavedPreallocation), maxInterleavedPreallocation)
+}
+
+// getGatherBufferSize returns one of two sizes, so that the buffers are reused.
+func getGatherBufferSize(appendSize int64) int {
+	if appendSize <= maxGatheredPartSize {
+		return maxGatheredPartSize
+	}
+	return maxGatheredWriteSize
 }
 
 // abortAppend discards the unsynced end of the active log. After a failed sync the
@@ -150,7 +163,8 @@ func (store *Store) abortAppend() {
 }
 
 // writeRecords writes records at the end of log and sets their locations. It leaves
-// their last bytes in buffer, which is empty and has a capacity of writeBufferSize.
+// their last bytes in buffer, which is empty and has a capacity of at least
+// maxGatheredPartSize.
 func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []byte) (unwritten []byte, err error) {
 	offset := log.size
 	writeBytes := func(content []byte) {
@@ -160,7 +174,7 @@ func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []
 		offset += int64(len(content))
 	}
 	reserveSpace := func(size int) {
-		if len(buffer)+size > writeBufferSize {
+		if len(buffer)+size > cap(buffer) || size > maxGatheredPartSize {
 			writeBytes(buffer)
 			buffer = buffer[:0]
 		}
@@ -171,7 +185,7 @@ func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []
 		record.location = location{log: log.number, offset: uint32(recordOffset)}
 		buffer = record.header.appendEncoding(buffer, log.salt, recordOffset)
 		for _, part := range record.body {
-			if reserveSpace(len(part)); len(part) > writeBufferSize {
+			if reserveSpace(len(part)); len(part) > maxGatheredPartSize {
 				writeBytes(part)
 			} else {
 				buffer = append(buffer, part...)

@@ -22,7 +22,7 @@ const stripesPerGoroutine = 128
 var ErrInconsistentUpload = errors.New("the uploaded pieces are not one codeword")
 
 // Rebuilder recomputes pieces of a segment from 29 others, without the key. It
-// occupies about 10 KiB, is reusable through Reset, and is not safe for
+// occupies about 18 KiB, is reusable through Reset, and is not safe for
 // concurrent use.
 //
 //	rebuilder.Reset(root, layout)
@@ -33,6 +33,9 @@ type Rebuilder struct {
 	tree       merkle.SegmentTree
 	inputs     Ranges
 	inputCount int
+	// These arrays are reusable memory of AddPieces.
+	wellFormed [ids.TotalPieces]Piece
+	pieceRoots merkle.PieceRoots
 }
 
 // Reset discards all inputs and starts on the segment with root and layout.
@@ -56,7 +59,7 @@ func (rebuilder *Rebuilder) AddPiece(piece Piece) error {
 // numbers of the corrupt ones.
 func (rebuilder *Rebuilder) AddPieces(pieces []Piece) (corrupt []ids.PieceNumber) {
 	layout := rebuilder.layout
-	wellFormed := make([]Piece, 0, len(pieces))
+	wellFormed := rebuilder.wellFormed[:0]
 	for _, piece := range pieces {
 		if layout.Validate() == nil && piece.Number < ids.TotalPieces && len(piece.Data) == layout.PieceLength && len(piece.Path) == merkle.PathSize {
 			wellFormed = append(wellFormed, piece)
@@ -64,7 +67,7 @@ func (rebuilder *Rebuilder) AddPieces(pieces []Piece) (corrupt []ids.PieceNumber
 			corrupt = append(corrupt, piece.Number)
 		}
 	}
-	for index, pieceRoot := range layout.hashPieces(wellFormed) {
+	for index, pieceRoot := range layout.hashPieces(wellFormed, rebuilder.pieceRoots[:0]) {
 		if piece := wellFormed[index]; rebuilder.tree.AddPieceRoot(piece.Number, pieceRoot, piece.Path) == nil {
 			rebuilder.addInput(piece)
 		} else {
@@ -75,11 +78,12 @@ func (rebuilder *Rebuilder) AddPieces(pieces []Piece) (corrupt []ids.PieceNumber
 }
 
 // hashPieces returns the piece root of each of pieces, which have the layout's length.
-func (layout Layout) hashPieces(pieces []Piece) []ids.Hash {
+// It uses the capacity of storage.
+func (layout Layout) hashPieces(pieces []Piece, storage []ids.Hash) []ids.Hash {
 	if len(pieces) == 0 {
 		return nil
 	}
-	pieceRoots := make([]ids.Hash, len(pieces))
+	pieceRoots := slices.Grow(storage, len(pieces))[:len(pieces)]
 	if layout.GetStripeCount() > 1 {
 		layout.splitWork(len(pieces), func(start, end int) {
 			for index := start; index < end; index++ {

@@ -32,7 +32,7 @@ type handler struct {
 }
 
 func (h *handler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
-	if _, status := h.checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
+	if status := h.getSession().checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
 		return status
 	}
 	h.gate.enterRequest(ctx, priority)
@@ -46,7 +46,7 @@ func (h *handler) Get(ctx context.Context, priority piecerpc.Priority, item *pie
 }
 
 func (h *handler) TryGet(item *piecerpc.GetItem, output piecerpc.Output) (piecerpc.Status, bool) {
-	if _, status := h.checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
+	if status := h.getSession().checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
 		return status, true
 	}
 	reader, err := h.store.TryOpenPiece(item.Order.Piece)
@@ -57,16 +57,16 @@ func (h *handler) TryGet(item *piecerpc.GetItem, output piecerpc.Output) (piecer
 	return h.readRange(reader, item, output), true
 }
 
-func (h *handler) checkOrder(request *order.Order, action order.Action) (*order.Key, piecerpc.Status) {
+// getSession returns the session for a request, and records that there was one.
+func (h *handler) getSession() *session {
 	if !h.hasServed.Load() {
 		h.hasServed.Store(true)
 	}
-	return h.session.Load().checkOrder(request, action)
+	return h.session.Load()
 }
 
 func (h *handler) isOrderValid(request order.Order, action order.Action) bool {
-	_, status := h.session.Load().checkOrder(&request, action)
-	return status == piecerpc.StatusOK
+	return h.session.Load().checkOrder(&request, action) == piecerpc.StatusOK
 }
 
 func (h *handler) readRange(reader *piecestore.Reader, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
@@ -94,74 +94,6 @@ func (h *handler) readRange(reader *piecestore.Reader, item *piecerpc.GetItem, o
 		err = reader.ReadData(data, offset)
 	}
 	return h.classifyStoreError(err)
-}
-
-func (h *handler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
-	h.gate.enterRequest(ctx, priority)
-	defer h.gate.leaveRequest(priority)
-	pieces := h.verifyPuts(items, results)
-	if len(pieces) == 0 {
-		return
-	}
-	// A result is sent only after Put returns, so no receipt precedes the sync.
-	storeErrors := h.store.Put(pieces)
-	for index := range items {
-		if results[index].Status != piecerpc.StatusOK {
-			continue
-		}
-		if storeErrors[0] != nil {
-			results[index] = piecerpc.PutResult{Status: h.classifyStoreError(storeErrors[0])}
-		}
-		storeErrors = storeErrors[1:]
-	}
-}
-
-// verifyPuts returns the pieces to store, and sets the results that apply once they are
-// durable. Only the data of an item with a valid order is hashed.
-func (h *handler) verifyPuts(items []piecerpc.PutItem, results []piecerpc.PutResult) []piecestore.Piece {
-	verifications := make([]merkle.Verification, 0, len(items))
-	for index := range items {
-		item := &items[index]
-		if results[index] = h.authorizePut(item); results[index].Status == piecerpc.StatusOK {
-			verifications = append(verifications, merkle.Verification{
-				Root: item.Root, Geometry: merkle.Geometry{PieceLength: len(item.Data), ShareSize: int(item.ShareSize)},
-				Number: item.Order.Piece.Number, Data: item.Data, Path: item.Path,
-			})
-		}
-	}
-	merkle.VerifyPieces(verifications)
-	pieces := make([]piecestore.Piece, 0, len(verifications))
-	for index := range items {
-		if results[index].Status != piecerpc.StatusOK {
-			continue
-		}
-		item, verified := &items[index], &verifications[0]
-		if verifications = verifications[1:]; verified.Err != nil {
-			results[index] = piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
-			continue
-		}
-		metadata := piecestore.Metadata{ID: item.Order.Piece, Root: item.Root, ShareSize: item.ShareSize, CommitDeadline: item.Order.CommitDeadline}
-		pieces = append(pieces, piecestore.Piece{Metadata: metadata, Path: item.Path, LeafHashes: verified.Leaves, Data: item.Data})
-	}
-	return pieces
-}
-
-// authorizePut checks the order of item, and returns the result that applies once its
-// data is verified and durable.
-func (h *handler) authorizePut(item *piecerpc.PutItem) piecerpc.PutResult {
-	key, status := h.checkOrder(&item.Order, order.ActionPut)
-	if status != piecerpc.StatusOK {
-		return piecerpc.PutResult{Status: status}
-	}
-	if int64(len(item.Data)) > int64(item.Order.SizeLimit) {
-		return piecerpc.PutResult{Status: piecerpc.StatusTooLarge}
-	}
-	result := piecerpc.PutResult{Status: piecerpc.StatusOK, Receipt: order.Receipt{
-		Node: h.nodeID, Piece: item.Order.Piece, Root: item.Root, Length: uint32(len(item.Data)), ShareSize: item.ShareSize,
-		CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion,
-	}}
-	key.SignReceipt(&result.Receipt)
-	return result
 }
 
 // classifyStoreError returns the status for err, and logs an unexpected error.

@@ -101,23 +101,38 @@ func (current *session) hasSameSettings(other *session) bool {
 }
 
 // checkOrder returns the key that signed a valid order.
-func (current *session) checkOrder(request *order.Order, action order.Action) (*order.Key, piecerpc.Status) {
-	index := slices.IndexFunc(current.OrderKeys, func(key orderKey) bool { return key.Version == request.KeyVersion })
-	if index < 0 {
-		// The next heartbeat may bring the key, so the order is not known to be invalid.
-		if len(current.OrderKeys) == 0 || int16(request.KeyVersion-current.OrderKeys[0].Version) > 0 {
-			return nil, piecerpc.StatusUnavailable
-		}
-		return nil, piecerpc.StatusInvalidOrder
+func (current *session) checkOrder(request *order.Order, action order.Action) piecerpc.Status {
+	key, status := current.findKey(request.KeyVersion)
+	if key == nil {
+		return status
 	}
-	key := &current.OrderKeys[index].Key
-	switch err := key.CheckOrder(request, action, current.ControlTime.Add(time.Since(current.receivedAt))); {
+	return classifyOrderError(key.CheckOrder(request, action, current.getControlTime()))
+}
+
+// findKey returns the key of version, or nil and the status of an order that names it.
+func (current *session) findKey(version uint16) (*order.Key, piecerpc.Status) {
+	if index := slices.IndexFunc(current.OrderKeys, func(key orderKey) bool { return key.Version == version }); index >= 0 {
+		return &current.OrderKeys[index].Key, piecerpc.StatusOK
+	}
+	// The next heartbeat may bring the key, so the order is not known to be invalid.
+	if len(current.OrderKeys) == 0 || int16(version-current.OrderKeys[0].Version) > 0 {
+		return nil, piecerpc.StatusUnavailable
+	}
+	return nil, piecerpc.StatusInvalidOrder
+}
+
+func (current *session) getControlTime() clustertime.Time {
+	return current.ControlTime.Add(time.Since(current.receivedAt))
+}
+
+func classifyOrderError(err error) piecerpc.Status {
+	switch {
 	case err == nil:
-		return key, piecerpc.StatusOK
+		return piecerpc.StatusOK
 	case errors.Is(err, order.ErrExpired):
-		return nil, piecerpc.StatusExpiredOrder
+		return piecerpc.StatusExpiredOrder
 	default:
-		return nil, piecerpc.StatusInvalidOrder
+		return piecerpc.StatusInvalidOrder
 	}
 }
 

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/fleet"
@@ -64,6 +65,19 @@ func (current *transfer) getDuration(base time.Duration, bytesPerSecond int64) t
 	return base + time.Duration(current.precedingBytes+current.byteCount)*time.Second/time.Duration(bytesPerSecond)
 }
 
+// countTraffic adds the bytes of the pieces to a counter of their leases. All cores share
+// those counters, so each run of pieces with one lease is added at once.
+func (current *transfer) countTraffic(getCounter func(*lease) *atomic.Uint64) {
+	var byteCount uint64
+	for index, piece := range current.pieces {
+		byteCount += uint64(piece.job.layout.PieceLength)
+		if index+1 == len(current.pieces) || current.pieces[index+1].job.lease != piece.job.lease {
+			getCounter(piece.job.lease).Add(byteCount)
+			byteCount = 0
+		}
+	}
+}
+
 // completeCall reports whether the call succeeded. exchange.close cancels it, which is
 // cheaper than a context registration per call.
 func (current *transfer) completeCall(pool *piecerpc.Pool) bool {
@@ -104,8 +118,8 @@ func (plan *transferPlan) addPiece(node *fleet.Node, piece pieceRef) {
 // transferHandler receives the events of an exchange.
 type transferHandler interface {
 	// performCall fills the items of the call, accounts for its bytes and completes it.
-	// It runs on a goroutine of the transfer, and must not change a job. The other
-	// methods run on the goroutine of the exchange.
+	// It runs on a goroutine of the transfer, must not change a job, and recycles the
+	// items when it returns. The other methods run on the goroutine of the exchange.
 	performCall(*transfer)
 	handleStraggler(*transfer)
 	handleCompletion(*transfer)

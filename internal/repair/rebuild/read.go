@@ -4,8 +4,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/order"
@@ -15,6 +17,8 @@ import (
 
 // minHedgeDelays are several round trips within a continent, and between continents.
 var minHedgeDelays = stragglerDelays{unlimited: 100 * time.Millisecond, limited: 400 * time.Millisecond}
+
+var getItemSlices bufferpool.SlicePool[piecerpc.GetItem]
 
 // The tiers of sources, in order of preference. Any listed holder may serve, since
 // every piece is verified.
@@ -110,7 +114,7 @@ func (stage *readStage) planReads(jobs []*job) []*transfer {
 			}
 			slot := next.record.GetSlot(number)
 			if node := view.Nodes.GetNode(slot.Alias); node != nil {
-				position := ((uint32(slot.Alias) ^ stage.seed) * 0x9e3779b1) >> 12
+				position := getSourcePosition(slot.Alias, stage.seed)
 				candidates = append(candidates, getSourceTier(node.Facts, slot.Lost, isAvoided[slot.Alias])<<28|position<<8|uint32(number))
 			}
 		}
@@ -146,17 +150,18 @@ func getSourceTier(facts fleet.Facts, isLost, isAvoided bool) uint32 {
 func (stage *readStage) performCall(next *transfer) {
 	worker := stage.batch.worker
 	key, expiry := worker.Keys.GetKey(next.node.ID, next.node.KeyVersion), worker.GetControlTime().Add(orderLifetime)
-	next.call.Gets = make([]piecerpc.GetItem, len(next.pieces))
+	storage := getItemSlices.Get(len(next.pieces))
+	defer storage.Release()
+	items := storage.Items
 	for index, piece := range next.pieces {
-		size := piece.job.record.GetPieceSize()
-		item := &next.call.Gets[index]
-		item.Order = order.Order{
+		items[index].Order = order.Order{
 			Action: order.ActionGet, Piece: piece.job.getPieceID(piece.number),
-			SizeLimit: size, Expiry: expiry, KeyVersion: next.node.KeyVersion,
+			SizeLimit: uint32(piece.job.layout.PieceLength), Expiry: expiry, KeyVersion: next.node.KeyVersion,
 		}
-		key.SignOrder(&item.Order)
-		piece.job.lease.bytesRead.Add(uint64(size))
 	}
+	key.SignOrders(len(items), func(index int) *order.Order { return &items[index].Order })
+	next.countTraffic(func(held *lease) *atomic.Uint64 { return &held.bytesRead })
+	next.call.Gets = items
 	next.completeCall(worker.Pool)
 }
 

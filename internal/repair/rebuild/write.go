@@ -2,8 +2,10 @@ package rebuild
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/repair/workwire"
@@ -14,6 +16,8 @@ const maxPutRounds = 4
 
 // minReplaceDelays are above the fsync latency of a busy disk.
 var minReplaceDelays = stragglerDelays{unlimited: 300 * time.Millisecond, limited: time.Second}
+
+var putItemSlices bufferpool.SlicePool[piecerpc.PutItem]
 
 // writeStage stores the outputs of jobs.
 type writeStage struct{ batch *batch }
@@ -84,20 +88,22 @@ func (stage writeStage) planPuts(jobs []*job) []*transfer {
 func (stage writeStage) performCall(next *transfer) {
 	worker := stage.batch.worker
 	key, expiry := worker.Keys.GetKey(next.node.ID, next.node.KeyVersion), worker.GetControlTime().Add(orderLifetime)
-	next.call.Puts = make([]piecerpc.PutItem, len(next.pieces))
+	storage := putItemSlices.Get(len(next.pieces))
+	defer storage.Release()
+	items := storage.Items
 	for index, piece := range next.pieces {
-		stored := piece.job.record
-		item := &next.call.Puts[index]
-		*item = piecerpc.PutItem{
+		source := piece.job
+		items[index] = piecerpc.PutItem{
 			Order: order.Order{
-				Action: order.ActionPut, Piece: piece.job.getPieceID(piece.number), SizeLimit: stored.GetPieceSize(),
-				Expiry: expiry, CommitDeadline: piece.job.lease.commitDeadline, KeyVersion: next.node.KeyVersion,
+				Action: order.ActionPut, Piece: source.getPieceID(piece.number), SizeLimit: uint32(source.layout.PieceLength),
+				Expiry: expiry, CommitDeadline: source.lease.commitDeadline, KeyVersion: next.node.KeyVersion,
 			},
-			Root: stored.GetRoot(), ShareSize: stored.GetShareSize(), Path: piece.output.Path, Data: piece.output.Data,
+			Root: source.record.GetRoot(), ShareSize: uint32(source.layout.ShareSize), Path: piece.output.Path, Data: piece.output.Data,
 		}
-		key.SignOrder(&item.Order)
-		piece.job.lease.bytesWritten.Add(uint64(stored.GetPieceSize()))
 	}
+	key.SignOrders(len(items), func(index int) *order.Order { return &items[index].Order })
+	next.countTraffic(func(held *lease) *atomic.Uint64 { return &held.bytesWritten })
+	next.call.Puts = items
 	if next.completeCall(worker.Pool) {
 		rejectInvalidReceipts(&next.call, &key)
 	}
@@ -107,16 +113,18 @@ func (stage writeStage) performCall(next *transfer) {
 // coordinator verifies receipts too. Checking here gives the piece another target
 // instead of leaving its slot unhealthy.
 func rejectInvalidReceipts(call *piecerpc.Call, key *order.Key) {
+	results := call.PutResults
+	// Only the MAC is committed, so it must match the expected fields.
 	for index := range call.Puts {
-		item, result := &call.Puts[index], &call.PutResults[index]
-		expected := order.Receipt{
+		item := &call.Puts[index]
+		results[index].Receipt = order.Receipt{
 			Node: call.Node.ID, Piece: item.Order.Piece, Root: item.Root, Length: item.Order.SizeLimit, ShareSize: item.ShareSize,
-			CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion, MAC: result.Receipt.MAC,
-		}
-		if result.Status == piecerpc.StatusOK && !key.VerifyReceipt(&expected) {
-			result.Status = piecerpc.StatusInternal
+			CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion, MAC: results[index].Receipt.MAC,
 		}
 	}
+	key.VerifyReceipts(len(results),
+		func(index int) *order.Receipt { return &results[index].Receipt },
+		func(index int) { results[index].Status = piecerpc.StatusInternal })
 }
 
 // handleStraggler has nothing to record: every output that is not stored at the end
