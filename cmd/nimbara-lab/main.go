@@ -20,7 +20,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "nimbara-lab", Short: "Benchmarks, simulation and fault injection for Nimbara"}
 	root.AddCommand(faultynode.NewCommands()...)
-	root.AddCommand(demo.NewCommand(), load.NewCommand(), storm.NewCommand())
+	root.AddCommand(demo.NewCommand(), load.NewCommand(), load.NewFloorCommand(), storm.NewCommand())
 	root.AddCommand(breadth.NewCommand(), tails.NewCommand())
 	root.AddCommand(simulate.NewCommand())
 	root.AddCommand(fleetbench.NewCommand())

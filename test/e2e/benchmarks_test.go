@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/lab/floor"
 	"github.com/nimbara/nimbara/internal/lab/load"
 	"github.com/nimbara/nimbara/internal/lab/storm"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
@@ -40,5 +42,26 @@ func TestLoadChecksEachOperation(t *testing.T) {
 				t.Errorf("load reported %+v, expected operations that cost CPU time", result)
 			}
 		})
+	}
+}
+
+func TestFloorMeasuresEachOperation(t *testing.T) {
+	t.Parallel()
+	cluster := testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(8), ParentDirectory: t.TempDir()}
+	for _, options := range []load.Options{
+		{Operation: load.Upload, ObjectSize: 29 << 10, Concurrency: 1},
+		{Operation: load.Upload, ObjectSize: 8 << 20},
+		{Operation: load.Download, ObjectSize: 1 << 10},
+		{Operation: load.Operation(floor.Repair), ObjectSize: 1 << 10},
+	} {
+		options.Options, options.MaxUploadBytes, options.Duration = cluster, 16<<20, 300*time.Millisecond
+		result, err := load.RunFloor(t.Context(), options)
+		testcheck.RequireNoError(t, err)
+		if result.Operations == 0 || len(result.ArithmeticMilliseconds) < 2 || result.CPUMillisecondsPerOperation <= 0 {
+			t.Errorf("the floor of %s reported %+v, expected operations that cost CPU time", options.Operation, result)
+		}
+	}
+	if entries, err := os.ReadDir(cluster.ParentDirectory); err != nil || len(entries) > 0 {
+		t.Errorf("the floor left %v in its parent directory (error: %v), expected nothing", entries, err)
 	}
 }

@@ -3,17 +3,17 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
+	"os"
+	"path/filepath"
 	"time"
 
-	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
-
-	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/lab/floor"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
@@ -22,7 +22,7 @@ import (
 // Operation is what the benchmark repeats.
 type Operation string
 
-// The operations.
+// The operations. RunFloor accepts floor.Repair instead of Audit.
 const (
 	Upload   Operation = "upload"
 	Download Operation = "download"
@@ -34,71 +34,57 @@ const (
 	concurrentBytes = 256 << 20
 	minConcurrency  = 2
 	maxConcurrency  = 128
+	// maxRepairConcurrency counts batches, each of which has about 30 calls in progress.
+	maxRepairConcurrency = 8
 	// Downloads and audits choose among preloadBytes of objects, at most maxPreloadCount.
 	preloadBytes    = 1 << 30
 	maxPreloadCount = 2000
-	warmUpDuration  = time.Second
 )
 
-// Options configures Run.
+// Options configures Run and RunFloor.
 type Options struct {
 	testbed.Options
 	Operation  Operation
 	UsesS3     bool
 	ObjectSize testbed.ByteSize
-	// MaxUploadBytes ends an upload run early, which bounds its disk use.
+	// MaxUploadBytes ends a run that writes early, which bounds its disk use.
 	MaxUploadBytes testbed.ByteSize
 	Concurrency    int
 	Duration       time.Duration
+	// MeasuresFloor makes Run call RunFloor after its cluster has stopped.
+	MeasuresFloor bool
 }
 
-// Result is the report of one run. CPU time covers all processes, the benchmark included.
+// Result is the report of one run.
 type Result struct {
-	Operations                  int                         `json:"operations"`
-	Concurrency                 int                         `json:"concurrency"`
-	OperationsPerSecond         float64                     `json:"operations_per_second"`
-	CPUMillisecondsPerOperation float64                     `json:"cpu_ms_per_operation"`
-	CPUMillisecondsByRole       map[devcluster.Role]float64 `json:"cpu_ms_per_operation_by_role"`
-	CPUSecondsPerGiB            float64                     `json:"cpu_seconds_per_gib,omitempty"`
-	P50Milliseconds             float64                     `json:"p50_ms"`
-	P99Milliseconds             float64                     `json:"p99_ms"`
+	measure.LoopResult
+	// The following fields are set with Options.MeasuresFloor.
+	Floor           *floor.Result `json:"floor,omitempty"`
+	CPURatioToFloor float64       `json:"cpu_ratio_to_floor,omitempty"`
+	P50RatioToFloor float64       `json:"p50_ratio_to_floor,omitempty"`
 }
 
-// NewCommand returns the "load" command.
-func NewCommand() *cobra.Command {
-	options := Options{ObjectSize: 29 << 10, MaxUploadBytes: 3 << 30}
-	options.Shape = devcluster.DefaultShape
-	options.NodeCount = 100
-	var interfaceName string
-	var coreCount int
-	command := &cobra.Command{
-		Use:   "load",
-		Short: "Measure uploads, downloads or stripe audits at saturation",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if options.UsesS3 = interfaceName == "s3"; !options.UsesS3 && interfaceName != "client" {
-				return fmt.Errorf("--interface is %q, expected client or s3", interfaceName)
-			}
-			if err := measure.PinToCores(max(coreCount, 1)); err != nil {
-				return err
-			}
-			result, err := Run(command.Context(), options)
-			if err != nil {
-				return err
-			}
-			return testbed.PrintResult(command, result)
-		},
+func (options Options) getSaturatingConcurrency() int {
+	limit := maxConcurrency
+	if options.Operation == Operation(floor.Repair) {
+		limit = maxRepairConcurrency
 	}
-	testbed.AddFlags(command, &options.Options)
-	flags := command.Flags()
-	flags.StringVar((*string)(&options.Operation), "operation", string(Upload), "upload, download or audit")
-	flags.StringVar(&interfaceName, "interface", "client", "client (the Go API) or s3")
-	flags.Var(&options.ObjectSize, "size", "size of every object")
-	flags.Var(&options.MaxUploadBytes, "max-upload", "end an upload run after this many bytes")
-	flags.IntVar(&options.Concurrency, "concurrency", 0, "requests in progress (default: 128, fewer for large objects)")
-	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "duration of the measurement")
-	flags.IntVar(&coreCount, "cores", 16, "number of cores for all processes together")
-	return command
+	return min(limit, max(minConcurrency, concurrentBytes/int(options.ObjectSize)))
+}
+
+func (options Options) getPreloadCount() int {
+	return min(maxPreloadCount, max(1, preloadBytes/int(options.ObjectSize)))
+}
+
+func (options Options) newLoop() (measure.ClosedLoop, error) {
+	if options.ObjectSize < 1 || options.Duration <= 0 || options.Concurrency < 0 {
+		return measure.ClosedLoop{}, errors.New("--size, --duration and --concurrency must be positive")
+	}
+	loop := measure.ClosedLoop{Concurrency: cmp.Or(options.Concurrency, options.getSaturatingConcurrency()), Duration: options.Duration, MaxOperationCount: 1 << 62}
+	if options.Operation != Download && options.Operation != Audit {
+		loop.MaxOperationCount = max(1, int64(options.MaxUploadBytes/options.ObjectSize))
+	}
+	return loop, nil
 }
 
 // Run executes the benchmark. Any failed operation or wrong answer is an error.
@@ -106,96 +92,82 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	if options.Operation != Upload && options.Operation != Download && options.Operation != Audit {
 		return result, fmt.Errorf("--operation is %q, expected upload, download or audit", options.Operation)
 	}
-	if options.ObjectSize < 1 || options.Duration <= 0 || options.Concurrency < 0 {
-		return result, errors.New("--size, --duration and --concurrency must be positive")
+	if options.MeasuresFloor && (options.Operation == Audit || options.ObjectSize > ids.MaxSegmentSize) {
+		return result, fmt.Errorf("--floor with %s of %d bytes, expected an upload or a download of at most %d", options.Operation, options.ObjectSize, ids.MaxSegmentSize)
 	}
-	saturatingConcurrency := min(maxConcurrency, max(minConcurrency, concurrentBytes/int(options.ObjectSize)))
-	if options.Concurrency == 0 {
-		options.Concurrency = saturatingConcurrency
+	loop, err := options.newLoop()
+	if err != nil {
+		return result, err
 	}
+	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) (err error) {
+		result.LoopResult, err = measureCluster(ctx, bed, options, loop)
+		return err
+	})
+	if err != nil || !options.MeasuresFloor {
+		return result, err
+	}
+	floorResult, err := RunFloor(ctx, options)
+	result.Floor = &floorResult
+	result.CPURatioToFloor = result.CPUMillisecondsPerOperation / floorResult.CPUMillisecondsPerOperation
+	result.P50RatioToFloor = result.P50Milliseconds / floorResult.P50Milliseconds
+	return result, err
+}
+
+func measureCluster(ctx context.Context, bed *testbed.Testbed, options Options, loop measure.ClosedLoop) (result measure.LoopResult, err error) {
 	objects, err := workload.NewObjects(testbed.Bucket, int(options.ObjectSize))
 	if err != nil {
 		return result, err
 	}
-	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) error {
-		clientStore := workload.ClientStore{Client: bed.Client}
-		selectStore := func() workload.Store {
-			if options.UsesS3 {
-				return bed.Gateways[rand.IntN(len(bed.Gateways))]
-			}
-			return clientStore
+	clientStore := workload.ClientStore{Client: bed.Client}
+	selectStore := func() workload.Store {
+		if options.UsesS3 {
+			return bed.Gateways[rand.IntN(len(bed.Gateways))]
 		}
-		operation := func() error { return objects.Put(ctx, selectStore(), objects.AddKey()) }
-		maxOperationCount := max(1, int64(options.MaxUploadBytes/options.ObjectSize))
-		if options.Operation != Upload {
-			objectCount := min(maxPreloadCount, max(1, preloadBytes/int(options.ObjectSize)))
-			bed.Logf("Preloading %d objects", objectCount)
-			if err := workload.ForEachIndex(objectCount, saturatingConcurrency, func(int) error { return operation() }); err != nil {
-				return err
-			}
-			operation, maxOperationCount = func() error { return objects.Get(ctx, selectStore(), rand.IntN(objectCount)) }, 1<<62
-		}
-		if options.Operation == Audit {
-			audits, err := newStripeAudits(ctx, bed)
-			if err != nil {
-				return err
-			}
-			defer audits.auditor.Pool.Close()
-			operation = func() error { return audits.auditRandomStripe(ctx) }
-		}
-
-		bed.Logf("Running %s with concurrency %d", options.Operation, options.Concurrency)
-		if _, err := repeatOperation(operation, options.Concurrency, warmUpDuration, maxOperationCount/8); err != nil {
-			return err
-		}
-		if result, err = measureOperation(bed, options, operation, maxOperationCount); err != nil {
-			return err
-		}
-		bed.Logf("Reading %d objects back", objects.CountKeys())
-		return objects.CheckAll(ctx, clientStore, saturatingConcurrency).FirstError
-	})
-	return result, err
-}
-
-func measureOperation(bed *testbed.Testbed, options Options, operation func() error, maxOperationCount int64) (Result, error) {
-	cpuBefore, err := bed.CPU.Read()
-	if err != nil {
-		return Result{}, err
+		return clientStore
 	}
-	start := time.Now()
-	samples, err := repeatOperation(operation, options.Concurrency, options.Duration, maxOperationCount)
-	elapsed := time.Since(start)
-	cpuAfter, cpuError := bed.CPU.Read()
-
-	result := Result{
-		Operations: len(samples), Concurrency: options.Concurrency, OperationsPerSecond: float64(len(samples)) / elapsed.Seconds(),
-		P50Milliseconds: samples.GetQuantileMilliseconds(0.5), P99Milliseconds: samples.GetQuantileMilliseconds(0.99),
+	operation := func() error { return objects.Put(ctx, selectStore(), objects.AddKey()) }
+	if options.Operation != Upload {
+		objectCount := options.getPreloadCount()
+		bed.Logf("Preloading %d objects", objectCount)
+		if err := workload.ForEachIndex(objectCount, options.getSaturatingConcurrency(), func(int) error { return operation() }); err != nil {
+			return result, err
+		}
+		operation = func() error { return objects.Get(ctx, selectStore(), rand.IntN(objectCount)) }
 	}
-	result.CPUMillisecondsPerOperation, result.CPUMillisecondsByRole = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(len(samples))
+	if options.Operation == Audit {
+		audits, err := newStripeAudits(ctx, bed)
+		if err != nil {
+			return result, err
+		}
+		defer audits.auditor.Pool.Close()
+		operation = func() error { return audits.auditRandomStripe(ctx) }
+	}
+
+	bed.Logf("Running %s with concurrency %d", options.Operation, loop.Concurrency)
+	if result, err = loop.MeasureOperation(bed.CPU, 1, operation); err != nil {
+		return result, err
+	}
 	if options.Operation != Audit {
-		result.CPUSecondsPerGiB = result.CPUMillisecondsPerOperation / 1000 * (1 << 30) / float64(options.ObjectSize)
+		result.SetCPUPerGiB(int(options.ObjectSize))
 	}
-	return result, errors.Join(err, cpuError)
+	bed.Logf("Reading %d objects back", objects.CountKeys())
+	return result, objects.CheckAll(ctx, clientStore, options.getSaturatingConcurrency()).FirstError
 }
 
-// repeatOperation starts operations for duration, at most maxCount, until one fails.
-func repeatOperation(operation func() error, concurrency int, duration time.Duration, maxCount int64) (measure.Samples, error) {
-	var recorder measure.Recorder
-	var startedCount atomic.Int64
-	var group errgroup.Group
-	end := time.Now().Add(duration)
-	for range concurrency {
-		group.Go(func() error {
-			for start := time.Now(); start.Before(end) && startedCount.Add(1) <= maxCount; start = time.Now() {
-				if err := operation(); err != nil {
-					startedCount.Store(maxCount)
-					return err
-				}
-				recorder.Record(start, false, nil)
-			}
-			return nil
-		})
+// RunFloor measures the floor of the workload that options describes. Its nodes run
+// nimbara-lab from options.BinaryDirectory, or else the running program.
+func RunFloor(ctx context.Context, options Options) (floor.Result, error) {
+	loop, err := options.newLoop()
+	program := filepath.Join(options.BinaryDirectory, "nimbara-lab")
+	if err == nil && options.BinaryDirectory == "" {
+		program, err = os.Executable()
 	}
-	err := group.Wait()
-	return recorder.GetSamples(), err
+	if err != nil {
+		return floor.Result{}, err
+	}
+	return floor.Run(ctx, floor.Options{
+		ClosedLoop: loop, Operation: floor.Operation(options.Operation), NodeCount: options.NodeCount,
+		SegmentSize: int(options.ObjectSize), PreloadCount: options.getPreloadCount(),
+		ParentDirectory: options.ParentDirectory, NodeCommandLine: []string{program, "floor", floorNodeCommand},
+	})
 }

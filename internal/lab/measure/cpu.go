@@ -25,10 +25,15 @@ const RoleLab devcluster.Role = "lab"
 // CPUTimes is user plus system time by role.
 type CPUTimes map[devcluster.Role]time.Duration
 
+// ProcessLister is a *devcluster.Cluster or another set of processes.
+type ProcessLister interface {
+	ListProcesses(roles ...devcluster.Role) ([]devcluster.Process, error)
+}
+
 // CPUMeter sums the CPU time of a cluster's processes and of this process. A process
 // that has exited counts with its last reading.
 type CPUMeter struct {
-	cluster *devcluster.Cluster
+	cluster ProcessLister
 
 	mutex    sync.Mutex
 	readings map[int]cpuReading
@@ -40,7 +45,7 @@ type cpuReading struct {
 }
 
 // NewCPUMeter returns a meter for cluster.
-func NewCPUMeter(cluster *devcluster.Cluster) *CPUMeter {
+func NewCPUMeter(cluster ProcessLister) *CPUMeter {
 	return &CPUMeter{cluster: cluster, readings: map[int]cpuReading{}}
 }
 
