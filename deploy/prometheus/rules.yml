@@ -150,6 +150,14 @@ groups:
           summary: "Most online nodes of a region do not answer audits."
           runbook: docs/runbooks.md#auditregionsilent
 
+      - alert: WorkerRouteBroken
+        expr: max(nimbara_audit_unrouted_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes answer the audits of a coordinator but not those of the workers."
+          runbook: docs/runbooks.md#workerroutebroken
+
       - alert: WorkersAbsent
         expr: max(nimbara_audit_workers_absent) == 1
         for: 5m

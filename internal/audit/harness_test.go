@@ -132,11 +132,42 @@ type harness struct {
 	segments []ids.SegmentID
 	// behaviors has the nodes that do not pass every challenge.
 	behaviors map[ids.NodeAlias]behavior
+	// fallbackBehaviors has the nodes that answer coordinators differently from workers.
+	fallbackBehaviors map[ids.NodeAlias]behavior
+}
+
+// AttemptTasks implements Fallback. reportRound waits for it.
+func (h *harness) AttemptTasks(_ context.Context, request *auditpb.AttemptTasksRequest) (outcomes []reputation.Outcome) {
+	for _, task := range request.Tasks {
+		alias, outcome := ids.NodeAlias(task.Stripe.Aliases[0]), reputation.OutcomePassed
+		for _, answer := range []behavior{h.fallbackBehaviors[alias], h.behaviors[alias]} {
+			if answer != nil {
+				outcome = answer(task.Stripe.GetChallenge(0, reputation.ChallengeID(task.ChallengeIds[0])))
+				break
+			}
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	return outcomes
+}
+
+func (h *harness) waitForFallbackAttempts() {
+	current := h.service.term.Load()
+	h.requireSuccess(poll.WaitUntil(h.t.Context(), 100*time.Microsecond, func() error {
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		for key, result := range current.fallbackResults {
+			if result.isPending {
+				return fmt.Errorf("the attempt at %+v is pending", key)
+			}
+		}
+		return nil
+	}))
 }
 
 func newHarness(t *testing.T, segmentCount int) *harness {
 	t.Parallel()
-	h := &harness{t: t, core: control.NewState(), behaviors: map[ids.NodeAlias]behavior{}}
+	h := &harness{t: t, core: control.NewState(), behaviors: map[ids.NodeAlias]behavior{}, fallbackBehaviors: map[ids.NodeAlias]behavior{}}
 	h.state = auditstate.Register(h.core)
 	h.groups = replicationtest.NewGroups(testShardCount, func(id ids.GroupID) replication.StateMachine {
 		if id == ids.ControlGroup {
@@ -184,7 +215,7 @@ func (h *harness) requireSuccess(err error) {
 }
 
 func (h *harness) startService() {
-	h.service = NewService(Config{Groups: h.groups, Control: h.core, State: h.state, Shards: h.shards, Logger: slog.New(slog.DiscardHandler)})
+	h.service = NewService(Config{Groups: h.groups, Control: h.core, State: h.state, Shards: h.shards, Fallback: h, Logger: slog.New(slog.DiscardHandler)})
 	ctx, cancel := context.WithTimeout(h.t.Context(), 10*time.Minute)
 	done := make(chan error, 1)
 	go func() { done <- h.service.Run(ctx) }()
@@ -315,6 +346,7 @@ func (h *harness) reportRound(report *auditpb.ReportRoundRequest) {
 	h.t.Helper()
 	_, err := h.service.ReportRound(h.t.Context(), report)
 	h.requireSuccess(err)
+	h.waitForFallbackAttempts()
 }
 
 func (h *harness) runFor(duration time.Duration) {

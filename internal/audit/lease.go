@@ -57,9 +57,7 @@ func (service *Service) LeaseRound(ctx context.Context, _ *auditpb.LeaseRoundReq
 
 	plan, requests := service.planRound(current, policy, now)
 	for _, repeat := range plan.Repeats {
-		task := service.newTask(auditpb.NewStripe(repeat.Alias, repeat.Challenge), []uint64{uint64(repeat.Challenge.ID)})
-		task.IsRepeat = true
-		response.Tasks = append(response.Tasks, task)
+		response.Tasks = append(response.Tasks, service.newRepeatTask(repeat.Alias, repeat.Challenge))
 	}
 	stripes, err := service.drawStripes(ctx, requests)
 	if err != nil {
@@ -250,6 +248,12 @@ func (service *Service) checkRound(ctx context.Context, round *auditstate.Round)
 		}
 	}
 	return tasks, joinFailures(failures)
+}
+
+func (service *Service) newRepeatTask(alias ids.NodeAlias, challenge reputation.Challenge) *auditpb.Task {
+	task := service.newTask(auditpb.NewStripe(alias, challenge), []uint64{uint64(challenge.ID)})
+	task.IsRepeat = true
+	return task
 }
 
 func (service *Service) newTask(stripe *auditpb.Stripe, challengeIDs []uint64) *auditpb.Task {

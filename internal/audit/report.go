@@ -150,16 +150,29 @@ func (service *Service) attributeAttempts(current *term, policy *reputation.Poli
 	current.mutex.Unlock()
 	view, _ := service.config.Control.GetView()
 	silentRegions := schedule.ListSilentRegions(view.Nodes)
+	fallbacks := map[ids.NodeAlias][]fallbackAttempt{}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
 	for index := range attempts {
 		attempt := &attempts[index]
 		reachedOther := len(reachedAliases) > 1 || len(reachedAliases) == 1 && !reachedAliases[attempt.alias]
 		attempt.Attributable = reachedOther && brake.AllowsDeadlines()
-		if attempt.Outcome == reputation.OutcomeUnanswered && slices.Contains(silentRegions, view.Nodes.GetNode(attempt.alias).Region) {
-			// The debt still ages, so the pieces are repaired and the absence limit applies.
-			attempt.Attributable = attempt.Attributable && attempt.kind != kindRecheck
+		if attempt.Outcome != reputation.OutcomeUnanswered || attempt.kind == kindIssued || !attempt.Attributable || !attempt.NodeOnline {
 			continue
 		}
-		attempt.Outcome = attempt.standing.ClassifyRetry(policy, attempt.challenge.ID, attempt.Attempt)
+		// In a silent region no silence is due. The debt still ages, so the pieces are
+		// repaired and the absence limit applies.
+		expired := attempt.standing.ClassifyRetry(policy, attempt.challenge.ID, attempt.Attempt)
+		isExpired := expired.IsFailure() || attempt.kind == kindRecheck
+		isDue := isExpired && !slices.Contains(silentRegions, view.Nodes.GetNode(attempt.alias).Region)
+		if isExpired || attempt.standing.FindDebt(attempt.challenge.ID).Overdue {
+			if next := current.consultFallback(attempt, expired, isDue); next != nil {
+				fallbacks[attempt.alias] = append(fallbacks[attempt.alias], *next)
+			}
+		}
+	}
+	for _, nodeAttempts := range fallbacks {
+		current.queueFallback(nodeAttempts)
 	}
 	return brake.Engaged
 }

@@ -54,8 +54,9 @@ type Config struct {
 	Groups  replication.Groups
 	Control *control.State
 	// State is the module that auditstate.Register added to Control.
-	State  *auditstate.State
-	Shards Shards
+	State    *auditstate.State
+	Shards   Shards
+	Fallback Fallback
 	// Router forwards scrub reports to the control leader.
 	Router *router.Router
 	Logger *slog.Logger
@@ -81,6 +82,7 @@ type term struct {
 	startTime      clustertime.Time
 	startMonotonic time.Time
 	usage          atomic.Pointer[usageTable]
+	fallbackQueue  chan []fallbackAttempt
 
 	// mutex guards the remaining fields. It is not held during I/O.
 	mutex   sync.Mutex
@@ -90,9 +92,10 @@ type term struct {
 	// roundExpiries has the time at which each issued round is leased again.
 	roundExpiries map[auditstate.RoundID]clustertime.Time
 	// repeatExpiries has the nodes whose retries or rechecks are leased.
-	repeatExpiries map[ids.NodeAlias]clustertime.Time
-	suspects       suspectQueue
-	lastLeaseAt    clustertime.Time
+	repeatExpiries  map[ids.NodeAlias]clustertime.Time
+	fallbackResults map[fallbackKey]fallbackResult
+	suspects        suspectQueue
+	lastLeaseAt     clustertime.Time
 }
 
 // NewService returns a service that starts with Run.
@@ -117,6 +120,7 @@ func (service *Service) Run(ctx context.Context) error {
 			startTime: now, startMonotonic: time.Now(), lastLeaseAt: now,
 			planner: schedule.NewPlanner(sample.NewSecureRandom(), now), drawer: shardDrawer{sample.NewSecureRandom()},
 			roundExpiries: map[auditstate.RoundID]clustertime.Time{}, repeatExpiries: map[ids.NodeAlias]clustertime.Time{},
+			fallbackQueue: make(chan []fallbackAttempt, fallbackQueueLength), fallbackResults: map[fallbackKey]fallbackResult{},
 		}
 		current.usage.Store(&usageTable{})
 		service.inheritPasses(&current.brake, now)
@@ -125,6 +129,9 @@ func (service *Service) Run(ctx context.Context) error {
 		var loops sync.WaitGroup
 		loops.Go(func() { service.refreshUsage(ctx, current) })
 		loops.Go(func() { service.monitorStatus(ctx, current) })
+		for range fallbackConcurrency {
+			loops.Go(func() { service.runFallbackAttempts(ctx, current) })
+		}
 		loops.Wait()
 	})
 	return nil

@@ -32,6 +32,9 @@ var (
 	silentRegionCount = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "nimbara_audit_silent_regions", Help: "Regions in which over half of the online nodes owe an audit.",
 	})
+	unroutedNodeCount = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "nimbara_audit_unrouted_nodes", Help: "Nodes that answer the audits of a coordinator and not those of the workers.",
+	})
 	owedChallenges = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "nimbara_audit_owed_challenges", Help: "Challenges that nodes owe.",
 	})
@@ -45,7 +48,7 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 	current.mutex.Unlock()
 	status := &auditpb.AuditStatus{
 		BrakeEngaged: brake.Engaged, ChallengedNodes: uint32(brake.ChallengedCount), FailingNodes: uint32(brake.FailingCount),
-		WorkersAbsent: now >= getLeaseExpiry(policy, lastLeaseAt), Paused: isPaused,
+		WorkersAbsent: now >= getLeaseExpiry(policy, lastLeaseAt), Paused: isPaused, UnroutedNodes: uint32(service.countUnroutedNodes(current, policy)),
 	}
 	view, _ := service.config.Control.GetView()
 	for node := range view.Nodes.AllNodes() {
@@ -61,6 +64,10 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 	for _, region := range schedule.ListSilentRegions(view.Nodes) {
 		status.Alerts = append(status.Alerts, fmt.Sprintf(
 			"most online nodes of region %q owe an audit; check the workers' route to it; its debts do not expire meanwhile", service.config.Control.GetRegionName(region)))
+	}
+	if status.UnroutedNodes > 0 {
+		status.Alerts = append(status.Alerts, fmt.Sprintf(
+			"nodes answer a coordinator but not the workers (%d); check the workers' route to the contained nodes, which are unpaid meanwhile", status.UnroutedNodes))
 	}
 	if status.WorkersAbsent {
 		status.Alerts = append(status.Alerts, fmt.Sprintf("no worker has asked for audits for %s", now.Sub(lastLeaseAt).Round(time.Second)))
@@ -96,6 +103,7 @@ func publishStatus(status *auditpb.AuditStatus) {
 			gauge.Set(0)
 		}
 	}
+	unroutedNodeCount.Set(float64(status.UnroutedNodes))
 	owedChallenges.Set(float64(status.OwedChallenges))
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/replication"
@@ -15,20 +16,35 @@ const addressMaxAge = 250 * time.Millisecond
 type addressCache struct {
 	host *replication.Host
 
-	mutex     sync.Mutex
+	// refreshMutex admits one refresh. Meanwhile other callers get the previous list.
+	refreshMutex sync.Mutex
+	current      atomic.Pointer[addressList]
+}
+
+type addressList struct {
 	addresses []string
 	readAt    time.Time
 }
 
+func newAddressCache(host *replication.Host) *addressCache {
+	cache := &addressCache{host: host}
+	cache.refreshAddresses()
+	return cache
+}
+
+func (cache *addressCache) refreshAddresses() {
+	list := &addressList{readAt: time.Now()}
+	for _, member := range cache.host.GetStatus().Members {
+		list.addresses = append(list.addresses, member.Address)
+	}
+	cache.current.Store(list)
+}
+
 // getAddresses returns a slice that the caller must not modify.
 func (cache *addressCache) getAddresses() []string {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if time.Since(cache.readAt) > addressMaxAge {
-		cache.addresses, cache.readAt = nil, time.Now()
-		for _, member := range cache.host.GetStatus().Members {
-			cache.addresses = append(cache.addresses, member.Address)
-		}
+	if time.Since(cache.current.Load().readAt) > addressMaxAge && cache.refreshMutex.TryLock() {
+		defer cache.refreshMutex.Unlock()
+		cache.refreshAddresses()
 	}
-	return cache.addresses
+	return cache.current.Load().addresses
 }

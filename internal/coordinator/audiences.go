@@ -37,6 +37,7 @@ var audiences = map[string]audience{
 	"nimbara.restore.v1.Reconciliation":       forRoles(pki.RoleAdmin),
 	"nimbara.shard.v1.Inspection":             forRoles(pki.RoleAdmin),
 
+	"nimbara.audit.v1.AuditFallback":     forRoles(pki.RoleCoordinator),
 	"nimbara.audit.v1.AuditScrub":        forRoles(pki.RoleCoordinator),
 	"nimbara.audit.v1.AuditShard":        forRoles(pki.RoleCoordinator),
 	"nimbara.control.v1.ControlPeer":     forRoles(pki.RoleCoordinator),

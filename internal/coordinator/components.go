@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/audit"
 	"github.com/nimbara/nimbara/internal/audit/auditshard"
 	"github.com/nimbara/nimbara/internal/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/audit/fallback"
 	"github.com/nimbara/nimbara/internal/audit/suspect"
 	"github.com/nimbara/nimbara/internal/backup"
 	"github.com/nimbara/nimbara/internal/checker"
@@ -75,7 +76,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 
 	controlServer := controlapi.New(controlapi.Config{
 		State: state, Groups: host, Router: peers, MasterKey: with.masterKey, Logger: logger,
-		GetCoordinatorAddresses: (&addressCache{host: host}).getAddresses,
+		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
 	})
 	suspects := suspect.NewReporter(peers, logger)
 	objectServer := objectapi.NewServer(objectapi.Config{
@@ -83,13 +84,18 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Catalog: state, ReportSuspect: suspects.ReportPiece,
 	})
 	auditShards := auditshard.NewServer(host)
+	keys := order.NewKeyring(order.DeriveRootKey(with.masterKey))
+	auditFallback := fallback.NewService(fallback.Config{
+		Fleet: state, Keys: keys, Router: peers, ListCoordinators: func() []string { return listReachableMembers(host) },
+	})
 	auditService := audit.NewService(audit.Config{
-		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers}, Router: peers, Logger: logger,
+		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers},
+		Fallback: auditFallback, Router: peers, Logger: logger,
 	})
 	segmentChecker := checker.New(checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger})
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
-		Groups: host, Fleet: state, Checker: segmentChecker, Keys: order.NewKeyring(order.DeriveRootKey(with.masterKey)),
+		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys,
 		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 	})
 	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
@@ -129,11 +135,21 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
-		host, controlServer, objectServer, auditShards, auditService, repairService, ledger, collector, &backup.Server{Groups: host, Fleet: state},
+		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, &backup.Server{Groups: host, Fleet: state},
 	} {
 		component.Register(registrar)
 	}
 	return []func(context.Context) error{
-		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run,
+		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
+		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run,
 	}
+}
+
+func listReachableMembers(host *replication.Host) (names []string) {
+	for _, member := range host.GetStatus().Members {
+		if member.IsReachable {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }

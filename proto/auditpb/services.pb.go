@@ -312,6 +312,104 @@ func (*ReportRoundResponse) Descriptor() ([]byte, []int) {
 	return file_auditpb_services_proto_rawDescGZIP(), []int{4}
 }
 
+type AttemptTasksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a repeat for one holder.
+	Tasks         []*Task `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	ControlTime   int64   `protobuf:"varint,2,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptTasksRequest) Reset() {
+	*x = AttemptTasksRequest{}
+	mi := &file_auditpb_services_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptTasksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptTasksRequest) ProtoMessage() {}
+
+func (x *AttemptTasksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptTasksRequest.ProtoReflect.Descriptor instead.
+func (*AttemptTasksRequest) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AttemptTasksRequest) GetTasks() []*Task {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *AttemptTasksRequest) GetControlTime() int64 {
+	if x != nil {
+		return x.ControlTime
+	}
+	return 0
+}
+
+type AttemptTasksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// reputation.Outcome values, parallel to the tasks.
+	Outcomes      []uint32 `protobuf:"varint,1,rep,packed,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptTasksResponse) Reset() {
+	*x = AttemptTasksResponse{}
+	mi := &file_auditpb_services_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptTasksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptTasksResponse) ProtoMessage() {}
+
+func (x *AttemptTasksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptTasksResponse.ProtoReflect.Descriptor instead.
+func (*AttemptTasksResponse) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AttemptTasksResponse) GetOutcomes() []uint32 {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 type Piece struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Alias     uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -325,7 +423,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_auditpb_services_proto_msgTypes[5]
+	mi := &file_auditpb_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +435,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[5]
+	mi := &file_auditpb_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +448,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{5}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Piece) GetAlias() uint32 {
@@ -390,7 +488,7 @@ type ReportSuspectsRequest struct {
 
 func (x *ReportSuspectsRequest) Reset() {
 	*x = ReportSuspectsRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[6]
+	mi := &file_auditpb_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +500,7 @@ func (x *ReportSuspectsRequest) String() string {
 func (*ReportSuspectsRequest) ProtoMessage() {}
 
 func (x *ReportSuspectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[6]
+	mi := &file_auditpb_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +513,7 @@ func (x *ReportSuspectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSuspectsRequest.ProtoReflect.Descriptor instead.
 func (*ReportSuspectsRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{6}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportSuspectsRequest) GetPieces() []*Piece {
@@ -433,7 +531,7 @@ type ReportSuspectsResponse struct {
 
 func (x *ReportSuspectsResponse) Reset() {
 	*x = ReportSuspectsResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[7]
+	mi := &file_auditpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +543,7 @@ func (x *ReportSuspectsResponse) String() string {
 func (*ReportSuspectsResponse) ProtoMessage() {}
 
 func (x *ReportSuspectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[7]
+	mi := &file_auditpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +556,7 @@ func (x *ReportSuspectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSuspectsResponse.ProtoReflect.Descriptor instead.
 func (*ReportSuspectsResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{7}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{9}
 }
 
 type Draw struct {
@@ -473,7 +571,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_auditpb_services_proto_msgTypes[8]
+	mi := &file_auditpb_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +583,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[8]
+	mi := &file_auditpb_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +596,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{8}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Draw) GetAlias() uint32 {
@@ -529,7 +627,7 @@ type DrawStripesRequest struct {
 
 func (x *DrawStripesRequest) Reset() {
 	*x = DrawStripesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[9]
+	mi := &file_auditpb_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +639,7 @@ func (x *DrawStripesRequest) String() string {
 func (*DrawStripesRequest) ProtoMessage() {}
 
 func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[9]
+	mi := &file_auditpb_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +652,7 @@ func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesRequest.ProtoReflect.Descriptor instead.
 func (*DrawStripesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{9}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrawStripesRequest) GetShard() uint32 {
@@ -594,7 +692,7 @@ type DrawStripesResponse struct {
 
 func (x *DrawStripesResponse) Reset() {
 	*x = DrawStripesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[10]
+	mi := &file_auditpb_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +704,7 @@ func (x *DrawStripesResponse) String() string {
 func (*DrawStripesResponse) ProtoMessage() {}
 
 func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[10]
+	mi := &file_auditpb_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +717,7 @@ func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesResponse.ProtoReflect.Descriptor instead.
 func (*DrawStripesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{10}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrawStripesResponse) GetStripes() []*Stripe {
@@ -639,7 +737,7 @@ type CheckPiecesRequest struct {
 
 func (x *CheckPiecesRequest) Reset() {
 	*x = CheckPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[11]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +749,7 @@ func (x *CheckPiecesRequest) String() string {
 func (*CheckPiecesRequest) ProtoMessage() {}
 
 func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[11]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +762,7 @@ func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesRequest.ProtoReflect.Descriptor instead.
 func (*CheckPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{11}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckPiecesRequest) GetShard() uint32 {
@@ -692,7 +790,7 @@ type CheckPiecesResponse struct {
 
 func (x *CheckPiecesResponse) Reset() {
 	*x = CheckPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +802,7 @@ func (x *CheckPiecesResponse) String() string {
 func (*CheckPiecesResponse) ProtoMessage() {}
 
 func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +815,7 @@ func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesResponse.ProtoReflect.Descriptor instead.
 func (*CheckPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckPiecesResponse) GetListed() []bool {
@@ -740,7 +838,7 @@ type MarkPiecesRequest struct {
 
 func (x *MarkPiecesRequest) Reset() {
 	*x = MarkPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +850,7 @@ func (x *MarkPiecesRequest) String() string {
 func (*MarkPiecesRequest) ProtoMessage() {}
 
 func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +863,7 @@ func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesRequest.ProtoReflect.Descriptor instead.
 func (*MarkPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MarkPiecesRequest) GetShard() uint32 {
@@ -806,7 +904,7 @@ type MarkPiecesResponse struct {
 
 func (x *MarkPiecesResponse) Reset() {
 	*x = MarkPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +916,7 @@ func (x *MarkPiecesResponse) String() string {
 func (*MarkPiecesResponse) ProtoMessage() {}
 
 func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +929,7 @@ func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesResponse.ProtoReflect.Descriptor instead.
 func (*MarkPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MarkPiecesResponse) GetDeletedSegments() [][]byte {
@@ -851,7 +949,7 @@ type ReportDamageRequest struct {
 
 func (x *ReportDamageRequest) Reset() {
 	*x = ReportDamageRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +961,7 @@ func (x *ReportDamageRequest) String() string {
 func (*ReportDamageRequest) ProtoMessage() {}
 
 func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +974,7 @@ func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamageRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportDamageRequest) GetAlias() uint32 {
@@ -901,7 +999,7 @@ type ReportDamageResponse struct {
 
 func (x *ReportDamageResponse) Reset() {
 	*x = ReportDamageResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1011,7 @@ func (x *ReportDamageResponse) String() string {
 func (*ReportDamageResponse) ProtoMessage() {}
 
 func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1024,7 @@ func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 type GetAuditStatusRequest struct {
@@ -937,7 +1035,7 @@ type GetAuditStatusRequest struct {
 
 func (x *GetAuditStatusRequest) Reset() {
 	*x = GetAuditStatusRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1047,7 @@ func (x *GetAuditStatusRequest) String() string {
 func (*GetAuditStatusRequest) ProtoMessage() {}
 
 func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1060,7 @@ func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditStatusRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 type AuditStatus struct {
@@ -977,14 +1075,16 @@ type AuditStatus struct {
 	IssuedChallenges uint64 `protobuf:"varint,6,opt,name=issued_challenges,json=issuedChallenges,proto3" json:"issued_challenges,omitempty"`
 	OwedChallenges   uint64 `protobuf:"varint,7,opt,name=owed_challenges,json=owedChallenges,proto3" json:"owed_challenges,omitempty"`
 	// One sentence for each condition that needs the operator's attention.
-	Alerts        []string `protobuf:"bytes,8,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	Alerts []string `protobuf:"bytes,8,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	// Nodes that owe the workers a share that they have proven to a coordinator.
+	UnroutedNodes uint32 `protobuf:"varint,9,opt,name=unrouted_nodes,json=unroutedNodes,proto3" json:"unrouted_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditStatus) Reset() {
 	*x = AuditStatus{}
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1096,7 @@ func (x *AuditStatus) String() string {
 func (*AuditStatus) ProtoMessage() {}
 
 func (x *AuditStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1109,7 @@ func (x *AuditStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStatus.ProtoReflect.Descriptor instead.
 func (*AuditStatus) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditStatus) GetBrakeEngaged() bool {
@@ -1068,6 +1168,13 @@ func (x *AuditStatus) GetAlerts() []string {
 	return nil
 }
 
+func (x *AuditStatus) GetUnroutedNodes() uint32 {
+	if x != nil {
+		return x.UnroutedNodes
+	}
+	return 0
+}
+
 type ListNodeAuditsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1076,7 +1183,7 @@ type ListNodeAuditsRequest struct {
 
 func (x *ListNodeAuditsRequest) Reset() {
 	*x = ListNodeAuditsRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1195,7 @@ func (x *ListNodeAuditsRequest) String() string {
 func (*ListNodeAuditsRequest) ProtoMessage() {}
 
 func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1208,7 @@ func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 type ListNodeAuditsResponse struct {
@@ -1113,7 +1220,7 @@ type ListNodeAuditsResponse struct {
 
 func (x *ListNodeAuditsResponse) Reset() {
 	*x = ListNodeAuditsResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1232,7 @@ func (x *ListNodeAuditsResponse) String() string {
 func (*ListNodeAuditsResponse) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1245,7 @@ func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListNodeAuditsResponse) GetNodes() []*ListNodeAuditsResponse_Node {
@@ -1158,7 +1265,7 @@ type GetNodeAuditRequest struct {
 
 func (x *GetNodeAuditRequest) Reset() {
 	*x = GetNodeAuditRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1277,7 @@ func (x *GetNodeAuditRequest) String() string {
 func (*GetNodeAuditRequest) ProtoMessage() {}
 
 func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1290,7 @@ func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeAuditRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetNodeAuditRequest) GetNode() string {
@@ -1210,7 +1317,7 @@ type NodeAudit struct {
 
 func (x *NodeAudit) Reset() {
 	*x = NodeAudit{}
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1329,7 @@ func (x *NodeAudit) String() string {
 func (*NodeAudit) ProtoMessage() {}
 
 func (x *NodeAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1342,7 @@ func (x *NodeAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAudit.ProtoReflect.Descriptor instead.
 func (*NodeAudit) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeAudit) GetNodeId() []byte {
@@ -1307,7 +1414,7 @@ type ListNodeAuditsResponse_Node struct {
 
 func (x *ListNodeAuditsResponse_Node) Reset() {
 	*x = ListNodeAuditsResponse_Node{}
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1426,7 @@ func (x *ListNodeAuditsResponse_Node) String() string {
 func (*ListNodeAuditsResponse_Node) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1439,7 @@ func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse_Node) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{20, 0}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ListNodeAuditsResponse_Node) GetAlias() uint32 {
@@ -1385,7 +1492,12 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\boutcomes\x18\x04 \x03(\rR\boutcomes\x12\x18\n" +
 	"\aoffline\x18\x05 \x03(\bR\aoffline\x123\n" +
 	"\x15inconsistent_segments\x18\x06 \x03(\fR\x14inconsistentSegments\"\x15\n" +
-	"\x13ReportRoundResponse\"t\n" +
+	"\x13ReportRoundResponse\"f\n" +
+	"\x13AttemptTasksRequest\x12,\n" +
+	"\x05tasks\x18\x01 \x03(\v2\x16.nimbara.audit.v1.TaskR\x05tasks\x12!\n" +
+	"\fcontrol_time\x18\x02 \x01(\x03R\vcontrolTime\"2\n" +
+	"\x14AttemptTasksResponse\x12\x1a\n" +
+	"\boutcomes\x18\x01 \x03(\rR\boutcomes\"t\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -1423,7 +1535,7 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\"\x16\n" +
 	"\x14ReportDamageResponse\"\x17\n" +
-	"\x15GetAuditStatusRequest\"\xaf\x02\n" +
+	"\x15GetAuditStatusRequest\"\xd6\x02\n" +
 	"\vAuditStatus\x12#\n" +
 	"\rbrake_engaged\x18\x01 \x01(\bR\fbrakeEngaged\x12)\n" +
 	"\x10challenged_nodes\x18\x02 \x01(\rR\x0fchallengedNodes\x12#\n" +
@@ -1432,7 +1544,8 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12+\n" +
 	"\x11issued_challenges\x18\x06 \x01(\x04R\x10issuedChallenges\x12'\n" +
 	"\x0fowed_challenges\x18\a \x01(\x04R\x0eowedChallenges\x12\x16\n" +
-	"\x06alerts\x18\b \x03(\tR\x06alerts\"\x17\n" +
+	"\x06alerts\x18\b \x03(\tR\x06alerts\x12%\n" +
+	"\x0eunrouted_nodes\x18\t \x01(\rR\runroutedNodes\"\x17\n" +
 	"\x15ListNodeAuditsRequest\"\xc5\x01\n" +
 	"\x16ListNodeAuditsResponse\x12C\n" +
 	"\x05nodes\x18\x01 \x03(\v2-.nimbara.audit.v1.ListNodeAuditsResponse.NodeR\x05nodes\x1af\n" +
@@ -1456,7 +1569,9 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\tAuditWork\x12W\n" +
 	"\n" +
 	"LeaseRound\x12#.nimbara.audit.v1.LeaseRoundRequest\x1a$.nimbara.audit.v1.LeaseRoundResponse\x12Z\n" +
-	"\vReportRound\x12$.nimbara.audit.v1.ReportRoundRequest\x1a%.nimbara.audit.v1.ReportRoundResponse2t\n" +
+	"\vReportRound\x12$.nimbara.audit.v1.ReportRoundRequest\x1a%.nimbara.audit.v1.ReportRoundResponse2n\n" +
+	"\rAuditFallback\x12]\n" +
+	"\fAttemptTasks\x12%.nimbara.audit.v1.AttemptTasksRequest\x1a&.nimbara.audit.v1.AttemptTasksResponse2t\n" +
 	"\rAuditSuspects\x12c\n" +
 	"\x0eReportSuspects\x12'.nimbara.audit.v1.ReportSuspectsRequest\x1a(.nimbara.audit.v1.ReportSuspectsResponse2\x9d\x02\n" +
 	"\n" +
@@ -1487,78 +1602,83 @@ func file_auditpb_services_proto_rawDescGZIP() []byte {
 	return file_auditpb_services_proto_rawDescData
 }
 
-var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_auditpb_services_proto_goTypes = []any{
 	(*LeaseRoundRequest)(nil),           // 0: nimbara.audit.v1.LeaseRoundRequest
 	(*Task)(nil),                        // 1: nimbara.audit.v1.Task
 	(*LeaseRoundResponse)(nil),          // 2: nimbara.audit.v1.LeaseRoundResponse
 	(*ReportRoundRequest)(nil),          // 3: nimbara.audit.v1.ReportRoundRequest
 	(*ReportRoundResponse)(nil),         // 4: nimbara.audit.v1.ReportRoundResponse
-	(*Piece)(nil),                       // 5: nimbara.audit.v1.Piece
-	(*ReportSuspectsRequest)(nil),       // 6: nimbara.audit.v1.ReportSuspectsRequest
-	(*ReportSuspectsResponse)(nil),      // 7: nimbara.audit.v1.ReportSuspectsResponse
-	(*Draw)(nil),                        // 8: nimbara.audit.v1.Draw
-	(*DrawStripesRequest)(nil),          // 9: nimbara.audit.v1.DrawStripesRequest
-	(*DrawStripesResponse)(nil),         // 10: nimbara.audit.v1.DrawStripesResponse
-	(*CheckPiecesRequest)(nil),          // 11: nimbara.audit.v1.CheckPiecesRequest
-	(*CheckPiecesResponse)(nil),         // 12: nimbara.audit.v1.CheckPiecesResponse
-	(*MarkPiecesRequest)(nil),           // 13: nimbara.audit.v1.MarkPiecesRequest
-	(*MarkPiecesResponse)(nil),          // 14: nimbara.audit.v1.MarkPiecesResponse
-	(*ReportDamageRequest)(nil),         // 15: nimbara.audit.v1.ReportDamageRequest
-	(*ReportDamageResponse)(nil),        // 16: nimbara.audit.v1.ReportDamageResponse
-	(*GetAuditStatusRequest)(nil),       // 17: nimbara.audit.v1.GetAuditStatusRequest
-	(*AuditStatus)(nil),                 // 18: nimbara.audit.v1.AuditStatus
-	(*ListNodeAuditsRequest)(nil),       // 19: nimbara.audit.v1.ListNodeAuditsRequest
-	(*ListNodeAuditsResponse)(nil),      // 20: nimbara.audit.v1.ListNodeAuditsResponse
-	(*GetNodeAuditRequest)(nil),         // 21: nimbara.audit.v1.GetNodeAuditRequest
-	(*NodeAudit)(nil),                   // 22: nimbara.audit.v1.NodeAudit
-	(*ListNodeAuditsResponse_Node)(nil), // 23: nimbara.audit.v1.ListNodeAuditsResponse.Node
-	(*Stripe)(nil),                      // 24: nimbara.audit.v1.Stripe
-	(*Counters)(nil),                    // 25: nimbara.audit.v1.Counters
-	(*History)(nil),                     // 26: nimbara.audit.v1.History
-	(*ChangeSuspension)(nil),            // 27: nimbara.audit.v1.ChangeSuspension
+	(*AttemptTasksRequest)(nil),         // 5: nimbara.audit.v1.AttemptTasksRequest
+	(*AttemptTasksResponse)(nil),        // 6: nimbara.audit.v1.AttemptTasksResponse
+	(*Piece)(nil),                       // 7: nimbara.audit.v1.Piece
+	(*ReportSuspectsRequest)(nil),       // 8: nimbara.audit.v1.ReportSuspectsRequest
+	(*ReportSuspectsResponse)(nil),      // 9: nimbara.audit.v1.ReportSuspectsResponse
+	(*Draw)(nil),                        // 10: nimbara.audit.v1.Draw
+	(*DrawStripesRequest)(nil),          // 11: nimbara.audit.v1.DrawStripesRequest
+	(*DrawStripesResponse)(nil),         // 12: nimbara.audit.v1.DrawStripesResponse
+	(*CheckPiecesRequest)(nil),          // 13: nimbara.audit.v1.CheckPiecesRequest
+	(*CheckPiecesResponse)(nil),         // 14: nimbara.audit.v1.CheckPiecesResponse
+	(*MarkPiecesRequest)(nil),           // 15: nimbara.audit.v1.MarkPiecesRequest
+	(*MarkPiecesResponse)(nil),          // 16: nimbara.audit.v1.MarkPiecesResponse
+	(*ReportDamageRequest)(nil),         // 17: nimbara.audit.v1.ReportDamageRequest
+	(*ReportDamageResponse)(nil),        // 18: nimbara.audit.v1.ReportDamageResponse
+	(*GetAuditStatusRequest)(nil),       // 19: nimbara.audit.v1.GetAuditStatusRequest
+	(*AuditStatus)(nil),                 // 20: nimbara.audit.v1.AuditStatus
+	(*ListNodeAuditsRequest)(nil),       // 21: nimbara.audit.v1.ListNodeAuditsRequest
+	(*ListNodeAuditsResponse)(nil),      // 22: nimbara.audit.v1.ListNodeAuditsResponse
+	(*GetNodeAuditRequest)(nil),         // 23: nimbara.audit.v1.GetNodeAuditRequest
+	(*NodeAudit)(nil),                   // 24: nimbara.audit.v1.NodeAudit
+	(*ListNodeAuditsResponse_Node)(nil), // 25: nimbara.audit.v1.ListNodeAuditsResponse.Node
+	(*Stripe)(nil),                      // 26: nimbara.audit.v1.Stripe
+	(*Counters)(nil),                    // 27: nimbara.audit.v1.Counters
+	(*History)(nil),                     // 28: nimbara.audit.v1.History
+	(*ChangeSuspension)(nil),            // 29: nimbara.audit.v1.ChangeSuspension
 }
 var file_auditpb_services_proto_depIdxs = []int32{
-	24, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
+	26, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
 	1,  // 1: nimbara.audit.v1.LeaseRoundResponse.tasks:type_name -> nimbara.audit.v1.Task
-	5,  // 2: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	8,  // 3: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
-	5,  // 4: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
-	24, // 5: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
-	24, // 6: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
-	5,  // 7: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
-	5,  // 8: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
-	5,  // 9: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	23, // 10: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
-	25, // 11: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
-	26, // 12: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
-	0,  // 13: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
-	3,  // 14: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
-	6,  // 15: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
-	9,  // 16: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
-	11, // 17: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
-	13, // 18: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
-	15, // 19: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
-	17, // 20: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
-	19, // 21: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
-	21, // 22: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
-	27, // 23: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
-	2,  // 24: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
-	4,  // 25: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
-	7,  // 26: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
-	10, // 27: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
-	12, // 28: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
-	14, // 29: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
-	16, // 30: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
-	18, // 31: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
-	20, // 32: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
-	22, // 33: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
-	22, // 34: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
-	24, // [24:35] is the sub-list for method output_type
-	13, // [13:24] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 2: nimbara.audit.v1.AttemptTasksRequest.tasks:type_name -> nimbara.audit.v1.Task
+	7,  // 3: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	10, // 4: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
+	7,  // 5: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
+	26, // 6: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
+	26, // 7: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
+	7,  // 8: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
+	7,  // 9: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
+	7,  // 10: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	25, // 11: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
+	27, // 12: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
+	28, // 13: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
+	0,  // 14: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
+	3,  // 15: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
+	5,  // 16: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
+	8,  // 17: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
+	11, // 18: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
+	13, // 19: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
+	15, // 20: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
+	17, // 21: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
+	19, // 22: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
+	21, // 23: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
+	23, // 24: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
+	29, // 25: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
+	2,  // 26: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
+	4,  // 27: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
+	6,  // 28: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
+	9,  // 29: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
+	12, // 30: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
+	14, // 31: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
+	16, // 32: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
+	18, // 33: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
+	20, // 34: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
+	22, // 35: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
+	24, // 36: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
+	24, // 37: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
+	26, // [26:38] is the sub-list for method output_type
+	14, // [14:26] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_services_proto_init() }
@@ -1573,9 +1693,9 @@ func file_auditpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_services_proto_rawDesc), len(file_auditpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
-			NumServices:   5,
+			NumServices:   6,
 		},
 		GoTypes:           file_auditpb_services_proto_goTypes,
 		DependencyIndexes: file_auditpb_services_proto_depIdxs,

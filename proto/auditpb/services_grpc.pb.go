@@ -169,6 +169,114 @@ var AuditWork_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	AuditFallback_AttemptTasks_FullMethodName = "/nimbara.audit.v1.AuditFallback/AttemptTasks"
+)
+
+// AuditFallbackClient is the client API for AuditFallback service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// AuditFallback is served by every coordinator. Role: coordinator.
+type AuditFallbackClient interface {
+	// AttemptTasks asks nodes for shares as a worker does, and records nothing.
+	AttemptTasks(ctx context.Context, in *AttemptTasksRequest, opts ...grpc.CallOption) (*AttemptTasksResponse, error)
+}
+
+type auditFallbackClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewAuditFallbackClient(cc grpc.ClientConnInterface) AuditFallbackClient {
+	return &auditFallbackClient{cc}
+}
+
+func (c *auditFallbackClient) AttemptTasks(ctx context.Context, in *AttemptTasksRequest, opts ...grpc.CallOption) (*AttemptTasksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AttemptTasksResponse)
+	err := c.cc.Invoke(ctx, AuditFallback_AttemptTasks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// AuditFallbackServer is the server API for AuditFallback service.
+// All implementations must embed UnimplementedAuditFallbackServer
+// for forward compatibility.
+//
+// AuditFallback is served by every coordinator. Role: coordinator.
+type AuditFallbackServer interface {
+	// AttemptTasks asks nodes for shares as a worker does, and records nothing.
+	AttemptTasks(context.Context, *AttemptTasksRequest) (*AttemptTasksResponse, error)
+	mustEmbedUnimplementedAuditFallbackServer()
+}
+
+// UnimplementedAuditFallbackServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedAuditFallbackServer struct{}
+
+func (UnimplementedAuditFallbackServer) AttemptTasks(context.Context, *AttemptTasksRequest) (*AttemptTasksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AttemptTasks not implemented")
+}
+func (UnimplementedAuditFallbackServer) mustEmbedUnimplementedAuditFallbackServer() {}
+func (UnimplementedAuditFallbackServer) testEmbeddedByValue()                       {}
+
+// UnsafeAuditFallbackServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to AuditFallbackServer will
+// result in compilation errors.
+type UnsafeAuditFallbackServer interface {
+	mustEmbedUnimplementedAuditFallbackServer()
+}
+
+func RegisterAuditFallbackServer(s grpc.ServiceRegistrar, srv AuditFallbackServer) {
+	// If the following call panics, it indicates UnimplementedAuditFallbackServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&AuditFallback_ServiceDesc, srv)
+}
+
+func _AuditFallback_AttemptTasks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttemptTasksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuditFallbackServer).AttemptTasks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AuditFallback_AttemptTasks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuditFallbackServer).AttemptTasks(ctx, req.(*AttemptTasksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// AuditFallback_ServiceDesc is the grpc.ServiceDesc for AuditFallback service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var AuditFallback_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "nimbara.audit.v1.AuditFallback",
+	HandlerType: (*AuditFallbackServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "AttemptTasks",
+			Handler:    _AuditFallback_AttemptTasks_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "auditpb/services.proto",
+}
+
+const (
 	AuditSuspects_ReportSuspects_FullMethodName = "/nimbara.audit.v1.AuditSuspects/ReportSuspects"
 )
 

@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/admin"
+	"github.com/nimbara/nimbara/internal/clustersetup"
+	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/worker"
+)
+
+// replaceWorker runs the only worker in this process, without a route to the nodes at
+// indexes until the result is called.
+func (cluster *auditCluster) replaceWorker(indexes ...int) (restoreRoute func()) {
+	t := cluster.t
+	testcheck.RequireNoError(t, cluster.Kill("worker-0"))
+	settings, err := config.LoadWorker(filepath.Join(cluster.Directory, "worker-0", clustersetup.ConfigFileName))
+	testcheck.RequireNoError(t, err)
+	settings.MetricsListen = ""
+	var unrouted []string
+	for _, index := range indexes {
+		unrouted = append(unrouted, cluster.runNodeCommand("show", index).Address)
+	}
+	var isRestored atomic.Bool
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !isRestored.Load() && slices.Contains(unrouted, address) {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return (&net.Dialer{}).DialContext(ctx, network, address)
+	}
+	stopped := make(chan error)
+	go func() {
+		stopped <- worker.RunWithPool(t.Context(), settings, piecerpc.PoolConfig{Dial: dial}, slog.New(slog.DiscardHandler))
+	}()
+	t.Cleanup(func() { testcheck.RequireNoError(t, <-stopped) })
+	return func() { isRestored.Store(true) }
+}
+
+// The worker has no route to an honest node, and cannot tell it from two wiped nodes that
+// refuse it. One of those answers the coordinators, and the other stalls.
+func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
+	t.Parallel()
+	const honestIndex, wipedIndex, stallingIndex = 0, 1, 2
+	cluster := startAuditCluster(t, map[string]string{
+		"containment.overdue": "2s", "containment.deadline": "4s", "reputation.disqualify_delay": "2s", "audit.timeout": "2s", "repair.paused": "true",
+	})
+	restoreRoute := cluster.replaceWorker(honestIndex, wipedIndex, stallingIndex)
+	cluster.waitForNode(honestIndex, "a debt", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 })
+	cluster.restartNode(wipedIndex, "", "--drop", "1")
+	cluster.restartNode(stallingIndex, "stall-missing", "--drop", "1")
+	cluster.WaitForStatus(t, "the alert about the route", func(status admin.Status) bool { return hasAlert(status, "but not the workers") })
+
+	for index, cause := range map[int]string{wipedIndex: "not_found", stallingIndex: "deadline_exceeded"} {
+		report := cluster.waitForState(index, fleet.StateDisqualified)
+		if !slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool { return failure.Cause == cause }) {
+			t.Errorf("node %d has the failures %+v, expected the cause %s", index, report.Failures, cause)
+		}
+	}
+	if honest := cluster.runNodeCommand("show", honestIndex); honest.State != fleet.StateContained || honest.Paid || len(honest.Failures) > 0 {
+		t.Errorf("the honest node is %+v, expected it to be contained and unpaid, without a failure", honest)
+	}
+	restoreRoute()
+	cluster.requireNoPenalty(wipedIndex, stallingIndex)
+}
