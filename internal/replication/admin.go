@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/transport"
@@ -82,7 +84,7 @@ func (s adminServer) OverrideRecovery(_ context.Context, request *pb.OverrideRec
 	var groups []ids.GroupID
 	var err error
 	s.host.updateNode(func(node *consensus.Node) {
-		groups, err = node.Override(request.ExcludedMembers, request.IsControlOnly)
+		groups, err = node.Override(request.ExcludedMembers, request.IsControlOnly, clustertime.Time(time.Now().UnixNano()))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)

@@ -104,6 +104,8 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 		t.Errorf("excluding running members returned %v, expected a refusal", err)
 	}
 	cluster.stop(lost...)
+	// The lost members can have reached the wall time, and issued tickets of 20 minutes.
+	lostDeadline := max(clustertime.Time(time.Now().UnixNano()), survivor.host.GetGroup(ids.ControlGroup).GetTime()).Add(20 * time.Minute)
 	request.IsControlOnly = true
 	cluster.waitUntil("the survivor accepts the override of the control group", func() bool {
 		if countLedGroups(survivor) > 0 {
@@ -122,6 +124,11 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 	}
 	cluster.expectAll("key", "old")
 	cluster.putAll("key", "new")
+	for id := range ids.GroupID(cluster.config.ShardCount + 1) {
+		if now := survivor.host.GetGroup(id).GetTime(); (now > lostDeadline) != (id != ids.ControlGroup) {
+			t.Errorf("the time of group %s is %d, expected only those of the shards to exceed %d", id, now, lostDeadline)
+		}
+	}
 	cluster.start(lost...)
 	cluster.waitUntilRecovered()
 	cluster.expectAllOn(lost[0], "new")

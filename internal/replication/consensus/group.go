@@ -67,8 +67,9 @@ type group struct {
 	pendingApplies []pendingApply
 	installation   *installation
 	// recovery is nil once the replica may vote, campaign and answer.
-	recovery *recovery
-	election electionTimer
+	recovery  *recovery
+	election  electionTimer
+	timeFloor timeFloor
 	// leadership is set while the replica leads and has applied an entry of its term.
 	leadership *leadership
 	// proposals are in the log and await their outcome, in log order.

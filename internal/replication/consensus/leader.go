@@ -73,8 +73,11 @@ func (g *group) recordLeaderProgress() {
 	if g.leadership == nil {
 		g.failProposals()
 		g.leadership = &leadership{
-			term: g.term, startTick: g.node.tickCount, startTime: clustertime.Time(g.applied.Time), startElapsed: now,
+			term: g.term, startTick: g.node.tickCount, startTime: g.getStartTime(), startElapsed: now,
 			restarts: map[uint64]*restart{},
+		}
+		if g.leadership.startTime > clustertime.Time(g.applied.Time) {
+			g.propose(encodeEntry(kindTick, nil), ignoreCompletion)
 		}
 		g.node.isGossipDue = true
 		g.logger.Info("became leader", "term", g.term)

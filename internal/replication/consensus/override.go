@@ -3,9 +3,11 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -13,6 +15,26 @@ import (
 // overrideTicks is the lifetime of an override that has not produced a leader, so
 // that it cannot affect a later, unrelated failure.
 const overrideTicks = 600
+
+// overrideTimeMargin exceeds the lifetime of a write's ticket, up to three times the
+// default of upload.commit_timeout.
+const overrideTimeMargin = time.Hour
+
+// timeFloor is the time at which an overridden shard continues. The lost entries may
+// have closed tickets, and garbage collection may have removed their pieces, so no
+// ticket from before the override may be valid after it.
+type timeFloor struct {
+	time       clustertime.Time
+	expiryTick int64
+}
+
+// getStartTime returns the group's time at the start of a leadership.
+func (g *group) getStartTime() clustertime.Time {
+	if g.node.tickCount < g.timeFloor.expiryTick {
+		return max(clustertime.Time(g.applied.Time), g.timeFloor.time)
+	}
+	return clustertime.Time(g.applied.Time)
+}
 
 // override is an operator's statement that some members will not answer.
 type override struct {
@@ -28,8 +50,9 @@ func (o *override) excludes(member string) bool {
 // excluded members. If the other voters are no quorum, the replica with the best
 // log becomes the only voter. Entries that only the excluded members hold are lost.
 // It must be called on every remaining member, and returns the affected groups.
-// isControlOnly leaves the shard groups unaffected.
-func (n *Node) Override(excluded []string, isControlOnly bool) (affected []ids.GroupID, err error) {
+// isControlOnly leaves the shard groups unaffected. wallTime bounds the time of the
+// lost entries, since replicated time starts at a wall time and never advances faster.
+func (n *Node) Override(excluded []string, isControlOnly bool, wallTime clustertime.Time) (affected []ids.GroupID, err error) {
 	for _, member := range excluded {
 		if n.IsReachable(member) {
 			return nil, fmt.Errorf("coordinator %q is reachable from %q; stop it before excluding it", member, n.name)
@@ -44,6 +67,9 @@ func (n *Node) Override(excluded []string, isControlOnly bool) (affected []ids.G
 		}
 		g.recovery.override = &override{excluded: excluded, expiryTick: n.tickCount + overrideTicks}
 		g.recovery.replies = map[string]*pb.PollReply{}
+		if g.id != ids.ControlGroup { // Control time decides pay, and no write depends on it.
+			g.timeFloor = timeFloor{max(clustertime.Time(g.applied.Time), wallTime).Add(overrideTimeMargin), g.recovery.override.expiryTick}
+		}
 		g.logger.Warn("operator override of recovery", "excluded_members", excluded)
 		affected = append(affected, g.id)
 	}

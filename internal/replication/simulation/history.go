@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -54,6 +55,8 @@ type history struct {
 	// commands is indexed by serial number.
 	commands []commandState
 	leaders  map[epochTerm]string
+	// maxTimeLead is how far an override may have moved the time past the clock.
+	maxTimeLead time.Duration
 }
 
 func newHistory(group ids.GroupID, state *pb.AppliedState, stateMachine replication.StateMachine) *history {
@@ -88,7 +91,7 @@ func (h *history) recordEntries(name string, entries []*raftpb.Entry, clock clus
 }
 
 func (h *history) appendEntry(entry *raftpb.Entry, clock clustertime.Time) {
-	previousTime := h.current.state.Time
+	previousTime, clock := h.current.state.Time, clock.Add(h.maxTimeLead)
 	result := applyEntries(h.stateMachine, h.current.rows, h.current.state, []*raftpb.Entry{entry})
 	h.current.state = result.State
 	h.entries[entry.GetIndex()], h.stores[entry.GetIndex()] = entry, h.current.clone()

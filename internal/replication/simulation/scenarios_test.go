@@ -41,9 +41,12 @@ func (s *simulation) expectNoLeaderFor(duration time.Duration, reason string) {
 }
 
 func (s *simulation) overrideRecovery(excluded ...string) {
+	for _, shard := range s.histories[1:] {
+		shard.maxTimeLead = time.Hour
+	}
 	for _, process := range s.listProcesses() {
 		process.run(func() {
-			if _, err := process.node.Override(excluded, false); err != nil {
+			if _, err := process.node.Override(excluded, false, startTime.Add(s.now)); err != nil {
 				failf("%w", err)
 			}
 		})
@@ -215,8 +218,12 @@ func TestOverrideRecoversFromLostMajority(t *testing.T) {
 			s.injectCrash(s.members[3], 0)
 		}
 		s.expectNoLeaderFor(5*time.Second, "member-0, member-1, member-2")
+		expectedTime := startTime.Add(s.now + time.Hour)
 		s.overrideRecovery("member-0", "member-1", "member-2")
 		s.waitUntilAllServed(5 * time.Second)
+		if shardTime := s.histories[1].current.state.Time; shardTime < int64(expectedTime) {
+			failf("the time of a shard is %d after the override, expected at least %d", shardTime, expectedTime)
+		}
 		s.heal() // The returning majority of the old configuration must not elect a leader.
 		s.checkLiveness()
 	})
