@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/kv"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -26,22 +25,11 @@ type GroupStore struct {
 	// mutex is held across a commit, so that a view's rows match its record.
 	mutex  sync.Mutex
 	record *pb.ReplicaRecord
-	// shared is the snapshot of all views opened since the last commit, or nil.
-	shared *sharedSnapshot
+	// shared is the snapshot of the last commit, or nil. Only its writers need mutex.
+	shared atomic.Pointer[sharedSnapshot]
 	// lastKeys ends the list that starts at flushed.keys. View.Scan reads it.
 	lastKeys *writtenKeys
 	flushed  flushPoint
-}
-
-type sharedSnapshot struct {
-	snapshot       *pebble.Snapshot
-	referenceCount atomic.Int64
-}
-
-func (s *sharedSnapshot) release() {
-	if s != nil && s.referenceCount.Add(-1) == 0 {
-		_ = s.snapshot.Close() // Closing a Pebble snapshot cannot fail.
-	}
 }
 
 // GetRecord returns the current record. Its State is nil if there is no replica.
@@ -54,41 +42,9 @@ func (s *GroupStore) GetRecord() *pb.ReplicaRecord {
 func (s *GroupStore) replaceRecord(record *pb.ReplicaRecord) (previous *pb.ReplicaRecord) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.shared.release()
-	previous, s.record, s.shared = s.record, record, nil
+	s.shared.Swap(nil).release()
+	previous, s.record = s.record, record
 	return previous
-}
-
-// View is an immutable view of a group's store.
-type View struct {
-	rowReader
-	// Record describes the last entry in the view.
-	Record  *pb.ReplicaRecord
-	store   *GroupStore
-	flushed flushPoint
-	shared  *sharedSnapshot
-}
-
-// OpenView returns a view of the last commit, which the caller must close.
-func (s *GroupStore) OpenView() *View {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.shared == nil {
-		s.shared = &sharedSnapshot{snapshot: s.database.NewSnapshot()}
-		s.shared.referenceCount.Store(1)
-	}
-	s.shared.referenceCount.Add(1)
-	return &View{rowReader: newRowReader(s.shared.snapshot, s.record), Record: s.record, store: s, flushed: s.flushed, shared: s.shared}
-}
-
-// Time returns the replicated time of the last entry in the view.
-func (v *View) Time() clustertime.Time { return clustertime.Time(v.Record.State.GetTime()) }
-
-// Close releases the view. Further calls have no effect.
-func (v *View) Close() error {
-	v.shared.release()
-	v.shared = nil
-	return nil
 }
 
 // Transaction implements kv.Transaction. A group has at most one at a time.
@@ -145,8 +101,8 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 		return fmt.Errorf("commit state of group %s: %w", store.group, err)
 	}
 	store.recordKeys(t.keys)
-	store.shared.release()
-	store.record, store.shared = record, nil
+	store.record = record
+	store.renewSnapshot()
 	return nil
 }
 

@@ -25,6 +25,9 @@ const (
 	// record, so open views are unaffected.
 	prefixSize = 4
 
+	// minReadPermits keeps several disk reads in flight on a machine with few processors.
+	minReadPermits = 4
+
 	stateMemTableSize = 64 << 20
 	// stateBlockSize trades the cost of a point read that misses the cache against
 	// the per-block cost of a scan; see journal/metadata-replication.md.
@@ -41,6 +44,10 @@ type State struct {
 	stagingDirectory string
 	lastGeneration   atomic.Uint32
 	groups           []*GroupStore
+	// readPermits bounds the concurrent point reads of views. Each one that misses the
+	// block cache write-locks a part of it. With hundreds of readers, each handover of that
+	// lock waits for the run queue, and so do the reads of transactions, which need no permit.
+	readPermits chan struct{}
 }
 
 // OpenState opens or creates the state database in directory.
@@ -66,6 +73,7 @@ func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize in
 		return nil, fmt.Errorf("open state database %s: %w", directory, err)
 	}
 	state := &State{database: database, options: options, directory: directory, stagingDirectory: fileSystem.PathJoin(directory, "staging")}
+	state.readPermits = make(chan struct{}, max(minReadPermits, runtime.GOMAXPROCS(0)))
 	if err := state.load(groupCount); err != nil {
 		return nil, errors.Join(fmt.Errorf("open state database %s: %w", directory, err), database.Close())
 	}
