@@ -20,32 +20,42 @@ type (
 	SubnetID uint64
 )
 
-// Node is one row of a Table.
+// Node is one row of a Table. The fields that every request reads are adjacent.
 type Node struct {
-	Alias   ids.NodeAlias
-	ID      ids.NodeID
-	Address string
+	Alias ids.NodeAlias
 	// AddressVersion increases when Address changes, which invalidates the
 	// address caches of clients.
 	AddressVersion uint32
 	// KeyVersion selects the node's current order key.
 	KeyVersion uint16
 	Region     RegionID
-	Subnet     SubnetID
 	Facts      Facts
+	Subnet     SubnetID
 	// ChangedAt is the epoch of the last change to this row.
 	ChangedAt Epoch
+	ID        ids.NodeID
+	Address   string
 }
 
 // pageSize balances the two parts of a table that a change copies: one page, and the
-// list of pages, which has 391 elements for 100,000 nodes.
-const pageSize = 256
+// list of pages, which has 1,563 elements for 100,000 nodes.
+const pageSize = 64
 
-// page holds the nodes of pageSize consecutive aliases; an unknown alias has nil.
+// page holds the nodes of pageSize consecutive aliases. They are stored by value, because
+// a request reads 80 random nodes and separate objects would each miss the TLB.
 type page struct {
-	nodes [pageSize]*Node
+	// knownMask has bit i set if nodes[i] is a node.
+	knownMask uint64
+	nodes     [pageSize]Node
 	// changedAt is at least the ChangedAt of every node.
 	changedAt Epoch
+}
+
+func (p *page) getNode(index uint) *Node {
+	if p.knownMask&(1<<index) == 0 {
+		return nil
+	}
+	return &p.nodes[index]
 }
 
 // emptyPage is shared by all ranges of aliases without a node.
@@ -69,7 +79,7 @@ func (table *Table) GetAliasLimit() int { return table.aliasLimit }
 // GetNode returns the node with alias, or nil. The caller must not modify it.
 func (table *Table) GetNode(alias ids.NodeAlias) *Node {
 	if index := int(alias / pageSize); index < len(table.pages) {
-		return table.pages[index].nodes[alias%pageSize]
+		return table.pages[index].getNode(uint(alias % pageSize))
 	}
 	return nil
 }
@@ -87,8 +97,8 @@ func (table *Table) GetFacts(alias ids.NodeAlias) Facts {
 func (table *Table) AllNodes() iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
 		for _, page := range table.pages {
-			for _, node := range &page.nodes {
-				if node != nil && !yield(node) {
+			for index := range uint(pageSize) {
+				if node := page.getNode(index); node != nil && !yield(node) {
 					return
 				}
 			}
@@ -103,8 +113,8 @@ func (table *Table) ListChanges(since Epoch) []Node {
 		if page.changedAt <= since {
 			continue
 		}
-		for _, node := range &page.nodes {
-			if node != nil && node.ChangedAt > since {
+		for index := range uint(pageSize) {
+			if node := page.getNode(index); node != nil && node.ChangedAt > since {
 				changes = append(changes, *node)
 			}
 		}
@@ -126,7 +136,8 @@ func (table *Table) WithChanges(epoch Epoch, changes []Node) *Table {
 			target = new(*target)
 			next.pages[index] = target
 		}
-		target.nodes[node.Alias%pageSize], target.changedAt = &node, max(target.changedAt, node.ChangedAt)
+		target.nodes[node.Alias%pageSize], target.changedAt = node, max(target.changedAt, node.ChangedAt)
+		target.knownMask |= 1 << (node.Alias % pageSize)
 	}
 	return next
 }

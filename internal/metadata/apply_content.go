@@ -3,6 +3,7 @@ package metadata
 import (
 	"time"
 
+	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
 	"github.com/nimbara/nimbara/internal/record"
@@ -42,6 +43,11 @@ func (apply *applier) admitSegment(mutation *shardpb.Mutation, encoded []byte) (
 	if segment, err = record.Decode(ids.SegmentID(mutation.GetId()), encoded); err != nil {
 		return nil, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "segment %x has an invalid record", mutation.GetId())
 	}
+	// This loop is separate, so that the processor overlaps its 80 cache misses.
+	var facts [ids.TotalPieces]fleet.Facts
+	for number := range facts {
+		facts[number] = apply.nodes.GetFacts(segment.Slots[number].Alias)
+	}
 	occupancy := apply.rules.NewOccupancy()
 	receiptCount := 0
 	for number, slot := range segment.Slots {
@@ -50,7 +56,7 @@ func (apply *applier) admitSegment(mutation *shardpb.Mutation, encoded []byte) (
 		}
 		receiptCount++
 		segment.Slots[number] = record.Slot{}
-		if node := apply.nodes.GetNode(slot.Alias); node != nil && node.Facts.IsEligible() && occupancy.CheckRoom(node) == nil {
+		if node := apply.nodes.GetNode(slot.Alias); node != nil && facts[number].IsEligible() && occupancy.CheckRoom(node) == nil {
 			occupancy.AddHolder(node)
 			segment.Slots[number].Alias = slot.Alias
 			pieceCount++
