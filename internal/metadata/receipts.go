@@ -28,11 +28,6 @@ func NewExpectedReceipt(segment *record.Segment, number ids.PieceNumber, node *f
 // VerifyReceipt returns nil if node issued receipt for a piece of segment, under
 // its current or its previous key. The state machine checks the commit deadline.
 func VerifyReceipt(keys *order.Keyring, segment *record.Segment, node *fleet.Node, receipt *order.Receipt) error {
-	return VerifyReceiptWithKey(keys, new(keys.GetKey(node.ID, node.KeyVersion)), segment, node, receipt)
-}
-
-// VerifyReceiptWithKey is VerifyReceipt for a caller that has the key of node.KeyVersion.
-func VerifyReceiptWithKey(keys *order.Keyring, currentKey *order.Key, segment *record.Segment, node *fleet.Node, receipt *order.Receipt) error {
 	expected := NewExpectedReceipt(segment, receipt.Piece.Number, node)
 	expected.CommitDeadline, expected.KeyVersion, expected.MAC = receipt.CommitDeadline, receipt.KeyVersion, receipt.MAC
 	// The next version is accepted because this process's fleet view may lag the issuer's.
@@ -42,7 +37,7 @@ func VerifyReceiptWithKey(keys *order.Keyring, currentKey *order.Key, segment *r
 		return fmt.Errorf("receipt for piece %s differs from the record of segment %s or from node %s: %w", receipt.Piece, segment.ID, node.ID, ErrInvalidReceipt)
 	case versionDistance < -1 || versionDistance > 1:
 		return fmt.Errorf("receipt for piece %s has key version %d, expected %d: %w", receipt.Piece, receipt.KeyVersion, node.KeyVersion, ErrInvalidReceipt)
-	case versionDistance == 0 && !currentKey.VerifyReceipt(receipt), versionDistance != 0 && !keys.VerifyReceipt(receipt):
+	case !keys.VerifyReceipt(receipt):
 		return fmt.Errorf("receipt for piece %s has an incorrect MAC: %w", receipt.Piece, ErrInvalidReceipt)
 	}
 	return nil

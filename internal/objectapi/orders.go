@@ -39,21 +39,23 @@ func (server *Server) newOrderWriter(template order.Order) orderWriter {
 
 // addOrders adds an order for piece numbers[index] on nodes[index], for each node that is not nil.
 func (writer *orderWriter) addOrders(numbers []byte, nodes []*fleet.Node) {
-	var keys [ids.TotalPieces]order.Key
-	writer.keys.gatherKeys(nodes, &keys)
-	orders := writer.orders
+	orders, firstIndex := writer.orders, len(writer.orders.PieceNumbers)
+	holders := make([]*fleet.Node, 0, ids.TotalPieces)
 	for index, node := range nodes {
 		if node == nil {
 			continue
 		}
-		writer.template.Piece.Number, writer.template.KeyVersion = ids.PieceNumber(numbers[index]), node.KeyVersion
-		keys[index].SignOrder(&writer.template)
+		holders = append(holders, node)
 		orders.PieceNumbers = append(orders.PieceNumbers, numbers[index])
 		orders.Aliases = append(orders.Aliases, uint32(node.Alias))
 		orders.AddressVersions = append(orders.AddressVersions, node.AddressVersion)
 		orders.KeyVersions = append(orders.KeyVersions, uint32(node.KeyVersion))
-		orders.Macs = append(orders.Macs, writer.template.MAC[:]...)
 	}
+	keys := writer.keys.appendKeys(make(order.Keys, 0, ids.TotalPieces), holders)
+	orders.Macs = keys.AppendOrderMACs(orders.Macs, func(index int) *order.Order {
+		writer.template.Piece.Number, writer.template.KeyVersion = ids.PieceNumber(orders.PieceNumbers[firstIndex+index]), holders[index].KeyVersion
+		return &writer.template
+	})
 }
 
 // allPieceNumbers counts from 0.

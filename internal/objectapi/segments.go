@@ -72,31 +72,46 @@ func (server *Server) verifySegment(ctx context.Context, uploaded *metadatapb.Up
 	if err := validateReceipts(receipts); err != nil {
 		return verified, err
 	}
+	return verified, server.maintainer.SyncFleet(ctx, scope.shard, server.fillSlots(&verified, receipts))
+}
+
+// fillSlots gives each valid receipt its slot, and returns the fleet epoch that has their nodes.
+func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.Receipts) (requiredEpoch fleet.Epoch) {
+	var expected order.Receipt
+	getExpected := func(number byte, node *fleet.Node, keyVersion uint16) *order.Receipt {
+		expected = metadata.NewExpectedReceipt(verified.record, ids.PieceNumber(number), node)
+		expected.CommitDeadline, expected.KeyVersion = verified.ticket.Deadline, keyVersion
+		return &expected
+	}
+	fillSlot := func(number byte, node *fleet.Node) {
+		verified.record.Slots[number].Alias = node.Alias
+		verified.validCount++
+		requiredEpoch = max(requiredEpoch, node.ChangedAt)
+	}
+	// These describe the receipts under their node's current key, which are verified together.
+	holders, numbers, macs := make([]*fleet.Node, 0, ids.TotalPieces), make([]byte, 0, ids.TotalPieces), make([]byte, 0, ids.TotalPieces*order.MACSize)
 	nodes := server.getView().Nodes
-	var holders [ids.TotalPieces]*fleet.Node
-	for index, alias := range receipts.GetAliases() {
-		holders[index] = nodes.GetNode(ids.NodeAlias(alias))
-	}
-	var keys [ids.TotalPieces]order.Key
-	server.nodeKeys.gatherKeys(holders[:], &keys)
-	var requiredEpoch fleet.Epoch
 	for index, number := range receipts.GetPieceNumbers() {
-		node := holders[index]
-		if node == nil {
+		keyVersion, mac := uint16(receipts.GetKeyVersions()[index]), receipts.GetMacs()[index*order.MACSize:][:order.MACSize]
+		switch node := nodes.GetNode(ids.NodeAlias(receipts.GetAliases()[index])); {
+		case node == nil:
 			verified.unknownCount++
-			continue
-		}
-		receipt := metadata.NewExpectedReceipt(verified.record, ids.PieceNumber(number), node)
-		receipt.CommitDeadline = verified.ticket.Deadline
-		receipt.KeyVersion = uint16(receipts.GetKeyVersions()[index])
-		receipt.MAC = order.MAC(receipts.GetMacs()[index*order.MACSize:])
-		if metadata.VerifyReceiptWithKey(server.nodeKeys.keyring, &keys[index], verified.record, node, &receipt) == nil {
-			verified.record.Slots[number].Alias = node.Alias
-			verified.validCount++
-			requiredEpoch = max(requiredEpoch, node.ChangedAt)
+		case keyVersion == node.KeyVersion:
+			holders, numbers, macs = append(holders, node), append(numbers, number), append(macs, mac...)
+		default:
+			receipt := getExpected(number, node, keyVersion)
+			receipt.MAC = order.MAC(mac)
+			if metadata.VerifyReceipt(server.nodeKeys.keyring, verified.record, node, receipt) == nil {
+				fillSlot(number, node)
+			}
 		}
 	}
-	return verified, server.maintainer.SyncFleet(ctx, scope.shard, requiredEpoch)
+	server.nodeKeys.appendKeys(make(order.Keys, 0, ids.TotalPieces), holders).VerifyReceipts(macs,
+		func(index int) *order.Receipt {
+			return getExpected(numbers[index], holders[index], holders[index].KeyVersion)
+		},
+		func(index int) { fillSlot(numbers[index], holders[index]) })
+	return requiredEpoch
 }
 
 // encodeNewSegment is verifySegment for a commit, which needs enough valid receipts.
