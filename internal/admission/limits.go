@@ -51,12 +51,15 @@ type profile struct {
 	// maxStreamCount bounds the requests in progress on one connection.
 	maxStreamCount uint32
 	streamWindow   int32
+	// workersPerProcessor sizes the pool of handler goroutines. A request beyond the pool
+	// starts a goroutine and grows its stack, so the pool covers those that wait for a quorum.
+	workersPerProcessor int
 }
 
 var (
-	clusterProfile  = profile{maxMessageSize: router.MaxMessageSize, maxStreamCount: 4096, streamWindow: router.FlowControlWindow}
-	customerProfile = profile{maxMessageSize: MaxCustomerMessageSize, maxStreamCount: 1024, streamWindow: minFlowControlWindow}
-	nodeProfile     = profile{maxMessageSize: MaxNodeMessageSize, maxStreamCount: 8, streamWindow: minFlowControlWindow}
+	clusterProfile  = profile{maxMessageSize: router.MaxMessageSize, maxStreamCount: 4096, streamWindow: router.FlowControlWindow, workersPerProcessor: 32}
+	customerProfile = profile{maxMessageSize: MaxCustomerMessageSize, maxStreamCount: 1024, streamWindow: minFlowControlWindow, workersPerProcessor: 32}
+	nodeProfile     = profile{maxMessageSize: MaxNodeMessageSize, maxStreamCount: 8, streamWindow: minFlowControlWindow, workersPerProcessor: 4}
 )
 
 // Limits applies to all clients without a cluster certificate together.

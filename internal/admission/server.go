@@ -75,7 +75,7 @@ func (server *Server) newGRPCServer(limits profile) *grpc.Server {
 		grpc.StaticConnWindowSize(4 * router.FlowControlWindow),
 		grpc.ReadBufferSize(readBufferSize),
 		grpc.ConnectionTimeout(server.config.Limits.HandshakeTimeout),
-		grpc.NumStreamWorkers(uint32(4 * runtime.GOMAXPROCS(0))),
+		grpc.NumStreamWorkers(uint32(limits.workersPerProcessor * runtime.GOMAXPROCS(0))),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: router.KeepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 6 * router.KeepaliveInterval, Timeout: 2 * router.KeepaliveInterval}),

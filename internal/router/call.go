@@ -28,6 +28,7 @@ var ErrClosed = errors.New("the router is closed")
 
 // Call runs call against the leader of group until it succeeds, fails with an
 // error other than rpcerror.ErrUnavailable, or ctx ends. call must be idempotent.
+// ErrOverloaded is retried a limited number of times.
 // The error after ctx ends wraps both rpcerror.ErrUnavailable and ctx.Err.
 func Call[R any](ctx context.Context, router *Router, group ids.GroupID,
 	call func(ctx context.Context, connection grpc.ClientConnInterface) (R, error),
@@ -81,9 +82,16 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 			replaced = selected.ctx.Done()
 			var result R
 			if result, err = callOnce(ctx, router, selected, call); err == nil {
+				router.overloadRetries.recordSuccess()
 				return result, nil
 			}
-			if err = rpcerror.FromStatus(err); !isTransient(err) {
+			if err = rpcerror.FromStatus(err); errors.Is(err, ErrOverloaded) {
+				if err := router.overloadRetries.waitForRetry(ctx, err); err != nil {
+					return zero, err
+				}
+				continue
+			}
+			if !isTransient(err) {
 				return zero, err
 			}
 		}

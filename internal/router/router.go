@@ -44,6 +44,7 @@ type Router struct {
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
 	refreshRequests chan struct{}
+	overloadRetries retryBudget
 
 	// mutex guards the fields below and the mutable fields of each endpoint.
 	mutex sync.RWMutex
