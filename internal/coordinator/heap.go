@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -11,15 +12,20 @@ import (
 )
 
 // Without cgo, every block that Pebble reads is a heap allocation, and each collection
-// marks the connections of thousands of nodes. So the cost of scans and reads is
-// inversely proportional to the growth of the heap between collections;
+// marks the connections of thousands of nodes. So the cost of reads is inversely
+// proportional to the growth of the heap between collections;
 // journal/coordinator-scale.md has the measurements.
 const (
 	// heapGrowthBytes keeps a live heap of up to 3 GiB within 6 GiB.
 	heapGrowthBytes = 3 << 30
 	minGCPercent    = 100
 	maxGCPercent    = 400
-	pacingInterval  = time.Second
+	// The runtime starts a collection as late as 5% before its goal, and then makes the
+	// goroutines that allocate do half of the marking, also while they hold locks. One that
+	// starts after earlyStartPercent of the growth leaves the marking to background workers.
+	earlyStartPercent = 75
+	// pacingInterval is the time in which a saturated coordinator allocates 2% of heapGrowthBytes.
+	pacingInterval = 100 * time.Millisecond
 )
 
 // getGCPercent lets a heap of liveBytes grow by heapGrowthBytes, within the bounds.
@@ -27,18 +33,26 @@ func getGCPercent(liveBytes uint64) int {
 	return int(min(max(100*heapGrowthBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }
 
-// paceCollector applies getGCPercent until ctx is canceled, unless the operator has set GOGC.
+func isCollectionDue(liveBytes, heapBytes, goalBytes uint64) bool {
+	return goalBytes > liveBytes && heapBytes > liveBytes+(goalBytes-liveBytes)/100*earlyStartPercent
+}
+
+// paceCollector applies getGCPercent and isCollectionDue until ctx is canceled, unless the
+// operator has set GOGC.
 func paceCollector(ctx context.Context) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	applied := minGCPercent
 	poll.RunNowAndAtEachTick(ctx, pacingInterval, func() {
 		metrics.Read(samples)
-		if percent := getGCPercent(samples[0].Value.Uint64()); percent != applied {
+		liveBytes := samples[0].Value.Uint64()
+		if percent := getGCPercent(liveBytes); percent != applied {
 			debug.SetGCPercent(percent)
 			applied = percent
+		} else if isCollectionDue(liveBytes, samples[1].Value.Uint64(), samples[2].Value.Uint64()) {
+			runtime.GC()
 		}
 	})
 	return nil
