@@ -21,8 +21,13 @@ import (
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
-// connectionBufferSize replaces two 32 KiB buffers; most messages are heartbeats.
-const connectionBufferSize = 4 << 10
+const (
+	// connectionBufferSize replaces two 32 KiB buffers; most messages are heartbeats.
+	connectionBufferSize = 4 << 10
+	// meanConnectionLifetime spreads the nodes over a restarted or a new coordinator. It
+	// costs a fleet of 20,000 nodes 11 handshakes a second.
+	meanConnectionLifetime = 30 * time.Minute
+)
 
 // member is the content of a data directory that every command needs.
 type member struct {
@@ -77,12 +82,13 @@ func (m *member) dialCoordinator(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address, options...)
 }
 
-// coordinatorClient keeps a connection to the coordinator that last answered. It is
-// not safe for concurrent use.
+// coordinatorClient keeps a connection to the coordinator that last answered, until
+// expiresAt. It is not safe for concurrent use.
 type coordinatorClient struct {
 	member     *member
 	address    string
 	connection *grpc.ClientConn
+	expiresAt  time.Time
 }
 
 // callAny runs call on one coordinator after another, each with timeout, until one
@@ -99,6 +105,9 @@ func (client *coordinatorClient) callAny(ctx context.Context, current *session, 
 		}
 		return isFinal
 	}
+	if time.Now().After(client.expiresAt) {
+		client.closeConnection()
+	}
 	var failedAddress string
 	if client.connection != nil {
 		if attemptCall() {
@@ -110,7 +119,7 @@ func (client *coordinatorClient) callAny(ctx context.Context, current *session, 
 		if address == failedAddress {
 			continue
 		}
-		client.address = address
+		client.address, client.expiresAt = address, time.Now().Add(meanConnectionLifetime/2+rand.N(meanConnectionLifetime))
 		if client.connection, err = client.member.dialCoordinator(address); err == nil && attemptCall() {
 			return err
 		}
