@@ -144,11 +144,14 @@ type window struct {
 	err       error
 }
 
-// newWindow returns a window from start of at most maxStripes, not beyond end.
+// newWindow returns a window from start of at most maxStripes, not beyond end. Unless it
+// is the last, it ends at a multiple of maxStripes, so that the next ones have short proofs.
 func (remote *remoteSegment) newWindow(start, end int64, maxStripes int) *window {
 	end = min(end, remote.offset+int64(remote.layout.PlaintextSize))
 	stripes := remote.layout.FindStripes(int(start-remote.offset), int(end-start))
-	stripes.Count = min(stripes.Count, maxStripes)
+	if stripes.Count > maxStripes {
+		stripes.Count = maxStripes - stripes.First%maxStripes
+	}
 	offset, length := remote.layout.GetPlaintextRange(stripes)
 	return &window{segment: remote, stripes: stripes, start: start, end: min(end, remote.offset+int64(offset+length))}
 }

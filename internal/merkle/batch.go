@@ -51,19 +51,27 @@ func appendPieceLeaves(leaves []byte, number ids.PieceNumber, stripeIndex, share
 // hashLevels returns the root of the tree over leaves. Pairing the nodes of each level,
 // and promoting an unpaired last one, gives the same tree as splitSubtree.
 func hashLevels(leaves []byte) ids.Hash {
-	// Each level overwrites the one below it.
-	var storage [(MaxStripeCount + 1) / 2 * HashSize]byte
+	var storage levelStorage
 	for len(leaves) > HashSize {
-		parents := storage[:0]
-		for len(leaves) > HashSize {
-			var pairs [laneCount][]byte
-			count := min(len(leaves)/(2*HashSize), laneCount)
-			for index := range count {
-				pairs[index], leaves = leaves[:2*HashSize], leaves[2*HashSize:]
-			}
-			parents = sha256batch.AppendDigests(parents, pieceNodePrefixes[:count], pairs[:count])
-		}
-		leaves = append(parents, leaves...)
+		leaves = storage.hashLevel(leaves)
 	}
 	return ids.Hash(leaves)
+}
+
+// levelStorage holds one level of a piece tree above the leaves.
+type levelStorage [(MaxStripeCount + 1) / 2 * HashSize]byte
+
+// hashLevel returns the parents of nodes. It overwrites its previous result, which
+// nodes may be.
+func (storage *levelStorage) hashLevel(nodes []byte) []byte {
+	parents := storage[:0]
+	for len(nodes) > HashSize {
+		var pairs [laneCount][]byte
+		count := min(len(nodes)/(2*HashSize), laneCount)
+		for index := range count {
+			pairs[index], nodes = nodes[:2*HashSize], nodes[2*HashSize:]
+		}
+		parents = sha256batch.AppendDigests(parents, pieceNodePrefixes[:count], pairs[:count])
+	}
+	return append(parents, nodes...)
 }

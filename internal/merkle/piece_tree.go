@@ -39,6 +39,11 @@ func VerifyRange(root ids.Hash, geometry Geometry, number ids.PieceNumber, strip
 // AppendProof appends the proof of stripes to proof. leaves is the result of
 // VerifyPiece; it is not read, and may be nil, if stripes is the whole piece.
 func AppendProof(proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte) ([]byte, error) {
+	return appendOuterHashes(proof, geometry, stripes, leaves, path, func(start, end int) ids.Hash { return hashSubtree(leaves, start, end) })
+}
+
+// appendOuterHashes is AppendProof with hashOuter as the source of each subtree's hash.
+func appendOuterHashes(proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte, hashOuter func(start, end int) ids.Hash) ([]byte, error) {
 	if err := geometry.ValidateRange(stripes); err != nil {
 		return proof, err
 	}
@@ -49,7 +54,7 @@ func AppendProof(proof []byte, geometry Geometry, stripes StripeRange, leaves, p
 		return proof, fmt.Errorf("leaves have %d bytes, expected %d: %w", len(leaves), geometry.GetLeavesSize(), ErrInvalidGeometry)
 	}
 	visitOuterSubtrees(stripes, 0, geometry.GetStripeCount(), func(start, end int) {
-		hash := hashSubtree(leaves, start, end)
+		hash := hashOuter(start, end)
 		proof = append(proof, hash[:]...)
 	})
 	return append(proof, path...), nil

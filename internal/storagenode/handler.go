@@ -25,6 +25,7 @@ type handler struct {
 	store         *piecestore.Store
 	session       *atomic.Pointer[session]
 	logger        *slog.Logger
+	proofs        merkle.ProofCache
 	gate          priorityGate
 	storeErrorLog rate.Sometimes
 	// hasServed is set by every request, and cleared by the memory release.
@@ -88,7 +89,7 @@ func (h *handler) readRange(reader *piecestore.Reader, item *piecerpc.GetItem, o
 	}
 	path, leafHashes, err := reader.ReadHashes()
 	if err == nil {
-		_, err = merkle.AppendProof(proof[:0], geometry, stripes, leafHashes, path)
+		_, err = h.proofs.AppendProof(proof[:0], geometry, stripes, leafHashes, path)
 	}
 	if err == nil {
 		err = reader.ReadData(data, offset)
