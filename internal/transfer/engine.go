@@ -32,6 +32,9 @@ type Engine struct {
 	hedgeFactor hedgeFactor
 	// transferCount counts the calls of Source.Read and Store.Send in progress.
 	transferCount atomic.Int32
+	// largeReadCounts counts the calls of Source.Read in progress for segments of at
+	// least minLargeStripeCount, by the first byte of the segment root.
+	largeReadCounts [256]atomic.Int32
 
 	// mutex guards nodes and the address fields of its values.
 	mutex sync.RWMutex

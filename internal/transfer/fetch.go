@@ -28,6 +28,13 @@ const (
 	// fetchTimeout bounds a fetch whose nodes send just enough to avoid the
 	// pool's stall timeout.
 	fetchTimeout = 2 * time.Minute
+
+	// A segment of at least minLargeStripeCount is read from its data pieces, which need
+	// no decoding. Consecutive windows then go to the same nodes, whose disks read ahead.
+	minLargeStripeCount = 16
+	// Beyond maxConcentratedReadCount concurrent reads, which are the windows of two
+	// downloads, a segment is hot and its reads are spread over all holders.
+	maxConcentratedReadCount = 8
 )
 
 // ErrSourcesExhausted is returned when every holder was tried and fewer than 29
@@ -83,11 +90,17 @@ type fetch struct {
 func (source *Source) Read(ctx context.Context, plaintext []byte, stripes merkle.StripeRange) ([]byte, []BadPiece, error) {
 	source.engine.transferCount.Add(1)
 	defer source.engine.transferCount.Add(-1)
+	prefersDataPieces := false
+	if source.Layout.GetStripeCount() >= minLargeStripeCount {
+		readCount := &source.engine.largeReadCounts[source.root[0]]
+		prefersDataPieces = readCount.Add(1) <= maxConcentratedReadCount
+		defer readCount.Add(-1)
+	}
 	fetch := fetch{
 		source:     source,
 		stripes:    stripes,
 		startedAt:  source.engine.getMonotonicTime(),
-		candidates: source.rankHolders(),
+		candidates: source.rankHolders(prefersDataPieces),
 		reads:      make([]*pieceRead, 0, len(source.holders)),
 		done:       make(chan *piecerpc.Call, len(source.holders)),
 	}

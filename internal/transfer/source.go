@@ -92,14 +92,22 @@ func computeReadCost(class int, state piecerpc.ConnectionState) uint32 {
 	return uint32(class*int(piecerpc.Disconnected+1) + int(state))
 }
 
-// rankHolders returns the index of every holder, in order of preference.
-func (source *Source) rankHolders() []uint32 {
+// rankHolders returns the index of every holder, in order of preference. Equally fast
+// holders are in random order, or with prefersDataPieces in that of their piece numbers.
+func (source *Source) rankHolders(prefersDataPieces bool) []uint32 {
 	now := source.engine.getMonotonicTime()
 	ranks := make([]uint32, len(source.holders))
 	for index := range source.holders {
 		holder, status := &source.holders[index], metadatapb.HolderStatus(source.statuses[index])
-		cost := computeReadCost(holder.latency.getClass(now), source.engine.pool.GetConnectionState(holder.endpoint.ID))
-		rank := cost<<rankCostShift | rand.Uint32N(rankRandomLimit)<<rankRandomShift | uint32(index)
+		class, tieBreaker := holder.latency.getClass(now), rand.Uint32N(rankRandomLimit)
+		if prefersDataPieces {
+			// One late answer gives class 1, which is common in a busy process.
+			if tieBreaker = uint32(holder.order.Piece.Number); tieBreaker < ids.RequiredPieces && class == 1 {
+				class = 0
+			}
+		}
+		cost := computeReadCost(class, source.engine.pool.GetConnectionState(holder.endpoint.ID))
+		rank := cost<<rankCostShift | tieBreaker<<rankRandomShift | uint32(index)
 		if status == metadatapb.HolderStatus_HOLDER_STATUS_OFFLINE {
 			rank |= rankOffline
 		}
