@@ -184,7 +184,10 @@ func (sender *sender) hasWork() bool {
 }
 
 // flush starts the transmission of everything queued.
-func (sender *sender) flush() {
+func (sender *sender) flush() { sender.flushWithLimit(maxInlineBytes) }
+
+// flushWithLimit is flush for a caller whose goroutine may encrypt up to inlineBytes.
+func (sender *sender) flushWithLimit(inlineBytes int) {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
 	if sender.isDraining || sender.stream == nil || !sender.hasWork() {
@@ -192,7 +195,7 @@ func (sender *sender) flush() {
 	}
 	sender.isDraining = true
 	isFlushed, err := true, error(nil)
-	if sender.queuedBytes <= maxInlineBytes {
+	if sender.queuedBytes <= inlineBytes {
 		isFlushed, err = sender.writeBatch()
 	}
 	if sender.isClosed || (isFlushed && err == nil && !sender.hasWork()) {

@@ -118,7 +118,7 @@ func (call *serverCall) startHandler(serve func(ctx context.Context)) {
 			call.refuse()
 		default:
 			call.connection.sender.enqueue(&call.response)
-			call.connection.sender.flush()
+			call.connection.sender.flushWithLimit(maxBatchSize) // This goroutine has no other work.
 		}
 	})
 }
