@@ -130,6 +130,15 @@ func (layout Layout) GetRebuildSize(pieceCount int) int {
 	return pieceCount * (layout.PieceLength + merkle.PathSize)
 }
 
+// GetRebuiltPiece returns the memory of the piece at index in a buffer that has exactly
+// GetRebuildSize bytes. The paths follow all data, which keeps the shares aligned.
+func (layout Layout) GetRebuiltPiece(buffer []byte, index int) (data, path []byte) {
+	pieceCount := len(buffer) / layout.GetRebuildSize(1)
+	dataStart, pathStart := index*layout.PieceLength, pieceCount*layout.PieceLength+index*merkle.PathSize
+	dataEnd, pathEnd := dataStart+layout.PieceLength, pathStart+merkle.PathSize
+	return buffer[dataStart:dataEnd:dataEnd], buffer[pathStart:pathEnd:pathEnd]
+}
+
 // Rebuild returns the pieces with the given distinct numbers, in that order,
 // each checked against the root. Their data and paths are stored in buffer, or
 // in a new slice if its capacity is below GetRebuildSize. It returns
@@ -144,7 +153,7 @@ func (rebuilder *Rebuilder) Rebuild(numbers []ids.PieceNumber, buffer []byte) ([
 		return nil, fmt.Errorf("rebuild pieces %v: %w", numbers, err)
 	}
 	size := layout.GetRebuildSize(len(numbers))
-	unused := slices.Grow(buffer[:0], size)[:size]
+	buffer = slices.Grow(buffer[:0], size)[:size]
 	pieces := make([]Piece, len(numbers))
 	var outputs Ranges
 	for index, number := range numbers {
@@ -152,9 +161,9 @@ func (rebuilder *Rebuilder) Rebuild(numbers []ids.PieceNumber, buffer []byte) ([
 			return nil, fmt.Errorf("rebuild pieces %v: number %d is a duplicate or not below %d: %w",
 				numbers, number, ids.TotalPieces, merkle.ErrInvalidGeometry)
 		}
-		outputs[number] = takePrefix(&unused, layout.PieceLength)
-		copy(outputs[number], rebuilder.inputs[number])
-		pieces[index] = Piece{Number: number, Data: outputs[number]}
+		data, path := layout.GetRebuiltPiece(buffer, index)
+		copy(data, rebuilder.inputs[number])
+		outputs[number], pieces[index] = data, Piece{Number: number, Data: data, Path: path}
 	}
 
 	var targetBuffer [ids.TotalPieces]ids.PieceNumber
@@ -173,7 +182,7 @@ func (rebuilder *Rebuilder) Rebuild(numbers []ids.PieceNumber, buffer []byte) ([
 		}
 	}
 	for index, number := range numbers {
-		pieces[index].Path = rebuilder.tree.AppendPath(takePrefix(&unused, merkle.PathSize)[:0], number)
+		pieces[index].Path = rebuilder.tree.AppendPath(pieces[index].Path[:0], number)
 	}
 	return pieces, nil
 }

@@ -19,6 +19,9 @@ type batch struct {
 	// divisibleBytes is the planned size of the batch, or 0 if it has one segment.
 	divisibleBytes int64
 	isUrgent       bool
+	// targetSeed orders the targets. It is the same for every selection, so that the
+	// replacements of failed targets share the calls to the others.
+	targetSeed uint64
 }
 
 // run executes the batch. It calls notifyStarted, at least once, as soon as the batch

@@ -36,30 +36,23 @@ func (stage *readStage) computeJob(rebuilder *segment.Rebuilder, current *job) {
 
 	numbers := make([]ids.PieceNumber, 0, ids.TotalPieces)
 	for index := range current.outputs {
-		numbers = append(numbers, current.outputs[index].Number)
+		numbers = append(numbers, current.outputs[index].number)
 	}
-	pieces, err := rebuilder.Rebuild(numbers, current.outputBuffer.Bytes)
+	_, err := rebuilder.Rebuild(numbers, current.outputBuffer.Bytes)
 	switch {
 	case errors.Is(err, segment.ErrInconsistentUpload):
 		current.isInconsistent = true
 		stage.batch.worker.Logger.Warn("segment was coded inconsistently by its uploader", "segment", current.record.GetID())
 	case err != nil:
 		panic(fmt.Sprintf("rebuild segment %s from %d verified pieces: %v", current.record.GetID(), len(current.inputs), err))
-	default:
-		for index, piece := range pieces {
-			current.outputs[index].Piece = piece
-		}
 	}
 }
 
 // copyInputs fills the outputs of a copy, which outlive the memory of the inputs.
 func (current *job) copyInputs() {
-	buffer := current.outputBuffer.Bytes[:0]
-	appendBytes := func(content []byte) []byte {
-		buffer = append(buffer, content...)
-		return buffer[len(buffer)-len(content):]
-	}
 	for _, input := range current.inputs {
-		current.findOutput(input.Number).Piece = segment.Piece{Number: input.Number, Data: appendBytes(input.Data), Path: appendBytes(input.Path)}
+		data, path := current.getOutputPiece(current.findOutput(input.Number))
+		copy(data, input.Data)
+		copy(path, input.Path)
 	}
 }

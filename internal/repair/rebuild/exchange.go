@@ -41,10 +41,10 @@ type stragglerDelays struct{ unlimited, limited time.Duration }
 
 // pieceRef names one piece of a job.
 type pieceRef struct {
-	job *job
-	// output is set for a put.
-	output *output
+	job    *job
 	number ids.PieceNumber
+	// outputIndex is set for a put.
+	outputIndex uint8
 }
 
 // transfer is one call to one node.

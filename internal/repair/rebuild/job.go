@@ -34,13 +34,17 @@ const (
 	readLost
 )
 
-// output is one slot to replace.
+// output is one slot to replace. It has no pointers, because the garbage collector
+// would follow them for 200,000 pieces in every cycle.
 type output struct {
-	segment.Piece
-	// target is the node of the next put, or nil if one must be selected.
-	target   *fleet.Node
+	// target is the node of the next put, or noTarget if one must be selected.
+	target   ids.NodeAlias
+	number   ids.PieceNumber
 	isStored bool
 }
+
+// noTarget is the alias of no node.
+const noTarget ids.NodeAlias = 0
 
 // job is the work on one segment. One goroutine uses it at a time.
 type job struct {
@@ -58,6 +62,7 @@ type job struct {
 	inputs     []segment.Piece
 	outputs    []output
 	// outputBuffer holds the data and the paths of the outputs once they are computed.
+	// The length and the order of outputs do not change afterwards.
 	outputBuffer *bufferpool.Buffer
 	// outputReservation is the part of the worker's memory that the outputs hold.
 	outputReservation int64
@@ -101,11 +106,11 @@ func newJob(held *lease, stored record.View, assessor *ranking.Assessor) *job {
 		if !isCopyable && action == ranking.ActionMove && counts.Copyable > 0 && !ranking.IsRebuildable(counts, stored.GetFlags()) {
 			continue // This slot would make the copies of the others fail.
 		}
-		created.outputs = append(created.outputs, output{Piece: segment.Piece{Number: number}})
+		created.outputs = append(created.outputs, output{number: number})
 		created.isCopy = created.isCopy && isCopyable
 	}
 	slices.SortStableFunc(created.outputs, func(left, right output) int {
-		return cmp.Compare(getReplacementOrder(stored.GetSlot(left.Number), nodes), getReplacementOrder(stored.GetSlot(right.Number), nodes))
+		return cmp.Compare(getReplacementOrder(stored.GetSlot(left.number), nodes), getReplacementOrder(stored.GetSlot(right.number), nodes))
 	})
 	return created
 }
@@ -141,13 +146,13 @@ func (current *job) getExpectedSlot(number ids.PieceNumber) workwire.Slot {
 	return workwire.Slot{Number: number, Alias: slot.Alias, Generation: slot.Generation}
 }
 
-func (current *job) findOutput(number ids.PieceNumber) *output {
-	for index := range current.outputs {
-		if current.outputs[index].Number == number {
-			return &current.outputs[index]
-		}
-	}
-	return nil
+// findOutput returns the index of number in outputs, or -1.
+func (current *job) findOutput(number ids.PieceNumber) int {
+	return slices.IndexFunc(current.outputs, func(next output) bool { return next.number == number })
+}
+
+func (current *job) getOutputPiece(index int) (data, path []byte) {
+	return current.layout.GetRebuiltPiece(current.outputBuffer.Bytes, index)
 }
 
 // markLost records that the holder of number lacks a valid copy, and adds the slot to
@@ -157,8 +162,8 @@ func (current *job) markLost(number ids.PieceNumber) {
 	if !current.record.GetSlot(number).Lost {
 		current.lostSlots = workwire.AppendSlot(current.lostSlots, current.getExpectedSlot(number))
 	}
-	if current.findOutput(number) == nil {
-		current.outputs = append(current.outputs, output{Piece: segment.Piece{Number: number}})
+	if current.findOutput(number) < 0 {
+		current.outputs = append(current.outputs, output{number: number})
 	}
 }
 
@@ -176,8 +181,8 @@ func (current *job) getRequiredInputCount() int {
 func (current *job) awaitsChallenge(view fleet.View) bool {
 	const settledFacts = fleet.Contained | fleet.ContainmentOverdue | fleet.Offline | fleet.Suspended | fleet.Disqualified
 	return !settings.AuditPaused.Get(view.Settings) && slices.ContainsFunc(current.outputs, func(next output) bool {
-		state := current.readStates[next.Number]
-		return state != readReceived && state != readLost && !view.Nodes.GetFacts(current.record.GetSlot(next.Number).Alias).HasAny(settledFacts)
+		state := current.readStates[next.number]
+		return state != readReceived && state != readLost && !view.Nodes.GetFacts(current.record.GetSlot(next.number).Alias).HasAny(settledFacts)
 	})
 }
 
@@ -190,6 +195,6 @@ func (current *job) switchToRebuild() {
 		}
 	}
 	for index := range current.outputs {
-		current.outputs[index].target = nil
+		current.outputs[index].target = noTarget
 	}
 }

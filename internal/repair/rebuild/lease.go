@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,7 +110,7 @@ func (worker *Worker) leaseBatch(ctx context.Context) (*batch, error) {
 	if err != nil || len(plan.Assignments) == 0 {
 		return nil, err
 	}
-	leased := &batch{worker: worker}
+	leased := &batch{worker: worker, targetSeed: rand.Uint64()}
 	leased.ctx, leased.cancel = context.WithCancel(ctx)
 	if len(plan.Assignments) > 1 || plan.Assignments[0].MaxSegments > 1 {
 		for _, assignment := range plan.Assignments {

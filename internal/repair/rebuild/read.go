@@ -66,13 +66,21 @@ func (stage *readStage) readJobs(pending []*job, write func(ready []*job)) (fail
 	for _, next := range pending {
 		next.isReading, next.inputs = true, make([]segment.Piece, 0, next.getRequiredInputCount())
 	}
-	for len(pending) > 0 && stage.exchange.runRound(stage.planReads(pending)) {
+	transfers := stage.planReads(pending)
+	for isFirstRound := true; len(pending) > 0 && stage.exchange.runRound(transfers); isFirstRound = false {
 		var complete, incomplete []*job
 		for _, next := range pending {
 			if len(next.inputs) >= next.getRequiredInputCount() {
 				complete = append(complete, next)
 			} else {
 				incomplete = append(incomplete, next)
+			}
+		}
+		// A write costs a sync at every target however few its jobs are, so a minority
+		// waits for one round of hedges.
+		if isFirstRound && len(complete) < len(incomplete) {
+			if transfers = stage.planReads(incomplete); len(transfers) > 0 {
+				continue
 			}
 		}
 		stage.computeOutputs(complete)
@@ -90,7 +98,7 @@ func (stage *readStage) readJobs(pending []*job, write func(ready []*job)) (fail
 		if len(ready) > 0 {
 			write(ready)
 		}
-		pending = incomplete
+		pending, transfers = incomplete, stage.planReads(incomplete)
 	}
 	return append(failed, pending...)
 }
@@ -109,7 +117,7 @@ func (stage *readStage) planReads(jobs []*job) []*transfer {
 			if next.readStates[number] == readStraggling {
 				stragglerCount++
 			}
-			if next.readStates[number] != readNotTried || (next.isCopy && next.findOutput(number) == nil) {
+			if next.readStates[number] != readNotTried || (next.isCopy && next.findOutput(number) < 0) {
 				continue
 			}
 			slot := next.record.GetSlot(number)

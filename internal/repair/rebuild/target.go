@@ -20,7 +20,7 @@ const (
 
 // needsTarget reports whether the output should be sent to another node. Any pending
 // put is a straggler, because targets are selected between rounds.
-func (current *output) needsTarget() bool { return !current.isStored && current.target == nil }
+func (current *output) needsTarget() bool { return !current.isStored && current.target == noTarget }
 
 // selectTargets gives a target to every output that needs one and can have one.
 func (current *batch) selectTargets(jobs []*job) {
@@ -34,7 +34,7 @@ func (current *batch) selectTargets(jobs []*job) {
 	view, _ := current.worker.Fleet.GetView()
 	subsetSize := max(pieceCount/piecesPerTarget, minSubsetSize)
 	responsiveView, hasAvoided := current.worker.excludeAvoidedNodes(view)
-	preferred := placement.NewSelector(responsiveView).NewRandomSubset(subsetSize, newRandom())
+	preferred := placement.NewSelector(responsiveView).NewRotatingSubset(subsetSize, current.targetSeed, 0)
 	getFallback := sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) })
 	current.runOnCores(len(jobs), func() func(int) {
 		request, random := new(placement.Request), newRandom()
@@ -61,8 +61,8 @@ func (current *batch) clearAvoidedTargets(jobs []*job) {
 	for _, next := range jobs {
 		for index := range next.outputs {
 			piece := &next.outputs[index]
-			if piece.target != nil && (isAvoided[piece.target.Alias] || !view.Nodes.GetFacts(piece.target.Alias).IsSelectable()) {
-				piece.target = nil
+			if piece.target != noTarget && (isAvoided[piece.target] || !view.Nodes.GetFacts(piece.target).IsSelectable()) {
+				piece.target = noTarget
 			}
 		}
 	}
@@ -108,15 +108,15 @@ func (current *job) selectTargets(selector *placement.Selector, request *placeme
 		}
 	}
 	for index := range current.outputs {
-		if target := current.outputs[index].target; target != nil {
-			request.Holders = append(request.Holders, target.Alias)
+		if target := current.outputs[index].target; target != noTarget {
+			request.Holders = append(request.Holders, target)
 		}
 	}
 	selected := selector.SelectNodes(*request, random)
 	unplacedCount := request.Count - len(selected)
 	for index := range current.outputs {
 		if next := &current.outputs[index]; next.needsTarget() && len(selected) > 0 {
-			next.target, selected = selected[0], selected[1:]
+			next.target, selected = selected[0].Alias, selected[1:]
 		}
 	}
 	return unplacedCount
@@ -127,14 +127,14 @@ func (current *job) selectTargets(selector *placement.Selector, request *placeme
 func (current *job) targetLostHolders(nodes *fleet.Table) {
 	for index := range current.outputs {
 		next := &current.outputs[index]
-		slot := current.record.GetSlot(next.Number)
-		isLost := slot.Lost || current.readStates[next.Number] == readLost
+		slot := current.record.GetSlot(next.number)
+		isLost := slot.Lost || current.readStates[next.number] == readLost
 		if next.needsTarget() && isLost && nodes.GetFacts(slot.Alias).IsSelectable() && !slices.Contains(current.triedTargets, slot.Alias) {
-			next.target = nodes.GetNode(slot.Alias)
+			next.target = slot.Alias
 		}
 	}
 }
 
 func (current *job) dropUnplacedOutputs() {
-	current.outputs = slices.DeleteFunc(current.outputs, func(next output) bool { return next.target == nil })
+	current.outputs = slices.DeleteFunc(current.outputs, func(next output) bool { return next.target == noTarget })
 }

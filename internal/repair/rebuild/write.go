@@ -75,10 +75,11 @@ func (stage writeStage) planPuts(jobs []*job) []*transfer {
 		next.storedTargets = slices.Grow(next.storedTargets, len(next.outputs))
 		next.replacements = slices.Grow(next.replacements, len(next.outputs)*workwire.ReplacementSize)
 		for index := range next.outputs {
-			if piece := &next.outputs[index]; piece.target != nil {
-				plan.addPiece(piece.target, pieceRef{job: next, number: piece.Number, output: piece})
-				next.triedTargets = append(next.triedTargets, piece.target.Alias)
-				piece.target = nil
+			piece := &next.outputs[index]
+			if target := view.Nodes.GetNode(piece.target); target != nil {
+				plan.addPiece(target, pieceRef{job: next, number: piece.number, outputIndex: uint8(index)})
+				next.triedTargets = append(next.triedTargets, piece.target)
+				piece.target = noTarget
 			}
 		}
 	}
@@ -93,12 +94,13 @@ func (stage writeStage) performCall(next *transfer) {
 	items := storage.Items
 	for index, piece := range next.pieces {
 		source := piece.job
+		data, path := source.getOutputPiece(int(piece.outputIndex))
 		items[index] = piecerpc.PutItem{
 			Order: order.Order{
 				Action: order.ActionPut, Piece: source.getPieceID(piece.number), SizeLimit: uint32(source.layout.PieceLength),
 				Expiry: expiry, CommitDeadline: source.lease.commitDeadline, KeyVersion: next.node.KeyVersion,
 			},
-			Root: source.record.GetRoot(), ShareSize: uint32(source.layout.ShareSize), Path: piece.output.Path, Data: piece.output.Data,
+			Root: source.record.GetRoot(), ShareSize: uint32(source.layout.ShareSize), Path: path, Data: data,
 		}
 	}
 	key.SignOrders(len(items), func(index int) *order.Order { return &items[index].Order })
@@ -142,10 +144,11 @@ func (stage writeStage) handleCompletion(completed *transfer) {
 			hasFailure = true
 			continue
 		}
-		if piece.output.isStored {
+		stored := &piece.job.outputs[piece.outputIndex]
+		if stored.isStored {
 			continue
 		}
-		piece.output.isStored = true
+		stored.isStored = true
 		piece.job.storedTargets = append(piece.job.storedTargets, completed.node.Alias)
 		piece.job.replacements = workwire.AppendReplacement(piece.job.replacements, workwire.Replacement{
 			Slot: piece.job.getExpectedSlot(piece.number), Target: completed.node.Alias, KeyVersion: completed.node.KeyVersion, MAC: result.Receipt.MAC,
