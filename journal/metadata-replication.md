@@ -31,13 +31,14 @@ log of all groups and one per group that applies entries. The simulation drives 
 |---|---|---|---|---|
 | 4 KiB | 256 MiB | 0.97 million | 56,500 | 1.0 GiB |
 | 16 KiB | 256 MiB | 1.84 million | 47,500 | 0.7 GiB |
-| **32 KiB** | **256 MiB** | **2.40 million** | **36,700** | 0.85 GiB |
+| 32 KiB | 256 MiB | 2.40 million | 36,700 | 0.85 GiB |
 | 64 KiB | 256 MiB | 2.81 million | 30,000 | 0.8 GiB |
 | 32 KiB | 64 MiB | 2.36 million | 28,100 | 1.1 GiB |
 | 16 KiB | 1 GiB | 0.54 million | 56,300 | 2.6 GiB |
 | 32 KiB | 1 GiB | 0.80 million | 25,700 | 2.6 GiB |
 
-A later run of the chosen values with 2 million rows gave 2.35 million and 34,700. A snapshot is dumped and installed at
+I chose 32 KiB. Since scans read the tables with their own buffers, blocks have 8 KiB; see
+[coordinator-scale.md](coordinator-scale.md). A later run of 32 KiB with 2 million rows gave 2.35 million and 34,700. A snapshot is dumped and installed at
 310,000 rows per CPU-second.
 
 Two wrong guesses. I began with a 1 GiB cache, assuming that more cannot hurt; a scan allocates every block, and with
@@ -68,6 +69,8 @@ second term in one failover. The followers of a silent leader now campaign in a 
 coordinator of a `dev up` cluster twice, the last group had a new leader 0.94, 0.90, 1.08, 1.81, 0.78 and 0.95 s after
 `dev pause` returned. 24 freshly started `nimbara cp` processes, which must also find the leaders, all finished after
 1.40, 2.52, 1.18, 2.73, 2.64 and 1.43 s.
+
+A process that dies is replaced much sooner; see [failover.md](failover.md).
 
 Timeouts count ticks, so a starved process suspects nobody. With a 60-node cluster and 24 uploaders pinned to two cores
 for 30 s, there were no elections and no failed uploads.
