@@ -56,6 +56,8 @@ type fakeCluster struct {
 	afterDelete func() error
 	// onListRing runs at the start of ListRingNodes.
 	onListRing func()
+	// onGetObject runs at the start of GetObject.
+	onGetObject func(ctx context.Context)
 }
 
 func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
@@ -206,7 +208,10 @@ func describeSegment(stored *pb.UploadedSegment) *pb.Segment {
 	}
 }
 
-func (cluster *fakeCluster) GetObject(_ context.Context, request *pb.GetObjectRequest) (*pb.GetObjectResponse, error) {
+func (cluster *fakeCluster) GetObject(ctx context.Context, request *pb.GetObjectRequest) (*pb.GetObjectResponse, error) {
+	if cluster.onGetObject != nil {
+		cluster.onGetObject(ctx)
+	}
 	stored, exists := cluster.objects[request.Key]
 	if request.Version != nil && !slices.Equal(request.Version, stored.object.GetVersion()) {
 		return nil, ErrObjectChanged

@@ -63,10 +63,12 @@ func (client *Client) openReader(ctx context.Context, bucket, key string, versio
 	if options.Range != nil {
 		request.Offset = options.Range.Offset
 	}
+	prefetch := &prefetch{client: client, options: options}
+	defer prefetch.discardWindow()
 	var target location
 	response, err := withKey(ctx, client, bucket, key, func(resolved location) (*metadatapb.GetObjectResponse, error) {
 		target, request.BucketId = resolved, resolved.bucketID
-		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.GetObject, request)
+		return prefetch.getObject(ctx, target, request)
 	})
 	if err != nil {
 		return nil, err
@@ -80,7 +82,8 @@ func (client *Client) openReader(ctx context.Context, bucket, key string, versio
 	if reader.Offset, reader.Length, err = options.selectBytes(reader.Object.Size, reader.Part); err != nil {
 		return nil, err
 	}
-	if err := reader.open(ctx, client, bucket, target, response); err != nil {
+	first := prefetch.takeWindow(response, reader.Offset, reader.Offset+reader.Length)
+	if err := reader.open(ctx, client, bucket, target, response, first); err != nil {
 		return nil, err
 	}
 	return reader, nil

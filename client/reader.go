@@ -57,8 +57,9 @@ type Reader struct {
 	err error
 }
 
-// open reads the first window. On error the reader holds no resources.
-func (reader *Reader) open(ctx context.Context, client *Client, bucket string, target location, response *metadatapb.GetObjectResponse) (err error) {
+// open reads the first window, unless prefetched is that window. On error
+// the reader holds no resources.
+func (reader *Reader) open(ctx context.Context, client *Client, bucket string, target location, response *metadatapb.GetObjectResponse, prefetched *window) (err error) {
 	// The reader outlives the call, and an HTTP server may reuse the strings' memory.
 	reader.bucket, target.key = strings.Clone(bucket), strings.Clone(target.key)
 	reader.client, reader.target, reader.version = client, target, response.GetObject().GetVersion()
@@ -67,10 +68,13 @@ func (reader *Reader) open(ctx context.Context, client *Client, bucket string, t
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	reader.timer = time.AfterFunc(maxConsumeTime, reader.evictIfSlow)
-	if reader.Length > 0 {
-		if reader.segment, err = reader.newRemoteSegment(response, reader.position); err == nil {
-			_, err = reader.waitForHead()
-		}
+	if prefetched != nil {
+		reader.segment, reader.windows = prefetched.segment, []*window{prefetched}
+	} else if reader.Length > 0 {
+		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, response, reader.position)
+	}
+	if err == nil && reader.Length > 0 {
+		_, err = reader.waitForHead()
 	}
 	if err != nil {
 		reader.fail(err)
@@ -182,7 +186,7 @@ func (reader *Reader) planWindow(start int64) (*window, error) {
 		if err != nil {
 			return nil, err
 		}
-		located, err := reader.newRemoteSegment(response, start)
+		located, err := reader.client.newRemoteSegment(reader.ctx, reader.target.bucketID, response, start)
 		if err != nil {
 			return nil, err
 		}

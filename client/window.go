@@ -37,12 +37,12 @@ type remoteSegment struct {
 }
 
 // newRemoteSegment returns the segment of response, which must contain position.
-func (reader *Reader) newRemoteSegment(response *metadatapb.GetObjectResponse, position int64) (*remoteSegment, error) {
-	source, err := reader.client.shared.engine.NewSource(reader.ctx, reader.client.resolveNodes, response.GetSegment())
+func (client *Client) newRemoteSegment(ctx context.Context, bucketID uint64, response *metadatapb.GetObjectResponse, position int64) (*remoteSegment, error) {
+	source, err := client.shared.engine.NewSource(ctx, client.resolveNodes, response.GetSegment())
 	if err != nil {
 		return nil, err
 	}
-	remote := &remoteSegment{client: reader.client, bucketID: reader.target.bucketID, offset: int64(response.GetSegmentOffset()), layout: source.Layout}
+	remote := &remoteSegment{client: client, bucketID: bucketID, offset: int64(response.GetSegmentOffset()), layout: source.Layout}
 	if !remote.contains(position) {
 		return nil, fmt.Errorf("coordinator returned %d bytes at offset %d for offset %d", source.Layout.PlaintextSize, remote.offset, position)
 	}

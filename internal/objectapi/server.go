@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -65,6 +66,8 @@ type Server struct {
 	tickets      ticketSigner
 	selectors    *selectorCache
 	reportLimits *reportLimiter
+	// objectReadCount counts the GetObject calls in progress. A busy server sends no previews.
+	objectReadCount atomic.Int32
 }
 
 // NewServer returns the server of one coordinator.
