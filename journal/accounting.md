@@ -29,3 +29,7 @@ byte-milliseconds and of byte-milliseconds times price, divided once for display
 at a load average of about 170 on 32 cores: 0.40 s per interval, including the summing of reports. The control group
 applies nothing else meanwhile. At one interval per 15 minutes that is accepted; at ten times the accounts the entry
 should be split by ID range. It was not measured on Pebble.
+
+Reusing the big integers, and sorting records by keys that are read once, took it from 443, 397 and 466 ms to 306, 344 and 307 ms
+(alternating, load average about 55), and from 2.3 to 0.7 million allocations. The two were not timed separately. The rest is
+80,000 row writes and map lookups. Splitting the entry would change the log's format, and uploads and downloads do not wait for it.

@@ -20,7 +20,7 @@ const (
 )
 
 // amountScale is the number of units of Entry.ScaledAmount in one microunit.
-var amountScale = multiplyAll(bytesPerTerabyte, millisecondsPerMonth)
+var amountScale = new(big.Int).Mul(big.NewInt(bytesPerTerabyte), big.NewInt(millisecondsPerMonth))
 
 // holding is what one node or account stores at one time.
 type holding struct{ itemCount, byteCount uint64 }
@@ -28,35 +28,34 @@ type holding struct{ itemCount, byteCount uint64 }
 // prices are in microunits per month.
 type prices struct{ perTerabyte, perMillionItems uint64 }
 
-func multiplyAll(factors ...uint64) *big.Int {
-	product := big.NewInt(1)
-	var operand big.Int
-	for _, factor := range factors {
-		product.Mul(product, operand.SetUint64(factor))
-	}
-	return product
-}
-
 // DecodeInteger converts a bytes field of package ledgerpb.
 func DecodeInteger(encoded []byte) *big.Int { return new(big.Int).SetBytes(encoded) }
 
-func addToEncoded(encoded []byte, terms ...*big.Int) []byte {
-	sum := DecodeInteger(encoded)
-	for _, term := range terms {
-		sum.Add(sum, term)
+// accumulator reuses its integers, because an interval has a sum for every node and account.
+type accumulator struct{ sum, factor, product, nextProduct big.Int }
+
+func (a *accumulator) load(encoded []byte) *accumulator {
+	a.sum.SetBytes(encoded)
+	return a
+}
+
+func (a *accumulator) addProduct(first uint64, others ...uint64) *accumulator {
+	product, next := a.product.SetUint64(first), &a.nextProduct
+	for _, factor := range others {
+		product, next = next.Mul(product, a.factor.SetUint64(factor)), product // Mul allocates if its result is an operand.
 	}
-	return sum.Bytes()
+	a.sum.Add(&a.sum, product)
+	return a
 }
 
 // accrueEntry returns entry, which may be nil, plus held for milliseconds at rate.
 // The arithmetic is exact, so the result does not depend on how time is divided.
-func accrueEntry(entry *ledgerpb.Entry, held holding, milliseconds uint64, rate prices) *ledgerpb.Entry {
+func (a *accumulator) accrueEntry(entry *ledgerpb.Entry, held holding, milliseconds uint64, rate prices) *ledgerpb.Entry {
 	return &ledgerpb.Entry{
-		ByteMilliseconds: addToEncoded(entry.GetByteMilliseconds(), multiplyAll(held.byteCount, milliseconds)),
-		ItemMilliseconds: addToEncoded(entry.GetItemMilliseconds(), multiplyAll(held.itemCount, milliseconds)),
-		ScaledAmount: addToEncoded(entry.GetScaledAmount(),
-			multiplyAll(held.byteCount, milliseconds, rate.perTerabyte),
-			multiplyAll(held.itemCount, milliseconds, rate.perMillionItems, itemPriceScale)),
+		ByteMilliseconds: a.load(entry.GetByteMilliseconds()).addProduct(held.byteCount, milliseconds).sum.Bytes(),
+		ItemMilliseconds: a.load(entry.GetItemMilliseconds()).addProduct(held.itemCount, milliseconds).sum.Bytes(),
+		ScaledAmount: a.load(entry.GetScaledAmount()).addProduct(held.byteCount, milliseconds, rate.perTerabyte).
+			addProduct(held.itemCount, milliseconds, rate.perMillionItems, itemPriceScale).sum.Bytes(),
 	}
 }
 

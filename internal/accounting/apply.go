@@ -105,8 +105,9 @@ func (state *State) accrueAccounts(change *control.Change, holdings map[uint64]h
 
 func (state *State) accrueParty(change *control.Change, owner party, held holding, milliseconds int64, rate prices) {
 	if milliseconds > 0 && held != (holding{}) {
-		state.entries[owner] = accrueEntry(state.entries[owner], held, uint64(milliseconds), rate)
-		putRow(change.Store, encodeKey(keyEntry, state.period.Number, uint64(owner.kind), owner.id), state.entries[owner])
+		entry := state.accumulator.accrueEntry(state.entries[owner], held, uint64(milliseconds), rate)
+		state.entries[owner] = entry
+		putRow(change.Store, encodeKey(keyEntry, state.period.Number, uint64(owner.kind), owner.id), entry)
 	}
 }
 
@@ -120,7 +121,8 @@ func (state *State) closePeriod(change *control.Change) {
 	for owner, entry := range state.entries {
 		if owner.kind == ledgerpb.PartyKind_PARTY_KIND_NODE {
 			state.updateMeter(change, ids.NodeAlias(owner.id), func(meter *ledgerpb.NodeMeter) {
-				meter.ClosedMicrounits = addToEncoded(meter.ClosedMicrounits, GetMicrounits(entry))
+				amount := GetMicrounits(entry)
+				meter.ClosedMicrounits = amount.Add(amount, DecodeInteger(meter.ClosedMicrounits)).Bytes()
 			})
 		}
 	}

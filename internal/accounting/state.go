@@ -40,6 +40,8 @@ func getNodeParty(alias ids.NodeAlias) party {
 // are only in the store. Rows are immutable: a change replaces them.
 type State struct {
 	core *control.State
+	// accumulator belongs to the applying goroutine.
+	accumulator accumulator
 
 	// mutex is written only by the applying goroutine, which reads without it.
 	mutex sync.RWMutex

@@ -144,7 +144,7 @@ func TestNodeEarnsForExactlyItsPaidTime(t *testing.T) {
 		}
 	}
 	f.recordAfter(0)
-	actual, expected := DecodeInteger(f.getFirstEntry(0, ledgerpb.PartyKind_PARTY_KIND_NODE).ByteMilliseconds), multiplyAll(bytesPerTerabyte, paidMilliseconds)
+	actual, expected := DecodeInteger(f.getFirstEntry(0, ledgerpb.PartyKind_PARTY_KIND_NODE).ByteMilliseconds), multiplyExactly(bytesPerTerabyte, paidMilliseconds)
 	if actual.Cmp(expected) != 0 {
 		t.Errorf("the node has %d byte-milliseconds, expected %d", actual, expected)
 	}
@@ -165,8 +165,8 @@ func TestRepeatedAndPausedIntervalsAreRejected(t *testing.T) {
 
 func TestLargestInputsDoNotOverflow(t *testing.T) {
 	const largest = math.MaxUint64
-	entry := accrueEntry(nil, holding{byteCount: largest}, millisecondsPerMonth, prices{perTerabyte: largest})
-	expected := new(big.Int).Quo(multiplyAll(largest, largest), big.NewInt(bytesPerTerabyte))
+	entry := new(accumulator).accrueEntry(nil, holding{byteCount: largest}, millisecondsPerMonth, prices{perTerabyte: largest})
+	expected := new(big.Int).Quo(multiplyExactly(largest, largest), big.NewInt(bytesPerTerabyte))
 	if actual := GetMicrounits(entry); actual.Cmp(expected) != 0 || saturateInt64(actual) != math.MaxInt64 {
 		t.Errorf("the amount is %d, expected %d", actual, expected)
 	}
@@ -177,4 +177,8 @@ func BenchmarkRecordInterval(b *testing.B) {
 	for b.Loop() {
 		f.recordAfter(time.Minute)
 	}
+}
+
+func multiplyExactly(left, right uint64) *big.Int {
+	return new(big.Int).Mul(new(big.Int).SetUint64(left), new(big.Int).SetUint64(right))
 }

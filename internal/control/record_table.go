@@ -138,6 +138,18 @@ func (table *recordTable[Key, Record]) listOwned(owner uint64) []Record {
 }
 
 func (table *recordTable[Key, Record]) sortByKey(records []Record) []Record {
-	slices.SortFunc(records, func(left, right Record) int { return cmp.Compare(table.getKey(left), table.getKey(right)) })
+	// Reading each key once avoids a cache miss per comparison.
+	type keyedRecord struct {
+		key    Key
+		record Record
+	}
+	keyed := make([]keyedRecord, len(records))
+	for index, record := range records {
+		keyed[index] = keyedRecord{table.getKey(record), record}
+	}
+	slices.SortFunc(keyed, func(left, right keyedRecord) int { return cmp.Compare(left.key, right.key) })
+	for index := range keyed {
+		records[index] = keyed[index].record
+	}
 	return records
 }
