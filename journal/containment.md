@@ -54,6 +54,31 @@ before it owed more. Now a debt that reaches the deadline with no pass in betwee
   on over half of the nodes from repair. Counting it would let one faulty worker suspend the fleet.
 - Only a proof of the share that failed clears a lost flag. Another share of the piece proves nothing about it.
 
+## A route that only the workers lack
+
+The brake and the silent-region rule need a majority. Workers that lost their route to any smaller set of honest nodes got them
+disqualified after 48 h.
+
+| Option | Judgement (by analysis) |
+|---|---|
+| Never fail for silence alone | A cheater refuses every connection and is never judged |
+| Workers on independent networks must agree | Nothing verifies that independence, and a small cluster has one worker |
+| The node gets its debts in the heartbeat reply and sends the proofs | Works through any inbound filter, so a node that serves nobody passes. It needs a new node protocol, and old nodes would fail |
+| **The coordinators attempt the same get** | A heartbeat proves an IP route to some coordinator, so up to nine are asked. Nodes need no change. Chosen |
+
+A proof to a coordinator stops the debt's clocks but does not close it. Closing it was the first design. Each such pass would count
+as "passed another challenge" for the other debts, which would then expire, and be closed, just as they became overdue. A node that
+admits only the coordinators' addresses, which it knows, would be paid half of the time for pieces that repair cannot read. With the
+debt open it is unpaid and drained as before, and only the irreversible verdict is withheld. The cost is that an honest node behind
+a broken route is also unpaid, so the first attempt is made when the debt becomes overdue, and a proof raises an alert.
+
+The results are soft state of the control leader, and the log has no new command. A new leader asks again. Silence needs three
+attempts, because one could coincide with a restart of the node and fail 32 debts at once. That delays a verdict for silence by
+about 90 s, which the simulator does not model. At most 64 nodes are asked at a time.
+
+On real processes, one worker without a route to three nodes: the honest one had no failure and recovered when the route returned.
+A wiped one failed as `not_found`, a wiped and stalling one at the deadline, and both were disqualified.
+
 ## Scrub reports
 
 A lost piece leaves the sample, so free reports would let a node declare the rest of what it dropped after its first failure. Reports

@@ -123,10 +123,8 @@ x86 host does not exercise arm64's weaker memory order.
 
 ## Not fixed
 
-An override does not advance replicated time past the lost entries, or repair a bucket whose deletion was lost: that
-bucket can stay sealed until it is deleted again. The sync thread links to two private functions of the Go runtime, so
+An override does not repair a bucket whose deletion was lost: that bucket can stay sealed until it is deleted again. The sync thread links to two private functions of the Go runtime, so
 each toolchain upgrade must run the piece store's tests.
 
-The other limits are listed in docs/guarantees.md. The most serious remains bug 1 for a set of nodes that is not a region,
-such as one provider's network: from one vantage point it cannot be told from nodes that refuse audits. A fix needs
-workers on independent networks, and a verdict only when they agree.
+The other limits are listed in docs/guarantees.md. Two were closed later: bug 1 for a set of nodes that is not a region
+([containment.md](containment.md)), and replicated time after an override ([replica-recovery.md](replica-recovery.md)).

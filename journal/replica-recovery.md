@@ -62,6 +62,25 @@ Each mutation was run for 400 seeds.
 
 The majority mutant first grew to 38 GB in a message storm. A run now fails at 2 million events.
 
+## Time after an override
+
+An override rolled a shard's time back with its entries. Reading the users of that time gave three effects; none was reproduced
+end to end.
+
+- **Revival.** A ticket that the lost entries had closed was valid again, and its deduplication record was gone. A delayed duplicate
+  of its commit could undo a delete made after the override.
+- **Loss.** If over `gc.trash_retention` was discarded, nodes may have purged the pieces of such a ticket. Its commit would be
+  acknowledged, and honest holders would fail audits.
+- Nodes ignored new filters until the time had caught up. That only delays collection.
+
+An overridden shard now continues an hour past the later of its own time and the wall clock, as a restore continues from the wall
+clock. Rejected: a fixed large jump, which expires every multipart upload; and the recovery epoch in each ticket, which covers
+neither repair receipts nor filters, nor an override that has a quorum of old disks and so keeps its epoch. The control group is not
+moved: a wrong clock there would pay for, and disqualify for, time that never passed.
+
+A slow wall clock leaves only the hour. The new time is in memory until the new leader commits its first tick, so a crash of every
+remaining member in those milliseconds needs the override to be repeated.
+
 ## Cost and open points
 
 - With 3 replicas, a restart while another member is down stops the group. So does a cold start with a dead member, even

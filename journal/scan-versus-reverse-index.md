@@ -48,9 +48,61 @@ account while the iterator streams blocks through the same cache. The second ver
 things at once; in the profiles the node counters went from about 450 to 330 ns and the accounts from
 about 390 to 160 ns.
 
-The target of 500 ns a row is not met. Iteration alone takes most of it on this loaded machine, and
-these figures exclude audit sampling. Not yet tried: counting per-node usage only in some scans, so
-that the scan after a large loss computes health alone; and a quiet machine.
+These figures exclude audit sampling. With it, whole coordinators reached 0.64 to 0.76 million rows per CPU-second.
+
+## Reading the tables directly
+
+Without cgo, a Pebble iterator allocates every block on the Go heap and inserts it into the block cache. Only compactions and
+external iterators use a buffer pool. Compression was already off.
+
+| Option | Judgement (by analysis) |
+|---|---|
+| `NewExternalIter` over the live tables | Its contract requires sequence number 0, and it sees neither the memtable nor a snapshot |
+| Flush, then read the tables as the snapshot | Simple, but medium shards would cause a flush every 2 s, and each fourth one a compaction |
+| Map the tables | Pebble's reader copies each block anyway, and a disk error would become a signal |
+| **Merge the tables, and read recently written keys from the snapshot** | Chosen. It costs each commit a copy of its keys, kept until the next flush |
+
+A key that nobody has written since the last flush has the same value in any later set of tables, so the result equals the
+snapshot's. A range deletion within the range falls back to the iterator. A model test compares both across flushes, compactions
+and snapshot installations. Three mutations failed it or its companion: the order of versions, a later start of the key list, and
+ignoring range deletions. Two survived, both in guards that it cannot reach. Garbage collection keeps the iterator, so that a
+mistake here cannot trash a piece.
+
+`BenchmarkScan`, 1.4 million rows of 64 holders, CPU nanoseconds a row. The machine had a load average of 40 to 90, and identical
+runs differed by up to half.
+
+| Change | Before | After |
+|---|---|---|
+| Tables instead of the iterator, 32 KiB blocks | 520 | 316 |
+| The same with 8 KiB blocks, which point reads prefer | 618, 695 | 370 to 490 |
+| 128 KiB of read-ahead, side by side | 376 to 432 | 294 to 391; 222 in a later run |
+| Decode the holders once per row, with AVX-512 (profile) | 146, in two passes | 41 |
+| Count only occupied slots; look for lost ones only if there is one (profile) | 250 | 138 |
+| Cache the account pages (profile) | 62 | 29 |
+| Select samples without branches, and inherit thresholds exactly (profile) | 224 | 166 |
+
+Wrong guess: compacting the holders without a branch in Go gained nothing over the old loop, 66 ns at best. Nor did loading
+eight slots before storing any. The cores were limited by instruction throughput, which only the vector kernel reduced.
+
+`nimbara-lab coordinator --shards 2 --segments 2800000 --skip-faults`, 3 coordinators and 20,000 nodes, alternating, in million
+rows per CPU-second: 0.53, 0.54, 0.47 before, and 1.43, 1.08, 1.30 after. Peak memory fell from 3.7 to 1.8 GB. A fourth run of the new
+build reported 2.6 million and is not credible: its scans took 1.3 s, like the others. The benchmark subtracts an idle rate of about
+two cores, which at this size is as large as the scans' own.
+
+**The target of 2 million is missed** on this loaded machine. The bare iterator alone reaches only 1.4 to 1.6 million there, and
+the bare table scan 2.6 to 4.5 million. One profile of 830 ns a row has no dominant part:
+
+| Part | ns |
+|---|---|
+| The kernel's copy from the page cache | 175 |
+| Checksums, and the copy from the read-ahead buffer | 55 |
+| Pebble's block iterator and the merge | 140 |
+| Validating the record and decoding its holders | 95 |
+| Health and usage of 64 nodes | 140 |
+| Accounts and ranking | 60 |
+| Audit samples: 65 for thresholds, 70 for insertions, whose count does not grow with the shard | 165 |
+
+Not tried: counting usage only in the scans that accounting reads, and keeping the sample thresholds in the counters' words.
 
 ## The queue
 
