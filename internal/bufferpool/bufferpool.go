@@ -1,10 +1,7 @@
 // Package bufferpool recycles byte buffers by size class.
 package bufferpool
 
-import (
-	"math/bits"
-	"sync"
-)
+import "math/bits"
 
 const (
 	minCapacity = 1 << 10
@@ -20,12 +17,12 @@ type Buffer struct {
 	Bytes []byte
 }
 
-var pools [bits.UintSize << classBits]sync.Pool
+var pools [bits.UintSize << classBits]classPool
 
 // Get returns a buffer of size bytes.
 func Get(size int) *Buffer {
 	class, capacity := findClass(size)
-	if buffer, isPooled := pools[class].Get().(*Buffer); isPooled {
+	if buffer := pools[class].takeBuffer(capacity); buffer != nil {
 		buffer.Bytes = buffer.Bytes[:size]
 		return buffer
 	}
@@ -38,7 +35,7 @@ func Get(size int) *Buffer {
 func (buffer *Buffer) Release() {
 	if buffer != nil {
 		class, _ := findClass(cap(buffer.Bytes))
-		pools[class].Put(buffer)
+		pools[class].putBuffer(buffer)
 	}
 }
 

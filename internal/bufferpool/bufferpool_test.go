@@ -1,6 +1,12 @@
 package bufferpool
 
-import "testing"
+import (
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"weak"
+)
 
 func TestSizeClassesAreStableAndTight(t *testing.T) {
 	capacities := map[int]int{}
@@ -27,5 +33,44 @@ func TestGetRestoresLengthOfRecycledBuffer(t *testing.T) {
 		}
 		buffer.Bytes = buffer.Bytes[:0]
 		buffer.Release()
+	}
+}
+
+func TestLargeBufferIsReusedOnEveryProcessor(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	var mutex sync.Mutex
+	var users sync.WaitGroup
+	distinct := map[*Buffer]bool{}
+	for range 32 {
+		users.Go(func() {
+			for range 1000 {
+				mutex.Lock()
+				buffer := Get(minLargeCapacity)
+				distinct[buffer] = true
+				buffer.Release()
+				mutex.Unlock()
+			}
+		})
+	}
+	if users.Wait(); len(distinct) != 1 {
+		t.Errorf("one user at a time received %d distinct buffers, expected 1", len(distinct))
+	}
+}
+
+func TestIdleLargeBufferIsCollected(t *testing.T) {
+	first, second := Get(2*minLargeCapacity), Get(2*minLargeCapacity)
+	if first == second {
+		t.Fatal("two users received the same buffer")
+	}
+	reference := weak.Make(first)
+	first.Release()
+	for range 3 {
+		runtime.GC()
+	}
+	if reference.Value() != nil {
+		t.Error("an idle buffer survived 3 collections")
+	}
+	if next := Get(2 * minLargeCapacity); len(next.Bytes) != 2*minLargeCapacity {
+		t.Errorf("Get returned %d bytes after the collections, expected %d", len(next.Bytes), 2*minLargeCapacity)
 	}
 }
