@@ -58,6 +58,8 @@ type fakeCluster struct {
 	onListRing func()
 	// onGetObject runs at the start of GetObject.
 	onGetObject func(ctx context.Context)
+	// admitRequest, if set, runs before each call, and its error is the reply.
+	admitRequest func(request any) error
 }
 
 func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
@@ -105,6 +107,11 @@ func (cluster *fakeCluster) interceptCall(ctx context.Context, request any, _ *g
 	defer cluster.mutex.Unlock()
 	if scoped, isScoped := request.(interface{ GetBucketId() uint64 }); isScoped && scoped.GetBucketId() != cluster.bucketID {
 		return nil, rpcerror.ToStatus(cluster.outdatedIDError)
+	}
+	if cluster.admitRequest != nil {
+		if err := cluster.admitRequest(request); err != nil {
+			return nil, rpcerror.ToStatus(err)
+		}
 	}
 	response, err := handler(ctx, request)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -181,7 +182,7 @@ func (reader *Reader) startReadAhead() {
 // planWindow returns the unloaded window that begins at start.
 func (reader *Reader) planWindow(start int64) (*window, error) {
 	if !reader.segment.contains(start) {
-		response, err := callShard(reader.ctx, reader.client, reader.target.shard, metadatapb.MetadataClient.GetObject,
+		response, err := callShard(router.MarkContinuation(reader.ctx), reader.client, reader.target.shard, metadatapb.MetadataClient.GetObject,
 			&metadatapb.GetObjectRequest{BucketId: reader.target.bucketID, Key: reader.target.key, Offset: start, Version: reader.version})
 		if err != nil {
 			return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/bufferpool"
 	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -249,13 +250,21 @@ func (upload *upload) commit() error {
 	if upload.stores.Wait(); upload.ctx.Err() != nil {
 		return upload.ctx.Err()
 	}
-	_, err := withTicket(upload.ctx, upload.client, upload.request.bucket, upload.request.key, func(target location, ticket []byte) (uint32, error) {
+	_, err := withTicket(upload.getCallContext(upload.readSize), upload.client, upload.request.bucket, upload.request.key, func(target location, ticket []byte) (uint32, error) {
 		if err := upload.pinTarget(target); err != nil {
 			return 0, err
 		}
 		return upload.request.commit(upload.ctx, target, &metadatapb.Content{Ticket: ticket, StreamId: upload.streamID, Size: uint64(upload.readSize)})
 	})
 	return err
+}
+
+// getCallContext returns the context of a call that follows precedingSize bytes of the body.
+func (upload *upload) getCallContext(precedingSize int64) context.Context {
+	if precedingSize > 0 {
+		return router.MarkContinuation(upload.ctx)
+	}
+	return upload.ctx
 }
 
 // close releases all memory, and discards the stream unless it is committed.

@@ -27,7 +27,7 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(location, 
 	if err != nil {
 		return err
 	}
-	target, store, err := upload.beginSegment(staged.buffer.Bytes)
+	target, store, err := upload.beginSegment(upload.getCallContext(staged.offset), staged.buffer.Bytes)
 	if err != nil {
 		reservation.Release()
 		return err
@@ -49,11 +49,11 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(location, 
 	return err
 }
 
-func (upload *upload) beginSegment(plaintext []byte) (target location, store *transfer.Store, err error) {
+func (upload *upload) beginSegment(ctx context.Context, plaintext []byte) (target location, store *transfer.Store, err error) {
 	client, key := upload.client, upload.request.key
-	begin, err := withKey(upload.ctx, client, upload.request.bucket, key, func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
+	begin, err := withKey(ctx, client, upload.request.bucket, key, func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
 		target = resolved
-		return callShard(upload.ctx, client, target.shard, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{
+		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{
 			BucketId: target.bucketID, Key: key, MaxSize: uint32(len(plaintext)),
 			ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
 		})

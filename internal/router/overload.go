@@ -27,6 +27,15 @@ const (
 	overloadRetryDelay = 100 * time.Millisecond
 )
 
+type continuationKey struct{}
+
+// MarkContinuation returns a context whose calls retry ErrOverloaded until it ends, outside
+// the retry budget. It is for the later calls of a transfer, whose failure would waste the
+// earlier segments. There is about one such call per segment, so they add little load.
+func MarkContinuation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, continuationKey{}, true)
+}
+
 // retryBudget limits the retries of ErrOverloaded. The zero value is a full budget.
 type retryBudget struct {
 	// deficit is the number of successes that would fill the budget. Concurrent calls may
@@ -42,10 +51,12 @@ func (budget *retryBudget) recordSuccess() {
 
 // waitForRetry returns nil if the call that received refusal may be repeated now.
 func (budget *retryBudget) waitForRetry(ctx context.Context, refusal error) error {
-	if budget.deficit.Load() > (maxOverloadRetries-1)*successesPerRetry {
-		return fmt.Errorf("%w: %w", rpcerror.ErrResourceExhausted, refusal)
+	if ctx.Value(continuationKey{}) == nil {
+		if budget.deficit.Load() > (maxOverloadRetries-1)*successesPerRetry {
+			return fmt.Errorf("%w: %w", rpcerror.ErrResourceExhausted, refusal)
+		}
+		budget.deficit.Add(successesPerRetry)
 	}
-	budget.deficit.Add(successesPerRetry)
 	if err := poll.SleepFor(ctx, overloadRetryDelay/2+rand.N(overloadRetryDelay)); err != nil {
 		return fmt.Errorf("%w: %w; last attempt: %w", rpcerror.ErrUnavailable, err, refusal)
 	}
