@@ -105,17 +105,24 @@ func (client *coordinatorClient) callAny(ctx context.Context, current *session, 
 		}
 		return isFinal
 	}
-	if time.Now().After(client.expiresAt) {
+	var failedAddress, expiredAddress string
+	if client.connection != nil && time.Now().After(client.expiresAt) {
+		expiredAddress = client.address
 		client.closeConnection()
 	}
-	var failedAddress string
 	if client.connection != nil {
 		if attemptCall() {
 			return err
 		}
 		failedAddress = client.address
 	}
-	for _, address := range client.member.listCoordinators(current) {
+	addresses := client.member.listCoordinators(current)
+	// The expired coordinator is second at the latest, because it may be the only one that
+	// this node can reach, and a timeout for each of the others would make the node offline.
+	if index := slices.Index(addresses, expiredAddress); index > 1 {
+		addresses[1], addresses[index] = addresses[index], addresses[1]
+	}
+	for _, address := range addresses {
 		if address == failedAddress {
 			continue
 		}
