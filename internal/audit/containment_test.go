@@ -170,6 +170,28 @@ func TestFailoverDuringAMinorityOutageDoesNotEngageTheBrake(t *testing.T) {
 	}
 }
 
+func TestProbesOfALostRegionDoNotEngageTheBrake(t *testing.T) {
+	h := newHarness(t, 50)
+	h.runFor(2 * time.Minute)
+	// A new leader's window of recent results is as small, against 32 probes, as that of
+	// a large fleet against thousands.
+	h.failOver()
+	for alias := ids.NodeAlias(1); alias <= testNodeCount*4/10; alias++ {
+		h.behaviors[alias] = answerAlways(reputation.OutcomeUnanswered)
+		policy, _ := h.service.getPolicy()
+		current := h.service.term.Load()
+		current.mutex.Lock()
+		current.planner.StartProbe(policy, alias, h.service.getTime(current))
+		current.mutex.Unlock()
+	}
+	for range 6 {
+		h.runFor(stepDuration)
+		if status := h.getStatus(); status.BrakeEngaged {
+			t.Fatalf("status is %v with 40%% of the nodes reported and unreachable, expected no brake", status)
+		}
+	}
+}
+
 // All workers are down for longer than the deadline while a node owes a challenge.
 func TestDebtsDoNotAgeWithoutWorkers(t *testing.T) {
 	h := newHarness(t, 50)

@@ -141,7 +141,9 @@ func (service *Service) attributeAttempts(current *term, policy *reputation.Poli
 	current.mutex.Lock()
 	for _, attempt := range attempts {
 		wasSuspect := attempt.kind != kindIssued || attempt.challenge.Directed || attempt.standing.Score > 0 || len(attempt.standing.Debts) > 0
-		current.brake.RecordOutcome(attempt.alias, attempt.Outcome, wasSuspect, attempt.Time)
+		// Repair reports many nodes of a lost region at once, and their probes time out together.
+		isExpectedSilence := attempt.Outcome == reputation.OutcomeUnanswered && (!attempt.NodeOnline || current.planner.WasReported(attempt.alias, attempt.Time))
+		current.brake.RecordOutcome(attempt.alias, attempt.Outcome, wasSuspect || isExpectedSilence, attempt.Time)
 		if attempt.Outcome == reputation.OutcomePassed {
 			reachedAliases[attempt.alias] = true
 		}

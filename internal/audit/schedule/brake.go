@@ -59,7 +59,7 @@ func (brake *Brake) InheritPass(alias ids.NodeAlias, now clustertime.Time) {
 }
 
 // RecordOutcome records an attempt. wasSuspect is whether the node had a debt or a
-// score above zero before it.
+// score above zero before it, or its silence was expected.
 func (brake *Brake) RecordOutcome(alias ids.NodeAlias, outcome reputation.Outcome, wasSuspect bool, now clustertime.Time) {
 	if outcome == reputation.OutcomeVoid {
 		return

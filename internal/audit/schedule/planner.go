@@ -204,3 +204,9 @@ func (planner *Planner) StartProbe(policy *reputation.Policy, alias ids.NodeAlia
 		timer.probeCount, timer.nextProbeAt = ProbeChallengeCount, now.Add(10*policy.CoverageInterval)
 	}
 }
+
+// WasReported reports whether StartProbe has started a probe of the node in the ten
+// coverage intervals before now.
+func (planner *Planner) WasReported(alias ids.NodeAlias, now clustertime.Time) bool {
+	return now < planner.getTimer(alias).nextProbeAt
+}
