@@ -15,7 +15,7 @@ const (
 	// connection, and the garbage collector's headroom for them.
 	connectionMemory = 64 << 10
 	// headroomPercent of the live memory is allocated between two collections.
-	headroomPercent      = 33
+	headroomPercent      = 25
 	runtimeLimitInterval = 100 * time.Millisecond
 )
 
@@ -37,11 +37,11 @@ func computeRuntimeLimit(baseLimit, liveSize int64, connectionCount int) int64 {
 }
 
 // measureLiveMemory returns the bytes that count against the limit and that the last
-// collection could not free.
+// collection could not free, fragmentation included.
 func measureLiveMemory() (size int64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
-		{Name: "/memory/classes/metadata/mspan/inuse:bytes"},
+		{Name: "/memory/classes/metadata/mspan/inuse:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 	}
 	metrics.Read(samples)
 	for _, sample := range samples {

@@ -16,7 +16,7 @@ func TestRuntimeLimitRisesOnlyAsFarAsConnectionsNeed(t *testing.T) {
 	}{
 		{300 << 20, 15_000, baseLimit},
 		{800 << 20, 0, baseLimit},
-		{800 << 20, 15_000, 1064 << 20},
+		{800 << 20, 15_000, 1000 << 20},
 		{4 << 30, 1024, baseLimit + 64<<20},
 	} {
 		if actual := computeRuntimeLimit(baseLimit, test.liveSize, test.connectionCount); actual != test.expected {
@@ -43,6 +43,6 @@ func TestRuntimeLimitFollowsTheLiveHeapUnlessTheEnvironmentSetsIt(t *testing.T) 
 		t.Errorf("limit is %d with GOMEMLIMIT, expected the unchanged %d", limit, initialLimit)
 	}
 	if limit := applyOnce(""); limit < liveSize*5/4 || limit > 2*liveSize {
-		t.Errorf("limit is %d, expected a third above the live %d bytes", limit, liveSize)
+		t.Errorf("limit is %d, expected a quarter above the live %d bytes", limit, liveSize)
 	}
 }

@@ -32,11 +32,17 @@ type clientConnection struct {
 	sender       sender
 	// isFlushQueued is set while the connection is in Pool.flushes.
 	isFlushQueued atomic.Bool
+	// receiver belongs to the goroutine of readResponses.
+	receiver receiver
+	// pausesReader is set if that goroutine ends whenever no call is unanswered. The
+	// next call then detects a connection that the node has closed, and is retried.
+	pausesReader bool
 
-	mutex      sync.Mutex
-	socket     *socket
-	closeError error
-	lastCallID uint32
+	mutex          sync.Mutex
+	socket         *socket
+	closeError     error
+	lastCallID     uint32
+	isReaderPaused bool
 	// calls has every request that the node has yet to answer. An abandoned one
 	// maps to nil, and activeCount counts the others.
 	calls       map[uint32]*Call
@@ -66,6 +72,10 @@ func (connection *clientConnection) enqueue(call *Call) (callCount int, err erro
 	connection.calls[connection.lastCallID] = call
 	connection.activeCount++
 	connection.sender.enqueue(&call.request)
+	if connection.isReaderPaused {
+		connection.isReaderPaused = false
+		connection.pool.goroutines.Go(connection.runReader)
+	}
 	return len(connection.calls), nil
 }
 
@@ -140,18 +150,33 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 	connection.recordProgress(getMonotonicTime())
 	connection.isEstablished.Store(true)
 	connection.sender.start(socket, stream)
+	connection.receiver = receiver{stream: stream, admit: connection.admitResponse, onFrame: connection.recordProgress, deadline: &socket.readDeadline}
 	// A new goroutine does not keep the stack that the handshake has grown.
-	connection.pool.goroutines.Go(func() { connection.closeAfterIOError(connection.readResponses(socket, stream)) })
+	connection.pool.goroutines.Go(connection.runReader)
 }
 
-func (connection *clientConnection) readResponses(socket *socket, stream *tls.Conn) error {
-	receiver := receiver{
-		stream: stream, admit: connection.admitResponse, onFrame: connection.recordProgress,
-		deadline: &socket.readDeadline,
+func (connection *clientConnection) runReader() {
+	if err := connection.readResponses(); err != nil {
+		connection.receiver.close()
+		connection.closeAfterIOError(err)
 	}
-	defer receiver.close()
-	for {
-		message, err := receiver.readMessage()
+}
+
+// tryPauseReader reports whether the reader must end, for enqueue to start another.
+func (connection *clientConnection) tryPauseReader() bool {
+	if !connection.pausesReader {
+		return false
+	}
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.isReaderPaused = len(connection.calls) == 0
+	return connection.isReaderPaused
+}
+
+// readResponses returns nil after tryPauseReader.
+func (connection *clientConnection) readResponses() error {
+	for !connection.tryPauseReader() {
+		message, err := connection.receiver.readMessage()
 		if err != nil {
 			return err
 		}
@@ -170,6 +195,7 @@ func (connection *clientConnection) readResponses(socket *socket, stream *tls.Co
 			}
 		}
 	}
+	return nil
 }
 
 func (connection *clientConnection) admitResponse(header frameHeader) (*buffer, error) {

@@ -23,6 +23,8 @@ const (
 	// that names another address replaces it. A responsive connection is kept,
 	// since either address may be the outdated one.
 	addressChangeDelay = time.Second
+	// defaultIdleReaders is above the size of a fleet whose connections are all busy.
+	defaultIdleReaders = 512
 )
 
 var (
@@ -36,6 +38,10 @@ type PoolConfig struct {
 	// process's descriptor limit. At the limit, an idle connection that has not
 	// been used recently is closed.
 	MaxConnections int
+	// MaxIdleReaders connections have a goroutine while no call is unanswered, and
+	// further ones start it for each call. It defaults to 512. The stacks of 15,000
+	// take 100 MB, which every garbage collection scans.
+	MaxIdleReaders int
 	// MaxConcurrentDials defaults to 256. See dialSlotLease.
 	MaxConcurrentDials int
 	// DialTimeout includes the handshake, and defaults to 5 s.
@@ -84,6 +90,7 @@ type peer struct {
 // NewPool returns an empty pool. The caller must Close it.
 func NewPool(config PoolConfig) *Pool {
 	config.MaxConnections = cmp.Or(config.MaxConnections, descriptorlimit.GetLimit()*3/4)
+	config.MaxIdleReaders = cmp.Or(config.MaxIdleReaders, defaultIdleReaders)
 	config.MaxConcurrentDials = cmp.Or(config.MaxConcurrentDials, 256)
 	config.DialTimeout = cmp.Or(config.DialTimeout, 5*time.Second)
 	config.DialFailureTTL = cmp.Or(config.DialFailureTTL, 500*time.Millisecond)
@@ -321,6 +328,7 @@ func (pool *Pool) startConnection(node Node, known *peer) *clientConnection {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &clientConnection{
 		pool: pool, node: node, peer: known, cancelDial: cancel, dialed: make(chan struct{}), calls: make(map[uint32]*Call),
+		pausesReader: pool.connections.Len() >= pool.config.MaxIdleReaders,
 	}
 	connection.recordProgress(getMonotonicTime())
 	connection.sender.goroutines = &pool.goroutines

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -58,6 +59,34 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	blocked.Cancel()
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(second.Node)))
 	if resumedCount := second.resumedCount.Load(); resumedCount != 1 {
+		t.Errorf("%d sessions were resumed, expected 1", resumedCount)
+	}
+}
+
+func TestConnectionWithoutAnIdleReaderServesCallsAndDetectsAClose(t *testing.T) {
+	first, node := startNode(t, ServerConfig{}), startNode(t, ServerConfig{})
+	pool := newTestPool(t, PoolConfig{MaxIdleReaders: 1})
+	testcheck.RequireNoError(t, pool.Connect(t.Context(), first.Node))
+	var callers sync.WaitGroup
+	for range 4 {
+		callers.Go(func() {
+			for range 200 {
+				if err := pool.Do(t.Context(), newMissingGet(node.Node)); err != nil {
+					t.Errorf("Do returned %v", err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	connection := pool.findConnection(node.Node)
+	waitUntil(t, "the reader has paused", func() bool {
+		connection.mutex.Lock()
+		defer connection.mutex.Unlock()
+		return connection.isReaderPaused
+	})
+	node.closeConnections()
+	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
+	if resumedCount := node.resumedCount.Load(); resumedCount != 1 {
 		t.Errorf("%d sessions were resumed, expected 1", resumedCount)
 	}
 }
