@@ -75,9 +75,12 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 		if err != nil && router.pollError != nil {
 			err = fmt.Errorf("%w (%s)", err, router.pollError.Error())
 		}
+		var replaced <-chan struct{}
+		if len(router.leaders) == 0 && router.pollError == nil {
+			replaced = router.updated // The first call of a process waits only for the first poll.
+		}
 		router.mutex.RUnlock()
 
-		var replaced <-chan struct{}
 		if err == nil {
 			replaced = selected.ctx.Done()
 			var result R
