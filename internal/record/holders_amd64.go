@@ -4,7 +4,7 @@ package record
 
 import "golang.org/x/sys/cpu"
 
-var hasVectorKernel = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+var hasVectorKernel = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
 
 // wordPermutation moves the first 4 bytes of each of 10 slots into one 32-bit lane.
 var wordPermutation = func() (indexes [64]byte) {

@@ -100,7 +100,7 @@ func (current *session) hasSameSettings(other *session) bool {
 		slices.Equal(current.CoordinatorAddresses, other.CoordinatorAddresses)
 }
 
-// checkOrder returns the key that signed a valid order.
+// checkOrder returns StatusOK for a valid order.
 func (current *session) checkOrder(request *order.Order, action order.Action) piecerpc.Status {
 	key, status := current.findKey(request.KeyVersion)
 	if key == nil {

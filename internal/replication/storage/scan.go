@@ -69,7 +69,7 @@ func (v *View) openTableScan(prefix []byte) (*tableScan, error) {
 	lower := v.encodeKey(prefix)
 	upper := kv.PrefixEnd(lower)
 	listTables := func() [][]pebble.SSTableInfo {
-		// The only error is a table that a compaction has just deleted.
+		// After an error levels is nil, and the scan uses an iterator.
 		levels, _ := state.database.SSTables(pebble.WithKeyRangeFilter(lower, upper))
 		return levels
 	}
