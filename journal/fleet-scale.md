@@ -66,20 +66,89 @@ nine gateways still had a median latency of 1 to 21 s, each at about 860 MB and 
 35% of its CPU on garbage collection and 2% on dials. The gateway now obeys `GOMEMLIMIT`; the measured run restarted the gateways with
 1,600 MiB and gave them 10 s at a quarter of the rate first. The two changes were not measured separately.
 
-## Open
+That run left six faults: a shortfall in its verification, gateways that queue when saturated, the workers' cold start, the audit brake
+after a failover, an unrequested response on idle connections, and a stall of 1 s after a leader's death, which belongs to
+[failover](failover.md). The sections below take the first five. "The rehearsal" is a run with 20,004 nodes on 40 machines
+of 4 cores, 10 gateways, 3 workers and 3 coordinators, at 1,600 requests a second and with 93,157 injured segments.
 
-1. **A saturated gateway queues instead of refusing.** One gateway, on the machine that had also preloaded slowest, stayed at 95% CPU with
-   latencies near 10 s for the whole run. Its 1.25% of the traffic alone decides the p99, since the generators never move to another
-   gateway. Three more saturated during the repair. Options not built: refusing requests when their queueing delay is high, and a default
-   memory limit that grows with the connections as the worker's does.
-2. **The workers' cold start.** Repair made almost no progress in the first 8 s after detection. In about that time the median gateway's
-   read p99 rose to 1.4 s, and the one node machine that was sampled to 89% CPU. The likely cause is 20 workers dialing most of the fleet at
-   once, on a network that also delays the first packet between two machines; no profile was taken. Opening a worker's preferred
-   connections slowly in advance is the option to try.
-3. **434 segments verified with 49 to 51 pieces**, while the coordinators counted at least 52 for all. The check ran on 80 hosts at once,
-   beside the re-reading of every object, and `admin verify` skips a node after two failed calls, so timeouts are the likely cause. It
-   also found 689 listed pieces missing; the four cheaters had dropped about 9,000, and no other node failed an audit. The report names no
-   nodes, and the machines were released before a second pass, so **neither explanation is confirmed**. With 2,000 nodes both counts were 0.
-4. **A leader's death stalls its shards for 1 s.** With 3 coordinators that is 3% of a 10 s window, and so the p99.
-5. The gateway answers an idle connection with an unrequested `400 RequestTimeout`, which Go's HTTP client logs. No request failed by it.
-6. After a leader's death during a region's loss, the audit brake engaged and then released itself, with only 15% of the nodes lost.
+## The verification's shortfall
+
+`admin verify` found 434 segments with 49 to 51 pieces, and 689 listed pieces missing. Its report named no node, and the machines are gone,
+so the evidence for that run is indirect.
+
+| Candidate | Evidence | Verdict |
+|---|---|---|
+| The verifier skipped an online node for the rest of the run after two failed calls, 0.6 s apart | 80 hosts each verified one of 80 statistically identical buckets. The host of the saturated gateway reported 273 of the 434, and 34 hosts none. Locally, pausing 5 of 282 nodes for 13 s gave 108 segments below the threshold, the lowest at 48; the new verifier, run beside it, gave 0. | Very likely the 434 |
+| The cheaters' pieces | A suspended node's slot stays listed until its segment is repaired. The four dropped about 7,200 pieces by calculation (an earlier estimate here was 9,000), and 8.8% of their segments stay at 52 or more without them and the region: 629 expected, 689 found. In the rehearsal all 62 missing pieces were on the four cheaters. | Very likely the 689 |
+| An overwrite or a repair during the verification | The record that was read lists the earlier pieces, and nodes serve those for 7 days after they are trashed. The traffic had stopped. | Excluded by the code |
+| A loss on honest nodes | No node but the cheaters failed an audit, and every key was read. | No evidence |
+
+A node's "unavailable" answer also left a piece unread, without any retry. The verifier now gives an online node five attempts and returns
+to it every 30 s. It divides the segments below the threshold by cause, counts separately the defects in slots that the coordinators
+consider healthy, and names each node with its state. `fleet verify` fails for a missing piece on any node but a cheater; before, one
+cheater excused them all.
+
+## Gateways
+
+In the abandoned attempt, the slowest gateway spent 60% of its CPU on garbage collection. Two more causes were found by reading. A holder's latency class outranked its
+connection, so the noisy latencies of a busy gateway made it dial, evict and become busier. And nothing bounded the requests in progress
+but the 4,096 connections.
+
+| Change | Reason |
+|---|---|
+| A gateway fetches the upload ring from a coordinator, dials its first 13,500 nodes at 500 a second, and keeps those connections | With two thirds of the fleet connected, over 98% of the segments with 56 holders have 29 connected ones. |
+| Until then, uploads use only the part of the ring that has been dialed | A cold upload needed 80 handshakes. A cold download still needs up to 29, since the pieces are anywhere. |
+| A connected holder is preferred unless it has stalled | See above. |
+| 64 requests per core execute at once. The others wait for 2 s, or 100 ms once the queue has stood for 2 s | A slot is held for at most 1 s, so slow transfers and an unavailable shard cannot fill the slots. |
+| The memory limit rises with the live memory, by at most 64 KiB a connection | The worker's rule of 48 KiB a connection let it use 1.6 GiB whether it needed them or not. |
+
+Refusing by the scheduler's delay was rejected without being built: a few large uploads saturate the cores too, and must not be refused.
+Refusing by the requests' latency would refuse during an election, and whenever the nodes are far away.
+
+Old and new gateways ran side by side in the rehearsal's cluster, each with its own traffic, and then exchanged machines. The generator
+shared the gateway's 4 cores.
+
+| | Old | New |
+|---|---|---|
+| Cold start at 200 requests a second, 10 starts each: p50 and p99 in the first 5 s | 1,516 and 6,155 ms | 554 and 2,840 ms |
+| The same in the next 5 s | 128 and 4,028 ms | 80 and 617 ms |
+| The same, p99 from 10 to 15 s, and from 20 to 30 s | 840, 165 ms | 210, 182 ms |
+| Largest resident size | 755 MiB | 516 MiB |
+| 1,200 requests a second for 15 s, 4 runs each: served from the 5th second on, a second | 202 | 676 |
+| The same, p50 of the served requests, and p99 of all | 11.9 s, 25.7 s | 0.49 s, 1.9 s |
+
+The cold rows measure the first three changes together, and the overload rows mostly the fourth. No cold start failed a request. The old
+gateways did not collapse as at full size, where the network also delayed the first packet between two machines.
+
+**CPU per request did not fall.** The profile of the 80 gateways is flat: 19% system calls, 10% scheduler, 10% collection. Removing the
+pool's exclusive lock and list update (2.9%, then 1.1%) and one runtime timer per connection (1.5%) is below the noise: with 910 nodes on
+a heavily loaded machine, three runs gave 4.21 to 4.27 ms a request before and 4.11 to 4.29 after.
+
+The unrequested `400 RequestTimeout` went to connections that Go's HTTP client had dialed and never used. fasthttp reports them like a
+stalled request, and resets the request first, so a test of its headers failed to tell them apart. Both are now closed without a response.
+
+## Workers
+
+A worker dials its 13,500 preferred sources at 250 a second, and keeps them with a 10-byte frame every 5 minutes. In the rehearsal, dials
+were 2.5% of its CPU during the repair. But it peaked at 1.2 GiB, with 40% of its CPU in the collector: the limit had ignored 115 MB of
+fragmentation, which left 130 MB between collections.
+
+| Memory of a worker with 15,000 connections | MB | |
+|---|---|---|
+| TLS input buffers | 128 | `crypto/tls` keeps the largest size that it needed. |
+| Goroutine stacks | 108 | Removed: beyond the first 512, a connection has a reader only while a call is unanswered. |
+| Certificates | 47 | Kept by the connection and the session. |
+| Ciphers and other TLS state | 60 | |
+
+Starting a reader per call cost nothing measurable (3.88 to 4.29 ms a request in the local runs above). The TLS state could be halved only
+by writing a record layer or by reaching into private fields; neither was done.
+
+## The audit brake
+
+It had two faults, and the first fix did not find the second.
+
+1. A new leader retries every debt at once, but challenges the other nodes over a minute. Its first results were 250 failures of 419 nodes.
+   It now counts the nodes that passed their last challenge as passing, until it has challenged them.
+2. The rehearsal engaged the brake for 1 s before any failover, with 1,587 of 20,003 nodes failing. Repair had reported lost nodes that were
+   not yet offline, and their probes timed out together and filled the window of the last 128 results. That window now ignores the silence
+   of offline and reported nodes. Their wrong answers still count, because it exists to catch a faulty worker.
