@@ -3,7 +3,6 @@ package piecestore
 import (
 	"errors"
 	"os"
-	"strconv"
 	"syscall"
 	"unsafe"
 
@@ -26,20 +25,4 @@ func (f osFile) TryReadAt(buffer []byte, offset int64) bool {
 	// A 64-bit kernel ignores the high half of the offset.
 	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, f.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(count) == len(buffer)
-}
-
-// openDirect returns a descriptor of the same file for direct writes, or nil. Reads and
-// other appends use the page cache, so only file systems that are known to keep it
-// coherent with direct writes qualify.
-func (f osFile) openDirect() *os.File {
-	var statistics unix.Statfs_t
-	if unix.Fstatfs(int(f.Fd()), &statistics) != nil || (statistics.Type != unix.EXT4_SUPER_MAGIC && statistics.Type != unix.XFS_SUPER_MAGIC) {
-		return nil
-	}
-	// The file's path could name another file by now.
-	direct, err := os.OpenFile("/proc/self/fd/"+strconv.Itoa(int(f.Fd())), os.O_WRONLY|unix.O_DIRECT, 0)
-	if err != nil {
-		return nil
-	}
-	return direct
 }

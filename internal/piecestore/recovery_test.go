@@ -63,8 +63,7 @@ func (model *crashModel) checkStore(t *testing.T, store *Store) {
 // Each round has transient I/O errors, and ends with a power loss or a process
 // crash at a random file operation, which may belong to the previous recovery.
 func TestAcknowledgedPiecesSurviveCrashes(t *testing.T) {
-	const cachedSeedCount, uncachedSeedCount = 100, 40
-	for seed := range uint64(cachedSeedCount + uncachedSeedCount) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			model := crashModel{random: rand.New(rand.NewPCG(seed, 0)), listed: map[int]Piece{}}
@@ -81,9 +80,6 @@ func TestAcknowledgedPiecesSurviveCrashes(t *testing.T) {
 					return nil
 				}
 				if store, err := openDirectory(root, Options{Allocation: 2 << 20}); err == nil {
-					if seed >= cachedSeedCount {
-						store.minUncachedRecordSize = 0
-					}
 					for step := 0; remainingCount >= 0 && step < 1000; step++ {
 						model.runOperation(t, store)
 					}

@@ -68,8 +68,6 @@ type Store struct {
 	logger       *slog.Logger
 	allocation   int64
 	logSizeLimit int64
-	// minUncachedRecordSize is lowered only by tests.
-	minUncachedRecordSize int
 
 	// maintenanceMutex serializes the operations that remove index entries or logs,
 	// or write derived files.
@@ -126,16 +124,15 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		root = wrappedDirectory{directory: root, wrapFile: options.WrapFile}
 	}
 	store := &Store{
-		directory:             root,
-		files:                 fileCache{directory: root},
-		logger:                cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		allocation:            options.Allocation,
-		logSizeLimit:          min(max(options.Allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit),
-		minUncachedRecordSize: defaultMinUncachedRecordSize,
-		maintenanceNeeded:     make(chan struct{}, 1),
-		commitToken:           make(chan struct{}, 1),
-		shards:                map[ids.ShardID]*shardState{},
-		logs:                  map[logNumber]*logFile{},
+		directory:         root,
+		files:             fileCache{directory: root},
+		logger:            cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		allocation:        options.Allocation,
+		logSizeLimit:      min(max(options.Allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit),
+		maintenanceNeeded: make(chan struct{}, 1),
+		commitToken:       make(chan struct{}, 1),
+		shards:            map[ids.ShardID]*shardState{},
+		logs:              map[logNumber]*logFile{},
 	}
 	err := store.recoverState()
 	if err == nil {

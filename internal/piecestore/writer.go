@@ -28,7 +28,7 @@ const (
 	// Record parts of up to maxGatheredPartSize are copied into writes of up to
 	// maxGatheredWriteSize, so that a repair batch is one system call on the sync thread.
 	maxGatheredPartSize  = 64 << 10
-	maxGatheredWriteSize = 512 << 10
+	maxGatheredWriteSize = 768 << 10
 )
 
 var zeroBytes [maxPreallocation + pageSize]byte
@@ -41,7 +41,6 @@ type logWriter struct {
 	// smallAppendBytes counts the appends since the last large one, if hasLargeAppend.
 	smallAppendBytes int64
 	hasLargeAppend   bool
-	uncached         uncachedWriter
 }
 
 func (store *Store) attachWriter(log *logFile) error {
@@ -54,7 +53,6 @@ func (store *Store) attachWriter(log *logFile) error {
 
 func (store *Store) detachWriter() {
 	if store.writer.log != nil {
-		store.writer.uncached.closeFile()
 		store.files.releaseFile(store.writer.log)
 		store.writer = logWriter{}
 	}
@@ -92,43 +90,32 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 			return err
 		}
 	}
-	log, write := store.writer.log, store.appendCached
-	if store.isUncachedAppend(records, size) {
-		write = store.writer.appendUncached
+	log, handle := store.writer.log, store.writer.handle
+	end := log.size + size
+	fileSize := max(log.fileSize, end)
+	storage := bufferpool.Get(getGatherBufferSize(size))
+	defer storage.Release()
+	unwritten, err := writeRecords(handle, log, records, storage.Bytes[:0])
+	if step := store.writer.recordAppend(size, end); step > 0 && err == nil && end > log.fileSize {
+		target := min((end+step+pageSize-1)/pageSize*pageSize, max(store.logSizeLimit, end))
+		// Preallocation is optional, so a full disk must not fail the put here.
+		count, _ := handle.WriteAt(zeroBytes[:target-end], end)
+		fileSize += int64(count)
 	}
-	writtenEnd, err := write(records, size)
+	if err == nil {
+		err = writeAndSync(handle, unwritten, end-int64(len(unwritten)))
+	}
 	if err != nil {
 		store.abortAppend()
 		return fmt.Errorf("append %d bytes to log %s: %w", size, log.getFileName(logSuffix), err)
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	log.size += size
-	store.resizeFile(&log.fileSize, max(log.fileSize, writtenEnd))
+	log.size = end
+	store.resizeFile(&log.fileSize, fileSize)
 	store.publishRecords(records)
 	return nil
 }
-
-// appendCached writes and syncs records, and returns the end of the zeros that follow them.
-func (store *Store) appendCached(records []*pendingRecord, size int64) (writtenEnd int64, err error) {
-	log, handle := store.writer.log, store.writer.handle
-	end := log.size + size
-	storage := bufferpool.Get(getGatherBufferSize(size))
-	defer storage.Release()
-	unwritten, err := writeRecords(handle, log, records, storage.Bytes[:0])
-	if err != nil {
-		return 0, err
-	}
-	zeroCount := 0
-	if step := store.writer.recordAppend(size, end); step > 0 && end > log.fileSize {
-		target := min(roundUpToPage(end+step), max(store.logSizeLimit, end))
-		// Preallocation is optional, so a full disk must not fail the put here.
-		zeroCount, _ = handle.WriteAt(zeroBytes[:target-end], end)
-	}
-	return end + int64(zeroCount), writeAndSync(handle, unwritten, end-int64(len(unwritten)))
-}
-
-func roundUpToPage(offset int64) int64 { return (offset + pageSize - 1) / pageSize * pageSize }
 
 // recordAppend returns the number of zeros that should follow an append of size bytes,
 // which ends at offset end, if it extends the file.
@@ -175,12 +162,6 @@ func (store *Store) abortAppend() {
 	}
 }
 
-// appendHeader sets the record's location to offset in log, and appends its header.
-func (record *pendingRecord) appendHeader(buffer []byte, log *logFile, offset int64) []byte {
-	record.location = location{log: log.number, offset: uint32(offset)}
-	return record.header.appendEncoding(buffer, log.salt, offset)
-}
-
 // writeRecords writes records at the end of log and sets their locations. It leaves
 // their last bytes in buffer, which is empty and has a capacity of at least
 // maxGatheredPartSize.
@@ -200,7 +181,9 @@ func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []
 	}
 	for _, record := range records {
 		reserveSpace(headerSize)
-		buffer = record.appendHeader(buffer, log, offset+int64(len(buffer)))
+		recordOffset := offset + int64(len(buffer))
+		record.location = location{log: log.number, offset: uint32(recordOffset)}
+		buffer = record.header.appendEncoding(buffer, log.salt, recordOffset)
 		for _, part := range record.body {
 			if reserveSpace(len(part)); len(part) > maxGatheredPartSize {
 				writeBytes(part)
