@@ -63,6 +63,16 @@ func TestLargestBatchRoundTrips(t *testing.T) {
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Background, items...))
 }
 
+func TestLargestBatchOfMixedSizesRoundTrips(t *testing.T) {
+	node, pool := startNode(t, ServerConfig{MemoryLimit: MinMemoryLimit}), newTestPool(t, PoolConfig{})
+	sizes := []int{1088, maxSharedBufferSize}
+	items := make([]PutItem, MaxBatchBytes/(sizes[0]+sizes[1]+2*224)*len(sizes))
+	for index := range items {
+		items[index] = newPutItem(index, sizes[index%len(sizes)])
+	}
+	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Background, items...))
+}
+
 func TestItemsHaveIndependentStatuses(t *testing.T) {
 	node, pool := startNode(t, ServerConfig{}), newTestPool(t, PoolConfig{})
 	item := newPutItem(1, 3<<20)

@@ -6,9 +6,12 @@ import (
 	"github.com/nimbara/nimbara/internal/bufferpool"
 )
 
-// maxSharedResultBytes is the size of a buffer that holds the results of several small
-// gets. One buffer per result costs more than reading it from the page cache.
-const maxSharedResultBytes = 64 << 10
+// The results of one call that have at most maxSharedResultSize bytes share buffers of up
+// to maxSharedBufferSize. One buffer per result costs more than its read from the page cache.
+const (
+	maxSharedBufferSize = 64 << 10
+	maxSharedResultSize = maxSharedBufferSize / 8
+)
 
 var (
 	getItemSlices bufferpool.SlicePool[GetItem]
@@ -31,10 +34,11 @@ type serverCall struct {
 	// These fields describe the get item in progress.
 	ctx  context.Context // nil on the reading goroutine, which must not wait
 	item *GetItem
-	// unused is the end of the last entry of results. The item's result is its first
-	// allocatedSize bytes, or absent if that is 0.
-	unused        []byte
-	allocatedSize int
+	// result is the start of unused, or all of allocated if that is not nil.
+	result    []byte
+	allocated *buffer
+	// unused is the end of the last shared buffer in results.
+	unused []byte
 	// laterItemCount counts the items after this one.
 	laterItemCount int
 	// reservedSize is the response size so far, plus a header for each remaining item.
@@ -153,7 +157,7 @@ func (call *serverCall) tryServeInline(item *GetItem) bool {
 	call.item = item
 	status, served := handler.TryGet(item, call)
 	if !served || call.isStarved {
-		call.allocatedSize = 0
+		call.discardAllocation()
 		return false
 	}
 	call.appendGetResult(status)
@@ -164,60 +168,69 @@ func (call *serverCall) tryServeInline(item *GetItem) bool {
 
 // Allocate implements Output.
 func (call *serverCall) Allocate(dataSize, proofSize int) (data, proof []byte, status Status) {
-	call.allocatedSize = 0
+	call.discardAllocation()
 	if int64(dataSize) > int64(call.item.Order.SizeLimit) || proofSize > MaxProofSize ||
 		call.reservedSize+dataSize+proofSize > MaxMessageSize {
 		return nil, nil, StatusTooLarge
 	}
 	size := getResultHeaderSize + dataSize + proofSize
-	if len(call.unused) < size && !call.addResultBuffer(size) {
-		call.isStarved = true
+	if call.result = call.allocateResult(size); call.result == nil {
 		return nil, nil, StatusUnavailable
 	}
-	call.allocatedSize = size
-	encodeGetResultHeader(call.unused, StatusOK, dataSize, proofSize)
-	body := call.unused[getResultHeaderSize:size:size]
+	encodeGetResultHeader(call.result, StatusOK, dataSize, proofSize)
+	body := call.result[getResultHeaderSize:]
 	return body[:dataSize], body[dataSize:], StatusOK
 }
 
-// addResultBuffer reports whether it obtained memory for a result of size bytes. The
-// buffer has room for later results of that size too.
-func (call *serverCall) addResultBuffer(size int) bool {
-	call.releaseEmptyBuffer()
-	size *= min(1+call.laterItemCount, max(maxSharedResultBytes/size, 1))
-	var allocated *buffer
+// allocateResult returns size bytes, or nil if no memory is available.
+func (call *serverCall) allocateResult(size int) []byte {
+	if size > maxSharedResultSize {
+		if call.allocated = call.allocateBuffer(size); call.allocated == nil {
+			return nil
+		}
+		return call.allocated.Bytes
+	}
+	if len(call.unused) < size {
+		shared := call.allocateBuffer(min((1+call.laterItemCount)*size, maxSharedBufferSize))
+		if shared == nil {
+			return nil
+		}
+		call.results, call.unused = append(call.results, shared), shared.Bytes
+	}
+	return call.unused[:size:size]
+}
+
+func (call *serverCall) allocateBuffer(size int) (allocated *buffer) {
 	if call.ctx == nil || call.isStarved {
 		allocated = call.connection.responseBudgets.tryAllocate(size, 0)
 	} else {
 		allocated = call.connection.responseBudgets.allocate(call.ctx, size, 0)
 	}
-	if allocated != nil {
-		call.results, call.unused = append(call.results, allocated), allocated.Bytes
-	}
-	return allocated != nil
+	call.isStarved = call.isStarved || allocated == nil
+	return allocated
 }
 
-// releaseEmptyBuffer releases the last entry of results if it holds no result.
-func (call *serverCall) releaseEmptyBuffer() {
-	if last := len(call.results) - 1; last >= 0 && len(call.unused) == len(call.results[last].Bytes) {
-		call.results[last].release()
-		call.results, call.unused = call.results[:last], nil
-	}
+func (call *serverCall) discardAllocation() {
+	call.allocated.release()
+	call.allocated, call.result = nil, nil
 }
 
 func (call *serverCall) appendGetResult(status Status) {
-	size := call.allocatedSize
-	call.allocatedSize = 0
-	if status == StatusOK && size > 0 {
-		call.reservedSize += size - getResultHeaderSize
-		call.appendPart(call.unused[:size])
-		call.unused = call.unused[size:]
+	if status == StatusOK && call.result != nil {
+		call.reservedSize += len(call.result) - getResultHeaderSize
+		call.appendPart(call.result)
+		if call.allocated != nil {
+			call.results = append(call.results, call.allocated)
+		} else {
+			call.unused = call.unused[len(call.result):]
+		}
+		call.allocated, call.result = nil, nil
 		return
 	}
 	if status == StatusOK || !status.isValid() {
 		status = StatusInternal
 	}
-	call.releaseEmptyBuffer()
+	call.discardAllocation()
 	call.appendPart(failedGetResults[status][:])
 }
 

@@ -79,6 +79,8 @@ func TestBatchPutJudgesEachItem(t *testing.T) {
 		{"other root", func(item *piecerpc.PutItem) { *item = node.NewSegmentPut(t, existing.Order.Piece.Segment, 1000) }, piecerpc.StatusConflict},
 		{"changed MAC", func(item *piecerpc.PutItem) { item.Order.MAC[0]++ }, piecerpc.StatusInvalidOrder},
 		{"expired", changeOrder(func(o *order.Order) { o.Expiry = nodetest.StartTime.Add(-time.Second) }), piecerpc.StatusExpiredOrder},
+		{"future key", changeOrder(func(o *order.Order) { o.KeyVersion++ }), piecerpc.StatusUnavailable},
+		{"retired key", changeOrder(func(o *order.Order) { o.KeyVersion-- }), piecerpc.StatusInvalidOrder},
 		{"above the size limit", changeOrder(func(o *order.Order) { o.SizeLimit-- }), piecerpc.StatusTooLarge},
 		{"repeated", func(item *piecerpc.PutItem) { *item = existing }, piecerpc.StatusOK},
 	}
