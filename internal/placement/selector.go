@@ -98,23 +98,12 @@ func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fle
 	return selected
 }
 
-// NewRandomSubset returns a selector that draws from size random nodes. It uses
-// the remaining nodes only for a segment that the subset cannot complete.
-func (selector *Selector) NewRandomSubset(size int, random *rand.Rand) *Selector {
-	if size >= len(selector.nodes) {
-		return selector
-	}
-	nodes := slices.Clone(selector.nodes)
-	for index := range size {
-		other := index + random.IntN(len(nodes)-index)
-		nodes[index], nodes[other] = nodes[other], nodes[index]
-	}
-	return selector.restrictTo(nodes[:max(size, 0)])
-}
-
-// NewRotatingSubset is like NewRandomSubset, but stable across views: seed places
-// the nodes on a ring, and the subset is the size nodes that follow phase, which is
-// measured in revolutions. Advancing phase by 0.01 exchanges 1% of the fleet.
+// NewRotatingSubset returns a selector that draws from size nodes. It uses the
+// remaining nodes only for a segment that the subset cannot complete.
+//
+// The subset is stable across views: seed places the nodes on a ring, and the subset is
+// the size nodes that follow phase, which is measured in revolutions. Advancing phase by
+// 0.01 exchanges 1% of the fleet.
 func (selector *Selector) NewRotatingSubset(size int, seed uint64, phase float64) *Selector {
 	if size >= len(selector.nodes) {
 		return selector

@@ -59,7 +59,7 @@ func TestSelectionIsValidAndMaximal(t *testing.T) {
 			return aliases
 		}
 		request := Request{Count: random.IntN(ids.TotalPieces + 1), Holders: drawAliases(ids.TotalPieces), Excluded: drawAliases(200)}
-		selector := NewSelector(view).NewRandomSubset(random.IntN(2*nodeCount), random)
+		selector := NewSelector(view).NewRotatingSubset(random.IntN(2*nodeCount), random.Uint64(), 0)
 		rules := selector.GetRules()
 
 		listed, occupancy := slices.Concat(request.Holders, request.Excluded), rules.NewOccupancy()
@@ -199,7 +199,6 @@ func BenchmarkBuildSelector(b *testing.B) {
 	selector := NewSelector(view)
 	for name, build := range map[string]func() *Selector{
 		"fleet":    func() *Selector { return NewSelector(view) },
-		"random":   func() *Selector { return selector.NewRandomSubset(2000, SharedRandom) },
 		"rotating": func() *Selector { return selector.NewRotatingSubset(2000, 1, 0.5) },
 	} {
 		b.Run(name, func(b *testing.B) {

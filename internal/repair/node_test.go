@@ -37,6 +37,7 @@ type testNode struct {
 	behavior           atomic.Int32
 	getCount, putCount atomic.Int64
 	putCallCount       atomic.Int64
+	foregroundPutCount atomic.Int64
 
 	mutex  sync.Mutex
 	pieces map[ids.PieceID]segment.Piece
@@ -99,9 +100,12 @@ func (node *testNode) Get(ctx context.Context, _ piecerpc.Priority, item *piecer
 	return status
 }
 
-func (node *testNode) Put(ctx context.Context, _ piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
+func (node *testNode) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
 	node.putCallCount.Add(1)
 	node.putCount.Add(int64(len(items)))
+	if priority == piecerpc.Foreground {
+		node.foregroundPutCount.Add(int64(len(items)))
+	}
 	current := behavior(node.behavior.Load())
 	if current == behaviorStall {
 		<-ctx.Done()

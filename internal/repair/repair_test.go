@@ -51,6 +51,26 @@ func TestRepairRestoresEverySlotWithBatchedPuts(t *testing.T) {
 	})
 }
 
+func TestUrgentSegmentDoesNotRaiseThePriorityOfItsBatch(t *testing.T) {
+	const urgentHealth = 38
+	cluster := startCluster(t, 120, 0)
+	cluster.addSegments(20, smallSize, 50)
+	cluster.addSegments(1, smallSize, urgentHealth)
+	cluster.waitUntil("all are queued", func(sum totals) bool { return sum.queued == 21 })
+	cluster.startWorker()
+	cluster.waitUntilRepaired()
+	cluster.checkPieces(80)
+
+	var foregroundCount int64
+	for _, node := range cluster.nodes[1:] {
+		foregroundCount += node.foregroundPutCount.Load()
+	}
+	// On a loaded machine a piece can be sent to up to 4 targets.
+	if expected := int64(ids.TotalPieces - urgentHealth); foregroundCount < expected || foregroundCount > 4*expected {
+		t.Errorf("%d pieces were put with foreground priority, expected the %d of the urgent segment", foregroundCount, expected)
+	}
+}
+
 func TestBoundedQueueIsRefilled(t *testing.T) {
 	cluster := startCluster(t, 100, 4)
 	cluster.addSegments(40, 100, 45)

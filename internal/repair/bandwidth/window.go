@@ -50,12 +50,14 @@ type PutWindow struct {
 
 // Reservation is the position of one put in a PutWindow.
 type Reservation struct {
+	window    *PutWindow
 	byteCount int64
 	admit     func()
 	// element is nil once the put has been admitted.
 	element *list.Element
 	// adjustmentCount is that of the window at the admission.
 	adjustmentCount int
+	isReleased      bool
 }
 
 // NewPutWindow returns a window of the minimum size.
@@ -64,7 +66,7 @@ func NewPutWindow() *PutWindow { return &PutWindow{limit: minWindowBytes} }
 // Reserve calls admit when a put of byteCount bytes may start. admit must neither block
 // nor use the window. The caller must release the result.
 func (window *PutWindow) Reserve(byteCount int64, admit func()) *Reservation {
-	reservation := &Reservation{byteCount: byteCount + callOverheadBytes, admit: admit}
+	reservation := &Reservation{window: window, byteCount: byteCount + callOverheadBytes, admit: admit}
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	reservation.element = window.waiting.PushBack(reservation)
@@ -73,11 +75,19 @@ func (window *PutWindow) Reserve(byteCount int64, admit func()) *Reservation {
 	return reservation
 }
 
-// Release ends reservation, which must not be used again. latency is the
-// duration of the put, or 0 if it says nothing about queues.
-func (window *PutWindow) Release(reservation *Reservation, latency time.Duration) {
+// Release ends reservation, unless it is nil or has ended. latency is the duration of
+// the put, or 0 if it says nothing about queues.
+func (reservation *Reservation) Release(latency time.Duration) {
+	if reservation == nil {
+		return
+	}
+	window := reservation.window
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
+	if reservation.isReleased {
+		return
+	}
+	reservation.isReleased = true
 	if reservation.element != nil {
 		window.waiting.Remove(reservation.element)
 		window.waitingBytes -= reservation.byteCount

@@ -45,7 +45,7 @@ func simulatePuts(window *PutWindow, bytesPerSecond float64, fixedLatency, durat
 		}
 		ended := heap.Pop(&puts).(completion)
 		now = ended.endsAt
-		window.Release(*ended.reservation, now-ended.startedAt)
+		(*ended.reservation).Release(now - ended.startedAt)
 	}
 	return float64(busyTime) / float64(duration/2), maxQueueDelay
 }
@@ -75,11 +75,20 @@ func TestReleasedReservationIsNotAdmitted(t *testing.T) {
 	withdrawn := window.Reserve(1, func() { t.Error("a released reservation was admitted") })
 	isAdmitted := false
 	window.Reserve(2, func() { isAdmitted = true })
-	window.Release(withdrawn, 0)
+	withdrawn.Release(0)
 	if backlog := window.GetBacklog(); isAdmitted || backlog != 2 {
 		t.Fatalf("admitted is %t and backlog %d behind a full window, expected false and 2", isAdmitted, backlog)
 	}
-	if window.Release(first, 0); !isAdmitted {
+	if first.Release(0); !isAdmitted {
 		t.Fatal("the last put was not admitted to an empty window")
 	}
+}
+
+func TestSecondReleaseFreesNoBytes(t *testing.T) {
+	window := NewPutWindow()
+	first := window.Reserve(minWindowBytes, func() {})
+	window.Reserve(minWindowBytes, func() {})
+	window.Reserve(1, func() { t.Error("a put was admitted to a full window") })
+	first.Release(0)
+	first.Release(time.Millisecond)
 }

@@ -18,7 +18,8 @@ type batch struct {
 	jobs   []*job
 	// divisibleBytes is the planned size of the batch, or 0 if it has one segment.
 	divisibleBytes int64
-	isUrgent       bool
+	// isUrgent is set for the part of a batch that has its urgent jobs.
+	isUrgent bool
 	// targetSeed orders the targets. It is the same for every selection, so that the
 	// replacements of failed targets share the calls to the others.
 	targetSeed uint64
@@ -26,20 +27,59 @@ type batch struct {
 
 // run executes the batch. It calls notifyStarted, at least once, as soon as the batch
 // no longer waits for memory.
+//
+// Urgent jobs run as a batch of their own. They are then not delayed by the others, and
+// do not exempt them from yielding to customers.
 func (current *batch) run(notifyStarted func()) {
-	defer notifyStarted()
 	defer current.close()
+	urgent, others := *current, *current
+	urgent.jobs, urgent.isUrgent, others.jobs = nil, true, nil
+	for _, next := range current.jobs {
+		if next.isUrgent {
+			urgent.jobs = append(urgent.jobs, next)
+		} else {
+			others.jobs = append(others.jobs, next)
+		}
+	}
+	var urgentTask sync.WaitGroup
+	defer urgentTask.Wait()
+	urgentStarted := make(chan struct{})
+	urgentTask.Go(func() { urgent.runPasses(sync.OnceFunc(func() { close(urgentStarted) })) })
+	<-urgentStarted
+	others.runPasses(notifyStarted)
+}
+
+// runPasses executes jobs of equal urgency, as many at a time as fit in memory.
+func (current *batch) runPasses(notifyStarted func()) {
+	defer notifyStarted()
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	// A failed copy needs many times the memory, so it is rebuilt in a second pass.
-	for pending := current.jobs; len(pending) > 0; {
+	for pending := current.placeJobs(current.jobs, &writers); len(pending) > 0; {
 		jobCount, inputReservation, err := current.reserveMemory(pending)
 		if err != nil {
 			return
 		}
 		notifyStarted()
-		pending = append(pending[jobCount:], current.runJobs(pending[:jobCount], inputReservation, &writers)...)
+		failedCopies := current.runJobs(pending[:jobCount], inputReservation, &writers)
+		pending = append(pending[jobCount:], current.placeJobs(failedCopies, &writers)...)
 	}
+}
+
+// placeJobs selects targets and returns the jobs that have any. The others are committed
+// on writers, and cost neither memory nor a read.
+func (current *batch) placeJobs(jobs []*job, writers *sync.WaitGroup) (placed []*job) {
+	current.selectTargets(jobs)
+	var unplaced []*job
+	for _, next := range jobs {
+		if next.dropUnplacedOutputs(); len(next.outputs) > 0 {
+			placed = append(placed, next)
+		} else {
+			unplaced = append(unplaced, next)
+		}
+	}
+	writers.Go(func() { current.commitJobs(unplaced, nil) })
+	return placed
 }
 
 // reserveMemory reserves the memory for a prefix of jobs, of at least one.
@@ -79,19 +119,7 @@ func (current *batch) close() {
 // runJobs reads and computes jobs, starts their writes and commits on writers, and
 // returns the copies that must be rebuilt. Each stage releases its memory when it ends.
 func (current *batch) runJobs(jobs []*job, inputReservation int64, writers *sync.WaitGroup) (failedCopies []*job) {
-	// Targets are selected first, so that a segment without any costs no read.
-	current.selectTargets(jobs)
-	var placed, unplaced []*job
-	for _, next := range jobs {
-		if next.dropUnplacedOutputs(); len(next.outputs) > 0 {
-			placed = append(placed, next)
-		} else {
-			unplaced = append(unplaced, next)
-		}
-	}
-	current.releaseOutputs(unplaced)
-	writers.Go(func() { current.commitJobs(unplaced, nil) })
-	failed := newReadStage(current).readJobs(placed, func(ready []*job) {
+	failed := newReadStage(current).readJobs(jobs, func(ready []*job) {
 		writers.Go(func() { current.writeJobs(ready) })
 	})
 	current.worker.memory.Release(inputReservation)

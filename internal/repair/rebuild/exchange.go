@@ -14,7 +14,7 @@ import (
 
 const (
 	// A call is small enough that a customer's call behind it waits about a millisecond.
-	maxCallPieces = 256
+	maxCallPieces = 512
 	maxCallBytes  = 1 << 20
 	// maxActiveCalls bounds the calls of one exchange, and so its concurrent dials.
 	maxActiveCalls = 4096
@@ -81,7 +81,14 @@ func (current *transfer) countTraffic(getCounter func(*lease) *atomic.Uint64) {
 // completeCall reports whether the call succeeded. exchange.close cancels it, which is
 // cheaper than a context registration per call.
 func (current *transfer) completeCall(pool *piecerpc.Pool) bool {
-	return pool.Do(context.Background(), &current.call) == nil
+	// The window must not see the worker's own delays before and after the call.
+	sentAt := time.Now()
+	if pool.Do(context.Background(), &current.call) != nil {
+		current.reservation.Release(0)
+		return false
+	}
+	current.reservation.Release(time.Since(sentAt))
+	return true
 }
 
 // transferPlan groups pieces into as few transfers per node as the limits allow.
@@ -165,7 +172,7 @@ func (exchange *exchange) runRound(transfers []*transfer) bool {
 		return false
 	}
 	ctx := exchange.batch.ctx
-	defer exchange.releaseReservations(transfers)
+	defer releaseReservations(transfers)
 	progress := round{transferCount: len(transfers), openCount: len(transfers)}
 	admitted := make(chan *transfer, len(transfers))
 	ticker := time.NewTicker(stragglerCheckInterval)
@@ -211,16 +218,9 @@ func (exchange *exchange) requestAdmission(next *transfer, admitted chan<- *tran
 	}
 }
 
-func (exchange *exchange) releaseReservation(ended *transfer, latency time.Duration) {
-	if ended.reservation != nil {
-		exchange.window.Release(ended.reservation, latency)
-		ended.reservation = nil
-	}
-}
-
-func (exchange *exchange) releaseReservations(transfers []*transfer) {
+func releaseReservations(transfers []*transfer) {
 	for _, ended := range transfers {
-		exchange.releaseReservation(ended, 0)
+		ended.reservation.Release(0)
 	}
 }
 
@@ -239,11 +239,6 @@ func (exchange *exchange) startTransfer(next *transfer) {
 func (exchange *exchange) completeTransfer(completed *transfer, progress *round) {
 	call := &completed.call
 	delete(exchange.active, completed)
-	if call.Err == nil {
-		exchange.releaseReservation(completed, time.Since(completed.startedAt))
-	} else {
-		exchange.releaseReservation(completed, 0)
-	}
 	if !completed.isStraggling {
 		progress.openCount--
 		if !progress.hasLatency() {
@@ -278,7 +273,7 @@ func (exchange *exchange) checkStragglers(progress *round) {
 	for pending := range exchange.active {
 		elapsed := now.Sub(pending.startedAt)
 		if pending.reservation != nil && elapsed > exchange.window.GetTimeout() {
-			exchange.releaseReservation(pending, elapsed)
+			pending.reservation.Release(elapsed)
 		}
 		delay := pending.getDuration(defaultStragglerDelay, stragglerBytesPerSecond)
 		if progress.hasLatency() {

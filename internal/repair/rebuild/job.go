@@ -130,9 +130,6 @@ func getReplacementOrder(slot record.Slot, nodes *fleet.Table) int {
 }
 
 func (current *job) getMemorySizes() (inputSize, outputSize int64) {
-	if len(current.outputs) == 0 {
-		return 0, 0
-	}
 	pieceSize := int64(current.layout.PieceLength + pieceOverhead)
 	return int64(current.getRequiredInputCount()) * pieceSize, int64(len(current.outputs)) * pieceSize
 }

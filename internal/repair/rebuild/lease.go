@@ -163,9 +163,7 @@ func (leased *batch) addJobs(leases []*lease, responses []*repairpb.LeaseSegment
 			if err != nil {
 				return fmt.Errorf("decode leased record: %w", err)
 			}
-			added := newJob(leases[index], stored, assessor)
-			leased.isUrgent = leased.isUrgent || added.isUrgent
-			leased.jobs = append(leased.jobs, added)
+			leased.jobs = append(leased.jobs, newJob(leases[index], stored, assessor))
 		}
 	}
 	return nil

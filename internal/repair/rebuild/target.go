@@ -13,9 +13,9 @@ import (
 const (
 	// piecesPerTarget sizes the subset of targets. A node stores a call with one
 	// fsync, so its cost per piece falls with the size of the call.
-	piecesPerTarget = 256
-	// minSubsetSize leaves room for the diversity rules of a segment with 80 holders.
-	minSubsetSize = 2 * ids.TotalPieces
+	piecesPerTarget = 384
+	// minSubsetSize leaves room for the holders and the diversity rules of a segment.
+	minSubsetSize = ids.TotalPieces * 6 / 5
 )
 
 // needsTarget reports whether the output should be sent to another node. Any pending
