@@ -4,6 +4,8 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +25,9 @@ const (
 	// runtimeMemoryLimit makes the garbage collector keep the process below 1 GiB,
 	// apart from its node connections.
 	runtimeMemoryLimit = 2 * rebuild.DefaultMemoryLimit
+	// gcPercent lets the heap reach that limit with 2 collections instead of 7, which
+	// would all fall into the first second of a repair.
+	gcPercent = 400
 	// warmDialsPerSecond opens 13,500 connections in 54 s. A worker that dials them when
 	// a repair starts makes no progress for seconds, and delays customers at the nodes.
 	warmDialsPerSecond = 250
@@ -32,6 +37,9 @@ const (
 
 // Run works until ctx is canceled. It waits for the coordinators without a time limit.
 func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	return RunWithPool(ctx, settings, piecerpc.PoolConfig{}, logger)
 }
 
