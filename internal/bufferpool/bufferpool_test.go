@@ -74,3 +74,20 @@ func TestIdleLargeBufferIsCollected(t *testing.T) {
 		t.Errorf("Get returned %d bytes after the collections, expected %d", len(next.Bytes), 2*minLargeCapacity)
 	}
 }
+
+func TestConcurrentUsersNeverShareABuffer(t *testing.T) {
+	var users sync.WaitGroup
+	for user := range byte(8) {
+		users.Go(func() {
+			for round := range 2000 {
+				buffer := Get([]int{minCapacity, minLargeCapacity}[round%2])
+				buffer.Bytes[0] = user
+				if runtime.Gosched(); buffer.Bytes[0] != user {
+					t.Errorf("the buffer of user %d was overwritten by user %d", user, buffer.Bytes[0])
+				}
+				buffer.Release()
+			}
+		})
+	}
+	users.Wait()
+}

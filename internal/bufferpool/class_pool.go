@@ -41,8 +41,9 @@ func (pool *classPool) takeBuffer(capacity int) *Buffer {
 }
 
 func (pool *classPool) putBuffer(buffer *Buffer) {
+	isLarge := cap(buffer.Bytes) >= minLargeCapacity // A small buffer has another owner after Put.
 	pool.buffers.Put(buffer)
-	if cap(buffer.Bytes) >= minLargeCapacity {
+	if isLarge {
 		pool.mutex.Lock()
 		defer pool.mutex.Unlock()
 		pool.largeBuffers = append(pool.largeBuffers, weak.Make(buffer))
