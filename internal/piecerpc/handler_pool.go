@@ -6,8 +6,9 @@ import (
 	"sync/atomic"
 )
 
-// maxIdleHandlers bounds the goroutines that a handlerPool retains.
-const maxIdleHandlers = 8
+// maxIdleHandlers bounds the goroutines that a handlerPool retains. It covers the puts
+// that one sync of a busy node completes together (journal/data-path-speed.md).
+const maxIdleHandlers = 64
 
 // handlerPool runs each task on a goroutine of its own, and reuses finished ones. A
 // new goroutine would copy its growing stack several times during one put.
