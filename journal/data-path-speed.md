@@ -15,7 +15,7 @@ all receive the same traffic at the same time, and CPU time and context switches
 
 ## Roofline
 
-The floor is a C program: 100 single-threaded servers on 16 cores, plain TCP, `pread`, or `pwrite` and
+The first floor was a C program, which `nimbara-lab floor` has [replaced](#the-floor-command): 100 single-threaded servers on 16 cores, plain TCP, `pread`, or `pwrite` and
 `fdatasync` into written blocks. It has no TLS, hashing, metadata or runtime.
 
 | Two runs, at load averages of 175 and 56 | Client, µs a piece | Node, µs a piece | p50 of one client |
@@ -133,8 +133,8 @@ without the metadata calls:
 | **4** | 1.44, 1.58, 1.61 | 5.9, 7.0 |
 | 8 | 1.21, 1.52, 1.52 | 5.9, 7.0 |
 
-The targets of 1.5 and 8 ms are missed, at 2.9 and 10 ms. The bare pieces take 0.94 and 4.8 ms on this
-machine. The rest is mostly metadata: one linearizable read, or a begin and a replicated commit.
+Under that load a download then took 2.9 ms and an upload 10 ms, and the bare pieces 0.94 and 4.8 ms. The rest is
+mostly metadata: one linearizable read ([overlapped later](#the-preview)), or a begin and a replicated commit.
 
 ## Pieces requested, and the upload's grace
 
@@ -174,7 +174,122 @@ which compute the MD5 ETag on the goroutine that reads the body. internal/asynch
 | Before | 245, 256 | 217, 236 |
 | After | 374, 372, 346 | 285, 301, 308 |
 
-Two gaps remain. A listing through S3 is seven times slower than through the Go client: of 21 ms a page, the
-SDK in the benchmark used 15 ms of CPU and the gateway 10. A CLI command takes about 55 ms longer than the Go
-client, for the start of the process and its TLS handshakes.
+Three gaps remain:
+
+- **A listing through S3** is seven times slower than through the Go client. In a profile, parsing in the benchmark's
+  AWS SDK had 1.9% of the samples, the gateway's `xml.Marshal` 0.6% and its merge 0.3%. A free encoder would gain about a fifth.
+- **A bulk delete through S3** lists and deletes one page at a time, so it includes that listing; the Go client sends 32 batches
+  at once. The gateway's XML parsing had 0.5% of the samples, and applying the deletions 1.8%.
+- **A CLI command** takes about 55 ms longer than the Go client. `nimbara --version` alone takes 39 ms, or 28 ms without
+  garbage collection: the initialization of the packages in a 58 MB program, of which the largest third-party part is 5 ms for
+  versitygw's Kafka client. Only a separate client program would remove it. The first call also waited for the next step of
+  its retry backoff, and now starts when the topology arrives: `ls` went from 183 to 161 ms and `cat` from 274 to 266 ms
+  (medians of 30 alternating runs, at a load average of up to 160).
+
+## The floor command
+
+`nimbara-lab floor`, or `load --floor`, runs the same closed loop against one single-threaded process per node: TLS, blocking
+system calls, `pread`, or `pwrite` and `fdatasync`, with the product's piece counts and sizes. Waiting requests share a write and a
+sync. It has no metadata, orders, index or proofs, and a download requests each piece whole. Encryption, coding, hashing and the
+benchmark's own content are timed separately on the same cores, on at most 16 stripes, and added to the CPU time but not to the latency.
+
+`Before` is `1ff6cdb` and `After` is `b2f4c22`, which includes other changes to the coordinator and the node. They ran alternately, with the
+floor directly after. The load average was 25 to 47, and the machine was slow: one client had taken 1.8 ms on a quiet
+one. Cells are medians of three runs of 2 to 4 s, with the worst in parentheses; rows with one figure are single runs.
+
+| Figure | Before | After | Floor | After / floor | Target |
+|---|---|---|---|---|---|
+| 32 MiB upload (`--max-upload 2GiB`), CPU-s per GiB | 18.6 (19.3) | 18.1 (18.8) | 15.3 (16.4) | 1.23 (1.23) | 12 |
+| 32 MiB uploads a second | 13.5 | 13.3 | 13.3 | | |
+| 32 MiB download, CPU-s per GiB | 7.11 (7.17) | 6.29 (6.60) | 4.03 (4.12) | 1.57 (1.60) | 4 |
+| One client, download p50, ms | 3.60 (3.91) | 3.48 (3.63) | 0.74 (1.06) | 4.1 (7.1) | 1.5 |
+| The same, three later pairs | 2.61 (2.89) | 2.27 (2.47) | | | 1.5 |
+| One client, upload p50, ms | 12.1 | 11.2 | 5.4 | 2.1 | 8 |
+| 29 KiB download, saturated, CPU ms | 3.25 | 2.27 | 0.96 | 2.4 | |
+| 29 KiB upload, saturated, CPU ms | 10.0 | 12.1 | 2.5 | 4.8 | |
+| Repaired segment (`--nodes 400 --cores 32`), CPU ms | | | 0.83, 0.84 | | 1.5 |
+
+**In these runs both 32 MiB targets are at or below the floor**, which will be lower on a quiet machine.
+CPU time in ms per object, from the runs with the median CPU time:
+
+| | Upload | Its floor | Download | Its floor |
+|---|---|---|---|---|
+| Client | 193 | 118 for TLS and sockets, 80 to encrypt, encode and hash | 112 | 28 for TLS and sockets, 32 to verify and decrypt |
+| The benchmark's content | in the client's | 11 | in the client's | 23 |
+| Nodes | 304 | 219 for TLS and the disk, 49 to verify | 73 | 43 |
+| Coordinators | 61 | | 11 | |
+| Target | 375 | | 125 | |
+
+- An upload moves 2.76 bytes for each byte of the object, and product and floor both stop at the disk's 1.2 GB/s. The gap is
+  mostly the coordinators' idle half core and the [first garbage collection](#the-coordinators-cpu-time-per-upload), divided among few uploads.
+- A download's gap is its 290 calls where the floor has 29, and windows that leave the cache between receipt and decoding. Windows
+  bound a gateway's memory and allow hedging. Its profile: AES-GCM 23%, TCP 16%, SHA-256 11%, scheduling 11%, copies 7%, the benchmark 9%.
+- AES-GCM is also 14 to 18% of an upload. Go's implementation does not use the processor's VAES instructions. Replacing it would need
+  our own cipher and TLS record layer, which was not built: the saving does not justify unaudited cryptography.
+
+## The coordinators' CPU time per upload
+
+It had doubled since the baseline, from 16 to 37 ms per 32 MiB upload, and it is not the uploads' work. A new cluster runs its first
+garbage collection cycle at once, and each node then opens a TLS connection to each coordinator. The baseline had no garbage
+collection. CPU time in ms of an idle cluster of 100 nodes, in each second after its start:
+
+| | Coordinators | Nodes |
+|---|---|---|
+| Baseline, two runs | 400, 450, 490, 490; 520, 560, 500, 480 | 130, 170, 140, 170; 230, 160, 130, 180 |
+| Now | 950, 1,390, 620, 500; 1,180, 1,050, 480, 460 | 600, 1,050, 150, 150; 940, 810, 100, 120 |
+
+That is about 2.7 CPU-seconds, once per `gc.interval`: 10 s in a local cluster, and a day in production. The comparison measured
+1 GiB in exactly those two seconds.
+
+## Large objects: each change by itself
+
+Whole runs varied by 20%, so the gains are shares of one profile's samples, or node builds compared inside one cluster.
+
+| Change | Gain |
+|---|---|
+| Idle large buffers are shared. A `sync.Pool` reserves one item per processor, so the client could allocate 16 piece buffers of 88 MiB for a budget of 4 | The client's page faults: 10.5% of an upload, then 2.9% |
+| Nodes cache the upper level of a piece tree, and windows are aligned | A proof: 25 µs, then 6. The nodes' hashing: 4.8% of a download, then 1.9% |
+| Large segments are read from their data pieces | Decoding: 5.4%, then 1.1%. Copying rose by 2.4%, because it now takes the cache misses |
+| A large response is written on its handler's goroutine | The nodes' stack growth: 0.9%, then under 0.25% |
+| The two node changes, inside one cluster | 10% of the nodes' CPU time |
+
+Reading data pieces concentrates a segment's traffic on 29 nodes, so a client spreads it again beyond 8 concurrent reads. Separate
+gateways do not know of each other's reads.
+
+The comparison also showed 29 KiB uploads 3 to 10% dearer at the nodes, mostly by stack growth. A saturated node has more puts in
+progress than the 8 handler goroutines that it kept. Keeping 64 saved 8% of the nodes' CPU time in two runs inside one
+cluster, and 128 under 1% more. That change is later than the table above.
+
+### What failed
+
+- **Direct I/O** is commit `4d90f36`, reverted. Alone, a 1.15 MB append and sync cost 0.30 ms instead of 0.69. Inside one cluster, the
+  nodes that used it for every large piece saved 16 and 18%. But whole clusters, with direct writes for parity only, stored 10.2, 9.0 and 8.7
+  objects a second against 12.9, 12.2 and 13.2, at more CPU time each. **A comparison inside one cluster hides a cost to the shared
+  disk.** With a physically contiguous buffer the rate recovered, so scattered 4 KiB pages were the cause, but the CPU time was
+  equal: 21.3, 20.1 and 21.1 s per GiB against 20.8, 21.6 and 19.6.
+- **Huge pages** for segment buffers raised the client's CPU time per upload from 204 to 347 and 336 ms. A third of all samples
+  zeroed new pages, presumably ones that the hypervisor had yet to supply.
+- `RWF_DONTCACHE` cost the nodes 3% more. A 136 KiB read buffer under TLS saved them 3%, and writing large pieces on the sync thread
+  2 to 5%; neither was kept. Socket writes of 512 KiB gained nothing measurable. Windows of 64 stripes again gained about 5%.
+- A wrong guess: zero-filled preallocation does not write large pieces twice. It follows only small appends.
+
+## The preview
+
+Median times in µs from the start of a lone client's 29 KiB download. The variants took turns at random within one run, with about
+700 downloads each. The second is not linearizable and was only measured.
+
+| Variant | Record received | 29 requests written | Pieces verified | End |
+|---|---|---|---|---|
+| Quorum round, then pieces | 1,706 | 2,515 | 2,835 | 2,962 |
+| No quorum round | 1,069 | 1,833 | 2,173 | 2,285 |
+| **Preview** | confirmed at 1,924 | 1,931 | 2,252 | 2,422 |
+
+An idle leader sends its unconfirmed answer in the response header, and then reads linearizably as before. The client uses the pieces
+that it prefetches only if the final answer names the same segment. That gains 18%. It costs a second local read, so neither a busy client
+nor a busy leader does it, nor is it done for objects above 256 KiB. A header needs no new method, and an older coordinator ignores the request.
+
+What remains is one gRPC call (44%) and the pieces (49%). The call passes through six goroutines in two processes, and wakes a thread for
+most of them: scheduling and wake-ups were 39% of a profile without the preview, and cryptography 3%. Applied to the 1.8 ms of a quiet machine, 18% gives
+1.5 ms, which is **an estimate**. Eight writing goroutines instead of four gained nothing. A client-side cache of records would also hide the gRPC
+call, but only for repeated reads, so it was not built.
 
