@@ -5,6 +5,9 @@
 The target is 10,000 repaired segments a second at 1.5 ms of CPU each, with customer p99 under 250 ms. The
 first whole system repaired under 4,000 a second beside customers, and nothing in the first 1.5 s after detection.
 
+The sections up to "Repairs counted twice" describe the first round of work. "The 100,000-segment storm" has the second, and the
+present figures.
+
 ## Method
 
 Unless a row says otherwise: `nimbara-lab storm` with its default traffic, on a 32-core AMD EPYC virtual machine
@@ -101,7 +104,7 @@ about 80 ms on one goroutine. Their gain was not separated from that of the fast
 - **Batch size.** Small batches were expected to help customers. They hurt both sides, because the nodes' cost is per
   call: 16 MiB batches gave 3,770 a second in series 1. Their only benefit is the order. A worker holds about 6
   batches in memory and 4 more under lease, so a newly urgent segment waits behind at most 10,000 others, about 1 s.
-  That figure is computed, not measured.
+  That figure was computed; the second round measured it.
 - **The window gained nothing measurable at 30 ms** on this disk, which repair does not fill. It is kept for the case that the
   floor shows, which only a simulated queue tests so far. At 10 ms it traded rate for latency. At 20 ms the simulation left
   a link to distant nodes 11% idle. Its first version kept a base latency that was too high for ever, and halving the
@@ -133,7 +136,7 @@ The final build ran only on the shared machine, at load averages of 70 to 120 th
 | 50,000 segments | 5,926; 9,733 | 64, 287; 89, 155 |
 | The same with `--set gc.interval=1h` instead of 10 s | 9,190; 9,557 | 69, 204; 48, 160 |
 
-**The rate target is not met at 100,000 segments.** The first second after detection repairs little, and the steady rate is
+**The rate target was not met at 100,000 segments.** The first second after detection repairs little, and the steady rate is
 9,000 to 13,000 a second. It is bound by the worker's memory divided by the latency of its stages, which are 1.5 to 2 times
 longer beside customer traffic. Garbage collection passes had no effect beyond the noise. Not tried: a smaller reservation
 during the read, when the outputs do not exist yet, and batched MACs.
@@ -178,3 +181,91 @@ and a log line for each counted commit, expired lease and requeued segment (at l
 confined to 6 cores) counted each of 28,786 segments exactly once, and expired no lease. The counter counts jobs that replace
 a piece, so it exceeds the number of segments if a lease expires while its job runs, if a job ends below the threshold, or if
 overload marks more nodes offline. None of these affects the data.
+
+## The 100,000-segment storm
+
+Three default runs on the shared machine had given 8,680, 8,652 and 7,854 segments a second, with a storm p99 of 267, 218 and
+643 ms. On an otherwise idle 32-core machine with a high CPU weight on its host, the unmodified lab gave, in this order:
+
+| Build | Segments/s | Calm and storm p99, ms | CPU with the traffic's, ms | Virtual CPUs waited, s |
+|---|---|---|---|---|
+| After, first run on a new machine | 10,560 | 41, 241 | 2.62 | 53 |
+| Before (1ff6cdb) | 11,748 | 516, 159 | 2.51 | 10 |
+| After | 13,304 | 39, 177 | 2.14 | 20 |
+| After | 13,315 | 36, 203 | 2.09 | 4 |
+
+"After" is 32863fa, which still has a queue delay of 30 ms, and includes other work on nodes and coordinators. Every run
+verified all pieces and objects. **Most of the earlier miss was the machine**: the old build passed in its one run here. On the
+shared machine one build gave 10,427 a second at 1% steal time and a similar one 3,351 at 27%. No build meets the target there.
+
+The first run on a new machine was the slowest in both series (the old build: 7,787 against a median of 11,113 later), with twice the
+system time in the one where that was recorded. The likely cause is the host's fault on the first touch of 5 GB of page cache and
+heap. That was not confirmed. Dropping repaired pieces from the page cache would avoid it, but was not built: downloads would
+then read them from the disk that repair saturates.
+
+### What limits the rate
+
+The first round concluded that the limit was CPU, or memory over latency. Stage traces, block traces and `schedstat` on the shared
+machine showed two other limits. A quarter of the CPU time was idle.
+
+- **The disk.** It was 90-99% busy. A regression over its completions gave 28 µs a request and 0.7 ms a MB. The customers alone
+  cause 20,000 requests a second: on ext4 without a journal each sync writes the data, the inode and a flush. Beside that
+  load a bare program appended 660-780 MB/s in 300 KB calls, which is **14,000 to 16,000 segments a second**, and 430-620 MB/s with
+  direct I/O. Repair's steady rate on the idle machine is 13,600 to 15,600.
+- **The kernel's run queues.** The worker's threads waited 3.4 times as long as they ran, and the gateway's 5 times. A loop of 5 ms took up
+  to 190 ms. Every process of a local cluster has its own session, so with scheduler autogroups the worker has the weight of one node.
+  Starting them in one session is the "one session" row below. It was not adopted, because it changes the benchmark and not the product.
+
+The start costs about 0.7 s: the nodes go offline over 1 s, the first reads hedge around the others, and a batch takes 0.5 s from
+lease to commit. The last commit and the confirming scan take about 0.2 s. The first put calls were also small and many, because the
+replacements of frozen targets came from a new random subset, and a few jobs were written before the hedged majority.
+
+### Each change
+
+The patched lab restored 70,000 segments, of which 61,000 were injured, and spread the lost nodes' heartbeats over their interval. Variants
+took turns on the idle machine. Cells are the median and the worst of 4 or 5 runs. Rows 2 and 3 are cumulative, and the others change row 3.
+
+| Variant | Segments/s | Storm p99, ms | CPU with the traffic's, ms |
+|---|---|---|---|
+| 1. Before | 11,098; 7,787 | 148; 164 | 2.48 |
+| 2. MACs in lanes, pooled arrays, fewer zeros, stable targets | 11,216; 9,785 | 182; 207 | 2.50 |
+| 3. **96 targets instead of 160, up to 512 pieces a call** | 12,749; 11,042 | 161; 170 | 2.29 |
+| 12 processors and `GOGC=400` in the worker | 12,505; 11,388 | 170; 213 | 2.28 |
+| 8 processors, `GOGC=400`, queue delay 60 ms | 11,034; 8,156 | 186; 266 | 2.45 |
+| 12 processors, `GOGC=400`, 60 ms, 72 targets, 40 MiB batches | 12,356; 11,365 | 195; 202 | 2.34 |
+| 12 processors, `GOGC=400`, 60 ms, 640 MiB of pieces | 12,428; 12,066 | 206; 256 | 2.28 |
+| One session | 13,503; 12,511 | 225; 244 | 2.35 |
+
+- **Row 2 gained nothing end to end with traffic**, because the disk was the limit. Its parts, on the shared machine:
+  - An order and a receipt take 200 instead of 800 ns (`BenchmarkSignCall`). The nodes' checks of get orders, and the coordinator's
+    of receipts, are still made one by one; each is about 0.01 ms a segment.
+  - The worker allocated about 70 KB a segment and collected every 300 ms. Pooling the calls' arrays made that 40 KB and 450 ms.
+    Outputs then lost their pointers, which was not measured by itself.
+  - The 32 KiB of zeros after each batch were a tenth of the nodes' writes. They now follow the size of the customers' appends.
+  - Without traffic, all changes together took the rate from 16,198 to 19,462 a second and the CPU from 1.09 to 0.88 ms (1.47 to
+    1.33 ms with the idle work). That is one run each.
+- **Larger calls are the gain**, 14%: each call costs the disk three or four requests.
+- **More memory gains nothing**, so outputs are still reserved during the read. Targets are selected while the batch waits for memory.
+- **Fewer processors** halved the time of the single-threaded stages, but not the total. `GOGC=400` was kept: its row reached 15% of the repairs after
+  1.20 instead of 1.46 s. Its share of that was not separated.
+
+The later changes were measured on 32863fa:
+
+| Queue delay of the put window | Segments/s | Storm p99, ms |
+|---|---|---|
+| 30 ms | 13,165; 12,489; 13,517 | 196; 221; 220 |
+| **18 ms** | 13,433; 12,964; 11,787 | 169; 156; 136 |
+| 12 ms | 12,116 | 121 |
+
+An upload waits for the disk about ten times in sequence, so its p99 follows the queue. At 30 ms the p99 was worse than the old build's,
+presumably because the window now excludes the worker's own delays from the latency. The p99 of reads rose from 48 to 57-98 ms in
+the runs of the unmodified lab; the cause was not examined.
+
+### Urgent segments
+
+The loss takes some segments below the urgent threshold, and they arrive while the nodes go offline. One of them used to make its whole
+batch urgent, which exempted it from the window and from the nodes' priorities. The urgent jobs of a lease now run as their own batch. The effect on
+the customers was not measured by itself.
+
+The patched lab uploaded 21 segments with 38 pieces during the 7 storms of the last table. A worker had leased them 13 to 148 ms after the
+acknowledgement, and had committed them after 91 to 524 ms, with a median of 368 ms.
