@@ -25,7 +25,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/memorylimit"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/router"
 )
@@ -68,7 +68,8 @@ type Config struct {
 	// OnWarm, if set, is called once the gateway has dialed its nodes. It serves
 	// requests before that, more slowly.
 	OnWarm func()
-	// LimitsRuntimeMemory makes the gateway set the memory limit of its process.
+	// LimitsRuntimeMemory makes the gateway set the memory limit of its process. It is
+	// off by default because it suits only a process that runs nothing else.
 	LimitsRuntimeMemory bool
 }
 
@@ -116,24 +117,28 @@ func Run(ctx context.Context, settings Config) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancelRequests()
-	tasks.Go(func() {
-		cluster.KeepConnectionsWarm(requestContext, func() {
-			if settings.OnWarm != nil {
-				settings.OnWarm()
-			}
-		})
-	})
-	if settings.LimitsRuntimeMemory {
-		tasks.Go(func() {
-			membudget.RunRuntimeLimit(requestContext, settings.Client.GetRuntimeMemoryLimit(), cluster.GetConnectionCount)
-		})
-	}
+	startClientTasks(requestContext, &tasks, cluster, settings)
 	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
 	app, err := newApp(settings, newRequestFilter(requestContext, cluster, credentials, settings))
 	if err != nil {
 		return fmt.Errorf("start gateway: %w", err)
 	}
 	return serve(ctx, app, settings)
+}
+
+// startClientTasks maintains the node connections of cluster, and the memory limit that
+// depends on their number, until ctx ends.
+func startClientTasks(ctx context.Context, tasks *sync.WaitGroup, cluster *client.Client, settings Config) {
+	onWarm := settings.OnWarm
+	if onWarm == nil {
+		onWarm = func() {}
+	}
+	tasks.Go(func() { cluster.KeepConnectionsWarm(ctx, onWarm) })
+	if settings.LimitsRuntimeMemory {
+		tasks.Go(func() {
+			memorylimit.RunAdjustments(ctx, settings.Client.GetRuntimeMemoryLimit(), cluster.GetConnectionCount)
+		})
+	}
 }
 
 func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {

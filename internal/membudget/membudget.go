@@ -1,5 +1,4 @@
-// Package membudget makes goroutines wait for their share of a memory limit, and
-// sets the limit of the runtime.
+// Package membudget makes goroutines wait for their share of a memory limit.
 package membudget
 
 import (

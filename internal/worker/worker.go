@@ -14,7 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/audit/suspect"
 	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/fleetwatch"
-	"github.com/nimbara/nimbara/internal/membudget"
+	"github.com/nimbara/nimbara/internal/memorylimit"
 	"github.com/nimbara/nimbara/internal/monitoring"
 	"github.com/nimbara/nimbara/internal/piecerpc"
 	"github.com/nimbara/nimbara/internal/poll"
@@ -70,7 +70,7 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	}
 	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, watcher.Refresh) })
 	group.Go(func() error {
-		membudget.RunRuntimeLimit(ctx, runtimeMemoryLimit, pool.GetConnectionCount)
+		memorylimit.RunAdjustments(ctx, runtimeMemoryLimit, pool.GetConnectionCount)
 		return nil
 	})
 	group.Go(func() error {

@@ -1,4 +1,4 @@
-package membudget
+package memorylimit
 
 import (
 	"context"
@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestRuntimeLimitRisesOnlyAsFarAsConnectionsNeed(t *testing.T) {
+func TestLimitRisesOnlyAsFarAsConnectionsNeed(t *testing.T) {
 	const baseLimit = 900 << 20
 	for _, test := range []struct {
 		liveSize        int64
@@ -19,13 +19,13 @@ func TestRuntimeLimitRisesOnlyAsFarAsConnectionsNeed(t *testing.T) {
 		{800 << 20, 15_000, 1000 << 20},
 		{4 << 30, 1024, baseLimit + 64<<20},
 	} {
-		if actual := computeRuntimeLimit(baseLimit, test.liveSize, test.connectionCount); actual != test.expected {
-			t.Errorf("limit for %+v is %d", test, actual)
+		if actual := computeLimit(baseLimit, test.liveSize, test.connectionCount); actual != test.expected {
+			t.Errorf("limit for %d live bytes and %d connections is %d, expected %d", test.liveSize, test.connectionCount, actual, test.expected)
 		}
 	}
 }
 
-func TestRuntimeLimitFollowsTheLiveHeapUnlessTheEnvironmentSetsIt(t *testing.T) {
+func TestLimitFollowsTheLiveHeapUnlessTheEnvironmentSetsIt(t *testing.T) {
 	const liveSize = 64 << 20
 	initialLimit := debug.SetMemoryLimit(-1)
 	defer debug.SetMemoryLimit(initialLimit)
@@ -36,7 +36,7 @@ func TestRuntimeLimitFollowsTheLiveHeapUnlessTheEnvironmentSetsIt(t *testing.T) 
 		t.Setenv("GOMEMLIMIT", variable)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		RunRuntimeLimit(ctx, 1<<20, func() int { cancel(); return 15_000 })
+		RunAdjustments(ctx, 1<<20, func() int { cancel(); return 15_000 })
 		return debug.SetMemoryLimit(-1)
 	}
 	if limit := applyOnce("1GiB"); limit != initialLimit {

@@ -1,4 +1,5 @@
-package membudget
+// Package memorylimit sets the soft memory limit of a process that connects to storage nodes.
+package memorylimit
 
 import (
 	"context"
@@ -15,24 +16,24 @@ const (
 	// connection, and the garbage collector's headroom for them.
 	connectionMemory = 64 << 10
 	// headroomPercent of the live memory is allocated between two collections.
-	headroomPercent      = 25
-	runtimeLimitInterval = 100 * time.Millisecond
+	headroomPercent    = 25
+	adjustmentInterval = 100 * time.Millisecond
 )
 
-// RunRuntimeLimit sets the runtime's soft memory limit until ctx ends, unless GOMEMLIMIT
+// RunAdjustments sets the runtime's soft memory limit until ctx ends, unless GOMEMLIMIT
 // does. The limit exceeds baseLimit only while the node connections need it: under a
 // fixed limit, 15,000 of them leave no headroom and the collector runs continuously
 // (journal/fleet-scale.md).
-func RunRuntimeLimit(ctx context.Context, baseLimit int64, getConnectionCount func() int) {
+func RunAdjustments(ctx context.Context, baseLimit int64, getConnectionCount func() int) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	poll.RunNowAndAtEachTick(ctx, runtimeLimitInterval, func() {
-		debug.SetMemoryLimit(computeRuntimeLimit(baseLimit, measureLiveMemory(), getConnectionCount()))
+	poll.RunNowAndAtEachTick(ctx, adjustmentInterval, func() {
+		debug.SetMemoryLimit(computeLimit(baseLimit, measureLiveMemory(), getConnectionCount()))
 	})
 }
 
-func computeRuntimeLimit(baseLimit, liveSize int64, connectionCount int) int64 {
+func computeLimit(baseLimit, liveSize int64, connectionCount int) int64 {
 	return min(max(liveSize*(100+headroomPercent)/100, baseLimit), baseLimit+int64(connectionCount)*connectionMemory)
 }
 
