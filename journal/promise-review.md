@@ -121,10 +121,43 @@ The programs build for arm64. Under qemu-user, the short tests of the hash, codi
 arm64 and on an x86 processor without AVX, and those of the piece store and the piece protocol on arm64. Emulation on an
 x86 host does not exercise arm64's weaker memory order.
 
+## Third review
+
+A third model read the last round of speed changes: the table scan, early elections, previews of small objects, the
+vector kernels, recycled buffers, the proof cache, audits by the coordinators, the override's time and the refusal of
+overload. It found no loss of data and no wrong answer. The tests of both bugs failed before their fixes.
+
+1. **Overload aborted transfers in progress.** Only the requests that start an operation can be refused, but a download
+   repeats one for each segment, and so does an upload, which also needs a ticket for its commit. With the retry budget
+   spent, one refusal cut a body short after its headers or discarded a whole upload. Those calls now retry until their
+   timeout. Rejected: exempting them at the coordinator, which cannot recognize them without a new field.
+   Tests: `TestOverloadDoesNotAbortDownloadInProgress`, `TestOverloadDoesNotAbortUploadInProgress`.
+2. **Moving to a random coordinator could make a node offline.** A node that reached only one of five closed its working
+   connection every 30 minutes, and then waited for up to four timeouts of 7.5 s. The previous coordinator is now tried
+   second. Test: `TestExpiredConnectionCostsAtMostOneTimeout`.
+
+The reviewer read, and missed, a data race in the buffer pool, which its author then fixed.
+
+| No bug found | What was checked |
+| --- | --- |
+| Table scan | A temporary test ran commits, flushes, compactions, ingests and installations concurrently on a real disk, across five reopenings. All 487 scans equalled an iterator; about 460 read the tables. An unknown key kind is an error, and the disk format is pinned. |
+| Previews | Authorization precedes the preview, and the pieces are used only if the confirmed answer has the same segment ID and offset. A deposed leader can disclose a deleted object's key, to a caller who may read that bucket. |
+| Early elections | They start through the same `campaign` as the timer, which refuses a passive replica, and they still need a pre-vote. |
+| Kernels | MACs are compared in constant time. The tests pass with AVX-512, with `GODEBUG=cpu.avx512f=off` and with `cpu.all=off`. The programs build for arm64, but were not run there. |
+| Recycled buffers | With every released buffer overwritten, the short tests of the client, repair, the piece protocol, the store and the node passed under the race detector. |
+| Proof cache | An entry is keyed by a seeded hash of the leaves just read, and audits bypass it. |
+| Audits by the coordinators | A proof stops only its own debt and does not close it. Silence cannot void an attempt, because the call outlasts `audit.timeout`. |
+
+`TestLargestCommandIsReplicated` timed out in two of three runs under the race detector, at load averages of up to 390.
+It took 74 and 156 s before these changes and 76 s in the run that passed. The short test set skips it.
+
 ## Not fixed
 
 An override does not repair a bucket whose deletion was lost: that bucket can stay sealed until it is deleted again. The sync thread links to two private functions of the Go runtime, so
 each toolchain upgrade must run the piece store's tests.
+
+A wall clock that is far ahead during an override expires unfinished multipart uploads, and nothing checks that clock. The table
+scan uses Pebble's `sstable` package and file names, so each upgrade of Pebble must run the tests of `replication/storage`.
 
 The other limits are listed in docs/guarantees.md. Two were closed later: bug 1 for a set of nodes that is not a region
 ([containment.md](containment.md)), and replicated time after an override ([replica-recovery.md](replica-recovery.md)).
