@@ -13,10 +13,10 @@ const (
 	// RequestsPerProcessor covers the requests that wait for a quorum 80 ms away while
 	// the processors are saturated.
 	RequestsPerProcessor = 128
-	// maxWaitingRequests is about the arrivals during burstTimeout at full load.
+	// maxWaitingRequests is about the arrivals of 2 s at full load.
 	maxWaitingRequests = 1 << 14
-	// burstTimeout absorbs the backlog of a failover.
-	burstTimeout = time.Second
+	// burstTimeout outlasts a failover and its backlog, which one second did not.
+	burstTimeout = 3 * time.Second
 	// overloadTimeout replaces burstTimeout until no request has been refused for recoveryDuration.
 	overloadTimeout  = 25 * time.Millisecond
 	recoveryDuration = 5 * time.Second
