@@ -188,7 +188,12 @@ func (run *trafficRun) readBackUploads(ctx context.Context) (count int, err erro
 		reads.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 			defer cancel()
-			return run.customers.Download(ctx, run.uploads[index*len(run.uploads)/count])
+			for { // Another generator may still overload the coordinators.
+				err := run.customers.Download(ctx, run.uploads[index*len(run.uploads)/count])
+				if !errors.Is(err, router.ErrOverloaded) || poll.SleepFor(ctx, pollInterval) != nil {
+					return err
+				}
+			}
 		})
 	}
 	if err := reads.Wait(); err != nil {
