@@ -14,11 +14,11 @@ import (
 	"github.com/nimbara/nimbara/internal/pki"
 )
 
-// dialSlotLease is the longest time for which a dial counts against
+// dialPermitLease is the longest time for which a dial counts against
 // PoolConfig.MaxConcurrentDials. The limit protects the CPU from a burst of
 // handshakes; a dial that waits for a frozen node uses none, and must not keep
 // other dials waiting until its timeout.
-const dialSlotLease = 50 * time.Millisecond
+const dialPermitLease = 50 * time.Millisecond
 
 // DialFunc opens a TCP connection, like net.Dialer.DialContext.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -26,19 +26,19 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 type dialer struct {
 	dialTCP DialFunc
 	timeout time.Duration
-	slots   chan struct{}
+	permits chan struct{}
 }
 
-// dial returns a connection whose handshake has pinned node.ID. sessions may be nil.
+// dial returns a connection whose handshake has pinned node.ID.
 func (dialer *dialer) dial(ctx context.Context, node Node, sessions tls.ClientSessionCache) (*socket, *tls.Conn, error) {
 	select {
-	case dialer.slots <- struct{}{}:
+	case dialer.permits <- struct{}{}:
 	case <-ctx.Done():
 		return nil, nil, getContextError(ctx)
 	}
-	releaseSlot := sync.OnceFunc(func() { <-dialer.slots })
-	defer releaseSlot()
-	defer time.AfterFunc(dialSlotLease, releaseSlot).Stop()
+	releasePermit := sync.OnceFunc(func() { <-dialer.permits })
+	defer releasePermit()
+	defer time.AfterFunc(dialPermitLease, releasePermit).Stop()
 
 	ctx, cancel := context.WithTimeout(ctx, dialer.timeout)
 	defer cancel()

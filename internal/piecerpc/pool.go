@@ -42,7 +42,7 @@ type PoolConfig struct {
 	// further ones start it for each call. It defaults to 512. The stacks of 15,000
 	// take 100 MB, which every garbage collection scans.
 	MaxIdleReaders int
-	// MaxConcurrentDials defaults to 256. See dialSlotLease.
+	// MaxConcurrentDials defaults to 256. See dialPermitLease.
 	MaxConcurrentDials int
 	// DialTimeout includes the handshake, and defaults to 5 s.
 	DialTimeout time.Duration
@@ -101,7 +101,7 @@ func NewPool(config PoolConfig) *Pool {
 	}
 	pool := &Pool{
 		config:    config,
-		dialer:    dialer{dialTCP: config.Dial, timeout: config.DialTimeout, slots: make(chan struct{}, config.MaxConcurrentDials)},
+		dialer:    dialer{dialTCP: config.Dial, timeout: config.DialTimeout, permits: make(chan struct{}, config.MaxConcurrentDials)},
 		stopped:   make(chan struct{}),
 		peers:     make(map[ids.NodeID]*peer),
 		retention: 1,
@@ -200,7 +200,7 @@ func (pool *Pool) GetConnectionCount() int {
 func (pool *Pool) GetMaxConnections() int { return pool.config.MaxConnections }
 
 // Connect returns once the pool has a connection to node. An existing connection
-// does not show that the node is responsive; Probe does.
+// does not show that the node is responsive.
 func (pool *Pool) Connect(ctx context.Context, node Node) error {
 	connection, err := pool.acquire(node)
 	if err == nil {
@@ -216,16 +216,6 @@ func (pool *Pool) Connect(ctx context.Context, node Node) error {
 	if err != nil {
 		return &callError{address: node.Address, cause: err}
 	}
-	return nil
-}
-
-// Probe completes a new handshake with node.ID at node.Address, and disconnects.
-func (pool *Pool) Probe(ctx context.Context, node Node) error {
-	socket, _, err := pool.dialer.dial(ctx, node, nil)
-	if err != nil {
-		return &callError{address: node.Address, cause: err}
-	}
-	_ = socket.Close()
 	return nil
 }
 

@@ -1,9 +1,6 @@
 package piecerpc
 
-import (
-	"fmt"
-	"time"
-)
+import "time"
 
 func (connection *clientConnection) isStalledFor(duration time.Duration) bool {
 	_, isWaiting, silence := connection.getActivity()
@@ -46,56 +43,5 @@ func (pool *Pool) unlink(connection *clientConnection) {
 	if connection.peer.connection == connection {
 		connection.peer.connection = nil
 		pool.connections.Remove(connection.element)
-	}
-}
-
-func (pool *Pool) listConnections() []*clientConnection {
-	pool.mutex.RLock()
-	defer pool.mutex.RUnlock()
-	connections := make([]*clientConnection, 0, pool.connections.Len())
-	for element := pool.connections.Front(); element != nil; element = element.Next() {
-		connections = append(connections, element.Value.(*clientConnection))
-	}
-	return connections
-}
-
-// runMaintenance enforces the stall and idle timeouts with one timer for the pool
-// instead of one per call.
-func (pool *Pool) runMaintenance() {
-	ticker := time.NewTicker(pool.config.StallTimeout / 8)
-	defer ticker.Stop()
-	peerTicker := time.NewTicker(peerRetention / 8)
-	defer peerTicker.Stop()
-	for {
-		select {
-		case <-pool.stopped:
-			return
-		case <-ticker.C:
-			pool.enforceTimeouts()
-		case <-peerTicker.C:
-			pool.deleteUnusedPeers()
-		}
-	}
-}
-
-func (pool *Pool) enforceTimeouts() {
-	for _, connection := range pool.listConnections() {
-		switch _, isWaiting, silence := connection.getActivity(); {
-		case isWaiting && silence >= pool.config.StallTimeout && connection.isEstablished.Load():
-			connection.close(fmt.Errorf("no progress for %s: %w", silence.Round(time.Millisecond), ErrTimeout))
-		case !isWaiting && silence >= clientIdleTimeout:
-			pool.handleIdleConnection(connection)
-		}
-	}
-}
-
-func (pool *Pool) deleteUnusedPeers() {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	now := getMonotonicTime()
-	for id, known := range pool.peers {
-		if known.connection == nil && !pool.isRetained(known) && now-known.lastDial > peerRetention {
-			delete(pool.peers, id)
-		}
 	}
 }

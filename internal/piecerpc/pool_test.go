@@ -118,10 +118,10 @@ func TestRefusedDialIsCachedPerAddress(t *testing.T) {
 
 func TestNodeWithAnotherKeyIsRefused(t *testing.T) {
 	node, pool := startNode(t, ServerConfig{}), newTestPool(t, PoolConfig{})
-	testcheck.RequireNoError(t, pool.Probe(t.Context(), node.Node))
+	testcheck.RequireNoError(t, pool.Connect(t.Context(), node.Node))
 	other := node.Node
 	other.ID[0]++
-	requireError(t, pool.Probe(t.Context(), other), ErrRefused)
+	requireError(t, pool.Connect(t.Context(), other), ErrRefused)
 	requireError(t, pool.Do(t.Context(), newMissingGet(other)), ErrRefused)
 }
 
@@ -133,7 +133,7 @@ func TestFrozenNodesDoNotExhaustDialLimit(t *testing.T) {
 		_, frozen, _ := listenAsNode(t)
 		pool.Start(t.Context(), newMissingGet(frozen), done)
 	}
-	waitUntil(t, "a dial slot is in use", func() bool { return len(pool.dialer.slots) > 0 })
+	waitUntil(t, "a dial permit is in use", func() bool { return len(pool.dialer.permits) > 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	testcheck.RequireNoError(t, pool.Do(ctx, newMissingGet(node.Node)))

@@ -62,15 +62,3 @@ func (pool *Pool) needsWarmDial(node Node) bool {
 	known := pool.peers[node.ID]
 	return known != nil && known.connection == nil && (known.lastDial == 0 || getMonotonicTime()-known.lastDial >= warmRedialInterval)
 }
-
-// handleIdleConnection closes connection, or keeps the node from closing a retained one.
-func (pool *Pool) handleIdleConnection(connection *clientConnection) {
-	pool.mutex.RLock()
-	isRetained := pool.isRetained(connection.peer)
-	pool.mutex.RUnlock()
-	if isRetained {
-		connection.sendKeepAlive()
-	} else {
-		connection.close(errReplaced)
-	}
-}

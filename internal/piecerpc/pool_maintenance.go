@@ -1,0 +1,69 @@
+package piecerpc
+
+import (
+	"fmt"
+	"time"
+)
+
+func (pool *Pool) listConnections() []*clientConnection {
+	pool.mutex.RLock()
+	defer pool.mutex.RUnlock()
+	connections := make([]*clientConnection, 0, pool.connections.Len())
+	for element := pool.connections.Front(); element != nil; element = element.Next() {
+		connections = append(connections, element.Value.(*clientConnection))
+	}
+	return connections
+}
+
+// runMaintenance enforces the stall and idle timeouts with one timer for the pool
+// instead of one per call.
+func (pool *Pool) runMaintenance() {
+	ticker := time.NewTicker(pool.config.StallTimeout / 8)
+	defer ticker.Stop()
+	peerTicker := time.NewTicker(peerRetention / 8)
+	defer peerTicker.Stop()
+	for {
+		select {
+		case <-pool.stopped:
+			return
+		case <-ticker.C:
+			pool.enforceTimeouts()
+		case <-peerTicker.C:
+			pool.deleteUnusedPeers()
+		}
+	}
+}
+
+func (pool *Pool) enforceTimeouts() {
+	for _, connection := range pool.listConnections() {
+		switch _, isWaiting, silence := connection.getActivity(); {
+		case isWaiting && silence >= pool.config.StallTimeout && connection.isEstablished.Load():
+			connection.close(fmt.Errorf("no progress for %s: %w", silence.Round(time.Millisecond), ErrTimeout))
+		case !isWaiting && silence >= clientIdleTimeout:
+			pool.handleIdleConnection(connection)
+		}
+	}
+}
+
+// handleIdleConnection closes connection, or keeps the node from closing a retained one.
+func (pool *Pool) handleIdleConnection(connection *clientConnection) {
+	pool.mutex.RLock()
+	isRetained := pool.isRetained(connection.peer)
+	pool.mutex.RUnlock()
+	if isRetained {
+		connection.sendKeepAlive()
+	} else {
+		connection.close(errReplaced)
+	}
+}
+
+func (pool *Pool) deleteUnusedPeers() {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	now := getMonotonicTime()
+	for id, known := range pool.peers {
+		if known.connection == nil && !pool.isRetained(known) && now-known.lastDial > peerRetention {
+			delete(pool.peers, id)
+		}
+	}
+}
