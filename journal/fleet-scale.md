@@ -99,7 +99,7 @@ but the 4,096 connections.
 | A gateway fetches the upload ring from a coordinator, dials its first 13,500 nodes at 500 a second, and keeps those connections | With two thirds of the fleet connected, over 98% of the segments with 56 holders have 29 connected ones. |
 | Until then, uploads use only the part of the ring that has been dialed | A cold upload needed 80 handshakes. A cold download still needs up to 29, since the pieces are anywhere. |
 | A connected holder is preferred unless it has stalled | See above. |
-| 64 requests per core execute at once. The others wait for 2 s, or 100 ms once the queue has stood for 2 s | A slot is held for at most 1 s, so slow transfers and an unavailable shard cannot fill the slots. |
+| 64 requests per core execute at once. The others wait for 2 s, or 100 ms once the queue has stood for 2 s | A permit is held for at most 1 s, so slow transfers and an unavailable shard cannot hold all permits. |
 | The memory limit rises with the live memory, by at most 64 KiB a connection | The worker's rule of 48 KiB a connection let it use 1.6 GiB whether it needed them or not. |
 
 Refusing by the scheduler's delay was rejected without being built: a few large uploads saturate the cores too, and must not be refused.

@@ -9,23 +9,23 @@ import (
 )
 
 const (
-	// slotsPerCore small requests keep a core busy at a latency of 200 ms to the nodes.
-	slotsPerCore = 64
-	minSlotCount = 256
-	// slotLease is the longest time for which a request occupies a slot. One that takes
+	// permitsPerCore small requests keep a core busy at a latency of 200 ms to the nodes.
+	permitsPerCore = 64
+	minPermitCount = 256
+	// permitLease is the longest time for which a request holds a permit. One that takes
 	// longer is a large or slow transfer, or waits for an outage, and uses little CPU.
-	slotLease = time.Second
-	// burstDuration outlasts the election of a shard's leader.
+	permitLease = time.Second
+	// burstDuration exceeds the election of a shard's leader.
 	burstDuration = 2 * time.Second
 	// overloadDelay is the longest wait in a queue that has not been empty for burstDuration.
 	overloadDelay = 100 * time.Millisecond
 )
 
 // admissionQueue limits the requests that execute at once, so that excess load waits in
-// one queue whose delay is known. Like CoDel, it tells a burst from overload by how long
-// the queue has been occupied.
+// one queue whose delay is known. Like CoDel, it distinguishes a burst from overload by
+// how long the queue has been occupied.
 type admissionQueue struct {
-	slots *semaphore.Weighted
+	permits *semaphore.Weighted
 
 	mutex       sync.Mutex
 	waiterCount int
@@ -33,29 +33,29 @@ type admissionQueue struct {
 	occupiedSince time.Time
 }
 
-func newAdmissionQueue(slotCount int) *admissionQueue {
-	return &admissionQueue{slots: semaphore.NewWeighted(int64(slotCount))}
+func newAdmissionQueue(permitCount int) *admissionQueue {
+	return &admissionQueue{permits: semaphore.NewWeighted(int64(permitCount))}
 }
 
-// admitRequest waits for a slot, and returns the function that ends the request, or nil
+// admitRequest waits for a permit, and returns the function that ends the request, or nil
 // if the request is refused.
 func (queue *admissionQueue) admitRequest(ctx context.Context) (release func()) {
-	if !queue.slots.TryAcquire(1) && !queue.waitForSlot(ctx) {
+	if !queue.permits.TryAcquire(1) && !queue.waitForPermit(ctx) {
 		return nil
 	}
-	lease := time.AfterFunc(slotLease, func() { queue.slots.Release(1) })
+	lease := time.AfterFunc(permitLease, func() { queue.permits.Release(1) })
 	return func() {
 		if lease.Stop() {
-			queue.slots.Release(1)
+			queue.permits.Release(1)
 		}
 	}
 }
 
-func (queue *admissionQueue) waitForSlot(ctx context.Context) bool {
+func (queue *admissionQueue) waitForPermit(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, queue.addWaiter())
 	defer cancel()
 	defer queue.removeWaiter()
-	return queue.slots.Acquire(ctx, 1) == nil
+	return queue.permits.Acquire(ctx, 1) == nil
 }
 
 // addWaiter returns the longest time for which the new waiter may wait.

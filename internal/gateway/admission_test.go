@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// admissionLoad is open-loop traffic on a queue with 10 slots, in virtual time.
+// admissionLoad is open-loop traffic on a queue with 10 permits, in virtual time.
 type admissionLoad struct {
 	queue    *admissionQueue
 	requests sync.WaitGroup
@@ -61,7 +61,7 @@ func TestOverloadIsRefusedQuicklyAtFullThroughput(t *testing.T) {
 
 func TestBurstsAndSlowTransfersAreNotRefused(t *testing.T) {
 	for name, offer := range map[string]func(*testing.T, *admissionLoad){
-		"bursts of 15 times the slots": func(t *testing.T, load *admissionLoad) {
+		"bursts of 15 times the permits": func(t *testing.T, load *admissionLoad) {
 			for range 3 {
 				load.offerRequests(t, 150, 0, 100*time.Millisecond)
 				time.Sleep(burstDuration)
@@ -77,8 +77,8 @@ func TestBurstsAndSlowTransfersAreNotRefused(t *testing.T) {
 				load := &admissionLoad{queue: newAdmissionQueue(10)}
 				offer(t, load)
 				load.requests.Wait()
-				if load.refusedCount > 0 || !load.queue.slots.TryAcquire(10) {
-					t.Errorf("%d requests were refused, expected none and all slots to be free", load.refusedCount)
+				if load.refusedCount > 0 || !load.queue.permits.TryAcquire(10) {
+					t.Errorf("%d requests were refused, expected none and all permits to be free", load.refusedCount)
 				}
 			})
 		})

@@ -93,7 +93,7 @@ func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 func Run(ctx context.Context, settings Config) error {
 	settings.Region = cmp.Or(settings.Region, config.DefaultRegion)
 	settings.MaxConnections = cmp.Or(settings.MaxConnections, defaultMaxConnections)
-	settings.MaxActiveRequests = cmp.Or(settings.MaxActiveRequests, max(minSlotCount, slotsPerCore*runtime.GOMAXPROCS(0)))
+	settings.MaxActiveRequests = cmp.Or(settings.MaxActiveRequests, max(minPermitCount, permitsPerCore*runtime.GOMAXPROCS(0)))
 	settings.StallTimeout = cmp.Or(settings.StallTimeout, defaultStallTimeout)
 	settings.Logger = cmp.Or(settings.Logger, slog.New(slog.DiscardHandler))
 
