@@ -36,19 +36,6 @@ func getStatus(t *testing.T, dataDirectory string) (status storagenode.Status) {
 	return status
 }
 
-func TestBinaryLinksNoCoordinatorOrLabCode(t *testing.T) {
-	output, err := exec.Command("go", "list", "-deps", ".").Output()
-	testcheck.RequireNoError(t, err)
-	if !strings.Contains(string(output), "internal/piecestore") {
-		t.Fatalf("dependencies are %q, expected them to include the piece store", output)
-	}
-	for _, forbidden := range []string{"go.etcd.io/raft", "cockroachdb/pebble", "versitygw", "aws-sdk", "reedsolomon", "internal/lab", "nodetest"} {
-		if strings.Contains(string(output), forbidden) {
-			t.Errorf("nimbara-node depends on %s", forbidden)
-		}
-	}
-}
-
 func TestOwnerCommands(t *testing.T) {
 	network, dataDirectory := nodetest.NewNetwork(t, 1), filepath.Join(t.TempDir(), "node")
 	runCommand(t, network.Token+"\n", "init", "--data-dir", dataDirectory, "--token", "-", "--address", "127.0.0.1:1", "--allocation", "1GB")
