@@ -2,6 +2,7 @@ package sha256batch
 
 import (
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 )
@@ -9,8 +10,14 @@ import (
 // MaxHMACMessageSize is the longest message whose padded form has two blocks.
 const MaxHMACMessageSize = 2*blockSize - 1 - lengthSize
 
-// HMAC computes HMAC-SHA-256 (RFC 2104) of many short messages under one key. It hashes
-// the two key blocks once instead of once per message.
+// The bytes with which RFC 2104 masks the key.
+const (
+	innerPad = 0x36
+	outerPad = 0x5c
+)
+
+// HMAC computes HMAC-SHA-256 (RFC 2104) of many short messages, under one key or one key
+// per lane. It hashes the two key blocks once instead of once per message.
 type HMAC struct {
 	inner, outer laneState
 }
@@ -21,10 +28,11 @@ type HMACMessages [LaneCount][2 * blockSize]byte
 // IsVectorized reports whether this processor has the kernel that HMAC requires.
 func IsVectorized() bool { return hasKernel }
 
-// SetKey replaces the key. It panics unless IsVectorized.
+// SetKey gives all lanes the same key, with one compression instead of the two of
+// SetLaneKeys. It panics unless IsVectorized.
 func (mac *HMAC) SetKey(key *[sha256.Size]byte) {
 	var blocks [2][blockSize]byte
-	for half, pad := range [...]byte{0x36, 0x5c} {
+	for half, pad := range [...]byte{innerPad, outerPad} {
 		copy(blocks[half][:], key[:])
 		for index := range blocks[half] {
 			blocks[half][index] ^= pad
@@ -41,6 +49,27 @@ func (mac *HMAC) SetKey(key *[sha256.Size]byte) {
 			mac.inner[word][lane], mac.outer[word][lane] = state[word][0], state[word][1]
 		}
 	}
+}
+
+// SetLaneKeys gives each lane its own key. It panics unless IsVectorized.
+func (mac *HMAC) SetLaneKeys(keys *[LaneCount][sha256.Size]byte) {
+	mac.inner, mac.outer = hashKeyBlocks(keys, innerPad), hashKeyBlocks(keys, outerPad)
+}
+
+func hashKeyBlocks(keys *[LaneCount][sha256.Size]byte, pad byte) laneState {
+	var padBlock [blockSize]byte
+	for index := range padBlock {
+		padBlock[index] = pad
+	}
+	var blocks [LaneCount][blockSize]byte
+	var pointers [LaneCount]*byte
+	for lane := range blocks {
+		blocks[lane], pointers[lane] = padBlock, &blocks[lane][0]
+		subtle.XORBytes(blocks[lane][:], padBlock[:], keys[lane][:])
+	}
+	state := initialState
+	compressBlocks(&state, &pointers, 1)
+	return state
 }
 
 // ComputeMACs replaces the first messageSize bytes of every lane with their MAC, which has
