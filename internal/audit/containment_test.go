@@ -102,7 +102,7 @@ func TestExitDoesNotEndDebts(t *testing.T) {
 	h.setSetting("reputation.disqualify_delay", "10m")
 	h.proposeCore(&controlpb.Command{Operation: &controlpb.Command_RequestExit{RequestExit: &controlpb.RequestExit{Alias: uint32(subject)}}})
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("a debt", 2*time.Minute, func() bool { return h.state.OwesAudit(subject) })
+	h.runUntil("a debt", 2*time.Minute, func() bool { return h.hasDebt() })
 	h.runUntil("disqualified", time.Hour, func() bool {
 		_, err := control.ProposeCore(t.Context(), h.groups.GetGroup(ids.ControlGroup), &controlpb.Command{
 			Operation: &controlpb.Command_MarkExited{MarkExited: &controlpb.MarkExited{Alias: uint32(subject), MinScanEpoch: 1 << 40}},
@@ -197,7 +197,7 @@ func TestDebtsDoNotAgeWithoutWorkers(t *testing.T) {
 	h := newHarness(t, 50)
 	h.runFor(2 * time.Minute)
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("a debt", 2*time.Minute, func() bool { return h.state.OwesAudit(subject) })
+	h.runUntil("a debt", 2*time.Minute, func() bool { return h.hasDebt() })
 	h.groups.AdvanceTime(48 * time.Hour)
 	if status := h.getStatus(); !status.WorkersAbsent || len(status.Alerts) != 1 {
 		t.Fatalf("status is %v, expected an alert about workers", status)
@@ -205,7 +205,7 @@ func TestDebtsDoNotAgeWithoutWorkers(t *testing.T) {
 	h.runFor(2 * time.Minute)
 	h.requireNoPenalty()
 	delete(h.behaviors, subject)
-	h.runUntil("no debt", time.Minute, func() bool { return !h.state.OwesAudit(subject) })
+	h.runUntil("no debt", time.Minute, func() bool { return !h.hasDebt() })
 }
 
 // A faulty worker rejects the proofs of every node until it is replaced.

@@ -13,20 +13,18 @@ import (
 
 	"github.com/nimbara/nimbara/internal/audit/auditshard"
 	"github.com/nimbara/nimbara/internal/audit/auditstate"
-	"github.com/nimbara/nimbara/internal/checker"
 	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/kv"
 	"github.com/nimbara/nimbara/internal/metadata"
 	"github.com/nimbara/nimbara/internal/poll"
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/reputation"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
-	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
 const (
@@ -40,77 +38,6 @@ const (
 	// protobuf message starts with it.
 	recordCommand = 0
 )
-
-// editableShard is the real shard state machine, plus recordCommand.
-type editableShard struct{ *metadata.StateMachine }
-
-func (shard editableShard) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
-	if entry.Command[0] != recordCommand {
-		return shard.StateMachine.Apply(transaction, entry)
-	}
-	const rowOffset = 1 + len(ids.SegmentID{})
-	if key := append([]byte{'s'}, entry.Command[1:rowOffset]...); len(entry.Command) == rowOffset {
-		transaction.Delete(key)
-	} else {
-		transaction.Set(key, entry.Command[rowOffset:])
-	}
-	return nil, nil
-}
-
-// localShards calls the real shard server in process.
-type localShards struct {
-	*auditshard.Server
-	harness *harness
-	// afterDraw and afterMark, if set, run after the shard has served the call.
-	afterDraw func(*auditpb.DrawStripesResponse)
-	afterMark func() error
-}
-
-func (shards *localShards) DrawStripes(ctx context.Context, request *auditpb.DrawStripesRequest) (*auditpb.DrawStripesResponse, error) {
-	response, err := shards.Server.DrawStripes(ctx, request)
-	if shards.afterDraw != nil {
-		shards.afterDraw(response)
-	}
-	return response, err
-}
-
-func (shards *localShards) MarkPieces(ctx context.Context, request *auditpb.MarkPiecesRequest) (*auditpb.MarkPiecesResponse, error) {
-	response, err := shards.Server.MarkPieces(ctx, request)
-	if shards.afterMark != nil {
-		err = errors.Join(err, shards.afterMark())
-	}
-	return response, err
-}
-
-// FetchUsage scans every shard, which also refreshes the samples.
-func (shards *localShards) FetchUsage(context.Context) ([]*repairpb.NodeUsage, error) {
-	var usages []*repairpb.NodeUsage
-	for shard := range ids.ShardID(testShardCount) {
-		group := shards.harness.groups.GetTestGroup(shard.Group())
-		usage := &repairpb.NodeUsage{PieceCounts: make([]uint64, testNodeCount+1), PieceBytes: make([]uint64, testNodeCount+1)}
-		view, _ := shards.harness.core.GetView()
-		pass := shards.BeginScan(checker.Scan{Shard: shard, Time: group.GetTime(), Fleet: view})
-		var holders record.Holders
-		err := metadata.ScanSegments(group.CloneStore(), func(segment record.View) error {
-			if segment.ReadHolders(&holders); pass != nil {
-				pass.ObserveSegment(segment, holders.GetAliases())
-			}
-			for _, alias := range holders.GetAliases() {
-				usage.PieceCounts[alias]++
-				usage.PieceBytes[alias] += uint64(segment.GetPieceSize())
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		if pass != nil {
-			pass.Complete()
-		}
-		usages = append(usages, usage)
-	}
-	return usages, nil
-}
 
 // behavior returns a node's answer to a challenge.
 type behavior func(reputation.Challenge) reputation.Outcome
@@ -153,7 +80,7 @@ func (h *harness) AttemptTasks(_ context.Context, request *auditpb.AttemptTasksR
 
 func (h *harness) waitForFallbackAttempts() {
 	current := h.service.term.Load()
-	h.requireSuccess(poll.WaitUntil(h.t.Context(), 100*time.Microsecond, func() error {
+	testcheck.RequireNoError(h.t, poll.WaitUntil(h.t.Context(), 100*time.Microsecond, func() error {
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		for key, result := range current.fallbackResults {
@@ -207,13 +134,6 @@ func getSegmentIndex(challenge reputation.Challenge) int {
 	return int(binary.BigEndian.Uint32(challenge.Piece.Segment[12:]))
 }
 
-func (h *harness) requireSuccess(err error) {
-	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
-}
-
 func (h *harness) startService() {
 	h.service = NewService(Config{Groups: h.groups, Control: h.core, State: h.state, Shards: h.shards, Fallback: h, Logger: slog.New(slog.DiscardHandler)})
 	ctx, cancel := context.WithTimeout(h.t.Context(), 10*time.Minute)
@@ -221,9 +141,9 @@ func (h *harness) startService() {
 	go func() { done <- h.service.Run(ctx) }()
 	h.stop = func() {
 		cancel()
-		h.requireSuccess(<-done)
+		testcheck.RequireNoError(h.t, <-done)
 	}
-	h.requireSuccess(poll.WaitUntil(ctx, time.Millisecond, func() error {
+	testcheck.RequireNoError(h.t, poll.WaitUntil(ctx, time.Millisecond, func() error {
 		if current := h.service.term.Load(); current == nil || len(current.usage.Load().weights) == 0 {
 			return errors.New("the service has no piece counts")
 		}
@@ -243,7 +163,7 @@ func (h *harness) failOver() {
 func (h *harness) proposeCore(command *controlpb.Command) {
 	h.t.Helper()
 	_, err := control.ProposeCore(h.t.Context(), h.groups.GetGroup(ids.ControlGroup), command)
-	h.requireSuccess(err)
+	testcheck.RequireNoError(h.t, err)
 }
 
 func (h *harness) proposeOperator(command *controlpb.OperatorCommand) {
@@ -274,7 +194,7 @@ func (h *harness) writeRow(id ids.SegmentID, row []byte) {
 
 func (h *harness) putSegment(segment *record.Segment) {
 	row, err := segment.Encode()
-	h.requireSuccess(err)
+	testcheck.RequireNoError(h.t, err)
 	h.writeRow(segment.ID, row)
 }
 
@@ -282,7 +202,7 @@ func (h *harness) deleteSegment(id ids.SegmentID) { h.writeRow(id, nil) }
 
 func (h *harness) getSegment(id ids.SegmentID) *record.Segment {
 	segments, err := metadata.GetSegments(h.t.Context(), h.groups.GetGroup(id.Shard().Group()), []ids.SegmentID{id})
-	h.requireSuccess(err)
+	testcheck.RequireNoError(h.t, err)
 	return segments[0]
 }
 
@@ -316,10 +236,13 @@ func (h *harness) getFacts(alias ids.NodeAlias) fleet.Facts {
 
 func (h *harness) getStanding() *reputation.Standing { return h.state.GetStanding(subject) }
 
+// hasDebt includes a debt that arose while the brake was engaged, unlike fleet.Contained.
+func (h *harness) hasDebt() bool { return len(h.getStanding().Debts) > 0 }
+
 func (h *harness) leaseRound() *auditpb.LeaseRoundResponse {
 	h.groups.AdvanceTime(stepDuration)
 	lease, err := h.service.LeaseRound(h.t.Context(), &auditpb.LeaseRoundRequest{})
-	h.requireSuccess(err)
+	testcheck.RequireNoError(h.t, err)
 	return lease
 }
 
@@ -345,7 +268,7 @@ func (h *harness) answerRound(lease *auditpb.LeaseRoundResponse) *auditpb.Report
 func (h *harness) reportRound(report *auditpb.ReportRoundRequest) {
 	h.t.Helper()
 	_, err := h.service.ReportRound(h.t.Context(), report)
-	h.requireSuccess(err)
+	testcheck.RequireNoError(h.t, err)
 	h.waitForFallbackAttempts()
 }
 
@@ -396,6 +319,6 @@ func (h *harness) requireNoPenalty(excepted ...ids.NodeAlias) {
 
 func (h *harness) getStatus() *auditpb.AuditStatus {
 	status, err := h.service.GetAuditStatus(h.t.Context(), &auditpb.GetAuditStatusRequest{})
-	h.requireSuccess(err)
+	testcheck.RequireNoError(h.t, err)
 	return status
 }

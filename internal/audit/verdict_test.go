@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/reputation"
 	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/testcheck"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -160,7 +161,7 @@ func TestShorterCoverageIntervalRefreshesPieceCounts(t *testing.T) {
 	// The default interval would refresh the counts only after 43 s.
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	h.requireSuccess(poll.WaitUntil(ctx, 10*time.Millisecond, func() error {
+	testcheck.RequireNoError(h.t, poll.WaitUntil(ctx, 10*time.Millisecond, func() error {
 		if count := h.service.term.Load().usage.Load().getPieceCount(subject); count != 1 {
 			return fmt.Errorf("piece count is %d, expected 1", count)
 		}
@@ -181,10 +182,10 @@ func TestInconsistentSegmentIsFlagged(t *testing.T) {
 func TestPauseStopsChallengesAndKeepsDebts(t *testing.T) {
 	h := newHarness(t, 50)
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("a debt", 2*time.Minute, func() bool { return h.state.OwesAudit(subject) })
+	h.runUntil("a debt", 2*time.Minute, func() bool { return h.hasDebt() })
 	h.setSetting("audit.paused", "true")
 	h.groups.AdvanceTime(time.Hour)
-	if lease := h.leaseRound(); len(lease.Tasks) != 0 || !h.state.OwesAudit(subject) || h.service.AllowsDisqualification() {
+	if lease := h.leaseRound(); len(lease.Tasks) != 0 || !h.hasDebt() || h.service.AllowsDisqualification() {
 		t.Fatalf("lease has %d tasks and the standing is %+v, expected no task and a debt", len(lease.Tasks), h.getStanding())
 	}
 }
@@ -202,9 +203,9 @@ func TestScrubReportsAreFreeUpToTheAllowance(t *testing.T) {
 	h := newHarness(t, 100)
 	_, held := h.listPieces(subject)
 	_, otherPieces := h.listPieces(subject + 1)
-	h.requireSuccess(h.reportDamage(otherPieces))
-	h.requireSuccess(h.reportDamage(held[:3]))
-	h.requireSuccess(h.reportDamage(held[:3]))
+	testcheck.RequireNoError(h.t, h.reportDamage(otherPieces))
+	testcheck.RequireNoError(h.t, h.reportDamage(held[:3]))
+	testcheck.RequireNoError(h.t, h.reportDamage(held[:3]))
 	if err := h.reportDamage(held[:50]); !errors.Is(err, rpcerror.ErrResourceExhausted) {
 		t.Fatalf("reporting half of the pieces returned %v, expected %v", err, rpcerror.ErrResourceExhausted)
 	}
@@ -242,7 +243,7 @@ func TestReportedPieceIsChallengedWithoutChangingTheScore(t *testing.T) {
 	_, err := h.service.ReportSuspects(t.Context(), &auditpb.ReportSuspectsRequest{Pieces: []*auditpb.Piece{
 		auditpb.NewPiece(subject, held[0], 0), auditpb.NewPiece(subject+1, framed[0], 0), {Alias: 1 << 30}, {Alias: 1, Number: 200},
 	}})
-	h.requireSuccess(err)
+	testcheck.RequireNoError(h.t, err)
 	h.runFor(10 * stepDuration)
 	lost, _ := h.listPieces(subject)
 	if standing := h.getStanding(); !slices.Equal(lost, held[:1]) || standing.Score != 0 || standing.RandomPassed < 9 {
@@ -256,10 +257,10 @@ func TestOperatorSuspensionLastsUntilReinstatement(t *testing.T) {
 	h.setSetting("reputation.disqualify_delay", "1m")
 	for _, suspend := range []bool{true, false} {
 		_, err := h.service.SetSuspension(t.Context(), &auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: suspend, Reason: "ticket 1"})
-		h.requireSuccess(err)
+		testcheck.RequireNoError(h.t, err)
 		h.runFor(5 * time.Minute)
 		node, err := h.service.GetNodeAudit(t.Context(), &auditpb.GetNodeAuditRequest{Node: "070000"})
-		h.requireSuccess(err)
+		testcheck.RequireNoError(h.t, err)
 		if facts := fleet.Facts(node.Facts); facts.HasAny(fleet.Suspended) != suspend || facts.IsFinal() || node.History.StatusReason != "ticket 1" {
 			t.Fatalf("node is %v after suspend=%t", node, suspend)
 		}

@@ -140,12 +140,6 @@ func (state *State) GetNode(alias ids.NodeAlias) (standing *reputation.Standing,
 	return standing, state.issuedCounts[alias]
 }
 
-// OwesAudit reports whether alias has a debt. Unlike the fact fleet.Contained, it
-// includes debts that arose while the brake was engaged.
-func (state *State) OwesAudit(alias ids.NodeAlias) bool {
-	return len(state.GetStanding(alias).Debts) > 0
-}
-
 // HasOpenChallenge reports whether a challenge of alias is issued or owed.
 func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 	standing, issuedCount := state.GetNode(alias)
