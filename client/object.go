@@ -41,7 +41,8 @@ type UpdateOptions struct {
 	// ReplaceMetadata replaces the content headers, the user metadata and the
 	// modification time.
 	ReplaceMetadata bool
-	ReplaceTags     bool
+	// ReplaceTags replaces the tags with those of Attributes.
+	ReplaceTags bool
 	// Checksum replaces the object's checksum unless it is zero.
 	Checksum   Checksum
 	Conditions Conditions

@@ -34,7 +34,7 @@ func DecodeInteger(encoded []byte) *big.Int { return new(big.Int).SetBytes(encod
 // accumulator reuses its integers, because an interval has a sum for every node and account.
 type accumulator struct{ sum, factor, product, nextProduct big.Int }
 
-func (a *accumulator) load(encoded []byte) *accumulator {
+func (a *accumulator) loadSum(encoded []byte) *accumulator {
 	a.sum.SetBytes(encoded)
 	return a
 }
@@ -52,9 +52,9 @@ func (a *accumulator) addProduct(first uint64, others ...uint64) *accumulator {
 // The arithmetic is exact, so the result does not depend on how time is divided.
 func (a *accumulator) accrueEntry(entry *ledgerpb.Entry, held holding, milliseconds uint64, rate prices) *ledgerpb.Entry {
 	return &ledgerpb.Entry{
-		ByteMilliseconds: a.load(entry.GetByteMilliseconds()).addProduct(held.byteCount, milliseconds).sum.Bytes(),
-		ItemMilliseconds: a.load(entry.GetItemMilliseconds()).addProduct(held.itemCount, milliseconds).sum.Bytes(),
-		ScaledAmount: a.load(entry.GetScaledAmount()).addProduct(held.byteCount, milliseconds, rate.perTerabyte).
+		ByteMilliseconds: a.loadSum(entry.GetByteMilliseconds()).addProduct(held.byteCount, milliseconds).sum.Bytes(),
+		ItemMilliseconds: a.loadSum(entry.GetItemMilliseconds()).addProduct(held.itemCount, milliseconds).sum.Bytes(),
+		ScaledAmount: a.loadSum(entry.GetScaledAmount()).addProduct(held.byteCount, milliseconds, rate.perTerabyte).
 			addProduct(held.itemCount, milliseconds, rate.perMillionItems, itemPriceScale).sum.Bytes(),
 	}
 }

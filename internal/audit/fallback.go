@@ -28,7 +28,7 @@ const (
 
 // Fallback attempts challenges from the coordinators.
 type Fallback interface {
-	// AttemptTasks returns the best outcome that any coordinator got for each task, which
+	// AttemptTasks returns the best outcome that any coordinator received for each task, which
 	// has one holder. The outcome is void if no coordinator made an attempt.
 	AttemptTasks(ctx context.Context, request *auditpb.AttemptTasksRequest) []reputation.Outcome
 }

@@ -122,12 +122,12 @@ func (current *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 		if time.Duration(current.requiredStart.Load()) > last.startedAt.Sub(current.startedAt) || current.queue.NeedsRefill() {
 			return false
 		}
-		var turn chan<- struct{}
+		var periodicLock chan<- struct{} // A nil channel disables its case until the scan is due.
 		if time.Since(last.startedAt) >= getScanPeriod(last.summary.Duration, len(current.checker.terms), view.Settings) {
-			turn = current.checker.periodicLock
+			periodicLock = current.checker.periodicLock
 		}
 		select {
-		case turn <- struct{}{}:
+		case periodicLock <- struct{}{}:
 			return true
 		case <-ticker.C:
 		case <-viewChanged:

@@ -63,7 +63,7 @@ func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
 		return view.Nodes.GetNode(1).Address
 	}
 	sendHeartbeat := func() string {
-		time.Sleep(110 * time.Millisecond) // This stays below the heartbeat rate limit.
+		time.Sleep(heartbeatSpacing)
 		response, _ := node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1, FreeBytes: 1 << 40})
 		return response.GetAddressError()
 	}

@@ -76,9 +76,11 @@ func (f *fixture) joinNode() (*testNode, *testListener) {
 	return node, listener
 }
 
-// sendHeartbeat waits first, so that a loop stays below the heartbeat rate limit.
+// heartbeatSpacing precedes each heartbeat, so that a loop stays below their rate limit.
+const heartbeatSpacing = 110 * time.Millisecond
+
 func (node *testNode) sendHeartbeat(t *testing.T, listener net.Listener, instance uint64) (*nodepb.HeartbeatResponse, error) {
-	time.Sleep(110 * time.Millisecond)
+	time.Sleep(heartbeatSpacing)
 	return node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: instance, FreeBytes: 1 << 40})
 }
 

@@ -94,12 +94,12 @@ func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 
 	_, err = f.cluster.Admin.CreateAccount(t.Context(), account, admin.AccountLimits{})
 	testcheck.RequireNoError(t, err)
-	stranger := f.withNewKey(t, account, admin.KeyScope{})
-	stranger.checkGetError(t, "object", s3.GetObjectInput{}, "AccessDenied")
-	_, err = stranger.s3.GetBucketAcl(t.Context(), &s3.GetBucketAclInput{Bucket: f.bucket})
+	otherAccount := f.withNewKey(t, account, admin.KeyScope{})
+	otherAccount.checkGetError(t, "object", s3.GetObjectInput{}, "AccessDenied")
+	_, err = otherAccount.s3.GetBucketAcl(t.Context(), &s3.GetBucketAclInput{Bucket: f.bucket})
 	checkErrorCode(t, err, "AccessDenied")
 
-	limited := stranger.withNewBucket(t)
+	limited := otherAccount.withNewBucket(t)
 	limited.put(t, "object", content)
 	for _, step := range []struct {
 		changes      admin.AccountChanges

@@ -55,6 +55,7 @@ type Config struct {
 	// RetryDelay precedes the second attempt, and doubles for each further one.
 	RetryDelay time.Duration
 	// FirstShareOnly reads one share of each piece, which shows that the node holds it.
+	// It is off by default because it does not detect damage to the other shares.
 	FirstShareOnly bool
 	// ReportDefects, if set, is called concurrently, once per page, with the segments
 	// that have a listed piece that did not verify. Its error ends the run.

@@ -41,7 +41,7 @@ func TestEveryNodeWithAPieceGetsTheCoverageFloor(t *testing.T) {
 	drawCounts, _ := planFor(reputation.NewPolicy(settings.Values{}), nodes, 24*time.Hour)
 	for _, node := range nodes {
 		if count := drawCounts[node.Alias]; (node.PieceCount > 0) != (count >= 1500) || count > 1800 {
-			t.Errorf("node %d with %d pieces got %d challenges in a day", node.Alias, node.PieceCount, count)
+			t.Errorf("node %d with %d pieces received %d challenges in a day", node.Alias, node.PieceCount, count)
 		}
 	}
 }
@@ -56,7 +56,7 @@ func TestEscalationStaysWithinTheBudgetAndKeepsTheFloor(t *testing.T) {
 		t.Errorf("audit traffic is %.0f bytes a second, expected the limit of %d", rate, policy.BytesPerSecond)
 	}
 	if drawCounts[1] < 2 {
-		t.Errorf("the node in good standing got %d challenges, expected at least 2", drawCounts[1])
+		t.Errorf("the node in good standing received %d challenges, expected at least 2", drawCounts[1])
 	}
 }
 

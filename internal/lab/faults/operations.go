@@ -23,7 +23,7 @@ const (
 	firstPartSize = 5 << 20
 )
 
-// operationTimeout outlasts a fault, so that many calls complete by a retry.
+// operationTimeout exceeds the duration of a fault, so that many calls complete by a retry.
 const operationTimeout = 12 * time.Second
 
 // acknowledgement is a segment of a write that succeeded.

@@ -33,7 +33,7 @@ const (
 	// repairCap is in bytes per second. The preload alone is 11 s of work at this rate.
 	repairCap = 1_000_000
 	// calmDuration precedes the first fault. The order of repair is checked in it,
-	// because a shard without a leader rightly does not hold back the others.
+	// because a shard without a leader rightly does not delay the others.
 	calmDuration = 6 * time.Second
 	// queueDelay lets every shard scan the preload and report its queue.
 	queueDelay           = 2 * time.Second

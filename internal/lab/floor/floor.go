@@ -1,6 +1,6 @@
-// Package floor measures the least that an upload, a download or a repaired segment
-// costs on this machine: the pieces alone, over TLS to one process per node, with no
-// metadata, orders or index. The arithmetic is timed separately and added.
+// Package floor measures a lower bound on the cost of an upload, a download or a repaired
+// segment on this machine: the pieces alone, over TLS to one process per node, with no
+// metadata, orders or index. Encryption, coding and hashing are timed separately and added.
 package floor
 
 import (
@@ -39,7 +39,7 @@ const (
 	repairedPieceCount = 33
 	// A repair call carries the pieces of as many segments as fit in repairCallBytes.
 	repairCallBytes = 256 << 10
-	// singleClientWriterCount goroutines write the requests of a lone client, as in
+	// singleClientWriterCount goroutines write the requests of a single client, as in
 	// package transfer.
 	singleClientWriterCount = 4
 	startConcurrency        = 8
@@ -66,8 +66,8 @@ type Result struct {
 	ArithmeticMilliseconds map[string]float64 `json:"arithmetic_cpu_ms"`
 }
 
-// fleet is the node processes of one run.
-type fleet struct {
+// nodeSet is the node processes of one run.
+type nodeSet struct {
 	connections []*connection
 	readers     sync.WaitGroup
 	// payload has the size of all pieces of one operation, so that large ones are read
@@ -109,7 +109,7 @@ func measurePieces(ctx context.Context, options Options, pieceSize int) (result 
 	if options.Operation == Repair {
 		batchSize = max(1, repairCallBytes/pieceSize)
 	}
-	nodes := &fleet{connections: make([]*connection, options.NodeCount), payload: make([]byte, ids.TotalPieces*batchSize*pieceSize), pieceSize: pieceSize, writerCount: 1}
+	nodes := &nodeSet{connections: make([]*connection, options.NodeCount), payload: make([]byte, ids.TotalPieces*batchSize*pieceSize), pieceSize: pieceSize, writerCount: 1}
 	defer func() { err = errors.Join(err, nodes.stopNodes(), os.RemoveAll(directory)) }()
 	_, _ = rand.Read(nodes.payload) // crypto/rand.Read never returns an error.
 	if batchSize*pieceSize > maxOverwriteSize {
@@ -142,7 +142,7 @@ func measurePieces(ctx context.Context, options Options, pieceSize int) (result 
 
 // callNodes sends one request of pieceCount pieces to each of nodeCount consecutive nodes
 // from a random one on, and waits for every answer.
-func (nodes *fleet) callNodes(nodeCount int, isPut bool, pieceCount int) (err error) {
+func (nodes *nodeSet) callNodes(nodeCount int, isPut bool, pieceCount int) (err error) {
 	firstNode, done := mathrand.IntN(len(nodes.connections)), make(chan error, nodeCount)
 	startCalls := func(writerIndex int) {
 		for index := writerIndex; index < nodeCount; index += nodes.writerCount {
@@ -168,14 +168,14 @@ func (nodes *fleet) callNodes(nodeCount int, isPut bool, pieceCount int) (err er
 }
 
 // ListProcesses implements measure.ProcessLister.
-func (nodes *fleet) ListProcesses(...devcluster.Role) (processes []devcluster.Process, _ error) {
+func (nodes *nodeSet) ListProcesses(...devcluster.Role) (processes []devcluster.Process, _ error) {
 	for _, node := range nodes.connections {
 		processes = append(processes, devcluster.Process{Name: "floor node", Role: devcluster.RoleNode, PID: node.process.Process.Pid})
 	}
 	return processes, nil
 }
 
-func (nodes *fleet) stopNodes() (err error) {
+func (nodes *nodeSet) stopNodes() (err error) {
 	for _, node := range nodes.connections {
 		if node != nil {
 			err = errors.Join(err, node.stopNode())

@@ -52,10 +52,10 @@ func parseRequest(header []byte) request {
 	return request{isPut: header[0] == 1, pieceCount: int(binary.BigEndian.Uint32(header[1:])), pieceSize: int(binary.BigEndian.Uint32(header[5:]))}
 }
 
-// callKernel blocks without notifying the Go scheduler, as a single-threaded C server would.
-func callKernel(number, descriptor uintptr, data []byte, offset int64) (int, error) {
+// invokeSyscall blocks without notifying the Go scheduler, as a single-threaded C server would.
+func invokeSyscall(syscallNumber, descriptor uintptr, data []byte, offset int64) (int, error) {
 	for {
-		count, _, errno := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(offset), 0, 0)
+		count, _, errno := syscall.RawSyscall6(syscallNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(offset), 0, 0)
 		if errno == 0 {
 			return int(count), nil
 		} else if errno != syscall.EINTR {
@@ -65,9 +65,9 @@ func callKernel(number, descriptor uintptr, data []byte, offset int64) (int, err
 }
 
 // transferAll repeats a read or a write until data is complete.
-func transferAll(number, descriptor uintptr, data []byte, offset int64) error {
+func transferAll(syscallNumber, descriptor uintptr, data []byte, offset int64) error {
 	for len(data) > 0 {
-		count, err := callKernel(number, descriptor, data, offset)
+		count, err := invokeSyscall(syscallNumber, descriptor, data, offset)
 		if err != nil {
 			return err
 		} else if count == 0 {
@@ -133,7 +133,7 @@ func (server *node) Read(destination []byte) (int, error) {
 	if err := server.flushAnswers(); err != nil {
 		return 0, err
 	}
-	count, err := callKernel(syscall.SYS_READ, server.socket, destination, 0)
+	count, err := invokeSyscall(syscall.SYS_READ, server.socket, destination, 0)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -149,7 +149,7 @@ func (server *node) flushAnswers() error {
 	err := server.writeSmallPieces()
 	if err == nil && server.isSyncPending {
 		server.isSyncPending = false
-		_, err = callKernel(syscall.SYS_FDATASYNC, server.log, nil, 0)
+		_, err = invokeSyscall(syscall.SYS_FDATASYNC, server.log, nil, 0)
 	}
 	if err == nil && len(server.unsentAnswers) > 0 {
 		_, err = server.stream.Write(server.unsentAnswers)

@@ -22,12 +22,12 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func startTestFleet(t *testing.T, pieceSize int) (nodes *fleet, logPath string) {
+func startTestNodes(t *testing.T, pieceSize int) (nodes *nodeSet, logPath string) {
 	t.Helper()
 	logPath = filepath.Join(t.TempDir(), "log")
 	node, err := startNode(t.Context(), []string{os.Args[0], nodeArgument, logPath})
 	testcheck.RequireNoError(t, err)
-	nodes = &fleet{connections: []*connection{node}, payload: make([]byte, 4*pieceSize), pieceSize: pieceSize, writerCount: 1}
+	nodes = &nodeSet{connections: []*connection{node}, payload: make([]byte, 4*pieceSize), pieceSize: pieceSize, writerCount: 1}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(nodes.payload)
 	nodes.readers.Go(node.readAnswers)
 	return nodes, logPath
@@ -35,7 +35,7 @@ func startTestFleet(t *testing.T, pieceSize int) (nodes *fleet, logPath string) 
 
 func TestNodeWritesPiecesBeforeItAnswers(t *testing.T) {
 	for _, pieceSize := range []int{1312, chunkSize + 1312} {
-		nodes, logPath := startTestFleet(t, pieceSize)
+		nodes, logPath := startTestNodes(t, pieceSize)
 		testcheck.RequireNoError(t, nodes.callNodes(4, true, 1))
 		log, err := os.ReadFile(logPath)
 		testcheck.RequireNoError(t, err)
@@ -48,7 +48,7 @@ func TestNodeWritesPiecesBeforeItAnswers(t *testing.T) {
 }
 
 func TestCallsFailAfterTheNodeExits(t *testing.T) {
-	nodes, _ := startTestFleet(t, chunkSize)
+	nodes, _ := startTestNodes(t, chunkSize)
 	process := nodes.connections[0].process.Process
 	testcheck.RequireNoError(t, process.Kill())
 	if err := nodes.callNodes(4, true, 1); err == nil {

@@ -45,13 +45,15 @@ const (
 type Options struct {
 	testbed.Options
 	Operation  Operation
-	UsesS3     bool
 	ObjectSize testbed.ByteSize
+	// UsesS3 sends the requests through the gateways. The default measures the Go client alone.
+	UsesS3 bool
 	// MaxUploadBytes ends a run that writes early, which bounds its disk use.
 	MaxUploadBytes testbed.ByteSize
 	Concurrency    int
 	Duration       time.Duration
-	// MeasuresFloor makes Run call RunFloor after its cluster has stopped.
+	// MeasuresFloor makes Run call RunFloor after its cluster has stopped. It is off by
+	// default because it repeats the whole workload.
 	MeasuresFloor bool
 }
 

@@ -40,9 +40,10 @@ type Options struct {
 	ObjectSize, BandwidthLimit  testbed.ByteSize
 	Health                      workload.HealthRange
 	CalmDuration, RepairTimeout time.Duration
-	KillsLeader                 bool
 	SecondLossFraction          float64
 	CheaterCount                int
+	// KillsLeader adds the loss of a coordinator, which the plain benchmark does not include.
+	KillsLeader bool
 }
 
 // run is the state of one benchmark run.

@@ -26,7 +26,7 @@ const (
 	// MinNodeCount has a healthy node for every slot after all losses and exits.
 	MinNodeCount = ids.TotalPieces + MaxDamagedNodes + ExitCount + 3
 
-	// A fault of maxDuration outlasts the offline timeout and the audit timeout.
+	// A fault of maxDuration exceeds the offline timeout and the audit timeout.
 	minDuration, maxDuration = time.Second, 8 * time.Second
 	maxGap                   = 3 * time.Second
 	nodeLaneCount            = 2

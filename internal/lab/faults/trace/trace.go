@@ -28,7 +28,7 @@ const (
 	KindGet Kind = iota + 1
 	// KindSyncedPut is a put whose record was synced before the receipt.
 	KindSyncedPut
-	// KindUnsyncedPut is a put that got a receipt without a sync.
+	// KindUnsyncedPut is a put that received a receipt without a sync.
 	KindUnsyncedPut
 )
 
