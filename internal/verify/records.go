@@ -61,7 +61,7 @@ func NewClusterSource(coordinators *router.Router, scope Scope) PageSource {
 			return err
 		}
 		for shard := range ids.ShardID(shardCount) {
-			if err := scanShard(ctx, coordinators, shard, scope, visit); err != nil {
+			if err := ScanShard(ctx, coordinators, shard, scope, visit); err != nil {
 				return fmt.Errorf("scan shard %d: %w", shard, err)
 			}
 		}
@@ -69,7 +69,8 @@ func NewClusterSource(coordinators *router.Router, scope Scope) PageSource {
 	}
 }
 
-func scanShard(ctx context.Context, coordinators *router.Router, shard ids.ShardID, scope Scope, visit func([]record.View) error) error {
+// ScanShard calls visit with each page of the records of shard that are in scope.
+func ScanShard(ctx context.Context, coordinators *router.Router, shard ids.ShardID, scope Scope, visit func([]record.View) error) error {
 	var cursor []byte
 	for {
 		response, err := CallInspection(ctx, coordinators, shard.Group(), shardpb.InspectionClient.ScanSegments, &shardpb.ScanSegmentsRequest{

@@ -12,7 +12,6 @@ import (
 	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/internal/verify"
 	"github.com/nimbara/nimbara/proto/repairpb"
-	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 const (
@@ -53,19 +52,14 @@ func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan,
 	}
 	view, _ := r.Fleet.GetView()
 	scan = shardScan{fleetEpoch: fleet.Epoch(shardReport.GetFleetEpoch()), nodesBefore: view.Nodes, segments: map[ids.SegmentID]*record.Segment{}}
-	for request, isFirst := (&shardpb.ScanSegmentsRequest{Shard: uint32(shard), SampleFraction: 1}), true; isFirst || len(request.Cursor) > 0; isFirst = false {
-		response, err := verify.CallInspection(ctx, r.Router, shard.Group(), shardpb.InspectionClient.ScanSegments, request)
-		if err != nil {
-			return scan, err
-		}
-		page, err := verify.ParseRecords(response.GetSegments())
-		if err != nil {
-			return scan, err
-		}
+	err = verify.ScanShard(ctx, r.Router, shard, verify.Scope{}, func(page []record.View) error {
 		for _, segment := range page {
 			scan.segments[segment.GetID()] = segment.ToSegment()
 		}
-		request.Cursor = response.GetNextCursor()
+		return nil
+	})
+	if err != nil {
+		return scan, err
 	}
 	err = r.Fleet.Refresh(ctx)
 	scan.shardTime = clustertime.Time(shardReport.GetScanTime())
