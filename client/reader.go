@@ -155,7 +155,7 @@ func (reader *Reader) waitForHead() (*window, error) {
 	return head, head.err
 }
 
-// startReadAhead loads further windows with memory that nobody waits for.
+// startReadAhead loads further windows with uncontended memory.
 func (reader *Reader) startReadAhead() {
 	for reader.windowStripes == maxWindowStripes && len(reader.windows) < maxWindowCount {
 		start := reader.position

@@ -18,7 +18,7 @@ import (
 // maxReportAge is the age beyond which a small shard is scanned again for a report.
 const maxReportAge = time.Second
 
-// Member is what the control group knows of a storage node.
+// Member is the control group's record of a storage node.
 type Member struct {
 	NodeID  ids.NodeID    `json:"node_id"`
 	Alias   ids.NodeAlias `json:"alias"`

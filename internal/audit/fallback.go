@@ -9,8 +9,8 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-// A worker cannot tell its own broken route from a node that refuses it. An online node
-// has a route to a coordinator, because its heartbeats arrive. So silence counts as a
+// A worker cannot distinguish its own broken route from a node that refuses it. An online
+// node has a route to a coordinator, because its heartbeats arrive. So silence counts as a
 // failure only after the coordinators have attempted the same challenge.
 //
 // A proof to a coordinator stops the clocks of the debt and does not close it. A node

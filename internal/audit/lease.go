@@ -180,7 +180,7 @@ func joinFailures(failures map[ids.ShardID]error) error {
 	return errors.Join(slices.Collect(maps.Values(failures))...)
 }
 
-// recordDraws tells the planner which nodes the drawn stripes cover.
+// recordDraws reports to the planner which nodes the drawn stripes cover.
 func (current *term) recordDraws(plan schedule.Round, stripes []*auditpb.Stripe, now clustertime.Time) {
 	current.mutex.Lock()
 	defer current.mutex.Unlock()

@@ -149,7 +149,7 @@ func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {
 		s3api.WithHostStyle(settings.Domain),
 		s3api.WithMiddleware("/", filter.handle),
 	}
-	// versitygw requires a root key. Nobody knows this one, nor does any coordinator.
+	// versitygw requires a root key. This one is random and never leaves the process.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
 	frontEnd, err := s3api.New(newBackend(), root, settings.Region, filter.credentials, nil, nil, nil, operationRecorder{}, options...)
 	if err != nil {

@@ -53,7 +53,7 @@ func isPresignedV2(request *fasthttp.Request, domain string) bool {
 }
 
 // extractPresignedV2 removes the authentication parameters from request, and turns
-// the parameters that stand for signed headers into those headers.
+// the parameters that represent signed headers into those headers.
 func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, error) {
 	query := request.URI().QueryArgs()
 	parameters := map[string]string{}

@@ -27,7 +27,7 @@ const (
 type (
 	// NodeID is the Ed25519 public key of a storage node.
 	NodeID [32]byte
-	// NodeAlias is the small integer that stands for a NodeID in segment
+	// NodeAlias is the small integer that represents a NodeID in segment
 	// records. Aliases start at 1 and are never reused; 0 means no node.
 	NodeAlias uint32
 	// SegmentID is the shard (2 bytes), the shard's time in milliseconds

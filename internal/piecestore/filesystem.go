@@ -40,7 +40,7 @@ type File interface {
 }
 
 const (
-	// lockTimeout outlasts an IsLocked call and the exit of a killed process.
+	// lockTimeout exceeds the duration of an IsLocked call and the exit of a killed process.
 	lockTimeout       = 2 * time.Second
 	lockRetryInterval = 20 * time.Millisecond
 )

@@ -10,7 +10,7 @@ import (
 const (
 	logSuffix   = ".log"
 	indexSuffix = ".index"
-	// maxCachedFiles bounds the descriptors of logs that nobody is using.
+	// maxCachedFiles bounds the descriptors of logs without a user.
 	maxCachedFiles = 64
 )
 

@@ -226,7 +226,7 @@ func (store *Store) countEntry(value *entry, sign int64) {
 
 // visitShard calls visit, with mutex held, once for each entry that shard had at
 // the start. visit may change or remove that entry. The caller holds
-// maintenanceMutex, so nobody else removes an entry.
+// maintenanceMutex, so no other goroutine removes an entry.
 func (store *Store) visitShard(shard *shardState, visit func(*entry)) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()

@@ -28,7 +28,7 @@ func newNotInitializedError(dataDirectory, missingName string) error {
 }
 
 // Init creates a node's identity and configuration in dataDirectory, which is
-// created if needed. It contacts nobody: the node joins when it first runs.
+// created if needed. It opens no connection: the node joins when it first runs.
 func Init(dataDirectory string, config Config) (ids.NodeID, error) {
 	if err := config.Validate(); err != nil {
 		return ids.NodeID{}, err

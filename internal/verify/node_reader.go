@@ -20,7 +20,7 @@ import (
 const (
 	// batchBytes is the size at which a call takes no further piece.
 	batchBytes = 1 << 20
-	// orderLifetime only has to outlast one call and the error of the time estimate.
+	// orderLifetime only has to cover one call and the error of the time estimate.
 	orderLifetime = time.Hour
 	// offlineTimeoutDivisor shortens the handshake timeout for a node that is already offline.
 	offlineTimeoutDivisor = 5

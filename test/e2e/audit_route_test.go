@@ -46,7 +46,7 @@ func (cluster *auditCluster) replaceWorker(indexes ...int) (restoreRoute func())
 	return func() { isRestored.Store(true) }
 }
 
-// The worker has no route to an honest node, and cannot tell it from two wiped nodes that
+// The worker has no route to an honest node, and cannot distinguish it from two wiped nodes that
 // refuse it. One of those answers the coordinators, and the other stalls.
 func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 	t.Parallel()

@@ -117,7 +117,7 @@ func testCoordinatorSurvivesFlood(t *testing.T, cluster *smallCluster) {
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
 	_, err = cluster.metadata.CompleteUpload(t.Context(), &metadatapb.CompleteUploadRequest{Parts: make([]*metadatapb.CompletedPart, 1<<20)})
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
-	node := nodepb.NewNodeServiceClient(cluster.dialCoordinator(t, newStrangerCertificate(t)))
+	node := nodepb.NewNodeServiceClient(cluster.dialCoordinator(t, newUnknownNodeCertificate(t)))
 	_, err = node.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: make([]byte, admission.MaxNodeMessageSize)})
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
 	floodCoordinator(t, cluster)

@@ -118,7 +118,7 @@ func loadNodeCertificate(t *testing.T, node devcluster.Process) *tls.Certificate
 	return newNodeCertificate(t, key.(ed25519.PrivateKey))
 }
 
-func newStrangerCertificate(t *testing.T) *tls.Certificate {
+func newUnknownNodeCertificate(t *testing.T) *tls.Certificate {
 	return newNodeCertificate(t, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 }
 
@@ -232,11 +232,11 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 }
 
 func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
-	_, err := cluster.Admin.CreateAccount(t.Context(), "stranger", admin.AccountLimits{})
+	_, err := cluster.Admin.CreateAccount(t.Context(), "other", admin.AccountLimits{})
 	testcheck.RequireNoError(t, err)
-	key, err := cluster.Admin.CreateKey(t.Context(), "stranger", admin.KeyScope{})
+	key, err := cluster.Admin.CreateKey(t.Context(), "other", admin.KeyScope{})
 	testcheck.RequireNoError(t, err)
-	stranger := newCustomerContext(t, client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey})
+	otherAccount := newCustomerContext(t, client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey})
 	incorrectSecret := newCustomerContext(t, client.Credentials{AccessKey: cluster.GetCredentials().AccessKey, SecretKey: key.SecretKey})
 	object, err := cluster.metadata.GetObject(cluster.newOwnerContext(t), &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: "object-0"})
 	testcheck.RequireNoError(t, err)
@@ -246,8 +246,8 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 	for index := range methods.Len() {
 		method := methods.Get(index)
 		request := newBucketRequest(t, method.Input(), cluster.bucketID, "object-0", object.GetSegment().GetSegmentId())
-		for ctx, expected := range map[context.Context]error{t.Context(): rpcerror.ErrUnauthenticated, incorrectSecret: rpcerror.ErrUnauthenticated, stranger: rpcerror.ErrPermissionDenied} {
-			if ctx == stranger && method.Name() == "ResolveNodes" {
+		for ctx, expected := range map[context.Context]error{t.Context(): rpcerror.ErrUnauthenticated, incorrectSecret: rpcerror.ErrUnauthenticated, otherAccount: rpcerror.ErrPermissionDenied} {
+			if ctx == otherAccount && method.Name() == "ResolveNodes" {
 				continue // It names no bucket.
 			}
 			if err := connection.Invoke(ctx, "/nimbara.metadata.v1.Metadata/"+string(method.Name()), request, &emptypb.Empty{}); !errors.Is(err, expected) {
@@ -257,13 +257,13 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 	}
 
 	buckets := controlpb.NewBucketsClient(connection)
-	_, err = buckets.ResolveBucket(stranger, &controlpb.ResolveBucketRequest{Name: auditBucket})
+	_, err = buckets.ResolveBucket(otherAccount, &controlpb.ResolveBucketRequest{Name: auditBucket})
 	requireErrorIs(t, err, rpcerror.ErrPermissionDenied)
-	_, err = buckets.DeleteBucket(stranger, &controlpb.DeleteBucketRequest{BucketId: cluster.bucketID})
+	_, err = buckets.DeleteBucket(otherAccount, &controlpb.DeleteBucketRequest{BucketId: cluster.bucketID})
 	requireErrorIs(t, err, rpcerror.ErrPermissionDenied)
-	own, err := buckets.CreateBucket(stranger, &controlpb.CreateBucketRequest{Name: "stranger", RequestId: make([]byte, len(ids.SegmentID{}))})
+	own, err := buckets.CreateBucket(otherAccount, &controlpb.CreateBucketRequest{Name: "other", RequestId: make([]byte, len(ids.SegmentID{}))})
 	testcheck.RequireNoError(t, err)
-	_, err = cluster.metadata.GetSegment(stranger, &metadatapb.GetSegmentRequest{BucketId: own.GetId(), SegmentId: object.GetSegment().GetSegmentId()})
+	_, err = cluster.metadata.GetSegment(otherAccount, &metadatapb.GetSegmentRequest{BucketId: own.GetId(), SegmentId: object.GetSegment().GetSegmentId()})
 	if status.Code(err) != codes.NotFound {
 		t.Errorf("reading a segment through another bucket returned %v, expected code %s", err, codes.NotFound)
 	}
@@ -289,16 +289,16 @@ func newBucketRequest(t *testing.T, input protoreflect.MessageDescriptor, bucket
 }
 
 func testNodeCannotActAsAnother(t *testing.T, cluster *smallCluster) {
-	stranger := nodepb.NewNodeServiceClient(cluster.dialCoordinator(t, newStrangerCertificate(t)))
+	unknownNode := nodepb.NewNodeServiceClient(cluster.dialCoordinator(t, newUnknownNodeCertificate(t)))
 	victim := cluster.nodes[1]
-	_, heartbeatError := stranger.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: victim.Address})
-	_, exitError := stranger.RequestExit(t.Context(), &nodepb.RequestExitRequest{})
+	_, heartbeatError := unknownNode.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: victim.Address})
+	_, exitError := unknownNode.RequestExit(t.Context(), &nodepb.RequestExitRequest{})
 	if status.Code(heartbeatError) != codes.NotFound || status.Code(exitError) != codes.NotFound {
 		t.Errorf("a node that has not joined got %v and %v, expected code %s", heartbeatError, exitError, codes.NotFound)
 	}
-	_, err := stranger.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: []byte("incorrect"), Address: victim.Address})
+	_, err := unknownNode.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: []byte("incorrect"), Address: victim.Address})
 	requireErrorIs(t, err, rpcerror.ErrPermissionDenied)
-	_, err = stranger.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: loadJoinSecret(t, victim), Address: victim.Address})
+	_, err = unknownNode.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: loadJoinSecret(t, victim), Address: victim.Address})
 	if status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("a join with the address of another node returned %v, expected code %s", err, codes.FailedPrecondition)
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/settings"
 )
 
-// orderLifetime equals that of a download's orders, so that a node cannot tell them apart.
+// orderLifetime equals that of a download's orders, so that a node cannot distinguish them.
 const orderLifetime = time.Hour
 
 // Holder is a node that is asked for its share.
@@ -109,7 +109,7 @@ type Answer struct {
 }
 
 // judgeStripe verifies answers, which is parallel to the holders of stripe. Only the
-// Merkle proof blames a node, so neither the uploader nor other nodes can frame it.
+// Merkle proof fails a node, so neither the uploader nor other nodes can cause that.
 func judgeStripe(stripe *Stripe, answers []Answer) Result {
 	result := Result{Outcomes: make([]reputation.Outcome, len(answers))}
 	stripes := merkle.StripeRange{First: stripe.Index, Count: 1}

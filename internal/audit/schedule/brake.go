@@ -48,7 +48,7 @@ type Brake struct {
 	inheritedAt clustertime.Time
 }
 
-// InheritPass tells a new leader's brake that the node passed its last challenge. Debts
+// InheritPass records, at a new leader, that the node passed its last challenge. Debts
 // are retried at once after a failover, while other nodes are challenged over a coverage
 // interval, so the first results alone overstate the share of failing nodes.
 func (brake *Brake) InheritPass(alias ids.NodeAlias, now clustertime.Time) {

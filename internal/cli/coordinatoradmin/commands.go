@@ -72,14 +72,14 @@ func newReplicasCommand() *cobra.Command {
 func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wait", Short: "Wait until every coordinator runs and has its intended replicas, all recovered", Args: cobra.NoArgs}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		return "Every group has a leader and all of its replicas.", waitUntil(ctx, run.Router, survey.checkSettled)
+		return "Every group has a leader and all of its replicas.", waitUntil(ctx, run.Router, clusterReport.checkSettled)
 	})
 }
 
 func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{Use: "safe-to-stop NAME...", Short: "Succeed only if every group keeps a quorum without these coordinators", Args: cobra.MinimumNArgs(1)}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		current, err := takeSurvey(ctx, run.Router)
+		current, err := fetchClusterReport(ctx, run.Router)
 		if err != nil {
 			return "", err
 		}

@@ -49,7 +49,7 @@ func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the coordinators, their replicas and what they wait for", Args: cobra.NoArgs}
 	showsGroups := command.Flags().Bool("groups", false, "also list each Raft group; --json always does")
 	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (listing, error) {
-		current, err := takeSurvey(ctx, run.Router)
+		current, err := fetchClusterReport(ctx, run.Router)
 		if err != nil {
 			return listing{}, err
 		}
@@ -62,7 +62,7 @@ func newListCommand() *cobra.Command {
 	})
 }
 
-func buildListing(current survey) listing {
+func buildListing(current clusterReport) listing {
 	result := listing{ReplicaCount: current.membership.ReplicaCount, IsSettled: current.checkSettled() == nil}
 	for _, member := range current.membership.Members {
 		result.Coordinators = append(result.Coordinators, buildCoordinatorRow(current, member))
@@ -76,7 +76,7 @@ func buildListing(current survey) listing {
 	return result
 }
 
-func buildCoordinatorRow(current survey, member *pb.Member) coordinatorRow {
+func buildCoordinatorRow(current clusterReport, member *pb.Member) coordinatorRow {
 	row := coordinatorRow{Name: member.Name, Address: member.Address, IsSafeToStop: current.checkSafeToStop([]string{member.Name}) == nil}
 	report := current.reports[member.Name]
 	if report != nil {

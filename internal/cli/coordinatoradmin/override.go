@@ -43,7 +43,7 @@ Like a restore, it pauses audits, garbage collection and accounting.`,
 // overrideRecovery recovers the control group and commits the pause before any shard is
 // overridden, so an interrupted command leaves no revived segment open to audits.
 func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, error) {
-	current, err := takeSurvey(ctx, run.Router)
+	current, err := fetchClusterReport(ctx, run.Router)
 	if err != nil {
 		return "", err
 	}
@@ -65,12 +65,12 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments}); err != nil {
 		return "", err
 	}
-	return overrideConfirmation, waitUntil(ctx, run.Router, survey.checkLeaders)
+	return overrideConfirmation, waitUntil(ctx, run.Router, clusterReport.checkLeaders)
 }
 
-// sendOverride sends request to every coordinator that answered the survey.
-func (s survey) sendOverride(ctx context.Context, coordinators *router.Router, request *pb.OverrideRecoveryRequest) error {
-	for name := range s.reports {
+// sendOverride sends request to every coordinator that has a report.
+func (cluster clusterReport) sendOverride(ctx context.Context, coordinators *router.Router, request *pb.OverrideRecoveryRequest) error {
+	for name := range cluster.reports {
 		connection, err := coordinators.GetConnection(ctx, name)
 		if err == nil {
 			_, err = pb.NewCoordinatorAdminClient(connection).OverrideRecovery(ctx, request)

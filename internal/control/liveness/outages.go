@@ -26,7 +26,7 @@ type OutageMonitor struct {
 func NewOutageMonitor(now clustertime.Time) *OutageMonitor { return &OutageMonitor{brakedAt: now} }
 
 // AddTransitions adds to update the nodes that have passed the offline grace or are due
-// for disqualification. Nobody is disqualified while over half of the fleet is offline,
+// for disqualification. No node is disqualified while over half of the fleet is offline,
 // because the fault is then more likely the cluster's own.
 func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, view fleet.View,
 	getRecord func(ids.NodeAlias) *controlpb.NodeRecord, now clustertime.Time,

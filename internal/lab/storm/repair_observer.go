@@ -132,7 +132,7 @@ func (observer *RepairObserver) waitForOffline(ctx context.Context, nodeIDs Node
 	}
 }
 
-// recordTimeline observes until a scan that knows of every lost node finds no segment
+// recordTimeline observes until a scan whose view has every lost node finds no segment
 // below the threshold.
 func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, error) {
 	line, loggedAt := timeline{observer.first}, time.Now()

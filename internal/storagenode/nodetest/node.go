@@ -39,7 +39,7 @@ type Node struct {
 	pool          *piecerpc.Pool
 }
 
-// FindFreeAddress returns a loopback address on which nobody listens.
+// FindFreeAddress returns a loopback address without a listener.
 func FindFreeAddress(t testing.TB) (address string) {
 	t.Helper()
 	WaitUntil(t, "a free port", func() bool {

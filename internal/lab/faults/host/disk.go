@@ -20,7 +20,7 @@ const maxSyncDelay = 3 * time.Millisecond
 
 // disk keeps written bytes in the memory of the process until they are synced, so
 // that a kill loses them as a power failure would. The operating system's page cache
-// stands for the stable medium, and no real fsync is issued.
+// represents the stable medium, and no real fsync is issued.
 type disk struct {
 	isFull atomic.Bool
 

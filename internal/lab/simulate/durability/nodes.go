@@ -41,7 +41,7 @@ type modelNode struct {
 	vettedAt, outageStart, outageEnd time.Duration
 	// At departsAt the node vanishes, and at cheatsAt it silently drops every piece.
 	departsAt, cheatsAt time.Duration
-	// isReplaced is set once the fleet has been told that the node is gone.
+	// isReplaced is set once the fleet has recorded the departure of the node.
 	isReplaced bool
 }
 
@@ -55,7 +55,7 @@ type modelFleet struct {
 	// random is separate from that of repair, so that runs with one seed and different
 	// repair policies see the same failures.
 	random *rand.Rand
-	// nodes is indexed by alias. Element 0 stands for an empty slot.
+	// nodes is indexed by alias. Element 0 represents an empty slot.
 	nodes                       []modelNode
 	view                        fleet.View
 	departedCount, cheaterCount int

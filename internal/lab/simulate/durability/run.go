@@ -1,5 +1,5 @@
 // Package durability runs the production placement, ranking and repair planner on a
-// virtual clock. A sample of segments with real slot lists stands for all segments,
+// virtual clock. A sample of segments with real slot lists represents all segments,
 // and a binomial tail estimates the losses that are too rare for the sample.
 package durability
 
@@ -90,7 +90,7 @@ type simulation struct {
 	options  *Options
 	fleet    *modelFleet
 	segments *segmentSample
-	// weight is the number of segments that one sampled segment stands for.
+	// weight is the number of segments that one sampled segment represents.
 	weight float64
 	// pieceCredit and rotCredit carry fractions of sampled pieces between steps.
 	pieceCredit, rotCredit float64

@@ -20,9 +20,9 @@ const (
 	pollInterval  = 200 * time.Millisecond
 )
 
-// survey combines the coordinators' own reports. Each is believed only about itself,
+// clusterReport combines the coordinators' own reports. Each is used only for its sender,
 // since its knowledge of the others may be a second old.
-type survey struct {
+type clusterReport struct {
 	// membership is the newest reported version.
 	membership *pb.Membership
 	// reports is keyed by name, and lacks the coordinators that did not answer.
@@ -32,10 +32,10 @@ type survey struct {
 	groups []*pb.GroupStatus
 }
 
-func takeSurvey(ctx context.Context, coordinators *router.Router) (survey, error) {
+func fetchClusterReport(ctx context.Context, coordinators *router.Router) (clusterReport, error) {
 	topology, err := coordinators.GetTopology(ctx)
 	if err != nil {
-		return survey{}, err
+		return clusterReport{}, err
 	}
 	answers := make([]*pb.ReplicationStatus, len(topology.Coordinators))
 	failures := make([]error, len(topology.Coordinators))
@@ -54,13 +54,13 @@ func takeSurvey(ctx context.Context, coordinators *router.Router) (survey, error
 	calls.Wait()
 	answers = slices.DeleteFunc(answers, func(answer *pb.ReplicationStatus) bool { return answer == nil })
 	if len(answers) == 0 {
-		return survey{}, fmt.Errorf("no coordinator answered: %w", errors.Join(failures...))
+		return clusterReport{}, fmt.Errorf("no coordinator answered: %w", errors.Join(failures...))
 	}
-	return newSurvey(answers), nil
+	return newClusterReport(answers), nil
 }
 
-func newSurvey(answers []*pb.ReplicationStatus) survey {
-	result := survey{membership: answers[0].Membership, reports: map[string]*pb.ReplicationStatus{}}
+func newClusterReport(answers []*pb.ReplicationStatus) clusterReport {
+	result := clusterReport{membership: answers[0].Membership, reports: map[string]*pb.ReplicationStatus{}}
 	for _, answer := range answers {
 		result.reports[answer.Name] = answer
 		if answer.Membership.Version > result.membership.Version {
@@ -87,9 +87,9 @@ func newSurvey(answers []*pb.ReplicationStatus) survey {
 	return result
 }
 
-func (s survey) checkMembers(names []string) error {
+func (cluster clusterReport) checkMembers(names []string) error {
 	for _, name := range names {
-		if !slices.ContainsFunc(s.membership.Members, func(member *pb.Member) bool { return member.Name == name }) {
+		if !slices.ContainsFunc(cluster.membership.Members, func(member *pb.Member) bool { return member.Name == name }) {
 			return fmt.Errorf("coordinator %q is not a member", name)
 		}
 	}
@@ -97,15 +97,15 @@ func (s survey) checkMembers(names []string) error {
 }
 
 // listActiveVoters returns the voters of a group that answered and have recovered.
-func (s survey) listActiveVoters(id int) []string {
-	return slices.DeleteFunc(append([]string{}, s.groups[id].Voters...), func(name string) bool {
-		report := s.reports[name]
+func (cluster clusterReport) listActiveVoters(id int) []string {
+	return slices.DeleteFunc(append([]string{}, cluster.groups[id].Voters...), func(name string) bool {
+		report := cluster.reports[name]
 		return report == nil || !report.Groups[id].IsActiveVoter
 	})
 }
 
-func (s survey) checkLeaders() error {
-	for id, group := range s.groups {
+func (cluster clusterReport) checkLeaders() error {
+	for id, group := range cluster.groups {
 		if group.Leader == "" {
 			return fmt.Errorf("group %s has no leader: %s", ids.GroupID(id), group.WaitReason)
 		}
@@ -114,12 +114,12 @@ func (s survey) checkLeaders() error {
 }
 
 // checkSafeToStop returns nil if every group keeps a quorum without names.
-func (s survey) checkSafeToStop(names []string) error {
-	if err := s.checkLeaders(); err != nil {
+func (cluster clusterReport) checkSafeToStop(names []string) error {
+	if err := cluster.checkLeaders(); err != nil {
 		return err
 	}
-	for id, group := range s.groups {
-		remaining := slices.DeleteFunc(s.listActiveVoters(id), func(name string) bool { return slices.Contains(names, name) })
+	for id, group := range cluster.groups {
+		remaining := slices.DeleteFunc(cluster.listActiveVoters(id), func(name string) bool { return slices.Contains(names, name) })
 		if quorumSize := len(group.Voters)/2 + 1; len(remaining) < quorumSize {
 			return fmt.Errorf("group %s needs %d of its voters (%s), and would keep %d",
 				ids.GroupID(id), quorumSize, strings.Join(group.Voters, ", "), len(remaining))
@@ -130,17 +130,17 @@ func (s survey) checkSafeToStop(names []string) error {
 
 // checkSettled returns nil if every member runs and has exactly its intended
 // replicas, all recovered.
-func (s survey) checkSettled() error {
-	if err := s.checkLeaders(); err != nil {
+func (cluster clusterReport) checkSettled() error {
+	if err := cluster.checkLeaders(); err != nil {
 		return err
 	}
-	for _, member := range s.membership.Members {
-		switch report := s.reports[member.Name]; {
+	for _, member := range cluster.membership.Members {
+		switch report := cluster.reports[member.Name]; {
 		case member.IsLeaving:
 			return fmt.Errorf("coordinator %s is still leaving", member.Name)
 		case report == nil:
 			return fmt.Errorf("coordinator %s at %s does not answer", member.Name, member.Address)
-		case report.Membership.Version != s.membership.Version:
+		case report.Membership.Version != cluster.membership.Version:
 			return fmt.Errorf("coordinator %s has not received the member list", member.Name)
 		default:
 			if reason := findWaitReason(report); reason != "" {
@@ -148,8 +148,8 @@ func (s survey) checkSettled() error {
 			}
 		}
 	}
-	for id, group := range s.groups {
-		if !group.IsSettled || len(s.listActiveVoters(id)) != len(group.Voters) {
+	for id, group := range cluster.groups {
+		if !group.IsSettled || len(cluster.listActiveVoters(id)) != len(group.Voters) {
 			return fmt.Errorf("the replicas of group %s are still moving", ids.GroupID(id))
 		}
 	}
@@ -165,12 +165,12 @@ func findWaitReason(report *pb.ReplicationStatus) string {
 	return ""
 }
 
-// waitUntil repeats surveys until check passes. When ctx ends, it returns the last
+// waitUntil fetches reports until check passes. When ctx ends, it returns the last
 // error of check.
-func waitUntil(ctx context.Context, coordinators *router.Router, check func(survey) error) error {
+func waitUntil(ctx context.Context, coordinators *router.Router, check func(clusterReport) error) error {
 	var lastError error
 	for {
-		current, err := takeSurvey(ctx, coordinators)
+		current, err := fetchClusterReport(ctx, coordinators)
 		if err == nil {
 			err = check(current)
 		}
@@ -189,12 +189,12 @@ func waitUntil(ctx context.Context, coordinators *router.Router, check func(surv
 }
 
 // checkOverride returns nil if excluded names exactly the members that do not answer.
-func (s survey) checkOverride(excluded []string) error {
-	if err := s.checkMembers(excluded); err != nil {
+func (cluster clusterReport) checkOverride(excluded []string) error {
+	if err := cluster.checkMembers(excluded); err != nil {
 		return err
 	}
-	for _, member := range s.membership.Members {
-		switch isAnswering, isExcluded := s.reports[member.Name] != nil, slices.Contains(excluded, member.Name); {
+	for _, member := range cluster.membership.Members {
+		switch isAnswering, isExcluded := cluster.reports[member.Name] != nil, slices.Contains(excluded, member.Name); {
 		case isAnswering && isExcluded:
 			return fmt.Errorf("coordinator %s is running; stop it or do not exclude it", member.Name)
 		case !isAnswering && !isExcluded:

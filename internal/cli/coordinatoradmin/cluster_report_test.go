@@ -7,9 +7,9 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// newTestSurvey has one group with the voters a, b and c. A member that is not in
+// newTestClusterReport has one group with the voters a, b and c. A member that is not in
 // states does not answer.
-func newTestSurvey(states map[string]pb.ReplicaState) survey {
+func newTestClusterReport(states map[string]pb.ReplicaState) clusterReport {
 	membership := &pb.Membership{Version: 1, ReplicaCount: 3, Members: []*pb.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
 	var answers []*pb.ReplicationStatus
 	for name, state := range states {
@@ -18,14 +18,14 @@ func newTestSurvey(states map[string]pb.ReplicaState) survey {
 			IsActiveVoter: state != pb.ReplicaState_REPLICA_STATE_PASSIVE,
 		}}})
 	}
-	return newSurvey(answers)
+	return newClusterReport(answers)
 }
 
 func TestChecksDependOnEachCoordinatorsOwnReport(t *testing.T) {
 	const leader, follower, passive = pb.ReplicaState_REPLICA_STATE_LEADER, pb.ReplicaState_REPLICA_STATE_FOLLOWER, pb.ReplicaState_REPLICA_STATE_PASSIVE
-	healthy := newTestSurvey(map[string]pb.ReplicaState{"a": leader, "b": follower, "c": follower})
-	recovering := newTestSurvey(map[string]pb.ReplicaState{"a": leader, "b": follower, "c": passive})
-	leaderDown := newTestSurvey(map[string]pb.ReplicaState{"b": follower, "c": follower})
+	healthy := newTestClusterReport(map[string]pb.ReplicaState{"a": leader, "b": follower, "c": follower})
+	recovering := newTestClusterReport(map[string]pb.ReplicaState{"a": leader, "b": follower, "c": passive})
+	leaderDown := newTestClusterReport(map[string]pb.ReplicaState{"b": follower, "c": follower})
 	for name, test := range map[string]struct {
 		err error
 		// expected is part of the error, or empty for success.
