@@ -148,7 +148,7 @@ func TestBadInputIsRefused(t *testing.T) {
 var servicesByCaller = map[string][]string{
 	"customer": {},
 	"node":     {"NodeService", "FilterService"},
-	"gateway":  {"Credentials"},
+	"gateway":  {"Credentials", "UploadRing"},
 	"worker":   {"AuditWork", "AuditSuspects", "Probes", "Exits", "Fleet", "WorkService", "ScheduleService", "ReportService"},
 	"admin":    {"Admin", "AuditAdmin", "CoordinatorAdmin", "GarbageAdmin", "Ledger", "Reconciliation", "Inspection", "Fleet", "ReportService"},
 }
@@ -204,14 +204,14 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 			if isCallerAdmitted(caller, string(service.Name())) {
 				// An absent method shows the admission without changing the cluster.
 				if err := callMethod(service.FullName(), "Absent"); status.Code(err) != codes.Unimplemented {
-					t.Errorf("%s calling %s got %v, expected to be admitted", caller, service.FullName(), err)
+					t.Errorf("%s calling %s received %v, expected to be admitted", caller, service.FullName(), err)
 				}
 				continue
 			}
 			for index := range service.Methods().Len() {
 				method := service.Methods().Get(index)
 				if err := callMethod(service.FullName(), method.Name()); !errors.Is(err, rpcerror.ErrPermissionDenied) {
-					t.Errorf("%s calling %s got %v, expected %v", caller, method.FullName(), err, rpcerror.ErrPermissionDenied)
+					t.Errorf("%s calling %s received %v, expected %v", caller, method.FullName(), err, rpcerror.ErrPermissionDenied)
 				}
 				refusalCount++
 			}
@@ -227,7 +227,7 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 	testcheck.RequireNoError(t, err)
 	err = cluster.dialCoordinator(t, &forged).Invoke(t.Context(), "/nimbara.admin.v1.Admin/Absent", &emptypb.Empty{}, &emptypb.Empty{})
 	if !errors.Is(err, rpcerror.ErrUnavailable) && !errors.Is(err, rpcerror.ErrPermissionDenied) {
-		t.Errorf("an admin certificate of another authority got %v, expected a refused handshake or %v", err, rpcerror.ErrPermissionDenied)
+		t.Errorf("an admin certificate of another authority received %v, expected a refused handshake or %v", err, rpcerror.ErrPermissionDenied)
 	}
 }
 
