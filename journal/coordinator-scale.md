@@ -5,6 +5,7 @@ bottlenecks, what each fix gained by itself, and what is still open.
 
 Two environments were used. The **shared machine** has 32 cores and ran at a load average of 60 to 500, so identical runs
 differed up to threefold, and its latencies say nothing. The **cluster** had 40 virtual machines for 21 minutes.
+The second round, [on the request path](#the-request-path), used 12 machines for 18 minutes and 37 for 47.
 
 ## Design of the benchmark
 
@@ -15,7 +16,7 @@ differed up to threefold, and its latencies say nothing. The **cluster** had 40 
   but would not test joins. Nodes join region by region instead, and a wrong alias is an error.
 - A listener per node would double the descriptors. 64 listeners each present the certificate of the node that is joining.
 
-## Bottlenecks and fixes
+## First round: bottlenecks and fixes
 
 | Bottleneck | How it showed | Fix | Gain by itself |
 |---|---|---|---|
@@ -35,7 +36,7 @@ differed up to threefold, and its latencies say nothing. The **cluster** had 40 
 On the shared machine, the whole command with 2 million segments at 4,000 + 12,000 a second had no error and a p99 of 2.4 s,
 a write stall of 5.5 s, and 0.44 million rows per CPU-second. At a quarter of that rate the stall was 1.1 s.
 
-## Wrong guesses and failed measurements
+## First round: wrong guesses and failed measurements
 
 - I expected the MACs to dominate a request and planned to cache HMAC midstates. They are 4% of a coordinator's CPU.
 - My first profile came from a build with cgo, where Pebble's blocks are outside the Go heap. It hid the collector's cost.
@@ -46,18 +47,97 @@ a write stall of 5.5 s, and 0.44 million rows per CPU-second. At a quarter of th
 - The first run with the larger heap had a worse p99 (66 ms) than a later run without it (40 ms), and the third had 33 ms.
   The latency gain is therefore not established; the scan gain is.
 
+## The request path
+
+The first round ended with a p99 of 37 ms, and with 12 coordinators that saturated near 50,000 operations a second while half
+of their cores seemed idle. Overload ended in timeouts of 15 s. I took profiles on 6 coordinators with 15 million segments,
+a third of the real size per machine.
+
+**What serialized** was Pebble's block cache. Every read that misses it takes a write lock, and a Go `RWMutex` hands the lock to
+goroutines that still have to pass the run queue. With hundreds of readers, 64 goroutines per coordinator were blocked there on
+average. The apply loops need the same locks, and reads wait for apply. The Raft host's mutex, my first
+suspect, had 2% of the waiting time. The tunnel never took more than 0.6 cores.
+
+**"Half of the cores" overstated the idle time.** A saturated machine reports 4.5 cores for the coordinator, 0.5 for the
+tunnel and 1.5 idle, and does not account for most of the rest. A trace near that load shows 7.8 of 8 Go processors in use during a
+collection, one of them in system calls. I did not explain the 1.5 idle cores. Faster machines had up to 3.5 idle meanwhile.
+
+The steps are cumulative, on the same machines, one run each. Cells have the p99 of the median generator and the cores of all
+coordinators. Steal time varied between runs.
+
+| Build | 8,000 operations a second | 32,000 | 56,000 |
+|---|---|---|---|
+| Start | 21 ms, 14.7 | 494 ms, 25.7 | |
+| Huge pages | | 338 ms, 22.3 | |
+| 8 KiB blocks, rows and keys by value, more handler goroutines, scans outside the cache | 28 ms, 12.1 | 273 ms, 22.5 | 1,470 ms, 27.9; fell 5% behind |
+| Read permits, views and addresses without locks, early collections, the gate | 19 and 38 ms, 12.6 | 47 ms, 21.5 | 379 ms, 26.8 |
+
+At the real size I then removed one change at a time: 6 coordinators, 40,000 operations a second, 22 s each, in this order.
+The complete build differs as much from itself as from the variants, so only the profiles below isolate the gains.
+
+| Build | p99, median and worst generator | Refused | Cores |
+|---|---|---|---|
+| Complete, just after the first restart | 983 ms, 11.8 s | 9% | 24.8 |
+| No read permits | 710 ms, 1.1 s | 0.2% | 22.9 |
+| No early collections | 314 ms, 1.3 s | 0.9% | 22.6 |
+| No huge pages | 1,166 ms, 1.2 s | 6% | 25.0 |
+| Complete | 330 ms, 385 ms | none | 23.4 |
+
+| Bottleneck | Fix | Gain by itself |
+|---|---|---|
+| The convoy on the block cache | One read permit per processor; apply needs none | Goroutines blocked on it, on average: 64 to 0.9, together with the rest of its step |
+| Opening a view waited for commits and for other readers | A busy group prepares the next snapshot in the commit | 5.4 to 0.01 goroutines blocked |
+| Heartbeats queued behind the refresh of the address list | They get the previous list meanwhile | 4.9 goroutines blocked to none in the profile |
+| Each get read and allocated 32 KiB: 70% of all allocated bytes | 8 KiB blocks, which scans tolerate since they use their own buffers | Block reads: 135 to 56 µs and 66 to 16 KB per operation, together with huge pages and at a higher rate |
+| TLB misses and 11,000 page faults a second | Transparent huge pages, a setting of the host | 25.7 to 22.3 cores; 25.0 to 23.4 after the other changes |
+| One object per node in 13 tables: 400 ns per lookup in apply | Rows and keys by value; the 80 loads overlap | Admitting a segment: 54 to 12 µs, together with huge pages. The keys gained little: 2.8 to 2.3% |
+| Request goroutines did half of the collector's marking | Start at 75% of the heap's growth | Assists: 350 to 615 ms a collection to 85 to 114. No gain in latency is established, and collections are a third more frequent |
+| 80 MACs under different keys | 16 lanes of AVX-512 | 32 to 12 µs; 7.2 to 3.5% of the CPU time |
+| Unbounded queues under overload | A gate, and a retry budget in the router | 12 coordinators at 96,000: 55,000 completed at p99 9.9 s, to 73,000 at 1.8 s (other machines, all changes) |
+| Nodes never returned to a restarted coordinator | They reconnect at random every 15 to 45 minutes | Covered by a test; the simulated nodes do not do it |
+
+At saturation an operation now takes about 470 µs on the small cluster and 550 to 770 at the real size: point reads 23%, gRPC's
+reader and writer 19%, its other work per call 7%, apply without its reads about 7%, MACs 3%. System calls are 16% across these.
+The 1.5 ms at the base rate is mostly wake-ups: 100,000 context switches a second for 1,300 operations, and no more at
+seven times that rate.
+
+### Not built
+
+- **Batching calls.** A generator sends about 250 calls a second on each connection, and a gateway fewer, so there is nothing to
+  batch without a delay. Raft messages already share one batch per peer, and packets grow only 2-fold with 7 times the load.
+- **Filters for the lowest level**, which would spare apply one block per upload. They take 56 MB per 22.5 million segments,
+  and once they exceed the cache, a lookup reads hundreds of kilobytes instead of 8.
+- **Concurrent garbage collection passes.** The cycle took 648 s, or 106 ns a piece, against my extrapolation of 7 minutes.
+  That is within the daily budget.
+
+### Wrong guesses and failed measurements
+
+- The gate first refused after a wait of 1 s. That turned a slow failover into 6,859 errors, although the longest upload
+  took only 2.2 s. It now waits 3 s, which also lengthens the tail at the start of an overload.
+- Three coordinators were much slower at the real size than at a third of it. I suspected index blocks in the cache, but they
+  were 1.6% of the profile. The longest latency equaled the collector's mark phase. In a trace, marking takes 2 of 8 processors
+  and the others complete a third fewer goroutine runs.
+- I started runs by the clock, and slow generators missed their start. The runs of 12 coordinators at 128,000 and 160,000 were
+  therefore not simultaneous and are discarded; their sums were 84,000 and 113,000.
+- One of 8 generators failed in the run of 6 coordinators at 64,000, because its read-back was refused. It now retries.
+- The first run of 21 coordinators, at 96,000, had no warm-up, and 47 leaderships changed around it.
+- **The gain at the real size is smaller than on the small cluster, and some points are worse than in the first round:** 3
+  coordinators at 16,000 had a p99 of 228 to 582 ms against 115 to 156, and 12 at 32,000 had 500 ms against 189. The machines
+  differed, and up to 65% of their time was stolen against 19%. I did not run both builds on them, so a regression is not excluded.
+
 ## Open
 
-- **p99 is 33 to 37 ms, not 20**, and 12 coordinators saturate near 50,000 operations a second with half of their cores idle.
-  The profile at peak is flat: system calls 21%, futex 9%, point reads 23% (half of them in apply, which looks up the new key
-  and its ticket on every replica), MACs 4%. The network's 3 ms round trips take 9 ms of an upload. I did not find what
-  serializes at saturation. Candidates are the slowest machine, its single-threaded tunnel and the mutex of the Raft host.
-  Next: take a mutex profile and an execution trace there, then try fewer, larger Raft messages, and filters for the lowest level.
-- **Scans reach 0.64 to 0.76 million rows per CPU-second**, against a target of 2 million. This counts the whole process,
-  with page faults, the collector and sampling in every scan. Pebble's iterators cannot reuse block buffers without cgo.
-- **Three coordinators after a catch-up** stayed slow (p99 7 s, then 0.65 s, against 115 to 156 ms before). The cause is
-  unknown. Nodes do not return to a restarted coordinator, so the other two kept 10,000 connections each.
+- **p99 is 30 to 33 ms, not 20.** Three round trips of one byte between the same machines, at the same time, had a p99 of 29 to
+  33 ms from the worst generator and 18 to 23 from the best. The product's best generator had 22 to 28. The target needs a
+  test on dedicated machines.
+- **21 coordinators complete 132,000 of 160,000.** Leaders are balanced by count, so a machine that loses 40% of its time keeps its
+  share. Balancing by load is the next step, and then point reads that bypass the block cache, as scans do.
+- **The collector's mark phase** sets the tail of a busy coordinator: 0.1 s with 1,700 node connections, 0.2 to 0.5 s with 6,700.
+  Each has three goroutines of gRPC.
+- **The shards of a failed leader can all go to one follower.** The order of succession rotates by group number, and with 12
+  coordinators the groups of one leader were 12 apart. The balancer moved two others within 0.7 s.
+- **Scans reach 1.44 million rows per CPU-second**, against a target of 2 million. See
+  [scan-versus-reverse-index.md](scan-versus-reverse-index.md) for the profile.
+- **Three coordinators cannot absorb a loss at 16,000**, which is the capacity of two. The slowness after a catch-up did not recur.
 - **The largest completion** still delays its shard by at least 0.25 s. Removing that needs a replicated bound on the health
   lost since a check outside the log, which is a format change.
-- **A whole garbage collection cycle** at 90 million segments has not been repeated with the new filter builder. At 70 ns a
-  piece it would take 7 minutes. The simulated nodes fetch filters 16 at a time per process, which is gentler than a real fleet.

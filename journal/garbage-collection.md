@@ -41,7 +41,7 @@ Three quarters of the time is in `bloom.Filter.Add`. With 2,000 segments, whose 
 
 Extrapolating 630 ns gives at least 76 minutes of one core for the cluster, which `gc.cpu_budget` of 0.05 turns into a
 cycle every 25 hours or more. That missed the daily target. Partitioning the pieces by node before adding them brought a
-piece to 70 ns; see [coordinator-scale.md](coordinator-scale.md).
+piece to 70 ns, and a cycle at 90 million segments to 648 s; see [coordinator-scale.md](coordinator-scale.md).
 
 ## Tried and dropped
 
