@@ -16,7 +16,7 @@ const (
 	// The target latency is the base latency times baseLatencyFactor, which tolerates
 	// the variation between samples of distant nodes, plus targetQueueDelay.
 	baseLatencyFactor = 1.5
-	targetQueueDelay  = 18 * time.Millisecond
+	targetQueueDelay  = 30 * time.Millisecond
 	// A call that takes timeoutFactor times the target is presumed to wait for a
 	// stalled node instead of a shared queue.
 	timeoutFactor = 4
