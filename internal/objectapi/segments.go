@@ -106,7 +106,7 @@ func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.
 			}
 		}
 	}
-	server.nodeKeys.appendKeys(make(order.Keys, 0, ids.TotalPieces), holders).VerifyReceipts(macs,
+	server.nodeKeys.appendKeys(make(order.Keys, 0, ids.TotalPieces), holders).VisitValidReceipts(macs,
 		func(index int) *order.Receipt {
 			return getExpected(numbers[index], holders[index], holders[index].KeyVersion)
 		},

@@ -33,8 +33,8 @@ func (key *Key) SignReceipts(count int, getReceipt func(index int) *Receipt) {
 		func(index int, mac MAC) { getReceipt(index).MAC = mac })
 }
 
-// VerifyReceipts calls reject for each receipt for which VerifyReceipt is false.
-func (key *Key) VerifyReceipts(count int, getReceipt func(index int) *Receipt, reject func(index int)) {
+// VisitInvalidReceipts calls reject for each receipt for which VerifyReceipt is false.
+func (key *Key) VisitInvalidReceipts(count int, getReceipt func(index int) *Receipt, reject func(index int)) {
 	key.computeMACs(count,
 		func(index int, message []byte) []byte { return getReceipt(index).appendMessage(message) },
 		func(index int, mac MAC) {

@@ -65,9 +65,9 @@ func TestReceiptBatchesMatchSingleReceipts(t *testing.T) {
 				expected = append(expected, index)
 			}
 		}
-		key.VerifyReceipts(count, getReceipt, func(index int) { rejected = append(rejected, index) })
+		key.VisitInvalidReceipts(count, getReceipt, func(index int) { rejected = append(rejected, index) })
 		if !slices.Equal(rejected, expected) {
-			t.Errorf("VerifyReceipts rejected %v of %d, expected %v", rejected, count, expected)
+			t.Errorf("VisitInvalidReceipts visited %v of %d, expected %v", rejected, count, expected)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func rejectInvalidReceipts(call *piecerpc.Call, key *order.Key) {
 			CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion, MAC: results[index].Receipt.MAC,
 		}
 	}
-	key.VerifyReceipts(len(results),
+	key.VisitInvalidReceipts(len(results),
 		func(index int) *order.Receipt { return &results[index].Receipt },
 		func(index int) { results[index].Status = piecerpc.StatusInternal })
 }

@@ -36,7 +36,7 @@ func TestKeysMatchSingleKeys(t *testing.T) {
 		if actual := keys.AppendOrderMACs(nil, func(index int) *Order { return &orders[index] }); !bytes.Equal(actual, expectedOrderMACs) {
 			t.Fatalf("the MACs of %d orders are %x, expected %x", count, actual, expectedOrderMACs)
 		}
-		keys.VerifyReceipts(receiptMACs, func(index int) *Receipt { return &receipts[index] }, func(index int) { accepted = append(accepted, index) })
+		keys.VisitValidReceipts(receiptMACs, func(index int) *Receipt { return &receipts[index] }, func(index int) { accepted = append(accepted, index) })
 		if !slices.Equal(accepted, expectedAccepted) {
 			t.Fatalf("accepted %v of %d receipts, expected %v", accepted, count, expectedAccepted)
 		}

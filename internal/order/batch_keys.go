@@ -19,9 +19,9 @@ func (keys Keys) AppendOrderMACs(macs []byte, getOrder func(index int) *Order) [
 	return macs
 }
 
-// VerifyReceipts calls accept for each receipt for which VerifyReceipt is true under its
+// VisitValidReceipts calls accept for each receipt for which VerifyReceipt is true under its
 // key. It ignores the MAC in a receipt, and takes that from macs, which has MACSize bytes per key.
-func (keys Keys) VerifyReceipts(macs []byte, getReceipt func(index int) *Receipt, accept func(index int)) {
+func (keys Keys) VisitValidReceipts(macs []byte, getReceipt func(index int) *Receipt, accept func(index int)) {
 	keys.computeMACs(
 		func(index int, message []byte) []byte { return getReceipt(index).appendMessage(message) },
 		func(index int, mac MAC) {
