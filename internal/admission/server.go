@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/tap"
 
-	"github.com/nimbara/nimbara/internal/control"
+	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/peerauth"
 	"github.com/nimbara/nimbara/internal/poll"
@@ -148,7 +148,7 @@ func getSubnetSource(accepted net.Conn) source {
 	if !isTCP {
 		return source{}
 	}
-	return source{subnet: control.GetSubnet(address.AddrPort().Addr().Unmap())}
+	return source{subnet: fleet.GetSubnet(address.AddrPort().Addr().Unmap())}
 }
 
 // identifyClient runs the TLS handshake, and returns the gRPC server for the client. It

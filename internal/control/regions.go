@@ -1,7 +1,6 @@
 package control
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"net/netip"
@@ -17,16 +16,6 @@ import (
 // DefaultRegion holds the nodes that neither their token nor the CIDR map assigns.
 const DefaultRegion = "default"
 
-// GetSubnet returns the ID of the IPv4 /24 or IPv6 /64 of address. IPv4 subnets use
-// the multicast range of IPv6, from which no connection originates.
-func GetSubnet(address netip.Addr) fleet.SubnetID {
-	octets := address.As16()
-	if address.Unmap().Is4() {
-		return fleet.SubnetID(0xff<<56 | uint64(binary.BigEndian.Uint32(octets[12:])>>8))
-	}
-	return fleet.SubnetID(binary.BigEndian.Uint64(octets[:]))
-}
-
 // locateNode sets the observed address, subnet and region of node.
 func (change *Change) locateNode(node *controlpb.NodeRecord, observedIP string) error {
 	address, err := netip.ParseAddr(observedIP)
@@ -40,7 +29,7 @@ func (change *Change) locateNode(node *controlpb.NodeRecord, observedIP string) 
 	if err := change.checkRegionLimit(name); err != nil {
 		return err
 	}
-	node.ObservedIp, node.Subnet, node.Region = observedIP, uint64(GetSubnet(address)), change.ensureRegion(name)
+	node.ObservedIp, node.Subnet, node.Region = observedIP, uint64(fleet.GetSubnet(address)), change.ensureRegion(name)
 	return nil
 }
 

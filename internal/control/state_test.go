@@ -3,7 +3,6 @@ package control
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"reflect"
 	"slices"
 	"testing"
@@ -177,17 +176,6 @@ func TestRegionComesFromTokenThenLongestPrefix(t *testing.T) {
 	f.expectResult(nil, &pb.RegionRule{Cidr: "10.0.2.0/24"})
 	expectRegions(DefaultRegion, "wide", "token")
 	f.expectResult(rpcerror.ErrInvalidArgument, &pb.RegionRule{Cidr: "10.0.0.1", Region: "wide"})
-}
-
-func TestSubnetsAre24And64Bits(t *testing.T) {
-	for pair, expected := range map[[2]string]bool{
-		{"192.0.2.1", "192.0.2.255"}: true, {"192.0.2.1", "192.0.3.1"}: false, {"192.0.2.1", "::ffff:192.0.2.7"}: true,
-		{"2001:db8::1", "2001:db8::ffff:1"}: true, {"2001:db8::1", "2001:db8:0:1::1"}: false,
-	} {
-		if actual := GetSubnet(netip.MustParseAddr(pair[0])) == GetSubnet(netip.MustParseAddr(pair[1])); actual != expected {
-			t.Errorf("%v share a subnet: %t, expected %t", pair, actual, expected)
-		}
-	}
 }
 
 func TestOutageDeadlinesAreCheckedAtApply(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/control/dialback"
 	"github.com/nimbara/nimbara/internal/control/liveness"
+	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/rpcerror"
 	"github.com/nimbara/nimbara/internal/settings"
@@ -117,7 +117,7 @@ func hasAdvertisedAddress(node *controlpb.NodeRecord, address string) bool {
 }
 
 func hasLocation(node *controlpb.NodeRecord, address string, observedIP netip.Addr) bool {
-	return hasAdvertisedAddress(node, address) && uint64(control.GetSubnet(observedIP)) == node.Subnet
+	return hasAdvertisedAddress(node, address) && uint64(fleet.GetSubnet(observedIP)) == node.Subnet
 }
 
 // checkLocation returns nil if the record of node has address and the subnet of

@@ -80,7 +80,7 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 	if !caller.IsNode {
 		return nil, errNotNode
 	}
-	subnet := control.GetSubnet(caller.Address)
+	subnet := fleet.GetSubnet(caller.Address)
 	if !service.failedJoins.hasToken(subnet) {
 		return nil, fmt.Errorf("too many joins from the subnet of %s have failed: %w", caller.Address, rpcerror.ErrResourceExhausted)
 	}
