@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -11,21 +10,17 @@ import (
 	"github.com/nimbara/nimbara/internal/accounting"
 	"github.com/nimbara/nimbara/internal/audit"
 	"github.com/nimbara/nimbara/internal/audit/auditshard"
-	"github.com/nimbara/nimbara/internal/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/audit/fallback"
 	"github.com/nimbara/nimbara/internal/audit/suspect"
 	"github.com/nimbara/nimbara/internal/backup"
 	"github.com/nimbara/nimbara/internal/checker"
-	"github.com/nimbara/nimbara/internal/control"
 	"github.com/nimbara/nimbara/internal/controlapi"
 	"github.com/nimbara/nimbara/internal/exit"
 	"github.com/nimbara/nimbara/internal/gc"
 	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/metadata"
 	"github.com/nimbara/nimbara/internal/monitoring/coordinatormetrics"
 	"github.com/nimbara/nimbara/internal/objectapi"
 	"github.com/nimbara/nimbara/internal/order"
-	"github.com/nimbara/nimbara/internal/record"
 	"github.com/nimbara/nimbara/internal/repair"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/router"
@@ -33,32 +28,6 @@ import (
 	"github.com/nimbara/nimbara/proto/nodepb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
-
-// stateMachines holds the replicated state of one coordinator.
-type stateMachines struct {
-	control *control.State
-	audits  *auditstate.State
-	ledger  *accounting.State
-	garbage *gc.State
-	// checker is nil until the components exist. Its first scan covers earlier changes.
-	checker atomic.Pointer[checker.Checker]
-}
-
-func newStateMachines() *stateMachines {
-	state := control.NewState()
-	return &stateMachines{control: state, audits: auditstate.Register(state), ledger: accounting.Register(state), garbage: gc.Register(state)}
-}
-
-func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.StateMachine {
-	if group == ids.ControlGroup {
-		return machines.control
-	}
-	return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(segment record.View) {
-		if segmentChecker := machines.checker.Load(); segmentChecker != nil {
-			segmentChecker.RecordSegmentChange(segment)
-		}
-	}})
-}
 
 // dependencies is what the components are built from.
 type dependencies struct {
@@ -110,24 +79,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		AllowsCollection: with.machines.audits.AllowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
 		SpoolDirectory: with.dataDirectory, Logger: logger,
 	})
-
-	controlServer.NodeHooks.AllowsDisqualification = auditService.AllowsDisqualification
-	controlServer.NodeHooks.GetFilterGeneration = with.machines.garbage.GetFilterGeneration
-	controlServer.NodeHooks.MarkPiecesLost = auditService.ReportDamagedPieces
-	controlServer.NodeHooks.StatusProviders = append(controlServer.NodeHooks.StatusProviders,
-		func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
-			auditService.FillNodeStatus(alias, status)
-			if status.GetExit() == nil {
-				return nil
-			}
-			progress, err := exits.GetProgress(ctx, alias)
-			status.Exit.RemainingPieceCount, status.Exit.Blocker = progress.RemainingPieces, progress.BlockingReason
-			return err
-		},
-		func(_ context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
-			with.machines.ledger.FillNodeStatus(alias, status)
-			return nil
-		})
+	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
 
 	prometheus.MustRegister(&coordinatormetrics.Collector{
 		GetReplicationStatus: host.GetStatus, Fleet: state, GetShardReport: repairService.GetShardReport,
@@ -143,6 +95,27 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
 		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run,
 	}
+}
+
+// setNodeHooks connects the node service to the components that are created after it.
+func setNodeHooks(hooks *controlapi.NodeHooks, machines *stateMachines, auditService *audit.Service, exits *exit.Monitor) {
+	hooks.AllowsDisqualification = auditService.AllowsDisqualification
+	hooks.GetFilterGeneration = machines.garbage.GetFilterGeneration
+	hooks.MarkPiecesLost = auditService.ReportDamagedPieces
+	hooks.StatusProviders = append(hooks.StatusProviders,
+		func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
+			auditService.FillNodeStatus(alias, status)
+			if status.GetExit() == nil {
+				return nil
+			}
+			progress, err := exits.GetProgress(ctx, alias)
+			status.Exit.RemainingPieceCount, status.Exit.Blocker = progress.RemainingPieces, progress.BlockingReason
+			return err
+		},
+		func(_ context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
+			machines.ledger.FillNodeStatus(alias, status)
+			return nil
+		})
 }
 
 func listReachableMembers(host *replication.Host) (names []string) {

@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	"sync/atomic"
+
+	"github.com/nimbara/nimbara/internal/accounting"
+	"github.com/nimbara/nimbara/internal/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/checker"
+	"github.com/nimbara/nimbara/internal/control"
+	"github.com/nimbara/nimbara/internal/gc"
+	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/metadata"
+	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/replication"
+)
+
+// stateMachines holds the replicated state of one coordinator.
+type stateMachines struct {
+	control *control.State
+	audits  *auditstate.State
+	ledger  *accounting.State
+	garbage *gc.State
+	// checker is nil until the components exist. Its first scan covers earlier changes.
+	checker atomic.Pointer[checker.Checker]
+}
+
+func newStateMachines() *stateMachines {
+	state := control.NewState()
+	return &stateMachines{control: state, audits: auditstate.Register(state), ledger: accounting.Register(state), garbage: gc.Register(state)}
+}
+
+func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.StateMachine {
+	if group == ids.ControlGroup {
+		return machines.control
+	}
+	return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(segment record.View) {
+		if segmentChecker := machines.checker.Load(); segmentChecker != nil {
+			segmentChecker.RecordSegmentChange(segment)
+		}
+	}})
+}
