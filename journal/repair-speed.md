@@ -194,7 +194,7 @@ Three default runs on the shared machine had given 8,680, 8,652 and 7,854 segmen
 | After | 13,304 | 39, 177 | 2.14 | 20 |
 | After | 13,315 | 36, 203 | 2.09 | 4 |
 
-"After" is 32863fa, which still has a queue delay of 30 ms, and includes other work on nodes and coordinators. Every run
+"After" is 32863fa, which has the present repair code and includes other work on nodes and coordinators. Every run
 verified all pieces and objects. **Most of the earlier miss was the machine**: the old build passed in its one run here. On the
 shared machine one build gave 10,427 a second at 1% steal time and a similar one 3,351 at 27%. No build meets the target there.
 
@@ -251,14 +251,18 @@ took turns on the idle machine. Cells are the median and the worst of 4 or 5 run
 
 The later changes were measured on 32863fa:
 
-| Queue delay of the put window | Segments/s | Storm p99, ms |
-|---|---|---|
-| 30 ms | 13,165; 12,489; 13,517 | 196; 221; 220 |
-| **18 ms** | 13,433; 12,964; 11,787 | 169; 156; 136 |
-| 12 ms | 12,116 | 121 |
+| Queue delay of the put window | Machine | Segments/s | Storm p99, ms |
+|---|---|---|---|
+| **30 ms** | Idle | 13,165; 12,489; 13,517 | 196; 221; 220 |
+| 18 ms | Idle | 13,433; 12,964; 11,787 | 169; 156; 136 |
+| 12 ms | Idle | 12,116 | 121 |
+| **30 ms** | Shared, 50,000 segments | 9,511; 11,026; 10,301 | 195; 194; 214 |
+| 18 ms | Shared, 50,000 segments | 9,144; 8,173; 7,878 | 180; 191; 187 |
 
-An upload waits for the disk about ten times in sequence, so its p99 follows the queue. At 30 ms the p99 was worse than the old build's,
-presumably because the window now excludes the worker's own delays from the latency. The p99 of reads rose from 48 to 57-98 ms in
+An upload waits for the disk several times in sequence, so its p99 follows the queue. The idle machine's figures suggested 18 ms, which
+was committed as d4d69c6. **That was wrong for a loaded machine**: the unmodified lab then gave 7,553 a second and 245 ms there, and the last
+two rows lost a fifth of the rate for 4% of the p99. So 30 ms stays, although its p99 is worse than the old build's, presumably because
+the window now excludes the worker's own delays from the latency. The p99 of reads rose from 48 to 57-98 ms in
 the runs of the unmodified lab; the cause was not examined.
 
 ### Urgent segments
@@ -269,3 +273,18 @@ the customers was not measured by itself.
 
 The patched lab uploaded 21 segments with 38 pieces during the 7 storms of the last table. A worker had leased them 13 to 148 ms after the
 acknowledgement, and had committed them after 91 to 524 ms, with a median of 368 ms.
+
+### Other workloads
+
+Single runs of the unmodified lab on the shared machine, all verified. "After" has a queue delay of 18 ms unless it says otherwise.
+
+| Flags | Before | After |
+|---|---|---|
+| `--segments 20000 --bandwidth-limit 100MB --calm 10s`: storm p99 over calm p99 | 2.4; 2.5 | 1.5; 1.8. At 30 ms: 1.4; 0.9 |
+| The same: time over minimum | 1.05; 1.05 | 1.05; 1.05. At 30 ms: 1.06; 1.07 |
+| `--segments 40000 --bandwidth-limit 100MB`: storm p99 over calm p99 | | 2.1 at 8% steal time; 1.1 |
+| `--nodes 200 --size 512KiB --segments 4000 --uploads 10 --downloads 30 --calm 3s` | 1,114 a second, 191 ms | 1,445 a second, 117 ms |
+| `--nodes 140 --size 64MiB --segments 30`, no traffic | 12.0 a second | 11.6 a second |
+| `--segments 40000 --calm 3s --kill-leader --second-loss --cheaters` | | 4,900 a second, 286 ms, 4 of 4 caught |
+
+The worker's resident memory peaked at 914 MiB.
