@@ -8,7 +8,7 @@ import (
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
-// topologyService tells routers which coordinator leads each group.
+// topologyService reports to routers which coordinator leads each group.
 type topologyService struct {
 	clusterpb.UnimplementedTopologyServer
 	host *replication.Host

@@ -57,7 +57,7 @@ func TestFiltersHaveEverySlotWithinTheMemoryBudget(t *testing.T) {
 		})
 		minRangeCount := min(uint64(plan.aliasLimit), pass.GetFilterBytes()/uint64(budget))
 		if err != nil || len(filters) != plan.aliasLimit || uint64(pass.RangeCount) < minRangeCount || pass.PieceCount != segmentCount*(ids.TotalPieces-1) {
-			t.Fatalf("budget %d: got %d filters, %v and %v; expected %d filters in at least %d ranges", budget, len(filters), pass, err, plan.aliasLimit, minRangeCount)
+			t.Fatalf("budget %d: received %d filters, %v and %v; expected %d filters in at least %d ranges", budget, len(filters), pass, err, plan.aliasLimit, minRangeCount)
 		}
 		falsePositiveCount := 0
 		for _, segment := range segments {

@@ -119,7 +119,7 @@ func (f *fixture) requireFilterCount(alias byte, appliedTimes map[uint32]int64, 
 	f.t.Helper()
 	filters, err := f.fetchFilters(alias, appliedTimes)
 	if err != nil || len(filters) != expectedCount {
-		f.t.Fatalf("node %d got %d filters and %v, expected %d filters", alias, len(filters), err, expectedCount)
+		f.t.Fatalf("node %d received %d filters and %v, expected %d filters", alias, len(filters), err, expectedCount)
 	}
 	return filters
 }
@@ -136,7 +136,7 @@ func TestEachCycleSendsFreshlySeededFiltersOnce(t *testing.T) {
 		t.Errorf("the second cycle has seed %x after %x and generation %d, expected a new seed and generation 2", second[0].Seed, first[0].Seed, f.config.State.GetFilterGeneration(2))
 	}
 	if _, err := f.fetchFilters(testNodeCount+1, nil); !errors.Is(err, rpcerror.ErrPermissionDenied) {
-		t.Errorf("an unknown node got %v, expected %v", err, rpcerror.ErrPermissionDenied)
+		t.Errorf("an unknown node received %v, expected %v", err, rpcerror.ErrPermissionDenied)
 	}
 }
 
@@ -165,7 +165,7 @@ func TestFailedPassSendsNothing(t *testing.T) {
 				t.Fatalf("RunCycle returned %v and %v, expected an error for shard 0", status, err)
 			}
 			if filters := f.requireFilterCount(1, nil, 1); filters[0].Shard != 1 {
-				t.Fatalf("got a filter of shard %d, expected only that of shard 1", filters[0].Shard)
+				t.Fatalf("received a filter of shard %d, expected only that of shard 1", filters[0].Shard)
 			}
 		})
 	}
@@ -285,7 +285,7 @@ func TestPassiveCoordinatorNeitherSendsFiltersNorDeniesNodes(t *testing.T) {
 	for _, alias := range []byte{1, testNodeCount + 1} {
 		filters, err := f.fetchFilters(alias, nil)
 		if _, isRetried := errors.AsType[*replication.NotLeaderError](err); !isRetried || len(filters) > 0 {
-			t.Errorf("node %d got %d filters and %v, expected none and a NotLeaderError", alias, len(filters), err)
+			t.Errorf("node %d received %d filters and %v, expected none and a NotLeaderError", alias, len(filters), err)
 		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-// maxPreviewedObjectSize bounds the bytes that a client prefetches in vain. The transfer
+// maxPreviewedObjectSize bounds the bytes of a prefetch that is discarded. The transfer
 // of a larger object takes much longer than a quorum round.
 const maxPreviewedObjectSize = 256 << 10
 

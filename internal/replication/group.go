@@ -16,7 +16,7 @@ import (
 )
 
 // maxStaleness is the age of the local state up to which CheckCurrent succeeds. It
-// outlasts a failover, so that followers keep answering during an election.
+// exceeds a failover, so that followers keep answering during an election.
 const maxStaleness = 5 * time.Second
 
 // hostedGroup implements Group.

@@ -19,7 +19,7 @@ var ErrOverloaded = rpcerror.Define(codes.ResourceExhausted, "OVERLOADED", "the 
 
 const (
 	// A router may retry maxOverloadRetries refusals, and regains one retry per
-	// successesPerRetry successful calls. So a single client outlasts an overload of
+	// successesPerRetry successful calls. So a single client tolerates an overload of
 	// several seconds, and a gateway adds at most 5% to it.
 	maxOverloadRetries = 64
 	successesPerRetry  = 20

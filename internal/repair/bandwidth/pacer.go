@@ -91,13 +91,13 @@ func (pacer *Pacer) Run(ctx context.Context) {
 	}
 }
 
-// admitWaiters admits the first waiterCount waiters, or those whose turn comes before
+// admitWaiters admits the first waiterCount waiters, or those that are due before
 // expiry. It spaces them, because customers' pieces would queue behind a burst. expiry
 // is zero if there is no limit.
 func (pacer *Pacer) admitWaiters(ctx context.Context, waiterCount int, expiry time.Time) {
-	limit, turn := pacer.getLimit(), time.Now()
+	limit, admissionTime := pacer.getLimit(), time.Now()
 	for range waiterCount {
-		if sleepUntil(ctx, turn); !expiry.IsZero() && !time.Now().Before(expiry) {
+		if sleepUntil(ctx, admissionTime); !expiry.IsZero() && !time.Now().Before(expiry) {
 			return
 		}
 		pacer.mutex.Lock()
@@ -106,7 +106,7 @@ func (pacer *Pacer) admitWaiters(ctx context.Context, waiterCount int, expiry ti
 		pacer.mutex.Unlock()
 		admitted.admit()
 		if limit != 0 {
-			turn = turn.Add(time.Duration(float64(admitted.byteCount) / (admissionRateFactor * float64(limit)) * float64(time.Second)))
+			admissionTime = admissionTime.Add(time.Duration(float64(admitted.byteCount) / (admissionRateFactor * float64(limit)) * float64(time.Second)))
 		}
 	}
 }

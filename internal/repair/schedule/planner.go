@@ -9,7 +9,7 @@ import (
 
 const (
 	// ReportLifetime is the time after which the histogram of a shard that has
-	// stopped reporting no longer holds back the work of the other shards.
+	// stopped reporting no longer delays the work of the other shards.
 	ReportLifetime = 3 * time.Second
 	// repairBytesPerMoveByte gives moves one eighth of the planned bytes while
 	// repairs wait and none is urgent. The guarantee is one tenth.
@@ -35,7 +35,7 @@ type shardQueue struct {
 // not safe for concurrent use.
 type Planner struct {
 	shards []shardQueue
-	// firstShard rotates, so that shards with equal ranks are served in turn.
+	// firstShard rotates, so that shards with equal ranks are served round-robin.
 	firstShard int
 	// moveCredit is the repair bytes planned, less repairBytesPerMoveByte times the
 	// move bytes planned, while both kinds were waiting.
@@ -96,8 +96,8 @@ func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Lo
 		for offset := range planner.shards {
 			shard := (planner.firstShard + offset) % len(planner.shards)
 			waiting := &planner.shards[shard].waiting[rank]
-			turn := ranking.Load{SegmentCount: min(remaining.SegmentCount, SegmentsPerQuantum), ByteCount: remaining.ByteCount}
-			taken := takeLoad(waiting, turn, remaining == limit)
+			quantum := ranking.Load{SegmentCount: min(remaining.SegmentCount, SegmentsPerQuantum), ByteCount: remaining.ByteCount}
+			taken := takeLoad(waiting, quantum, remaining == limit)
 			isExhausted = isExhausted && waiting.SegmentCount == 0
 			if taken.SegmentCount == 0 {
 				continue

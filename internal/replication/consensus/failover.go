@@ -8,12 +8,12 @@ import (
 )
 
 // suspicionTicks is how long a suspicion lasts. The election timer takes over
-// afterwards, so a successor that cannot win does not hold back the others.
+// afterwards, so a successor that cannot win does not delay the others.
 const suspicionTicks = 3
 
 // suspicion is the state of a follower whose leader refused a connection. It only
 // decides when the replica campaigns. A pre-vote still needs a quorum that has lost
-// the leader, so a false suspicion on a minority deposes nobody.
+// the leader, so a false suspicion on a minority changes no leader.
 //
 // One follower at a time is the successor, because two would split the vote: first
 // the one of rank 0, and then a voter that rejects it for having a longer log.

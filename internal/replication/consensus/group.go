@@ -41,7 +41,7 @@ type group struct {
 	replicaID uint64
 	applied   *pb.AppliedState
 	// tombstone is a configuration that removed the last replica. A deleted replica
-	// has forgotten entries, so its poll replies must lead to the members that have them.
+	// has lost entries, so its poll replies must lead to the members that have them.
 	tombstone *pb.Configuration
 	// epoch is that of the newest committed configuration in the log.
 	epoch uint64
@@ -129,7 +129,7 @@ func (g *group) markChanged() {
 }
 
 // startRaft requires that no ApplyTask is pending. It adopts term with that
-// term's vote spent, because the replica may have cast and forgotten it.
+// term's vote spent, because the replica may have cast it and lost the record.
 func (g *group) startRaft(term uint64) {
 	g.term, g.vote = max(g.term, term), g.replicaID
 	g.writeLog(0, nil)
@@ -269,8 +269,8 @@ func (g *group) dispatchMessage(message *raftpb.Message) {
 		}
 		g.queueApply(pendingApply{task: ApplyTask{Group: g.id, Entries: message.Entries}, responses: message.Responses})
 	case raftpb.MsgVote:
-		// A voter that forgets its vote learns the term from the candidate's poll
-		// reply, so the candidate must not be able to forget the term in a crash.
+		// A voter that loses its vote learns the term from the candidate's poll
+		// reply, so the candidate must not be able to lose the term in a crash.
 		g.releaseAfterSync(message)
 	case raftpb.MsgSnap:
 		g.sendSnapshot(message)

@@ -14,7 +14,7 @@ import (
 const pollTicks = 2
 
 // recoveryPhase is the progress of a restarted replica. A disk cannot reveal its
-// own rollback, so the replica assumes that it has forgotten votes and entries.
+// own rollback, so the replica assumes that it has lost votes and entries.
 type recoveryPhase int
 
 const (
@@ -142,7 +142,7 @@ func (g *group) getPolledConfiguration() *pb.Configuration {
 }
 
 // listUnanswered returns the members of configuration that have not answered, or
-// that still lead: such a leader may count acknowledgements that were forgotten.
+// that still lead: such a leader may count acknowledgements that were lost.
 // Learners are included because one may have been promoted since.
 func (g *group) listUnanswered(configuration *pb.Configuration, replies map[string]*pb.PollReply) (members []string) {
 	for _, replica := range configuration.Replicas {

@@ -11,7 +11,7 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// IsReachable reports whether member is the local node or was heard from recently.
+// IsReachable reports whether member is the local node or has sent gossip recently.
 func (n *Node) IsReachable(member string) bool { return member == n.name || n.getGossip(member) != nil }
 
 // GetGroupStatus returns the node's knowledge of group id.

@@ -216,7 +216,7 @@ func (host *nodeHost) startNode(ctx context.Context, nodeIndex int) error {
 		return fmt.Errorf("join node %d: %w", nodeIndex, err)
 	}
 	if nodeIndex < host.Dataset.NodeCount && host.Dataset.GetRegion(int(joined.Alias)-1) != region {
-		return fmt.Errorf("node %d of region %d got alias %d, which the loaded records assign to another region", nodeIndex, region, joined.Alias)
+		return fmt.Errorf("node %d of region %d received alias %d, which the loaded records assign to another region", nodeIndex, region, joined.Alias)
 	}
 	host.goroutines.Go(func() { started.sendHeartbeats(ctx, listener.address) })
 	return nil
