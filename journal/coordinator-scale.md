@@ -134,8 +134,6 @@ seven times that rate.
   share. Balancing by load is the next step, and then point reads that bypass the block cache, as scans do.
 - **The collector's mark phase** sets the tail of a busy coordinator: 0.1 s with 1,700 node connections, 0.2 to 0.5 s with 6,700.
   Each has three goroutines of gRPC.
-- **The shards of a failed leader can all go to one follower.** The order of succession rotates by group number, and with 12
-  coordinators the groups of one leader were 12 apart. The balancer moved two others within 0.7 s.
 - **Scans reach 1.44 million rows per CPU-second**, against a target of 2 million. See
   [scan-versus-reverse-index.md](scan-versus-reverse-index.md) for the profile.
 - **Three coordinators cannot absorb a loss at 16,000**, which is the capacity of two. The slowness after a catch-up did not recur.

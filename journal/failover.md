@@ -45,6 +45,10 @@ was valid for 1.5 s. So the balancer transferred a group to it, and Raft refuses
 explains the three slow runs before the change, where the window was shorter. A transfer now needs gossip that is under 0.8 s old and
 newer than the last refusal. `TestLeadershipIsNotTransferredToFailedMember` failed before that.
 
+**One follower inherited every group.** The order of succession rotated by group number, but the groups of one leader are a member
+count apart: with 12 coordinators, all four shards of the killed one went to the same survivor, which fell behind for 2.2 s. The order
+now rotates by the group number divided by the member count. `TestGroupsOfAKilledLeaderSpreadOverItsFollowers` failed before that.
+
 ## Simulation
 
 Two faults were added: a kill that every peer sees as refusals, which can outlast the restart, and false refusals on any subset of

@@ -105,7 +105,9 @@ func (g *group) getSuccessionRank() int {
 			count++
 		}
 	}
-	return (index + int(g.id)) % max(count, 1)
+	// NewMembership gives one member the groups whose IDs are a member count apart.
+	rotation := int(g.id) / max(len(g.node.membership.GetMembers()), 1)
+	return (index + rotation) % max(count, 1)
 }
 
 func (g *group) campaign() {

@@ -82,3 +82,22 @@ func TestLeadershipIsNotTransferredToFailedMember(t *testing.T) {
 		})
 	}
 }
+
+func TestGroupsOfAKilledLeaderSpreadOverItsFollowers(t *testing.T) {
+	runScenario(t, 6, 3, 48, func(s *simulation) {
+		s.expectEvenLeaders()
+		killed := s.members[1]
+		orphans := slices.DeleteFunc(slices.Clone(s.histories), func(h *history) bool { return !slices.Contains(s.listLeaders(h.group), killed.process) })
+		s.injectKill(killed, time.Hour)
+		s.waitUntil("every group has a leader", 125*time.Millisecond, func() bool {
+			return !slices.ContainsFunc(orphans, func(h *history) bool { return len(s.listLeaders(h.group)) == 0 })
+		})
+		inheritedCounts := map[*process]int{}
+		for _, orphan := range orphans {
+			successor := s.listLeaders(orphan.group)[0]
+			if inheritedCounts[successor]++; inheritedCounts[successor] > len(orphans)*3/4 {
+				failf("one member inherited %d of %d groups, expected at most three quarters", inheritedCounts[successor], len(orphans))
+			}
+		}
+	})
+}
