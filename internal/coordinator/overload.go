@@ -2,12 +2,25 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 
-	"github.com/nimbara/nimbara/internal/admission"
+	"github.com/nimbara/nimbara/internal/overload"
+	"github.com/nimbara/nimbara/internal/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+const (
+	// permitsPerProcessor covers the requests that wait for a quorum 80 ms away while
+	// the processors are saturated.
+	permitsPerProcessor = 128
+	// burstTimeout outlasts a failover and its backlog at full load.
+	burstTimeout    = 3 * time.Second
+	overloadTimeout = 25 * time.Millisecond
 )
 
 // refusableMethods start a customer's operation. The other methods of their service
@@ -22,16 +35,21 @@ var refusableMethods = map[string]bool{
 	metadatapb.Metadata_ListUploads_FullMethodName:   true,
 }
 
-// newGateInterceptor passes the customers' metadata requests through gate. Raft,
+// newGateInterceptor passes the customers' metadata requests through a gate. Raft,
 // heartbeats, repair and administration never wait there.
-func newGateInterceptor(gate *admission.Gate) grpc.UnaryServerInterceptor {
+func newGateInterceptor(permitCount int) grpc.UnaryServerInterceptor {
+	gate := overload.NewGate(overload.Limits{PermitCount: permitCount, BurstTimeout: burstTimeout, OverloadTimeout: overloadTimeout})
 	prefix := "/" + metadatapb.Metadata_ServiceDesc.ServiceName + "/"
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if strings.HasPrefix(info.FullMethod, prefix) {
-			if err := gate.AcquirePermit(ctx, refusableMethods[info.FullMethod]); err != nil {
+			release, err := gate.AcquirePermit(ctx, refusableMethods[info.FullMethod])
+			if errors.Is(err, overload.ErrRefused) {
+				return nil, fmt.Errorf("%w: %w", err, router.ErrOverloaded)
+			}
+			if err != nil {
 				return nil, err
 			}
-			defer gate.ReleasePermit()
+			defer release()
 		}
 		return handler(ctx, request)
 	}

@@ -54,13 +54,12 @@ func newServer(settings *config.Coordinator, state *control.State) (server, erro
 	if err != nil {
 		return server{}, err
 	}
-	gate := admission.NewGate(admission.RequestsPerProcessor * runtime.GOMAXPROCS(0))
 	return server{admission.NewServer(admission.Config{
 		Credentials: credentials,
 		Limits:      admission.NewDefaultLimits(descriptorlimit.GetLimit()),
 		HasJoined:   func(id ids.NodeID) bool { return state.FindNode(id) != nil },
 		Authorize:   authorizeRequest,
-		Options:     []grpc.ServerOption{grpc.ChainUnaryInterceptor(interceptUnary, newGateInterceptor(gate)), grpc.StreamInterceptor(interceptStream)},
+		Options:     []grpc.ServerOption{grpc.ChainUnaryInterceptor(interceptUnary, newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0))), grpc.StreamInterceptor(interceptStream)},
 	})}, nil
 }
 

@@ -131,7 +131,7 @@ func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
 	}
 }
 
-// Each stalled upload holds the only permit for permitLease, so the queue stays occupied.
+// Each stalled upload holds the only permit for its whole lease, so the queue stays occupied.
 func testSaturatedGatewayAnswersSlowDown(t *testing.T, cluster *devtest.Cluster) {
 	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) { settings.MaxActiveRequests = 1 }))
 	var connections []net.Conn

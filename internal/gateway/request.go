@@ -20,6 +20,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/internal/overload"
 )
 
 const (
@@ -31,6 +32,13 @@ const (
 	documentMemoryLimit = 64 << 20
 	// maxDrainSize is how much unread chunked body is discarded to keep a connection.
 	maxDrainSize = 4 << 10
+
+	// permitsPerCore small requests keep a core busy at a latency of 200 ms to the nodes.
+	permitsPerCore = 64
+	minPermitCount = 256
+	// burstTimeout exceeds the election of a shard's leader.
+	burstTimeout    = 2 * time.Second
+	overloadTimeout = 100 * time.Millisecond
 )
 
 type requestKey struct{}
@@ -80,7 +88,7 @@ type requestFilter struct {
 	domain         string
 	stallTimeout   time.Duration
 	documentMemory *semaphore.Weighted
-	admission      *admissionQueue
+	gate           *overload.Gate
 	logger         *slog.Logger
 	// logLimit keeps an outage from logging every request.
 	logLimit *rate.Limiter
@@ -90,7 +98,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 	return &requestFilter{
 		ctx: ctx, cluster: cluster, credentials: credentials, domain: settings.Domain, stallTimeout: settings.StallTimeout, logger: settings.Logger,
 		documentMemory: semaphore.NewWeighted(documentMemoryLimit), logLimit: rate.NewLimiter(5, 50),
-		admission: newAdmissionQueue(settings.MaxActiveRequests),
+		gate: overload.NewGate(overload.Limits{PermitCount: settings.MaxActiveRequests, BurstTimeout: burstTimeout, OverloadTimeout: overloadTimeout}),
 	}
 }
 
@@ -153,8 +161,8 @@ func (filter *requestFilter) authenticatePresignedV2(ctx fiber.Ctx, current *req
 }
 
 func (filter *requestFilter) serve(ctx fiber.Ctx, current *request, body *wireBody) (err error) {
-	release := filter.admission.admitRequest(filter.ctx)
-	if release == nil {
+	release, err := filter.gate.AcquirePermit(filter.ctx, true)
+	if err != nil {
 		overloadCounter.Inc()
 		return errSlowDown
 	}
