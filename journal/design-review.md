@@ -44,6 +44,7 @@ time only pace a load or a polling loop.
 | Finding | Change |
 |---|---|
 | `Key.VerifyReceipts` called its callback for invalid receipts, and `Keys.VerifyReceipts` for valid ones | `VisitInvalidReceipts` and `VisitValidReceipts` |
+| The gateway and the coordinator each had an overload queue | One `overload.Gate`. This changes behavior: the gateway now detects overload by its last refusal, and the coordinator's permits have a lease |
 | `membudget`, which the client library imports, also set the memory limit of the process | Package `memorylimit` |
 | `admission` imported the control state machine for one function | `fleet.GetSubnet` |
 | Only the node's imports had a test | `test/imports` has five rules |
@@ -52,18 +53,16 @@ time only pace a load or a polling loop.
 | `Pool.Probe` and `OwesAudit` had only tests as callers | Removed |
 | The pool's eviction file held its timeouts; `exchange.go` held the planning of transfers; `components.go` held the state machines | Split |
 | No fuzz test reached the parsers of IDs, upload IDs and segment descriptions | Three fuzz tests. 8 s of each found nothing |
-| "Slot" also meant a unit of the gateway's and the dialer's semaphores | "Permit", as in the coordinator's gate |
+| "Slot" also meant a unit of the gateway's and the dialer's semaphores | "Permit", as in `overload.Gate` |
 | `survey`, `turn`, `stranger`, and a benchmark's `fleet` that was not package `fleet` | Renamed |
 | The role test had failed since `UploadRing` was added, because its table lacked that service. It is skipped under `-short` | Listed for gateways |
 
 Left:
 
-- The two overload queues, `admission.Gate` and the gateway's `admissionQueue`. One detects overload by its last refusal and has
-  requests that it never refuses. The other detects it by queue occupancy and leases its permits. Each was measured as it is.
 - The garbage collector settings of the coordinator, the worker and the node. They share only the test for `GOGC`.
 - The two `computeMACs` loops in `order`. One hashes its key once and the other once per 16 items, and they end a batch differently.
 - The CPU feature tests of the three kernels. Each is one line and names different instructions.
-- `objectapi` imports `controlapi` for the types `Access` and `Identity`, and `admission` imports `router` for `ErrOverloaded` and
+- `objectapi` imports `controlapi` for the types `Access` and `Identity`, and `admission` imports `router` for
   the limits that both ends of a connection share.
 - `merkle.HashLeaf`, `peerauth.WithPeer`, `storagenode.LoadNodeID` and `Budget.GetReservedSize` serve only tests. The first is the
   reference of the batch hash, and the others need unexported state from another package.

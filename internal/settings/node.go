@@ -12,6 +12,8 @@ var (
 		Name: "node.offline_disqualify_after", Default: "30d",
 		Help: "A node that stays offline for this long is disqualified.",
 	}, time.Minute)
+	// This is off by default, because a node could otherwise make the cluster dial the
+	// operator's internal services.
 	NodeAllowPrivateAddresses = defineBool(Definition{
 		Name: "node.allow_private_addresses", Default: "false", Development: "true",
 		Help: "Accepts nodes that advertise private or loopback addresses.",
