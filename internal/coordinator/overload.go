@@ -18,7 +18,7 @@ const (
 	// permitsPerProcessor covers the requests that wait for a quorum 80 ms away while
 	// the processors are saturated.
 	permitsPerProcessor = 128
-	// burstTimeout outlasts a failover and its backlog at full load.
+	// burstTimeout exceeds a failover and its backlog at full load.
 	burstTimeout    = 3 * time.Second
 	overloadTimeout = 25 * time.Millisecond
 )

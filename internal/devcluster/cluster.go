@@ -13,9 +13,8 @@ import (
 	"slices"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/nimbara/nimbara/internal/atomicfile"
+	"github.com/nimbara/nimbara/internal/localport"
 )
 
 const (
@@ -41,9 +40,9 @@ type Cluster struct {
 
 // state is the content of cluster.json, which is written last during creation.
 type state struct {
-	Ports     portRange `json:"ports"`
-	AccessKey string    `json:"access_key"`
-	SecretKey string    `json:"secret_key"`
+	Ports     localport.Range `json:"ports"`
+	AccessKey string          `json:"access_key"`
+	SecretKey string          `json:"secret_key"`
 }
 
 // Launch says how a handle starts processes.
@@ -69,7 +68,7 @@ func Open(directory string, launch Launch) (*Cluster, error) {
 		err = fmt.Errorf("%s: %w", directory, ErrNoCluster)
 	}
 	if err == nil {
-		err = cluster.state.Ports.lock(cluster.portLock, unix.F_RDLCK)
+		err = cluster.state.Ports.Retain(cluster.portLock)
 	}
 	if err != nil {
 		return nil, errors.Join(err, cluster.Close())
@@ -89,7 +88,7 @@ func newHandle(directory string, launch Launch) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	portLock, err := openPortLockFile()
+	portLock, err := localport.OpenLockFile()
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/admin"
 	"github.com/nimbara/nimbara/internal/clustersetup"
+	"github.com/nimbara/nimbara/internal/localport"
 	"github.com/nimbara/nimbara/internal/pki"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/settings"
@@ -111,11 +112,11 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 func (cluster *Cluster) planProcesses(shape Shape) ([]Process, error) {
 	var err error
 	portCount := shape.NodeCount + 2*shape.CoordinatorCount + 2*shape.GatewayCount + shape.WorkerCount
-	if cluster.state.Ports, err = allocatePorts(cluster.portLock, portCount); err != nil {
+	if cluster.state.Ports, err = localport.Allocate(cluster.portLock, portCount); err != nil {
 		return nil, err
 	}
 	portIndex := -1
-	takeAddress := func() string { portIndex++; return cluster.state.Ports.getAddress(portIndex) }
+	takeAddress := func() string { portIndex++; return cluster.state.Ports.GetAddress(portIndex) }
 	if shape.GetRegionIndex == nil {
 		shape.GetRegionIndex = func(nodeIndex int) int { return nodeIndex % shape.RegionCount }
 	}

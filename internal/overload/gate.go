@@ -26,7 +26,7 @@ var ErrRefused = errors.New("no permit is free")
 // Limits configures a Gate.
 type Limits struct {
 	PermitCount int
-	// BurstTimeout is the longest wait of a refusable request. It should outlast a failover.
+	// BurstTimeout is the longest wait of a refusable request. It should exceed a failover.
 	BurstTimeout time.Duration
 	// OverloadTimeout replaces BurstTimeout from a refusal until the overload has ended.
 	OverloadTimeout time.Duration

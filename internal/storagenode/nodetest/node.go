@@ -4,14 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	mathrand "math/rand/v2"
-	"net"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/clustertime"
 	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/localport"
 	"github.com/nimbara/nimbara/internal/merkle"
 	"github.com/nimbara/nimbara/internal/order"
 	"github.com/nimbara/nimbara/internal/piecerpc"
@@ -26,9 +25,6 @@ const (
 	orderLifetime  = time.Hour
 	// pieceNumber is a parity piece.
 	pieceNumber = 40
-	// Test ports are below the range that the kernel assigns to other sockets, so a
-	// port stays free while its node is stopped.
-	firstPort, portCount = 10_000, 10_000
 )
 
 // Node is an initialized data directory, and a client of the node that runs in it.
@@ -39,15 +35,15 @@ type Node struct {
 	pool          *piecerpc.Pool
 }
 
-// FindFreeAddress returns a loopback address without a listener.
-func FindFreeAddress(t testing.TB) (address string) {
+// FindFreeAddress returns a loopback address that is reserved until the test ends.
+func FindFreeAddress(t testing.TB) string {
 	t.Helper()
-	WaitUntil(t, "a free port", func() bool {
-		address = fmt.Sprintf("127.0.0.1:%d", firstPort+mathrand.IntN(portCount))
-		listener, err := net.Listen("tcp", address)
-		return err == nil && listener.Close() == nil
-	})
-	return address
+	lockFile, err := localport.OpenLockFile()
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, lockFile.Close()) })
+	ports, err := localport.Allocate(lockFile, 1)
+	testcheck.RequireNoError(t, err)
+	return ports.GetAddress(0)
 }
 
 // InitNode creates a node with the smallest allocation. It does not start it.
