@@ -51,7 +51,7 @@ Not measured: the limits at 100,000 connections, and the cost of one eviction th
 The three flood tests fail against programs built without these fixes. The tests of roles, accounts, nodes, orders, receipts and
 tickets found no defect. `TestCollectionBetweenSamplingAndVerdictCostsNoReputation` fails if filters are also sent to a node that
 owes an audit. Each of the 32 Fuzz tests ran for 10 s (4,000 to 410,000 inputs where counted) without a failure; the log header
-above was found by a hand-written seed.
+above was found by an explicit seed input.
 
 ## Delayed clears
 

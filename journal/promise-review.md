@@ -76,7 +76,7 @@ membership changes. The second review read those.
 
 ## Second review
 
-Another reviewer closed the gaps above, and then read snapshots, membership changes and every speed change since the
+A second model closed the gaps above, and then read snapshots, membership changes and every speed change since the
 tag `baseline`. The tests of items 1 to 5 failed before their fixes.
 
 1. **An override of the control group issued identifiers twice.** A replica that continues without a quorum can lack
@@ -136,7 +136,7 @@ overload. It found no loss of data and no wrong answer. The tests of both bugs f
    connection every 30 minutes, and then waited for up to four timeouts of 7.5 s. The previous coordinator is now tried
    second. Test: `TestExpiredConnectionCostsAtMostOneTimeout`.
 
-The reviewer read, and missed, a data race in the buffer pool, which its author then fixed.
+The review missed a data race in the buffer pool, in code that it covered. `b2f4c22` fixed it.
 
 | No bug found | What was checked |
 | --- | --- |
