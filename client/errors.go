@@ -11,9 +11,9 @@ import (
 	"github.com/nimbara/nimbara/internal/rpcerror"
 )
 
-// ErrUnavailable matches every transient failure: no coordinator, too few
-// storage nodes, or too few readable pieces. It never implies that an object is
-// absent. A write that fails with it may have taken effect.
+// ErrUnavailable matches an outage: no coordinator, too few storage nodes, or too
+// few readable pieces. It never implies that an object is absent. A write that fails
+// with it may have taken effect. Overload and rate limits match ErrResourceExhausted.
 var ErrUnavailable = rpcerror.ErrUnavailable
 
 // These errors also match ErrUnavailable.
