@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/nimbara/nimbara/internal/piecestore"
 	"github.com/nimbara/nimbara/internal/testcheck"
@@ -101,4 +104,35 @@ func TestLinkHoldsOneDirectionAndThenDeliversOrDiscards(t *testing.T) {
 		proxies.setLinks(map[string]Link{address: {ResetCount: resetCount}})
 		expectRead(accepted, time.Minute, expected)
 	}
+}
+
+func TestRefusalReachesTheDialerUnlessTheLinkIsHeld(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	address, proxies := listener.Addr().String(), newNetwork()
+	expectDial := func(state string, expected error) {
+		t.Helper()
+		results := make(chan error, 1)
+		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithResolvers(proxyResolverBuilder{proxies}),
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+			grpc.WithContextDialer(func(ctx context.Context, resolved string) (net.Conn, error) {
+				dialed, err := (&net.Dialer{}).DialContext(ctx, "tcp", resolved)
+				select {
+				case results <- err:
+				default:
+				}
+				return dialed, err
+			}))
+		testcheck.RequireNoError(t, err)
+		defer connection.Close()
+		connection.Connect()
+		if err := <-results; !errors.Is(err, expected) {
+			t.Errorf("the dial to a target that is %s returned %v, expected %v", state, err, expected)
+		}
+	}
+	expectDial("listening", nil)
+	testcheck.RequireNoError(t, listener.Close())
+	expectDial("stopped", syscall.ECONNREFUSED)
+	proxies.setLinks(map[string]Link{address: {HoldsReceived: true}})
+	expectDial("stopped and partitioned", nil)
 }

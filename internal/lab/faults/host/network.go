@@ -2,14 +2,20 @@ package host
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
+	"syscall"
 
 	"google.golang.org/grpc/resolver"
 )
 
-const copyBufferSize = 16 << 10
+const (
+	copyBufferSize = 16 << 10
+	// refusingAddress has a port on which no socket can listen.
+	refusingAddress = "127.0.0.1:0"
+)
 
 // network has one loopback proxy for each address that the process dials. The proxies
 // are in the dialing process, because only there is the source of a connection known.
@@ -73,6 +79,21 @@ func (n *network) dialAddress(ctx context.Context, protocol, address string) (ne
 	return (&net.Dialer{}).DialContext(ctx, protocol, proxyAddress)
 }
 
+// isRefused reports whether address refuses connections and its link delivers the refusal.
+func (n *network) isRefused(address string) bool {
+	n.mutex.Lock()
+	link := n.links[address]
+	n.mutex.Unlock()
+	if link.HoldsSent || link.HoldsReceived {
+		return false
+	}
+	connection, err := net.Dial("tcp", address)
+	if err == nil {
+		_ = connection.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
+}
+
 func (n *network) forwardConnection(local net.Conn, address string) {
 	defer local.Close()
 	remote, err := net.Dial("tcp", address)
@@ -131,10 +152,15 @@ type proxyResolverBuilder struct{ network *network }
 
 func (proxyResolverBuilder) Scheme() string { return "passthrough" }
 
-func (builder proxyResolverBuilder) Build(target resolver.Target, connection resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
+func (builder proxyResolverBuilder) Build(target resolver.Target, connection resolver.ClientConn, options resolver.BuildOptions) (resolver.Resolver, error) {
 	address, err := builder.network.getProxyAddress(target.Endpoint())
 	if err != nil {
 		return nil, err
+	}
+	// A proxy accepts every connection, which would hide the refusals that start an early
+	// election. Only the Raft transport has its own dialer, and it resolves once per attempt.
+	if options.Dialer != nil && builder.network.isRefused(target.Endpoint()) {
+		address = refusingAddress
 	}
 	return staticResolver{}, connection.UpdateState(resolver.State{Addresses: []resolver.Address{{Addr: address}}})
 }
