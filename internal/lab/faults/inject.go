@@ -133,7 +133,16 @@ func (r *run) checkRunning(names ...string) error {
 		if err != nil {
 			return err
 		}
-		r.report.expect(CheckNoCrash, isRunning, "%s exited by itself", name)
+		if isRunning {
+			r.report.countCases(CheckNoCrash, 1)
+			continue
+		}
+		processes, err := r.ListProcesses()
+		if err != nil {
+			return err
+		}
+		pid := processes[slices.IndexFunc(processes, func(process devcluster.Process) bool { return process.Name == name })].PID
+		r.report.expect(CheckNoCrash, false, "%s (pid %d) ended outside the schedule, with %s", name, pid, describeExitStatus(pid))
 	}
 	return nil
 }
