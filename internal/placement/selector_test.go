@@ -178,6 +178,22 @@ func TestRotatingSubsetChangesSlowly(t *testing.T) {
 	}
 }
 
+// Each repair batch takes a small subset with its own seed.
+func TestSubsetsOfDifferentSeedsCoverTheFleetEvenly(t *testing.T) {
+	const nodeCount, subsetSize, expectedCount = 960, 96, 400
+	selector, random := NewSelector(newView(nodeCount, 7, nil)), newRandom()
+	counts := make([]int, nodeCount)
+	for range expectedCount * nodeCount / subsetSize {
+		for _, node := range selector.NewRotatingSubset(subsetSize, random.Uint64(), 0).nodes {
+			counts[node.Alias-1]++
+		}
+	}
+	// The bounds are 5 standard deviations from expectedCount.
+	if minCount, maxCount := slices.Min(counts), slices.Max(counts); minCount < 305 || maxCount > 495 {
+		t.Fatalf("the nodes were in %d to %d subsets, expected about %d", minCount, maxCount, expectedCount)
+	}
+}
+
 func BenchmarkSelectNodes(b *testing.B) {
 	for _, test := range []struct{ nodeCount, holderCount int }{{100, 0}, {400, 0}, {20_000, 0}, {20_000, 50}, {100_000, 0}} {
 		b.Run(fmt.Sprintf("nodes=%d/holders=%d", test.nodeCount, test.holderCount), func(b *testing.B) {
