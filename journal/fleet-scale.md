@@ -53,7 +53,7 @@ uniform over the fleet.
 
 ## 20,016 nodes on 870 machines
 
-The figures are in [the fleet benchmark](../docs/fleet-benchmark.md). All nodes joined in about 15 s, and 1.28 million segments were
+The figures are in [the fleet benchmark](../docs/fleet-benchmark.md#the-full-size-with-an-earlier-version). All nodes joined in about 15 s, and 1.28 million segments were
 preloaded in 130 s without a retry. Uploads were acknowledged with 74.7 pieces on average, calm and storm together.
 
 **Workers.** With both fixes, and the other repair changes made since the smaller run, a profile during the repair showed 13% garbage
@@ -79,7 +79,7 @@ so the evidence for that run is indirect.
 | Candidate | Evidence | Verdict |
 |---|---|---|
 | The verifier skipped an online node for the rest of the run after two failed calls, 0.6 s apart | 80 hosts each verified one of 80 statistically identical buckets. The host of the saturated gateway reported 273 of the 434, and 34 hosts none. Locally, pausing 5 of 282 nodes for 13 s gave 108 segments below the threshold, the lowest at 48; the new verifier, run beside it, gave 0. | Very likely the 434 |
-| The cheaters' pieces | A suspended node's slot stays listed until its segment is repaired. The four dropped about 7,200 pieces by calculation (an earlier estimate here was 9,000), and 8.8% of their segments stay at 52 or more without them and the region: 629 expected, 689 found. In the rehearsal all 62 missing pieces were on the four cheaters. | Very likely the 689 |
+| The cheaters' pieces | A suspended node's slot stays listed until its segment is repaired. The four dropped about 7,200 pieces by calculation (an earlier estimate here was 9,000), and 8.8% of their segments stay at 52 or more without them and the region: 629 expected, 689 found. In the rehearsal and in the run below, all 62 and all 183 missing pieces were on the four cheaters. | Very likely the 689 |
 | An overwrite or a repair during the verification | The record that was read lists the earlier pieces, and nodes serve those for 7 days after they are trashed. The traffic had stopped. | Excluded by the code |
 | A loss on honest nodes | No node but the cheaters failed an audit, and every key was read. | No evidence |
 
@@ -152,3 +152,40 @@ It had two faults, and the first fix did not find the second.
 2. The rehearsal engaged the brake for 1 s before any failover, with 1,587 of 20,003 nodes failing. Repair had reported lost nodes that were
    not yet offline, and their probes timed out together and filled the window of the last 128 results. That window now ignores the silence
    of offline and reported nodes. Their wrong answers still count, because it exists to catch a faulty worker.
+
+## 20,080 nodes on 84 machines, after these fixes
+
+The two runs on default settings are in [the fleet benchmark](../docs/fleet-benchmark.md#figures). Two more followed on the same cluster, each
+with one change to the workers. Their keys and pieces were not checked.
+
+| | First | Second | Half the batch memory | No connections in advance |
+|---|---|---|---|---|
+| Injured segments | 407,964 | 401,962 | 452,616 | 190,941 |
+| Leader killed | yes | yes | yes | no |
+| Segments a second | 9,412 | 8,393 | 8,663 | 7,778 |
+| Repaired 8 s and 10 s after detection | 12,482, 29,224 | 10,053, 29,763 | 22,530, 40,229 | 4,079, 14,318 |
+| Storm p99, worst 10 s | 280 ms | 216 ms | 180 ms | 181 ms |
+| Workers' peak, median and largest | 1,420, 1,574 MiB | 1,538, 1,574 MiB | 1,091, 1,233 MiB | 1,343, 1,499 MiB |
+
+The second run's workers were the first's, so its peaks cover both.
+
+- **Verification.** Thirty hosts verified beside the re-reading of every key, as at full size, and left no piece of a healthy node unread.
+  A second pass over the first run found the same 183 pieces missing. The cheaters had dropped 2,733; the calculation above predicts about 240.
+- **Connections in advance gained about 2 s, not 8.** The guess that dials explained the whole slow start was wrong. The lost nodes go offline
+  over 6 s, the spread of their last heartbeats, and the queue fills as they do. In the same way, the customers' p99 of 1.4 s at full size
+  did not occur here without those connections, so these runs cannot show that it is fixed. Audits had connected some nodes anyway, and this
+  network does not delay the first packet between two machines.
+- **Workers still peak at 1.5 GiB.** The readers and the corrected limit took the collector from 40% to 15% of a worker's CPU, but by using
+  more memory, not less; changes to repair since the rehearsal contributed to both. The live heap is 800 to 950 MB: about 330 of connections,
+  and the rest batches. Fragmentation adds 140 to 240.
+- The audit brake never engaged in the four runs, and no generator logged an unrequested response.
+- Balancing was not measured by itself. No gateway saturated or refused a request in the first two runs, and none failed one in the others.
+
+## Open
+
+1. **The full size has not been run with these fixes.**
+2. **The workers' memory.** Half the batch memory saved 330 MiB at no measurable cost in speed, since these workers are bound by their CPU.
+   It is not the default: it would admit only one rebuild of a 64 MiB segment at a time, and was not measured with small fleets, where
+   repair is bound by memory. Charging small pieces twice while the pool is large would avoid both. Neither reaches 1 GiB.
+3. **The p99 is near its target**, and the leader's death decides it: about 0.5% of a 10 s window took over 400 ms.
+4. A gateway that receives its full rate before `/ready` succeeds has a p99 of 3 s for its first 5 s.
