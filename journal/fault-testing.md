@@ -48,6 +48,24 @@ An observation that is not a violation: the cheater that stalls is often the las
 a `containment.deadline` of 60 s. It is contained at once and holds about 30 debts, close to the limit of 32, while
 its failures stay too few for a verdict. The run now sets the deadline to 30 s.
 
+## Refusals that never arrived
+
+Counters in a copy of the tree showed no early election in four seeds with 12 faults that stop a coordinator. The proxy
+accepted each connection and then closed it, so the Raft transport never saw `ECONNREFUSED`, and every failover waited for the
+election timer. The resolver now gives the transport a refusing address while its target refuses connections and the link is
+not held. Two seeds then had 5 early elections. Pauses and partitions still exercise the timer. Closing the proxy's listener was
+rejected, because another socket could take its port. Seeds, schedules, limits and checks are unchanged.
+
+## A node that disappeared
+
+Seed 7045 failed `no_crash`: a wiped node ended within a known period of 7 s, without output. Every other check held. A panic or a
+fatal error would have been logged, SIGTERM would have rewritten `status.json`, and the kernel recorded no out-of-memory kill.
+The wrong guess was the parent-death signal, which follows the thread that forked: no thread of the harness ended in 55 further seeds.
+
+Within those 7 s, an unrelated script on the shared machine sent SIGKILL to a PID that had been stale for a minute, and PIDs wrapped
+at 32,768. That is the probable cause. It is not proven, because neither that PID nor the node's wait status was kept. The
+violation now gives the PID and the signal or exit code.
+
 ## Can the checks fail?
 
 Each mechanism was removed alone, in a copy of the tree, and seed 2 was run with `--heal-timeout 25s`. Counts are
@@ -98,3 +116,5 @@ recur with every seed.
 | 3000-3049, all checks, 6 at a time | 33 passed, among them 3021-3049. The other 17 have no verdict: the shared machine could not start processes (EAGAIN from fork). |
 | 5000-5049 at `3cdb1de`, after the speed work and both reviews' fixes, all checks, 5 at a time | All 50 passed. 274,121 operations were linearized and 37,381 acknowledgements checked. |
 | 6000-6014 at `9fc0c96` | All 15 passed. |
+| 7000-7049 at `2eb39af`, 5 at a time | 49 passed; 7045 [lost a node](#a-node-that-disappeared). 248,503 operations were linearized and 34,744 acknowledgements checked. |
+| 7045-7099 at `2e9a848`, with refusals and the same product, 6 at a time | All 55 passed. 296,946 operations were linearized and 41,111 acknowledgements checked. |

@@ -38,3 +38,4 @@ reference that a short result leaves no node with room.
 - A region is usable if it has one selectable node. Five regions of which four have one node each give 17 + 4 = 21 pieces, and uploads
   are refused until the operator raises `placement.region_cap`.
 - With fewer than 76 vetted nodes, each of them receives a piece of nearly every segment.
+- Subsets are drawn by node, which [weakens the draw by subnet](promise-review.md#fourth-review).

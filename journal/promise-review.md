@@ -161,3 +161,41 @@ scan uses Pebble's `sstable` package and file names, so each upgrade of Pebble m
 
 The other limits are listed in docs/guarantees.md. Two were closed later: bug 1 for a set of nodes that is not a region
 ([containment.md](containment.md)), and replicated time after an override ([replica-recovery.md](replica-recovery.md)).
+
+## Fourth review
+
+A fourth model checked the changes since `1ff6cdb` on real processes, at load averages of 70 to 210. It found no violation
+of a guarantee and changed no product code. A copy of the tree with counters showed which new paths the schedules reach.
+
+| Path | In seeds 6900 to 6903 | Further evidence |
+| --- | --- | --- |
+| Previews | 2,169 used, 22 outdated, 13 followed by an error | Using an outdated preview fails `exact_bytes`. |
+| Early elections | None: [the proxy hid refusals](fault-testing.md#refusals-that-never-arrived) | Now reached. In seeds 6910 to 6919 a partition also looked like a refusal, so live leaders were suspected: 49 early elections, no violation. No run produced a nomination; the simulation covers those. |
+| Table scans | 175 of 1,094 scans read a row from a table, because the flush interval is a minute | Seeds 6910 to 6919 flushed every 0.7 s, and 2,720 scans merged several tables. Skipping the tables' rows fails `exit_after_replacement`. |
+| Audits by the coordinators | 358 attempts and 51 confirmed silences, but no proof | Two proofs in seeds 6920 and 6921 with `containment.overdue=1s`. `TestWorkersRouteDisqualifiesCheatersAndNoHonestNode` covers that case, without a failover. |
+| Large reads from data pieces | 22 reads, none with a bad piece | Below. |
+| Overload | None | Below. |
+| Subsets of 96 repair targets | None: the fleet has 91 nodes | Below. |
+
+The following runs used the fault test's clients and checkers, and each ran once. They take one to two minutes each and
+depend on fixed delays or on old binaries, so they are not in the repository.
+
+- **Large reads.** 24 of 80 nodes served wrong bytes, and 6 others at a time were killed or paused, while 8 clients overwrote
+  and read objects of 2 to 67 MiB. All 934 successful calls were linearizable and had exact bytes; 136 corrupt ranges were rejected.
+  21 whole-object reads failed after a correct prefix. The Go client's errors named an overwrite, and S3 bodies end without a cause.
+- **Overload.** Every process had one processor, 3,500 clients read one object, and the coordinators were paused and killed.
+  87,799 of those reads were refused and none reported absence. 321 refused puts, deletes and multipart uploads were removed from the history
+  of 24 other clients, which stayed linearizable, so none was seen to take effect. A coordinator that refuses after its commit fails this check.
+- **Repair's targets.** 70 of 420 nodes were lost, with 20,000 segments and a threshold of 76. No segment had a node twice or more
+  than 17 pieces in a region, and every piece on a running node verified. The spread of one storm is coarse: a node received 46 to 1,313
+  pieces, 660 on average, beside about 3,800 that it held. `TestSubsetsOfDifferentSeedsCoverTheFleetEvenly` shows that no node is favored.
+- **Upgrade.** Binaries of `1ff6cdb` stored 3,006 objects of 0 bytes to 150 MiB, one of them multipart, and part of another upload.
+  The 147 processes were replaced one at a time under traffic, one coordinator by SIGKILL. 9,163 calls succeeded and were
+  linearizable; 3 reads of an overwritten two-part object failed. Every object read back, the open upload completed, and `admin verify`
+  found no defect in 252,988 pieces. A region's loss was then repaired in 7 s. Two coordinators still had a table of the old version
+  when it began, and one afterwards. The old `nimbara cp` still read from the new cluster.
+
+**A subset weakens the draw by subnet.** Subsets are drawn by node, so a subnet with many nodes is in more of them. With 100 of 20,000
+nodes in one /24, that subnet received 78 times a single node's pieces at a subset size of 96, 69 times at the earlier 160, 10 times at 2,000
+and 1.1 times without a subset. It still holds at most one piece of a segment, and no more than 100 separate nodes would. This was not fixed:
+the remedy is a ring of subnets, which also changes the connections that gateways keep.
