@@ -33,9 +33,19 @@ reference that a short result leaves no node with room.
   single new node.
 - A subset falls back to the whole fleet for a segment that it cannot complete, so batching never lowers the health that repair reaches.
 
+## Subsets and subnets
+
+Subsets were drawn by node, which [undid the draw by subnet](promise-review.md#fourth-review): a subnet with many nodes was in most of
+repair's small subsets. A repair subset now takes one node of each subnet, and then draws among those. Among 960 subnets, one with 20 nodes
+received 1,772 pieces before, against a fair 200; `TestLargeSubnetReceivesTheShareOfOneNodeFromRandomSubsets` now requires 144 to 256.
+Building a subset from 20,000 nodes takes 11 instead of 3.7 ms (one run), once per round of a batch. The benchmarks and fault tests
+have the subnet rule off, so they do not reach this code.
+
+A gateway's subset is still drawn by node. It has only 16 seeds, so one node per subnet would leave a large subnet's other nodes without
+uploads. By calculation, a large subnet gains at most the fleet's size over the subset's: 2.4 times with 8,192 of 20,000 nodes.
+
 ## Known limits
 
 - A region is usable if it has one selectable node. Five regions of which four have one node each give 17 + 4 = 21 pieces, and uploads
   are refused until the operator raises `placement.region_cap`.
 - With fewer than 76 vetted nodes, each of them receives a piece of nearly every segment.
-- Subsets are drawn by node, which [weakens the draw by subnet](promise-review.md#fourth-review).

@@ -197,5 +197,5 @@ depend on fixed delays or on old binaries, so they are not in the repository.
 
 **A subset weakens the draw by subnet.** Subsets are drawn by node, so a subnet with many nodes is in more of them. With 100 of 20,000
 nodes in one /24, that subnet received 78 times a single node's pieces at a subset size of 96, 69 times at the earlier 160, 10 times at 2,000
-and 1.1 times without a subset. It still holds at most one piece of a segment, and no more than 100 separate nodes would. This was not fixed:
-the remedy is a ring of subnets, which also changes the connections that gateways keep.
+and 1.1 times without a subset. It still holds at most one piece of a segment, and no more than 100 separate nodes would.
+Repair now [draws its subsets by subnet](placement.md#subsets-and-subnets).

@@ -1,9 +1,7 @@
 package placement
 
 import (
-	"cmp"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/nimbara/nimbara/internal/fleet"
 	"github.com/nimbara/nimbara/internal/ids"
@@ -96,49 +94,4 @@ func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fle
 	}
 	random.Shuffle(len(selected), func(left, right int) { selected[left], selected[right] = selected[right], selected[left] })
 	return selected
-}
-
-// NewRotatingSubset returns a selector that draws from size nodes. It uses the
-// remaining nodes only for a segment that the subset cannot complete.
-//
-// The subset is stable across views: seed places the nodes on a ring, and the subset is
-// the size nodes that follow phase, which is measured in revolutions. Advancing phase by
-// 0.01 exchanges 1% of the fleet.
-func (selector *Selector) NewRotatingSubset(size int, seed uint64, phase float64) *Selector {
-	if size >= len(selector.nodes) {
-		return selector
-	}
-	return selector.restrictTo(slices.Clone(selector.ListRing(seed, phase)[:max(size, 0)]))
-}
-
-// ListRing returns all nodes in the order in which NewRotatingSubset takes them.
-func (selector *Selector) ListRing(seed uint64, phase float64) []*fleet.Node {
-	origin := uint64(int64((phase-float64(int64(phase)))*(1<<32))) << 32
-	type ringEntry struct {
-		distance uint64
-		node     *fleet.Node
-	}
-	ring := make([]ringEntry, len(selector.nodes))
-	for index, node := range selector.nodes {
-		ring[index] = ringEntry{mixBits(seed+uint64(node.Alias)*fibonacciMultiplier) - origin, node}
-	}
-	slices.SortFunc(ring, func(left, right ringEntry) int { return cmp.Compare(left.distance, right.distance) })
-	nodes := make([]*fleet.Node, len(ring))
-	for index := range nodes {
-		nodes[index] = ring[index].node
-	}
-	return nodes
-}
-
-func (selector *Selector) restrictTo(nodes []*fleet.Node) *Selector {
-	subset := buildSelector(selector.view, selector.rules, nodes)
-	subset.parent = selector
-	return subset
-}
-
-// mixBits is the SplitMix64 finalizer.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
 }

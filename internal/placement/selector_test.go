@@ -60,6 +60,9 @@ func TestSelectionIsValidAndMaximal(t *testing.T) {
 		}
 		request := Request{Count: random.IntN(ids.TotalPieces + 1), Holders: drawAliases(ids.TotalPieces), Excluded: drawAliases(200)}
 		selector := NewSelector(view).NewRotatingSubset(random.IntN(2*nodeCount), random.Uint64(), 0)
+		if random.IntN(2) == 0 {
+			selector = NewSelector(view).NewRandomSubset(random.IntN(2*nodeCount), random.Uint64())
+		}
 		rules := selector.GetRules()
 
 		listed, occupancy := slices.Concat(request.Holders, request.Excluded), rules.NewOccupancy()
@@ -179,12 +182,34 @@ func TestRotatingSubsetChangesSlowly(t *testing.T) {
 }
 
 // Each repair batch takes a small subset with its own seed.
+func TestLargeSubnetReceivesTheShareOfOneNodeFromRandomSubsets(t *testing.T) {
+	const subnetCount, largeSubnetSize, subsetCount, pieceCount = 960, 20, 6000, 32
+	view := newView(subnetCount+largeSubnetSize-1, 7, func(index int, node *fleet.Node) {
+		node.Subnet = fleet.SubnetID(max(index-largeSubnetSize+1, 0))
+	})
+	selector, random := NewSelector(view), newRandom()
+	receivedCount, receivers := 0, map[ids.NodeAlias]bool{}
+	for range subsetCount {
+		for _, node := range selector.NewRandomSubset(96, random.Uint64()).SelectNodes(Request{Count: pieceCount}, random) {
+			if node.Subnet == 0 {
+				receivedCount++
+				receivers[node.Alias] = true
+			}
+		}
+	}
+	// The bounds are 4 standard deviations from the expected 200.
+	if receivedCount < 144 || receivedCount > 256 || len(receivers) != largeSubnetSize {
+		t.Fatalf("%d nodes of the large subnet received %d pieces, expected %d nodes and about %d pieces",
+			len(receivers), receivedCount, largeSubnetSize, subsetCount*pieceCount/subnetCount)
+	}
+}
+
 func TestSubsetsOfDifferentSeedsCoverTheFleetEvenly(t *testing.T) {
 	const nodeCount, subsetSize, expectedCount = 960, 96, 400
 	selector, random := NewSelector(newView(nodeCount, 7, nil)), newRandom()
 	counts := make([]int, nodeCount)
 	for range expectedCount * nodeCount / subsetSize {
-		for _, node := range selector.NewRotatingSubset(subsetSize, random.Uint64(), 0).nodes {
+		for _, node := range selector.NewRandomSubset(subsetSize, random.Uint64()).nodes {
 			counts[node.Alias-1]++
 		}
 	}

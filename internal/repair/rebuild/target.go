@@ -34,7 +34,7 @@ func (current *batch) selectTargets(jobs []*job) {
 	view, _ := current.worker.Fleet.GetView()
 	subsetSize := max(pieceCount/piecesPerTarget, minSubsetSize)
 	responsiveView, hasAvoided := current.worker.excludeAvoidedNodes(view)
-	preferred := placement.NewSelector(responsiveView).NewRotatingSubset(subsetSize, current.targetSeed, 0)
+	preferred := placement.NewSelector(responsiveView).NewRandomSubset(subsetSize, current.targetSeed)
 	getFallback := sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) })
 	current.runOnCores(len(jobs), func() func(int) {
 		request, random := new(placement.Request), newRandom()
