@@ -5,7 +5,8 @@ each, without warm-up runs. Each was built with `make build` and measured by its
 EPYC virtual machine with 125 GiB of memory and one virtual disk, and ran nothing else. Its host has other tenants, so the tables
 give each run's wait for the host's CPUs, summed over the virtual CPUs and over all commands of the run.
 
-Cells list runs 1, 2 and 3, with the median in bold. Decimals beyond those shown were mostly truncated, not rounded.
+Cells list runs 1, 2 and 3, with the median in bold where it is marked. The first two sections are the first comparison, whose decimals were mostly
+truncated. [The second comparison](#the-second-comparison) has the current figures.
 
 ## Repair under traffic, and 29 KiB objects at saturation
 
@@ -93,3 +94,148 @@ threshold.
   coordinators' CPU per such upload doubled, from 16.2, 17.1 and 15.9 ms to 35.6, 36.8 and 36.8 ms; the cause was not
   investigated. Each run was only 32 uploads, 8 at a time.
 - The ranges of the download p50 of one client overlap.
+
+## The second comparison
+
+Four benchmarks, each on a fresh machine, with `CGO_ENABLED=0`. **None of the four machines listed `avx512f` in `/proc/cpuinfo`**, unlike the
+development machine, so the AVX-512 kernels for hashing, MACs and coding were not measured. The baseline was also slower than in the first comparison
+(535 uploads a second against 757), so compare only within a table. No command failed, and no run is left out. Every storm had no failed request, 0 lost objects,
+0 wrong objects, 0 honest nodes penalised and no segment verified below the threshold.
+
+Commits after `2eb39af` were not timed. They include `1ba036e`, which changes how a repair batch draws its targets.
+
+### Uploads, downloads and audits
+
+Candidate: `d4d69c68a7c46b327df6d15b38082e11325be2bc`. The commands ran in this order, the baseline's without `--floor` and without the last two.
+
+```
+bin/nimbara-lab load --duration 5s --operation upload|download [--concurrency 1] --floor --json
+bin/nimbara-lab load --duration 5s --operation audit --json
+bin/nimbara-lab load --duration 5s --operation download --size 32MiB --floor --json
+bin/nimbara-lab load --operation upload --size 32MiB --floor --json
+bin/nimbara-lab floor --duration 5s --operation repair --nodes 400 --cores 32 --max-upload 1GiB --json
+bin/nimbara dev up --dir DIR --nodes 100 --detach    # then RssAnon of every node after 15 s
+```
+
+Both commits then ran `BenchmarkLocate25Errors`.
+
+| Figure | Baseline | Candidate | Floor |
+|---|---|---|---|
+| Wall time of the run, s | 79.8, 75.5, 79.5 | 152.8, 153.2, 153.4 | |
+| Wait for the host's CPUs, s | 1.3, 0.6, 1.4 | 1.4, 0.8, 1.0 | |
+| Uploads a second | 499, 535, 635 | 1,885, 1,973, 1,860 | 5,580, 5,753, 5,938 |
+| CPU per upload, ms | 30.42, 28.44, 23.87 | 7.59, 7.22, 7.61 | 1.76, 1.66, 1.69 |
+| Of that, the nodes, ms | 24.32, 22.83, 19.05 | 4.51, 4.33, 4.50 | |
+| Upload p50, ms | 237, 224, 193 | 65.7, 63.0, 66.9 | 22.7, 22.0, 21.3 |
+| Upload p99, ms | 578, 498, 411 | 116, 113, 116 | 32.6, 31.4, 30.0 |
+| Downloads a second | 2,726, 2,572, 2,792 | 9,106, 9,501, 9,911 | 24,454, 28,107, 29,743 |
+| CPU per download, ms | 5.16, 5.43, 5.01 | 1.53, 1.46, 1.41 | 0.73, 0.64, 0.61 |
+| Download p50, ms | 41.0, 44.7, 40.0 | 13.3, 12.7, 12.3 | 4.8, 4.2, 3.9 |
+| Download p99, ms | 133, 138, 130 | 28.2, 28.9, 26.9 | 12.3, 10.7, 10.2 |
+| One client, upload p50, ms | 8.78, 8.14, 8.60 | 8.67, 6.79, 7.41 | 3.77, 3.30, 3.25 |
+| One client, download p50, ms | 2.38, 2.17, 2.39 | 1.82, 1.54, 1.56 | 0.54, 0.52, 0.52 |
+| Stripe audits a second | 1,806, 2,029, 1,669 | 6,411, 6,958, 7,118 | |
+| CPU per stripe audit, ms | 7.87, 7.04, 8.50 | 2.14, 1.99, 1.93 | |
+| 32 MiB downloads a second | 53.7, 64.8, 53.8 | 85.5, 82.8, 84.2 | 267, 264, 294 |
+| 32 MiB download, CPU-seconds per GiB | 8.67, 7.19, 8.58 | 5.50, 5.70, 5.60 | 3.69, 3.61, 3.52 |
+| 32 MiB uploads a second | 16.2, 23.8, 17.9 | 21.9, 20.4, 19.9 | 31.2, 28.6, 27.6 |
+| 32 MiB upload, CPU-seconds per GiB | 29.03, 18.50, 21.52 | 16.97, 17.89, 17.62 | 14.18, 15.33, 15.12 |
+| Repaired segments a second | | | 40,046, 36,422, 33,684 |
+| CPU per repaired segment, ms | | | 0.62, 0.65, 0.64 |
+| Idle node, median `RssAnon`, KiB | | 4,272, 4,264, 4,268 | |
+| Idle node, largest `RssAnon`, KiB | | 4,484, 4,396, 4,412 | |
+| Locating 25 errors in 1 column, µs | 103, 95, 84 | 88, 89, 73 | |
+| Locating 25 errors in 25 columns, µs | 1,173, 891, 912 | 1,091, 961, 897 | |
+
+- The ranges of the one-client upload overlap, and the candidate's rate of 32 MiB uploads lies inside the baseline's range. Neither is a demonstrated gain.
+- The repair floor ends at its 1 GiB limit after about 1 s.
+
+### The 100,000-segment storm
+
+Candidate: `2eb39afd3e1684c7dd0168b9686b0f099d566853`. The baseline ran only the first command.
+
+```
+bin/nimbara-lab storm --nodes 400 --segments 100000 --json
+bin/nimbara-lab storm --uploads 0 --downloads 0 --calm 2s --json
+bin/nimbara-lab storm --segments 40000 --bandwidth-limit 100MB --json
+bin/nimbara-lab floor --duration 5s --operation repair --nodes 400 --cores 32 --max-upload 1GiB --json
+bin/nimbara-lab load --duration 5s --operation upload|download --interface s3 --json
+```
+
+| Figure | Baseline | Candidate | Without traffic | With the limit |
+|---|---|---|---|---|
+| Wall time of the command, s | 254, 265, 252 | 113, 108, 111 | 97, 94, 96 | 83, 84, 84 |
+| Wait for the host's CPUs, all commands, s | 30.4, 9.6, 7.9 | 8.9, 5.3, 5.5 | | |
+| Injured segments | 87,175, 87,358, 86,966 | 87,734, 87,611, 87,306 | 88,519, 88,156, 88,247 | 35,066, 35,111, 34,541 |
+| Detection, s | 4.11, 4.10, 4.14 | 4.23, 4.19, 4.12 | 4.13, 4.37, 4.30 | 4.21, 4.19, 4.25 |
+| Seconds to safe | 18.12, 15.28, 16.67 | 6.68, 6.29, 6.59 | 4.37, 4.44, 4.18 | 24.76, 24.97, 24.40 |
+| Segments a second | 4,811, 5,716, 5,217 | 13,144, 13,937, 13,241 | 20,252, 19,877, 21,093 | 1,416, 1,406, 1,416 |
+| CPU per segment less the calm rate, ms | 1.309, 1.226, 1.272 | 1.099, 1.034, 1.084 | 0.451, 1.369, 0.197 | 1.985, 2.188, 1.600 |
+| CPU per segment, nothing subtracted, ms | not reported | 2.185, 2.023, 2.115 | 1.235, 1.460, 1.237 | 8.24, 8.55, 7.98 |
+| Calm p99, ms | 81, 75, 94 | 496, 470, 548 | | 41.9, 49.4, 48.6 |
+| Storm p99, ms | 261, 220, 338 | 196, 203, 208 | | 154, 275, 204 |
+| Peak, MB/s | 381, 436, 428 | 880, 933, 886 | 1,352, 1,333, 1,410 | 96.6, 96.9, 96.8 |
+| Time over minimum | | | | 1.043, 1.050, 1.046 |
+| Mean pieces at acknowledgement | 79.88, 79.90, 79.90 | 79.88, 79.91, 79.90 | | 79.95, 79.88, 79.95 |
+
+| Other commands | Operations a second | CPU, ms | p99, ms |
+|---|---|---|---|
+| Repair floor | 33,923, 26,805, 36,783 | 0.697, 0.663, 0.625 | |
+| S3 uploads | 1,884, 1,871, 1,936 | 7.61, 7.65, 7.31 | 112, 114, 112 |
+| S3 downloads | 8,059, 7,147, 7,019 | 1.73, 1.95, 2.00 | 32, 36, 37 |
+
+- The rate is 2.5 times the baseline's, and every run meets the targets for the rate, the CPU time and the storm p99.
+- Without traffic, subtracting the calm rate gave the nodes a negative cost in two runs (-0.19 and -0.43 ms), so they were busy during the 2 s
+  after the preload. Only the figure with nothing subtracted is meaningful.
+- **With the limit, the storm p99 is 3.7, 5.6 and 4.2 times the calm p99, against a target of 2.** Earlier runs that met the target on a loaded
+  machine had a high calm p99, 248 ms in one. But [repair-speed.md](repair-speed.md) also has an older build at 44 and 43 ms.
+- **The calm p99 at 100,000 segments is six times the baseline's.** Runs of `32863fa` had 36 to 41 ms, and one of `1ff6cdb` had 516 ms.
+
+### A wrong guess about both p99 figures
+
+A local cluster collects garbage every 10 s, and the baseline has no collection, so that was the first suspect. The candidate, again `2eb39af`,
+ran with `--set gc.interval=24h`. It alternated with `1ff6cdb393c197297454d9b444e0c3afd14ba41e`, which precedes the second round of repair work
+and ran with the default interval. The 100,000-segment storm ran in rounds 2 and 3 only.
+
+| Figure | `1ff6cdb`, with the limit | Candidate, with the limit | Candidate, 100,000 segments |
+|---|---|---|---|
+| Wait for the host's CPUs, all commands, s | 13.4, 2.6, 1.8 | 3.1, 2.7, 9.2 | |
+| Segments a second | 1,394, 1,402, 1,413 | 1,406, 1,425, 1,418 | 12,071, 14,408 |
+| Time over minimum | 1.056, 1.054, 1.045 | 1.051, 1.038, 1.041 | |
+| Calm p99, ms | 45, 38, 36 | 37, 34, 43 | 661, 362 |
+| Storm p99, worst 10 s, ms | 372, 112, 249 | 165, 198, 169 | 183, 185 |
+| Read p50, calm, ms | 4.9, 3.8, 3.6 | 4.3, 3.6, 3.7 | 3.7, 3.7 |
+| Read p50, whole storm, ms | 5.3, 4.4, 4.2 | 4.7, 4.2, 4.2 | 9.0, 7.2 |
+| Read p99, calm, ms | 12, 8, 8 | 10, 8, 8 | 660, 332 |
+| Read p99, whole storm, ms | 264, 37, 93 | 67, 101, 74 | 86, 55 |
+| Write p50, calm, ms | 16.0, 12.4, 11.7 | 14.0, 12.2, 13.0 | 12.5, 12.7 |
+| Write p50, whole storm, ms | 18.4, 14.6, 13.9 | 17.5, 15.5, 15.6 | 38.6, 32.2 |
+| Write p99, calm, ms | 62, 54, 53 | 63, 51, 55 | 661, 418 |
+| Write p99, whole storm, ms | 243, 137, 234 | 151, 152, 160 | 208, 212 |
+
+Collection causes neither, and the miss under a limit predates the second round. In both cases the p50 barely moves while the p99 of reads rises with
+that of writes, which suggests short stalls of something that they share, such as the coordinators or the gateway, rather than the nodes' disk queue.
+**That is untested, and no profile was taken.** The next step is to print the slow requests' times and compare them with the coordinators' flushes,
+snapshots and elections, and with the moment of detection.
+
+### Tails, combined faults and breadth
+
+Only `fac932c516d814e8ba65d6d49ae0e42ca2d9ac5a` ran, whose put window had a queue delay of 18 ms instead of 30. The runs waited 9.3, 116.5 and 20.7 s
+for the host's CPUs. `breadth --json` ran in the first only, and docs/performance.md has its transfers, listings and deletes. Creating its 1 million keys took 21.7 s.
+
+| `tails --json`, no errors | Write p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Pieces at acknowledgement |
+|---|---|---|---|
+| Calm | 11.2 / 21.6 / 23.0; 13.2 / 27.3 / 29.9; 13.0 / 25.1 / 27.4 | 3.1 / 8.4 / 9.8; 3.6 / 9.2 / 11.8; 3.6 / 10.1 / 14.0 | 80.0; 80.0; 79.9 |
+| Hot key | 10.9 / 21.6 / 23.0; 13.3 / 28.2 / 32.0; 13.6 / 27.4 / 29.7 | 2.9 / 8.1 / 9.5; 3.5 / 9.1 / 13.9; 3.6 / 10.8 / 18.6 | 80.0; 80.0; 80.0 |
+| Frozen region | 10.2 / 21.4 / 23.2; 12.8 / 25.4 / 28.2; 12.9 / 26.0 / 31.0 | 2.8 / 6.1 / 8.3; 3.4 / 7.6 / 10.0; 3.4 / 8.6 / 15.7 | 68.0; 68.1; 68.0 |
+| Slow nodes | 10.4 / 20.3 / 23.0; 11.8 / 22.0 / 24.4; 12.1 / 23.9 / 26.1 | 2.8 / 8.6 / 11.5; 3.2 / 8.8 / 12.3; 3.3 / 9.1 / 12.4 | 75.8; 76.4; 76.0 |
+| Dead leader | 10.4 / 21.3 / 24.4; 13.3 / 28.2 / 30.7; 12.3 / 26.4 / 30.4 | 2.9 / 7.5 / 31.6; 3.4 / 11.3 / 37.9; 3.5 / 8.8 / 40.5 | 80.0; 80.0; 80.0 |
+
+| `storm --segments 40000 --kill-leader --second-loss --cheaters --json` | Runs |
+|---|---|
+| Injured segments | 36,686, 36,600, 36,600 |
+| Seconds to safe | 7.90, 7.58, 7.14 |
+| Segments a second | 4,643, 4,828, 5,129 |
+| Calm p99, ms | 59, 113, 69 |
+| Storm p99, ms | 157, 190, 167 |
+| Cheaters caught, of 4 | 4, 4, 4 |
