@@ -23,7 +23,8 @@ type ScrubPosition struct {
 // read byteLimit bytes or finished a log. It returns the next position, which is the
 // zero value after the last log, and the bytes read. Damaged pieces are queued for
 // TakeDamagedPieces and stay in the store, because their other shares are usable.
-func (store *Store) Scrub(ctx context.Context, position ScrubPosition, byteLimit int64) (next ScrubPosition, byteCount int64, err error) {
+// Before each piece, Scrub calls pace with its size and holds no lock.
+func (store *Store) Scrub(ctx context.Context, position ScrubPosition, byteLimit int64, pace func(byteCount int64)) (next ScrubPosition, byteCount int64, err error) {
 	logs := store.listLogs(func(log *logFile) bool { return uint32(log.number) >= position.Log })
 	if len(logs) == 0 {
 		return ScrubPosition{}, 0, nil
@@ -43,6 +44,7 @@ func (store *Store) Scrub(ctx context.Context, position ScrubPosition, byteLimit
 			return position, byteCount, ctx.Err()
 		}
 		byteCount += stored.getRecordSize()
+		pace(stored.getRecordSize())
 		switch _, err := store.ReadPiece(stored.getID()); {
 		case errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO):
 			store.recordDamage(&stored, err)

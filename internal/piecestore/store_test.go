@@ -307,13 +307,16 @@ func TestScrubFindsDamagedPiecesInSteps(t *testing.T) {
 	stored.unreadableByte = int64(offset) + 1000
 
 	var position ScrubPosition
-	var totalBytes int64
+	var totalBytes, pacedBytes int64
 	for stepCount := 0; stepCount == 0 || position != (ScrubPosition{}); stepCount++ {
-		next, byteCount, err := store.Scrub(t.Context(), position, 20_000)
+		next, byteCount, err := store.Scrub(t.Context(), position, 20_000, func(byteCount int64) { pacedBytes += byteCount })
 		if err != nil || byteCount > 26_000 || stepCount > len(pieces) {
 			t.Fatalf("step %d read %d bytes and returned %v, expected about 20000 bytes", stepCount, byteCount, err)
 		}
 		position, totalBytes = next, totalBytes+byteCount
+	}
+	if pacedBytes != totalBytes {
+		t.Errorf("scrub paced %d bytes, expected %d", pacedBytes, totalBytes)
 	}
 	expected := []ids.PieceID{pieces[3].ID, pieces[50].ID, pieces[99].ID}
 	if actual := store.TakeDamagedPieces(); !slices.Equal(actual, expected) || totalBytes != store.GetUsage().PieceBytes {

@@ -3,6 +3,7 @@ package storagenode
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/ids"
@@ -18,6 +19,8 @@ const (
 	scrubStepsPerPass       = 30 * 24 * 60
 	scrubStepsBetweenPasses = 24 * 60
 	minScrubStepBytes       = 16 << 20
+	// scrubBurstBytes is the amount that a step reads without a pause.
+	scrubBurstBytes = 128 << 10
 	// maxReportedPieces is the limit of one ReportDamagedPiecesRequest.
 	maxReportedPieces   = 1024
 	maxReportRetrySteps = 60
@@ -32,10 +35,15 @@ func (n *node) runScrub(ctx context.Context) {
 	}
 	reporter := damageReporter{node: n}
 	idleSteps := 0
-	for poll.SleepFor(ctx, cmp.Or(n.options.ScrubInterval, defaultScrubInterval)) == nil {
+	interval := cmp.Or(n.options.ScrubInterval, defaultScrubInterval)
+	// The nodes of one host start together, and share its cores and disk.
+	if poll.SleepFor(ctx, interval/2+rand.N(interval)) != nil {
+		return
+	}
+	poll.RunNowAndAtEachTick(ctx, interval, func() {
 		if idleSteps > 0 {
 			idleSteps--
-		} else if err := n.scrubStep(ctx, &position); err != nil {
+		} else if err := n.scrubStep(ctx, &position, interval/2); err != nil {
 			if ctx.Err() == nil {
 				n.logger.Warn("scrub failed; retrying", "error", err)
 			}
@@ -43,14 +51,29 @@ func (n *node) runScrub(ctx context.Context) {
 			idleSteps = scrubStepsBetweenPasses
 		}
 		reporter.reportStep(ctx)
+	})
+}
+
+// newScrubPacer returns a function that spreads stepBytes of reads over about duration, so
+// that they delay no request for long. Its pauses are random, so that nodes do not read in phase.
+func newScrubPacer(ctx context.Context, stepBytes int64, duration time.Duration) func(byteCount int64) {
+	var burstBytes int64
+	return func(byteCount int64) {
+		if burstBytes += byteCount; burstBytes >= scrubBurstBytes {
+			meanPause := float64(duration) * float64(burstBytes) / float64(stepBytes)
+			_ = poll.SleepFor(ctx, time.Duration(2*rand.Float64()*meanPause)) // Scrub checks ctx.
+			burstBytes = 0
+		}
 	}
 }
 
-// scrubStep advances and saves position.
-func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition) error {
+// scrubStep advances and saves position, with pauses that total about duration.
+func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition, duration time.Duration) error {
 	start := *position
-	for remainingBytes := max(n.store.GetUsage().PieceBytes/scrubStepsPerPass, minScrubStepBytes); remainingBytes > 0; {
-		next, byteCount, err := n.store.Scrub(ctx, *position, remainingBytes)
+	stepBytes := max(n.store.GetUsage().PieceBytes/scrubStepsPerPass, minScrubStepBytes)
+	pace := newScrubPacer(ctx, stepBytes, duration)
+	for remainingBytes := stepBytes; remainingBytes > 0; {
+		next, byteCount, err := n.store.Scrub(ctx, *position, remainingBytes, pace)
 		*position, remainingBytes = next, remainingBytes-byteCount
 		if err != nil {
 			return err
