@@ -6,6 +6,7 @@ bottlenecks, what each fix gained by itself, and what is still open.
 Two environments were used. The **shared machine** has 32 cores and ran at a load average of 60 to 500, so identical runs
 differed up to threefold, and its latencies say nothing. The **cluster** had 40 virtual machines for 21 minutes.
 The second round, [on the request path](#the-request-path), used 12 machines for 18 minutes and 37 for 47.
+The third, [on kills and a possible regression](#third-round-kills-and-a-possible-regression), used 21 for 31 minutes.
 
 ## Design of the benchmark
 
@@ -123,18 +124,66 @@ seven times that rate.
 - The first run of 21 coordinators, at 96,000, had no warm-up, and 47 leaderships changed around it.
 - **The gain at the real size is smaller than on the small cluster, and some points are worse than in the first round:** 3
   coordinators at 16,000 had a p99 of 228 to 582 ms against 115 to 156, and 12 at 32,000 had 500 ms against 189. The machines
-  differed, and up to 65% of their time was stolen against 19%. I did not run both builds on them, so a regression is not excluded.
+  differed, and up to 65% of their time was stolen against 19%. I did not run both builds on them; the third round did.
+
+## Third round: kills and a possible regression
+
+The build is 075f492, with 12 coordinators, 90 million segments, 20,000 simulated nodes and 8 generators. No run of this round,
+warm-ups included, had an error. Steal time is in cores: the sum over the 12 coordinators, and that of the worst one.
+Three runs at the base rate had a p99 of 35, 47 and 45 ms from the worst generator, against 30 to 33 in the second round. In the
+last two, one generator set that figure, and its bare round trips had 52 and 46 ms; the other seven had 23 to 30 ms.
+
+### Kills
+
+In the second round, a kill stalled uploads for 2.2 s with 6,859 refusals: one survivor, which lost 1.6 cores to steal time,
+inherited all four shards and scanned them at full speed. Two later kills among 21 coordinators, with all nodes online, gave 0.42
+and 0.47 s. I repeated the failed case: 16,000 operations a second for 25 s, the region offline, SIGKILL to a process of 3 GiB.
+
+| Killed | Last election after | Longest upload | p99 | Steal time |
+|---|---|---|---|---|
+| The leader of the control group and 3 shards | 79 ms | 111 ms | 36 ms | 2.4, 0.7 |
+| A leader of 5 shards | 112 ms | 298 ms | 49 ms | 2.1, 0.5 |
+| A leader of 4 shards | 141 ms | 194 ms | 24 ms | 1.6, 0.4 |
+
+Each time, the groups went to two or three survivors. No upload took even 1 s, so the gate's longer wait and its lease were
+not needed. The gain of the spreading is not separated from that of the lower steal time.
+
+### The coordinator of 1ff6cdb against that of 075f492
+
+The builds alternated on the same machines and data, with the generators of 075f492. Each turn restarted all coordinators, warmed
+up for 25 s at 16,000, then ran 40 s at 32,000 and 20 s at 64,000. The higher rate was added after the first turn; per coordinator
+it equals 16,000 on three. Cells have the p99 of the median and the worst generator, the coordinators' cores, and the steal time.
+
+| Turn | Build | Warm-up, worst p99 | 32,000 | 64,000 |
+|---|---|---|---|---|
+| 1 | 1ff6cdb | 39 ms | 35, 41 ms; 33.3; 1.0, 0.2 | |
+| 2 | 075f492 | 27 ms | 28, 42 ms; 34.0; 1.6, 0.5 | 215, 221 ms; 45.8; 2.1, 1.0 |
+| 3 | 1ff6cdb | 53 ms | 38, 52 ms; 35.7; 2.4, 0.8 | 137, 144 ms; 46.0; 2.2, 0.5 |
+| 4 | 075f492 | 30 ms | 29, 38 ms; 34.0; 1.3, 0.3 | 69, 74 ms; 43.9; 1.2, 0.3 |
+| 5 | 1ff6cdb | 69 ms | 91, 93 ms; 33.7; 4.7, 2.4 | 193, 197 ms; 45.0; 3.8, 2.0 |
+| 6 | 075f492 | 33 ms | 40, 45 ms; 34.4; 1.5, 0.3 | **764, 767 ms**; 44.8; 0.9, 0.2 |
+| 7 | 1ff6cdb | 23 ms | | 79, 96 ms; 46.0; 0.9, 0.3 |
+| 8 | 075f492 | 30 ms | | **832, 835 ms**; 47.5; 4.4, 1.9; fell 3% behind |
+
+- **At 32,000 there is no regression.** The second round's 500 ms did not recur with either build.
+- **At 64,000 a regression remains possible.** The new build had the best run and the three worst. In turn 6, one of the two
+  busiest machines led five shards, but the other did so in turn 3. In turn 8, a machine with four shards lost 1.9 cores, but so did
+  one in turn 5. I took no profile, so the cause is unknown.
+- The new build collects more often: 28 to 34 times in a run at 64,000, against 24 to 26, with a median mark phase of 0.17 to 0.23 s
+  in both. Early collections never showed a gain in latency, so they are the first candidate for an ablation, then the read permits.
+- **The CPU time is about the same.** Both builds had huge pages and read tables that the new build had loaded with 8 KiB blocks. So this
+  comparison excludes those two changes, and shows no gain in CPU time from the others at these rates.
 
 ## Open
 
-- **p99 is 30 to 33 ms, not 20.** Three round trips of one byte between the same machines, at the same time, had a p99 of 29 to
-  33 ms from the worst generator and 18 to 23 from the best. The product's best generator had 22 to 28. The target needs a
-  test on dedicated machines.
+- **p99 is 30 to 47 ms, not 20.** Three round trips of one byte between the same machines, at the same time, had a p99 of 29 to
+  52 ms from the worst generator. The target needs a test on dedicated machines.
+- **The tail near saturation** was 74 to 835 ms, against 96 to 197 at 1ff6cdb. Three coordinators were not measured again.
 - **21 coordinators complete 132,000 of 160,000.** Leaders are balanced by count, so a machine that loses 40% of its time keeps its
   share. Balancing by load is the next step, and then point reads that bypass the block cache, as scans do.
 - **The collector's mark phase** sets the tail of a busy coordinator: 0.1 s with 1,700 node connections, 0.2 to 0.5 s with 6,700.
   Each has three goroutines of gRPC.
-- **Scans reach 1.44 million rows per CPU-second**, against a target of 2 million. See
+- **Scans reach 1.54 million rows per CPU-second**, against a target of 2 million. See
   [scan-versus-reverse-index.md](scan-versus-reverse-index.md) for the profile.
 - **Three coordinators cannot absorb a loss at 16,000**, which is the capacity of two. The slowness after a catch-up did not recur.
 - **The largest completion** still delays its shard by at least 0.25 s. Removing that needs a replicated bound on the health
