@@ -118,3 +118,5 @@ recur with every seed.
 | 6000-6014 at `9fc0c96` | All 15 passed. |
 | 7000-7049 at `2eb39af`, 5 at a time | 49 passed; 7045 [lost a node](#a-node-that-disappeared). 248,503 operations were linearized and 34,744 acknowledgements checked. |
 | 7045-7099 at `2e9a848`, with refusals and the same product, 6 at a time | All 55 passed. 296,946 operations were linearized and 41,111 acknowledgements checked. |
+| 7100-7149 at `58f7214`, 5 at a time | All 50 passed. |
+| 7200-7229 at `a7ad97e`, after the scrub's pacing, 5 at a time | All 30 passed. |

@@ -215,8 +215,32 @@ and ran with the default interval. The 100,000-segment storm ran in rounds 2 and
 
 Collection causes neither, and the miss under a limit predates the second round. In both cases the p50 barely moves while the p99 of reads rises with
 that of writes, which suggests short stalls of something that they share, such as the coordinators or the gateway, rather than the nodes' disk queue.
-**That is untested, and no profile was taken.** The next step is to print the slow requests' times and compare them with the coordinators' flushes,
-snapshots and elections, and with the moment of detection.
+That guess was wrong too.
+
+### The cause: the nodes' scrub
+
+A patched lab printed every request's time and latency, beside each role's CPU time in steps of 0.2 s. In a run with the limit, all slow reads fell in one
+stall of 0.5 s, 60 s after the nodes had started. The nodes' CPU time rose sevenfold in it, with 465,000 page faults. Each node's first scrub step read up to
+16 MiB at full speed, and all 400 did so at once. That minute ends in the storm after a preload of 40,000 segments, and probably in the calm after one of 100,000.
+
+`a7ad97e` spreads a step over 30 s, in bursts of 128 KiB with random pauses, and starts the first step after 30 to 90 s. The scrub reads the same
+amount, and still overlaps the measured storm. The two changes were not separated on an idle machine. With the pauses alone, one run beside a test suite
+had a read p99 of 26 ms instead of 207, but a write p99 of 501 ms while the disk was saturated.
+
+`52a1a18` and `a7ad97e` alternated on an idle machine. Every run was verified and had no failed request.
+
+| Figure | `52a1a18`, with the limit | `a7ad97e`, with the limit | `a7ad97e`, 100,000 segments |
+|---|---|---|---|
+| Wait for the host's CPUs, all commands, s | 172, 1.3, 17 | 6.6, 7.7, 128 | |
+| Segments a second | 1,399, 1,416, 1,419 | 1,410, 1,412, 1,417 | 10,463, 13,301, 12,689 |
+| Time over minimum | 1.057, 1.048, 1.041 | 1.047, 1.043, 1.044 | |
+| CPU per segment less the calm rate, ms | 2.03, 2.28, 2.94 | 1.81, 1.79, 2.05 | 1.47, 1.22, 1.18 |
+| CPU per segment, nothing subtracted, ms | 9.98, 8.30, 8.93 | 8.15, 8.24, 9.19 | 2.68, 2.17, 2.38 |
+| Calm p99, ms | 104, 34, 43 | 39, 41, 56 | 46, 38, 67 |
+| Storm p99, worst 10 s, ms | 497, 237, 321 | 58, 63, 101 | 235, 189, 224 |
+| Storm p99 over calm p99 | 4.8, 7.0, 7.4 | 1.5, 1.5, 1.8 | |
+
+The uncapped rate is lower than the 13,144 to 13,937 above. The machine differed, and part of the scrub now runs during the storm; the two were not told apart.
 
 ### Tails, combined faults and breadth
 
