@@ -60,7 +60,7 @@ time only pace a load or a polling loop.
 Left:
 
 - The garbage collector settings of the coordinator, the worker and the node. They share only the test for `GOGC`.
-- The two `computeMACs` loops in `order`. One hashes its key once and the other once per 16 items, and they end a batch differently.
+- The two `computeMACs` functions in `order`, which share only the hashing of one set of lanes. One hashes its key once and the other once per 16 items, and they end a batch differently.
 - The CPU feature tests of the three kernels. Each is one line and names different instructions.
 - `objectapi` imports `controlapi` for the types `Access` and `Identity`, and `admission` imports `router` for
   the limits that both ends of a connection share.

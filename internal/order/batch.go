@@ -60,13 +60,20 @@ func (key *Key) computeMACs(count int, appendMessage func(index int, message []b
 	var mac sha256batch.HMAC
 	mac.SetKey((*[len(key)]byte)(key))
 	for start := 0; start < count; start += sha256batch.LaneCount {
-		laneCount, messageSize := min(count-start, sha256batch.LaneCount), 0
-		for lane := range laneCount {
-			messageSize = len(appendMessage(start+lane, messages[lane][:0]))
-		}
-		mac.ComputeMACs(messages, messageSize)
-		for lane := range laneCount {
-			useMAC(start+lane, MAC(messages[lane][:]))
-		}
+		computeLaneMACs(&mac, messages, start, min(count-start, sha256batch.LaneCount), appendMessage, useMAC)
+	}
+}
+
+// computeLaneMACs passes the MACs of the laneCount messages from index start to useMAC.
+func computeLaneMACs(mac *sha256batch.HMAC, messages *sha256batch.HMACMessages, start, laneCount int,
+	appendMessage func(index int, message []byte) []byte, useMAC func(index int, mac MAC),
+) {
+	messageSize := 0
+	for lane := range laneCount {
+		messageSize = len(appendMessage(start+lane, messages[lane][:0]))
+	}
+	mac.ComputeMACs(messages, messageSize)
+	for lane := range laneCount {
+		useMAC(start+lane, MAC(messages[lane][:]))
 	}
 }

@@ -39,16 +39,13 @@ func (keys Keys) computeMACs(appendMessage func(index int, message []byte) []byt
 	start := 0
 	for sha256batch.IsVectorized() && len(keys)-start >= sha256batch.MinLaneCount {
 		var laneKeys [sha256batch.LaneCount][len(Key{})]byte
-		laneCount, messageSize := min(len(keys)-start, sha256batch.LaneCount), 0
+		laneCount := min(len(keys)-start, sha256batch.LaneCount)
 		for lane := range laneCount {
-			laneKeys[lane], messageSize = keys[start+lane], len(appendMessage(start+lane, messages[lane][:0]))
+			laneKeys[lane] = keys[start+lane]
 		}
 		var mac sha256batch.HMAC
 		mac.SetLaneKeys(&laneKeys)
-		mac.ComputeMACs(messages, messageSize)
-		for lane := range laneCount {
-			useMAC(start+lane, MAC(messages[lane][:]))
-		}
+		computeLaneMACs(&mac, messages, start, laneCount, appendMessage, useMAC)
 		start += laneCount
 	}
 	for index := start; index < len(keys); index++ {
