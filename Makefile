@@ -20,7 +20,7 @@ dist:
 	set -e; for architecture in $(DIST_ARCHITECTURES); do \
 		name=nimbara-$(VERSION)-linux-$$architecture; \
 		GOOS=linux GOARCH=$$architecture go build -trimpath -o dist/$$name/bin/ \
-			-ldflags '-s -w -X github.com/nimbara/nimbara/internal/cli.version=$(VERSION)' ./cmd/...; \
+			-ldflags '-s -w -X github.com/nimbara/nimbara/internal/operator/cli.version=$(VERSION)' ./cmd/...; \
 		cp -R CHANGELOG.md LICENSE README.md deploy docs journal dist/$$name/; \
 		tar -C dist --owner=0 --group=0 -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \

@@ -9,8 +9,8 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 

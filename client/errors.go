@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/nimbara/nimbara/internal/control/controlerror"
-	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
-	"github.com/nimbara/nimbara/internal/router"
-	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 // ErrUnavailable matches an outage: no coordinator, too few storage nodes, or too

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 var allPieces = PutOptions{MaxPieces: ids.TotalPieces}

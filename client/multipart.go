@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 

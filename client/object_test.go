@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 

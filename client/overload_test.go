@@ -7,9 +7,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/router"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 

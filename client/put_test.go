@@ -14,9 +14,9 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/membudget"
-	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/base/membudget"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // testTimeout is below the fake cluster's NodeTimeout, so an operation that waits

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/bufferpool"
-	"github.com/nimbara/nimbara/internal/membudget"
-	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/membudget"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 

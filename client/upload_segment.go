@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/nimbara/nimbara/internal/bufferpool"
-	"github.com/nimbara/nimbara/internal/membudget"
-	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
-	"github.com/nimbara/nimbara/internal/segment"
-	"github.com/nimbara/nimbara/internal/transfer"
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/membudget"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 

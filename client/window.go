@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/nimbara/nimbara/internal/bufferpool"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/membudget"
-	"github.com/nimbara/nimbara/internal/merkle"
-	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
-	"github.com/nimbara/nimbara/internal/segment"
-	"github.com/nimbara/nimbara/internal/transfer"
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/membudget"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 

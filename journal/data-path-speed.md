@@ -98,7 +98,7 @@ will be near zero. The cost is a wait behind at most about 128 writes, or 3 ms.
 ## Hashing 16 shares at a time
 
 SHA-256 was 34% of the client's samples and 21% of the nodes' in 32 MiB uploads. The SHA instructions work
-on one message, but shares are independent and equally long, so internal/sha256batch hashes 16 in the lanes
+on one message, but shares are independent and equally long, so internal/coding/sha256batch hashes 16 in the lanes
 of AVX-512 registers. The format is unchanged, and other processors use crypto/sha256. In three alternating
 runs it reached 1.7-3.0 GB/s against 0.5-0.8 GB/s under the same load; hashing fell to 13% and 7% of the
 samples. The tree levels of a range proof, 14% of a node's samples in large downloads, use it too.
@@ -167,7 +167,7 @@ added after the commit.
 ## Breadth
 
 The worst gap was one large upload: 552 MiB/s through the Go client, but 280 through S3 and 261 through the CLI,
-which compute the MD5 ETag on the goroutine that reads the body. internal/asynchash moves it to another:
+which compute the MD5 ETag on the goroutine that reads the body. internal/base/asynchash moves it to another:
 
 | 512 MiB, alternating runs | S3, MiB/s | CLI, MiB/s |
 |---|---|---|

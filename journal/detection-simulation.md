@@ -2,7 +2,7 @@
 
 ## Problem
 
-The one-node test in `internal/audit/schedule` draws pieces uniformly, and said that a floor of 1,000 challenges a day meets every
+The one-node test in `internal/coordinator/audit/schedule` draws pieces uniformly, and said that a floor of 1,000 challenges a day meets every
 target (18.9 h for 1% of 1,000 pieces). It has no piece sizes, no planner and no node that goes offline. `nimbara-lab simulate` has
 those. All figures here are simulated: seed 1, p99 of 1,000 trials, which rests on 10 trials and so varies by 10% to 25% between
 rows that should be equal.

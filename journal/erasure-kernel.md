@@ -9,7 +9,7 @@ GFNI kernels at this shape only on the path that starts goroutines.
 ## Options
 
 All compute the same code; a test checks the result against the library's encoder. One core of an AMD
-EPYC, single runs (`go test ./internal/erasure -bench . -cpu 1`).
+EPYC, single runs (`go test ./internal/coding/erasure -bench . -cpu 1`).
 
 | Shares x outputs | Lagrange coefficients | Library, one row at a time (`GalMulSliceXor`) | Own GFNI kernel, 8 rows at a time |
 |---|---|---|---|

@@ -39,7 +39,7 @@ Not measured: the limits at 100,000 connections, and the cost of one eviction th
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
-| Unbounded coordinator memory | Above | `internal/admission` | `CoordinatorFlood` |
+| Unbounded coordinator memory | Above | `internal/coordinator/grpcserver` | `CoordinatorFlood` |
 | A request decodes to about 40 times its size | An empty list element has 2 bytes and becomes a struct; counts were checked after decoding | Count elements on the wire first | `TestMessageLimitsDependOnIdentity` |
 | An oversized message gave an untyped error | gRPC's own refusal has no reason detail | `rpcerror.FromStatus` maps its code | The same |
 | A client without an order could make a node refuse all large puts as busy | Memory was reserved for the declared size before any order was read; 12 messages of 8 MiB fill that budget | Check the first order before reserving; other requests share 16 MiB | `NodeFlood` |

@@ -17,4 +17,4 @@ cost is a later first refusal: at twice the capacity it comes after 4 s instead 
 Without the lease, the requests for one shard that has no quorum could take every permit of a coordinator, which then refused the
 requests for its healthy shards. A review found that by reading; `TestRequestForAStalledShardCausesNoRefusal` covers it.
 
-`internal/overload` is the one implementation. The gateway's overload figures in fleet-scale.md predate it.
+`internal/rpc/overload` is the one implementation. The gateway's overload figures in fleet-scale.md predate it.

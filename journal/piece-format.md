@@ -52,7 +52,7 @@ change, because the 80 shares of a stripe are independent and have equal length.
 
 ## Result
 
-`go test ./internal/segment -bench . -cpu 1`, nearly idle machine, single runs:
+`go test ./internal/coding/segment -bench . -cpu 1`, nearly idle machine, single runs:
 
 | | 29 KiB | 64 MiB (1 or 2 iterations, with page faults) |
 |---|---|---|

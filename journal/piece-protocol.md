@@ -8,7 +8,7 @@ per piece. The same connection must also carry 2.3 MB pieces, and a frozen node 
 
 ## Measurement
 
-`BenchmarkGet` in internal/piecerpc: 100 node processes with GOMAXPROCS=2, one client with 16, 8 concurrent 29-way reads of
+`BenchmarkGet` in internal/rpc/piecerpc: 100 node processes with GOMAXPROCS=2, one client with 16, 8 concurrent 29-way reads of
 1,312 bytes over loopback TLS. The nodes answer from memory, without an order check or a disk. CPU is from /proc.
 The 32-core machine was shared. Series A ran at load 1-2 (once), B at up to 7 and C at about 90 (three alternating runs each).
 

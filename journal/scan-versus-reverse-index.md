@@ -7,7 +7,7 @@ scan every segment record, or keep an index from node to segment and read only t
 
 ## Measurement
 
-`go test ./internal/checker -run NONE -bench .` writes 500-byte records through the production
+`go test ./internal/coordinator/checker -run NONE -bench .` writes 500-byte records through the production
 Pebble store: 20,000 nodes, 60,000 accounts, 3,000 nodes offline, data in the page cache. The scan
 has 400,000 rows; the index has 50,000 rows and 80 keys for each. All figures are wall time on a
 shared 32-core machine with a load average of 30 to 570, so they are upper bounds.

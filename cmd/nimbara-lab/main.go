@@ -4,7 +4,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/breadth"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench"
 	"github.com/nimbara/nimbara/internal/lab/demo"
@@ -15,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/simulate"
 	"github.com/nimbara/nimbara/internal/lab/storm"
 	"github.com/nimbara/nimbara/internal/lab/tails"
+	"github.com/nimbara/nimbara/internal/operator/cli"
 )
 
 func main() {

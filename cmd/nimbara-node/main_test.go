@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/merkle"
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/storagenode"
-	"github.com/nimbara/nimbara/internal/storagenode/nodetest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 

@@ -5,19 +5,19 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/cli"
-	"github.com/nimbara/nimbara/internal/cli/admincmd"
-	"github.com/nimbara/nimbara/internal/cli/backupadmin"
-	"github.com/nimbara/nimbara/internal/cli/clustercmd"
-	"github.com/nimbara/nimbara/internal/cli/coordinatoradmin"
-	"github.com/nimbara/nimbara/internal/cli/dashboardcmd"
-	"github.com/nimbara/nimbara/internal/cli/devcmd"
-	"github.com/nimbara/nimbara/internal/cli/gcadmin"
-	"github.com/nimbara/nimbara/internal/cli/inspect"
-	"github.com/nimbara/nimbara/internal/cli/ledgeradmin"
-	"github.com/nimbara/nimbara/internal/cli/nodeadmin"
-	"github.com/nimbara/nimbara/internal/cli/objects"
-	"github.com/nimbara/nimbara/internal/cli/servicecmd"
+	"github.com/nimbara/nimbara/internal/operator/cli"
+	"github.com/nimbara/nimbara/internal/operator/cli/admincmd"
+	"github.com/nimbara/nimbara/internal/operator/cli/backupadmin"
+	"github.com/nimbara/nimbara/internal/operator/cli/clustercmd"
+	"github.com/nimbara/nimbara/internal/operator/cli/coordinatoradmin"
+	"github.com/nimbara/nimbara/internal/operator/cli/dashboardcmd"
+	"github.com/nimbara/nimbara/internal/operator/cli/devcmd"
+	"github.com/nimbara/nimbara/internal/operator/cli/gcadmin"
+	"github.com/nimbara/nimbara/internal/operator/cli/inspect"
+	"github.com/nimbara/nimbara/internal/operator/cli/ledgeradmin"
+	"github.com/nimbara/nimbara/internal/operator/cli/nodeadmin"
+	"github.com/nimbara/nimbara/internal/operator/cli/objects"
+	"github.com/nimbara/nimbara/internal/operator/cli/servicecmd"
 )
 
 func main() {

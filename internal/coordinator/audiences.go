@@ -1,6 +1,6 @@
 package coordinator
 
-import "github.com/nimbara/nimbara/internal/pki"
+import "github.com/nimbara/nimbara/internal/auth/pki"
 
 var (
 	forAnyone = audience{isPublic: true}

@@ -7,23 +7,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"github.com/nimbara/nimbara/internal/accounting"
-	"github.com/nimbara/nimbara/internal/audit"
-	"github.com/nimbara/nimbara/internal/audit/auditshard"
-	"github.com/nimbara/nimbara/internal/audit/fallback"
-	"github.com/nimbara/nimbara/internal/audit/suspect"
-	"github.com/nimbara/nimbara/internal/backup"
-	"github.com/nimbara/nimbara/internal/checker"
-	"github.com/nimbara/nimbara/internal/controlapi"
-	"github.com/nimbara/nimbara/internal/exit"
-	"github.com/nimbara/nimbara/internal/gc"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/monitoring/coordinatormetrics"
-	"github.com/nimbara/nimbara/internal/objectapi"
-	"github.com/nimbara/nimbara/internal/order"
-	"github.com/nimbara/nimbara/internal/repair"
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/coordinator/accounting"
+	"github.com/nimbara/nimbara/internal/coordinator/audit"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/auditshard"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/fallback"
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/coordinator/coordinatormetrics"
+	"github.com/nimbara/nimbara/internal/coordinator/exit"
+	"github.com/nimbara/nimbara/internal/coordinator/gc"
+	"github.com/nimbara/nimbara/internal/coordinator/objectapi"
+	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
+	"github.com/nimbara/nimbara/internal/coordinator/repair"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/internal/rpc/suspect"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -87,7 +87,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
-		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, &backup.Server{Groups: host, Fleet: state},
+		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, &reconciliation.Server{Groups: host, Fleet: state},
 	} {
 		component.Register(registrar)
 	}

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nimbara/nimbara/internal/clustersetup"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/monitoring"
+	"github.com/nimbara/nimbara/internal/base/monitoring"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 // drainTimeout bounds the hand-off of leaderships during a graceful shutdown.
@@ -45,7 +45,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	defer listener.Close()
 
 	host, err := replication.Open(replication.Config{
-		Directory: settings.DataDirectory, Name: settings.Name, Members: clustersetup.ListMembers(settings.Members),
+		Directory: settings.DataDirectory, Name: settings.Name, Members: replication.ListMembers(settings.Members),
 		ShardCount: settings.ShardCount, TLS: routerConfig.TLS, NewStateMachine: machines.getStateMachine, Logger: logger,
 	})
 	if err != nil {
@@ -58,7 +58,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, runContext := errgroup.WithContext(runContext)
-	for _, run := range append(loops, host.Run, paceCollector) {
+	for _, run := range append(loops, host.Run, processlimit.PaceCollector) {
 		group.Go(func() error { return run(runContext) })
 	}
 	group.Go(func() error { return grpcServer.Serve(runContext, listener) })

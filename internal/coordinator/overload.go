@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/nimbara/nimbara/internal/overload"
-	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 

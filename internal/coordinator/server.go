@@ -15,15 +15,15 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
-	"github.com/nimbara/nimbara/internal/admission"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/control"
-	"github.com/nimbara/nimbara/internal/descriptorlimit"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/peerauth"
-	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/rpcerror"
 )
 
 var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -46,7 +46,7 @@ func (allowed audience) admitsPeer(client peerauth.Peer) bool {
 
 // server is a gRPC server that refuses to register a service without an audience.
 type server struct {
-	*admission.Server
+	*grpcserver.Server
 }
 
 func newServer(settings *config.Coordinator, state *control.State) (server, error) {
@@ -54,9 +54,9 @@ func newServer(settings *config.Coordinator, state *control.State) (server, erro
 	if err != nil {
 		return server{}, err
 	}
-	return server{admission.NewServer(admission.Config{
+	return server{grpcserver.NewServer(grpcserver.Config{
 		Credentials: credentials,
-		Limits:      admission.NewDefaultLimits(descriptorlimit.GetLimit()),
+		Limits:      grpcserver.NewDefaultLimits(processlimit.GetDescriptorLimit()),
 		HasJoined:   func(id ids.NodeID) bool { return state.FindNode(id) != nil },
 		Authorize:   authorizeRequest,
 		Options:     []grpc.ServerOption{grpc.ChainUnaryInterceptor(interceptUnary, newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0))), grpc.StreamInterceptor(interceptStream)},

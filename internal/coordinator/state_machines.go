@@ -3,14 +3,14 @@ package coordinator
 import (
 	"sync/atomic"
 
-	"github.com/nimbara/nimbara/internal/accounting"
-	"github.com/nimbara/nimbara/internal/audit/auditstate"
-	"github.com/nimbara/nimbara/internal/checker"
-	"github.com/nimbara/nimbara/internal/control"
-	"github.com/nimbara/nimbara/internal/gc"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/metadata"
-	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/coordinator/accounting"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/coordinator/gc"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
 
 // responseChunkSize is the most that one write of a response body carries.

@@ -15,7 +15,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/asynchash"
+	"github.com/nimbara/nimbara/internal/base/asynchash"
 )
 
 const (

@@ -19,10 +19,10 @@ import (
 	"github.com/aws/smithy-go"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 // testSegmentSize makes objects of a few megabytes span several segments.

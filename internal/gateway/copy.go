@@ -15,7 +15,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
 // maxConcurrentCopies is well below the client's 30 download windows. A copy holds

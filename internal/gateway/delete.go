@@ -14,7 +14,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
 // convertDeleteError makes the unconditional deletion of a missing object succeed.

@@ -24,10 +24,10 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/memorylimit"
-	"github.com/nimbara/nimbara/internal/pki"
-	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 const (
@@ -136,7 +136,7 @@ func startClientTasks(ctx context.Context, tasks *sync.WaitGroup, cluster *clien
 	tasks.Go(func() { cluster.KeepConnectionsWarm(ctx, onWarm) })
 	if settings.LimitsRuntimeMemory {
 		tasks.Go(func() {
-			memorylimit.RunAdjustments(ctx, settings.Client.GetRuntimeMemoryLimit(), cluster.GetConnectionCount)
+			processlimit.AdjustMemoryLimit(ctx, settings.Client.GetRuntimeMemoryLimit(), cluster.GetConnectionCount)
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/objectapi/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
 // checkBodySize applies S3's limit for one request, which versitygw skips for

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/clustertime"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/transport"
-	"github.com/nimbara/nimbara/internal/rpcerror"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 
-	"github.com/nimbara/nimbara/internal/clustertime"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 )
 
@@ -130,4 +132,13 @@ func checkMembers(members []Member) error {
 		}
 	}
 	return nil
+}
+
+// ListMembers converts a map of names to addresses to a list ordered by name.
+func ListMembers(addresses map[string]string) []Member {
+	var members []Member
+	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+		members = append(members, Member{Name: name, Address: addresses[name]})
+	}
+	return members
 }

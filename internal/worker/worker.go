@@ -10,15 +10,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nimbara/nimbara/internal/audit/auditor"
-	"github.com/nimbara/nimbara/internal/audit/suspect"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/fleetwatch"
-	"github.com/nimbara/nimbara/internal/memorylimit"
-	"github.com/nimbara/nimbara/internal/monitoring"
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/poll"
-	"github.com/nimbara/nimbara/internal/repair/rebuild"
+	"github.com/nimbara/nimbara/internal/base/monitoring"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/suspect"
+	"github.com/nimbara/nimbara/internal/worker/auditor"
+	"github.com/nimbara/nimbara/internal/worker/rebuild"
 )
 
 const (
@@ -70,7 +70,7 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	}
 	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, watcher.Refresh) })
 	group.Go(func() error {
-		memorylimit.RunAdjustments(ctx, runtimeMemoryLimit, pool.GetConnectionCount)
+		processlimit.AdjustMemoryLimit(ctx, runtimeMemoryLimit, pool.GetConnectionCount)
 		return nil
 	})
 	group.Go(func() error {

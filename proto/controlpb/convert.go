@@ -1,8 +1,8 @@
 package controlpb
 
 import (
-	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // ToFleetNode converts the record to a row of a fleet.Table.

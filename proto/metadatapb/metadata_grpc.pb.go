@@ -49,7 +49,7 @@ const (
 // Metadata is called by customers, and by gateways on their behalf, with an
 // access key. Unless a comment says otherwise, a call goes to the leader of
 // ids.LocateShard(bucket_id, key). The errors are defined in
-// internal/objectapi/objecterror and the limits in internal/objectapi/objectlimit.
+// internal/model/objecterror and the limits in internal/model/objectlimit.
 //
 // Every call may be repeated with the same request. A write carries a ticket from
 // BeginSegment or BeginMutation; a repetition returns the first result, a
@@ -326,7 +326,7 @@ func (c *metadataClient) ReportPieces(ctx context.Context, in *ReportPiecesReque
 // Metadata is called by customers, and by gateways on their behalf, with an
 // access key. Unless a comment says otherwise, a call goes to the leader of
 // ids.LocateShard(bucket_id, key). The errors are defined in
-// internal/objectapi/objecterror and the limits in internal/objectapi/objectlimit.
+// internal/model/objecterror and the limits in internal/model/objectlimit.
 //
 // Every call may be repeated with the same request. A write carries a ticket from
 // BeginSegment or BeginMutation; a repetition returns the first result, a

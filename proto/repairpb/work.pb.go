@@ -694,7 +694,7 @@ func (x *CommitResultsRequest) GetIsRepair() bool {
 type SegmentResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SegmentId []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	// Concatenated fixed-size entries; internal/repair/workwire defines both layouts.
+	// Concatenated fixed-size entries; internal/rpc/workwire defines both layouts.
 	LostSlots    []byte `protobuf:"bytes,2,opt,name=lost_slots,json=lostSlots,proto3" json:"lost_slots,omitempty"`
 	Replacements []byte `protobuf:"bytes,3,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// Verified pieces did not rebuild the segment root.

@@ -200,7 +200,7 @@ func (x *ResolveBucketResponse) GetBucketId() uint64 {
 type SegmentRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SegmentId []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	// As internal/record encodes it, without the wrapped key.
+	// As internal/model/record encodes it, without the wrapped key.
 	Record        []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
-	"github.com/nimbara/nimbara/internal/settings"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 const rulesPath = "deploy/prometheus/rules.yml"

@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 const metricNamePattern = `\b(nimbara_[a-z_]+)\b`

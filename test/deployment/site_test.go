@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 // site runs processes by the commands in docs/deployment.md. Each host is a loopback

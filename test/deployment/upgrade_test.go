@@ -12,12 +12,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/workload"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 // waitForStatus requires one alert that starts with each of alertPrefixes, and no other.
@@ -98,7 +98,7 @@ func checkServedCertificate(t *testing.T, configPath string) {
 func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 	const newVersion, preloadCount, requestsPerStep = "v0.0.0-upgraded", 40, 100
 	site, newBinaryDirectory := newSite(t), t.TempDir()
-	build := exec.Command("go", "build", "-o", newBinaryDirectory, "-ldflags", "-X github.com/nimbara/nimbara/internal/cli.version="+newVersion, repositoryRoot+"/cmd/nimbara")
+	build := exec.Command("go", "build", "-o", newBinaryDirectory, "-ldflags", "-X github.com/nimbara/nimbara/internal/operator/cli.version="+newVersion, repositoryRoot+"/cmd/nimbara")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", build, err, output)
 	}

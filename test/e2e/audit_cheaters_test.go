@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
 // Nodes cheat in different ways, one of them wiped and exiting, while honest nodes are

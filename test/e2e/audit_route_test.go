@@ -10,12 +10,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/clustersetup"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/worker"
 )
 

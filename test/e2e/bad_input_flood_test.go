@@ -19,14 +19,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/admission"
-	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/pki"
-	"github.com/nimbara/nimbara/internal/rpcerror"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -113,12 +113,12 @@ func newStalledBody(prefix []byte) stalledBody {
 }
 
 func testCoordinatorSurvivesFlood(t *testing.T, cluster *smallCluster) {
-	_, err := cluster.metadata.CompleteUpload(t.Context(), &metadatapb.CompleteUploadRequest{Ticket: make([]byte, admission.MaxCustomerMessageSize)})
+	_, err := cluster.metadata.CompleteUpload(t.Context(), &metadatapb.CompleteUploadRequest{Ticket: make([]byte, grpcserver.MaxCustomerMessageSize)})
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
 	_, err = cluster.metadata.CompleteUpload(t.Context(), &metadatapb.CompleteUploadRequest{Parts: make([]*metadatapb.CompletedPart, 1<<20)})
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
 	node := nodepb.NewNodeServiceClient(cluster.dialCoordinator(t, newUnknownNodeCertificate(t)))
-	_, err = node.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: make([]byte, admission.MaxNodeMessageSize)})
+	_, err = node.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: make([]byte, grpcserver.MaxNodeMessageSize)})
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
 	floodCoordinator(t, cluster)
 }
@@ -126,7 +126,7 @@ func testCoordinatorSurvivesFlood(t *testing.T, cluster *smallCluster) {
 // floodCoordinator sends 1 GiB of requests without a credential, each of which lacks its last byte.
 func floodCoordinator(t *testing.T, cluster *smallCluster) {
 	const connectionCount, requestsPerConnection = 16, 16
-	incomplete := append(binary.BigEndian.AppendUint32([]byte{0}, admission.MaxCustomerMessageSize), make([]byte, admission.MaxCustomerMessageSize-1)...)
+	incomplete := append(binary.BigEndian.AppendUint32([]byte{0}, grpcserver.MaxCustomerMessageSize), make([]byte, grpcserver.MaxCustomerMessageSize-1)...)
 	initialHeap, initialResident := readLiveHeapSize(t, cluster.coordinator), readPeakResidentSize(t, cluster.coordinator)
 	ctx, cancel := context.WithTimeout(t.Context(), devtest.WaitTimeout)
 	var requests sync.WaitGroup

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 func requireErrorIs(t *testing.T, err, expected error) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 // RunLocal itself fails on a wrong answer, a lost upload or an incorrect count of injured segments.

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/faults"
 	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
 	"github.com/nimbara/nimbara/internal/lab/faults/wallclock"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 // runFaults fails the test on any violation, and unless every one of expectedFaults occurred.

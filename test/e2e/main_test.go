@@ -4,7 +4,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 func readFileTree(t *testing.T, directory string) map[string]string {

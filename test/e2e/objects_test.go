@@ -8,14 +8,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
-	"github.com/nimbara/nimbara/internal/fleet"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/workload"
-	"github.com/nimbara/nimbara/internal/testcheck"
-	"github.com/nimbara/nimbara/internal/verify"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/operator/verify"
 )
 
 const checkedConcurrency = 8

@@ -14,10 +14,10 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 const toolsVariable = "NIMBARA_TEST_S3_CLIENTS"

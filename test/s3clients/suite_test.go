@@ -9,10 +9,10 @@ import (
 
 	"github.com/versity/versitygw/tests/integration"
 
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 // suiteGroups are the name prefixes of the suite's tests of supported calls.

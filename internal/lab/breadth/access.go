@@ -18,9 +18,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/config"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/model/config"
 )
 
 // access is one of the interfaces through which a customer uses testbed.Bucket.

@@ -16,14 +16,14 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/nimbara/nimbara/internal/clustersetup"
-	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/tomlfile"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
-	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/router"
-	"github.com/nimbara/nimbara/internal/settings"
-	"github.com/nimbara/nimbara/internal/tomlfile"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 const planFileName = "benchmark.toml"

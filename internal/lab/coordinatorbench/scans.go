@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/checker"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/poll"
-	"github.com/nimbara/nimbara/internal/router"
-	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/fleetwatch"
-	"github.com/nimbara/nimbara/internal/pki"
-	"github.com/nimbara/nimbara/internal/router"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 const (

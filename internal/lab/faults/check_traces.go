@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/faults/host"
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
-	"github.com/nimbara/nimbara/internal/repair/bandwidth"
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // arrivalAllowance bounds the time from a worker's start of a transfer to its arrival

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
-	"github.com/nimbara/nimbara/internal/record"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 )
 
 func expectViolations(t *testing.T, name string, collected *report, expected ...Check) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/lab/faults/host"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 // flow is the bytes from one process to another, whichever of them dialed.

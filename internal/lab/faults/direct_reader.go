@@ -11,7 +11,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/lab/faults/history"
-	"github.com/nimbara/nimbara/internal/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 

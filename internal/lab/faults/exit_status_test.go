@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
 func TestExitStatusDistinguishesSignalsFromExitCodes(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/objectapi/objecterror"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 )
 
 // transientErrors ask the caller to try again. The stale writers receive some of them

@@ -17,15 +17,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/faults/history"
 	"github.com/nimbara/nimbara/internal/lab/faults/host"
 	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
 	"github.com/nimbara/nimbara/internal/lab/faults/wallclock"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
-	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 

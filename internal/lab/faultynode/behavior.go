@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
 // Behavior is a way in which a node misbehaves. All behaviors send heartbeats.

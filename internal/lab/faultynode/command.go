@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/cli"
-	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/operator/cli"
 )
 
 // NewCommands returns the "damage" and "node" commands of nimbara-lab.

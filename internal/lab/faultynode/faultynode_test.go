@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/clustertime"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/merkle"
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/segment"
-	"github.com/nimbara/nimbara/internal/storagenode"
-	"github.com/nimbara/nimbara/internal/storagenode/nodetest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
 // newStoppedNode stores 10 pieces of 2 stripes, oldest first. Piece 4 is the largest.

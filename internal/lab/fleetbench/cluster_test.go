@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/devcluster/devtest"
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }

@@ -17,9 +17,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/admin"
-	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 const (

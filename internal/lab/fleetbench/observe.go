@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/storm"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
-	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/lab/storm"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
-	"github.com/nimbara/nimbara/internal/verify"
+	"github.com/nimbara/nimbara/internal/operator/verify"
 )
 
 type verifyResult struct {

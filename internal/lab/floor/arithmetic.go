@@ -14,12 +14,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nimbara/nimbara/internal/bufferpool"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/workload"
-	"github.com/nimbara/nimbara/internal/merkle"
-	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"os/exec"
 	"sync"
 
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // call is one request in progress. done receives its result and has room for it.

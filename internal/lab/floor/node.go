@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"unsafe"
 
-	"github.com/nimbara/nimbara/internal/pki"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 )
 
 const (

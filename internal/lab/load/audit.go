@@ -5,20 +5,20 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/nimbara/nimbara/internal/audit/auditor"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/record"
-	"github.com/nimbara/nimbara/internal/reputation"
-	"github.com/nimbara/nimbara/internal/segment"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/rpc/challenge"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
 // stripeAudits runs the worker's stripe audit in this process: the reads, the proofs
 // and the error location, without the coordinator's bookkeeping.
 type stripeAudits struct {
 	bed      *testbed.Testbed
-	auditor  auditor.Auditor
+	auditor  challenge.Auditor
 	segments []record.View
 }
 
@@ -27,7 +27,7 @@ func newStripeAudits(ctx context.Context, bed *testbed.Testbed) (*stripeAudits, 
 	if err := bed.VisitSegments(ctx, func(view record.View) { audits.segments = append(audits.segments, view) }); err != nil {
 		return nil, err
 	}
-	audits.auditor = auditor.Auditor{Fleet: bed.Fleet, Pool: piecerpc.NewPool(piecerpc.PoolConfig{}), Keys: bed.Fleet.GetKeyring()}
+	audits.auditor = challenge.Auditor{Fleet: bed.Fleet, Pool: piecerpc.NewPool(piecerpc.PoolConfig{}), Keys: bed.Fleet.GetKeyring()}
 	return audits, nil
 }
 
@@ -37,10 +37,10 @@ func (audits *stripeAudits) auditRandomStripe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stripe := auditor.Stripe{Segment: view.GetID(), Root: view.GetRoot(), Geometry: layout.Geometry, Index: rand.IntN(layout.GetStripeCount())}
+	stripe := challenge.Stripe{Segment: view.GetID(), Root: view.GetRoot(), Geometry: layout.Geometry, Index: rand.IntN(layout.GetStripeCount())}
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		if slot := view.GetSlot(number); !slot.IsEmpty() {
-			stripe.Holders = append(stripe.Holders, auditor.Holder{Alias: slot.Alias, Number: number})
+			stripe.Holders = append(stripe.Holders, challenge.Holder{Alias: slot.Alias, Number: number})
 		}
 	}
 	result := audits.auditor.AuditStripe(ctx, &stripe, audits.bed.Fleet.GetControlTime())

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 // clockTick is the unit of CPU times in /proc on every Linux architecture that Go supports.

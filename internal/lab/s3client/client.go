@@ -16,7 +16,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 
-	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/model/config"
 )
 
 const (

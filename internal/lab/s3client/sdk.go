@@ -5,7 +5,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/nimbara/nimbara/internal/config"
+	"github.com/nimbara/nimbara/internal/model/config"
 )
 
 // NewSDKClient returns a path-style AWS SDK client without retries, for the operations

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/simulate/validation"
+	"github.com/nimbara/nimbara/internal/operator/cli"
 )
 
 // NewCommand returns the "simulate" command.

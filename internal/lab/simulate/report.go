@@ -8,9 +8,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/simulate/detection"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
+	"github.com/nimbara/nimbara/internal/operator/cli"
 )
 
 func formatSeconds(seconds float64) string {

@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/simulate/detection"
 	"github.com/nimbara/nimbara/internal/lab/simulate/durability"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
-	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/ids"
 	"github.com/nimbara/nimbara/internal/lab/simulate/detection"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // detectionTargets is the p99 time to suspension by percentage of pieces dropped.

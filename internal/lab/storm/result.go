@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/lab/measure"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 // Result is the report of one run.

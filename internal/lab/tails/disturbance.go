@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/record"
-	"github.com/nimbara/nimbara/internal/verify"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/operator/verify"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
 // VisitSegments calls visit, never concurrently, for every segment record. visit may

@@ -8,8 +8,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/fleetwatch"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
 )
 
 // Session is an operator's connection to a cluster on any hosts.

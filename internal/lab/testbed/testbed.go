@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 // Bucket exists in every Testbed.

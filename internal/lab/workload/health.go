@@ -3,7 +3,7 @@ package workload
 import (
 	"fmt"
 
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // HealthRange is the range of the piece counts of preloaded segments, and a flag

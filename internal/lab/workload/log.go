@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/nimbara/nimbara/client"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // A write log is a LogHeader in JSON on one line, followed by one line

@@ -5,10 +5,10 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 
-	"github.com/nimbara/nimbara/internal/clustertime"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
 // ChecksumWorkload has a few rows, each a checksum over all the commands for its

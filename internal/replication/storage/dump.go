@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 

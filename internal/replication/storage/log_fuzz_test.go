@@ -10,7 +10,7 @@ import (
 
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 
-	"github.com/nimbara/nimbara/internal/testcheck"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
 // FuzzLogLoad stores any header and one entry row. Pebble's checksums cover the bytes

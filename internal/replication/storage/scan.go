@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
 // Scan is kv.ScanPrefix for a long range. It reads the tables into reusable buffers,

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nimbara/nimbara/internal/kv"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
 // StagedRows are rows that no group refers to yet. Unless they are passed to

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 
-	"github.com/nimbara/nimbara/internal/poll"
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 const (

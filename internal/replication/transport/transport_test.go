@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
-	"github.com/nimbara/nimbara/internal/testcheck"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 

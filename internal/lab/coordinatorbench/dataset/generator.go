@@ -7,10 +7,10 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/record"
-	"github.com/nimbara/nimbara/internal/segment"
-	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 

@@ -12,13 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/resolver"
 
-	"github.com/nimbara/nimbara/internal/cli"
-	"github.com/nimbara/nimbara/internal/cli/servicecmd"
-	"github.com/nimbara/nimbara/internal/clustersetup"
-	"github.com/nimbara/nimbara/internal/config"
-	"github.com/nimbara/nimbara/internal/devcluster"
 	"github.com/nimbara/nimbara/internal/lab/faults/wallclock"
-	"github.com/nimbara/nimbara/internal/piecerpc"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/operator/cli"
+	"github.com/nimbara/nimbara/internal/operator/cli/servicecmd"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/worker"
 )
 

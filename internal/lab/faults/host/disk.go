@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nimbara/nimbara/internal/piecestore"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
 )
 
 // maxSyncDelay widens the interval in which a kill loses a write.

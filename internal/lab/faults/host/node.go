@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/cli"
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
-	"github.com/nimbara/nimbara/internal/piecerpc"
-	"github.com/nimbara/nimbara/internal/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/operator/cli"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
 // scrubInterval lets the scrub run many times during a test.

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 func TestSchedulesAreRepeatableAndStayWithinThePromises(t *testing.T) {

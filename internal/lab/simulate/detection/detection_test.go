@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/audit/schedule"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
-	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 func newTestModel() (*Model, *rand.Rand) {

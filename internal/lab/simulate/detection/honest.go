@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/audit/schedule"
-	"github.com/nimbara/nimbara/internal/clustertime"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
-	"github.com/nimbara/nimbara/internal/reputation"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/reputation"
 )
 
 // HonestResult sums the histories of honest nodes.

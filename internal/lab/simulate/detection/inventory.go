@@ -4,10 +4,10 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/nimbara/nimbara/internal/audit/sample"
-	"github.com/nimbara/nimbara/internal/audit/schedule"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // Selection says which of its pieces a cheater drops.

@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/audit/schedule"
-	"github.com/nimbara/nimbara/internal/clustertime"
-	"github.com/nimbara/nimbara/internal/fleet"
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/reputation"
-	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 // Response is what a node does when it is asked for a piece that it lacks.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/settings"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 func TestLossProbabilityEqualsTheBinomialSum(t *testing.T) {

@@ -3,7 +3,7 @@ package durability
 import (
 	"gonum.org/v1/gonum/mathext"
 
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // getLossProbability returns the probability that fewer than ids.RequiredPieces of

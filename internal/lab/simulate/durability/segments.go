@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/ids"
-	"github.com/nimbara/nimbara/internal/placement"
-	"github.com/nimbara/nimbara/internal/repair/ranking"
-	"github.com/nimbara/nimbara/internal/repair/schedule"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 )
 
 // slotList is the holders of one segment. Alias 0 is an empty slot.

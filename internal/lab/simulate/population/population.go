@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/audit/sample"
-	"github.com/nimbara/nimbara/internal/ids"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (

@@ -1,0 +1,85 @@
+// Package peerauth identifies the client of a coordinator's gRPC connection.
+package peerauth
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/netip"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// Peer is the verified client of a request. A customer has only Address.
+type Peer struct {
+	Role    pki.Role
+	Name    string
+	IsNode  bool
+	NodeID  ids.NodeID
+	Address netip.Addr
+}
+
+// AuthInfo is the result of a handshake. GetPeer also accepts a type that embeds it.
+type AuthInfo struct {
+	credentials.TLSInfo
+	Peer Peer
+}
+
+func (info AuthInfo) getPeer() Peer { return info.Peer }
+
+// GetPeer returns the client of the request that ctx belongs to.
+func GetPeer(ctx context.Context) Peer {
+	if connection, found := peer.FromContext(ctx); found {
+		if info, isVerified := connection.AuthInfo.(interface{ getPeer() Peer }); isVerified {
+			return info.getPeer()
+		}
+	}
+	return Peer{}
+}
+
+// WithPeer returns a context for calling a handler directly on behalf of client.
+func WithPeer(ctx context.Context, client Peer) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{AuthInfo: AuthInfo{Peer: client}})
+}
+
+type serverCredentials struct {
+	credentials.TransportCredentials
+	authority *x509.CertPool
+}
+
+// NewServerCredentials returns credentials that verify the client's certificate
+// once per connection and make the result available through GetPeer.
+func NewServerCredentials(authorityPEM []byte, certificate tls.Certificate) (credentials.TransportCredentials, error) {
+	authority, err := pki.ParseAuthority(authorityPEM)
+	if err != nil {
+		return nil, err
+	}
+	return serverCredentials{credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate)), authority}, nil
+}
+
+func (server serverCredentials) Clone() credentials.TransportCredentials {
+	return serverCredentials{server.TransportCredentials.Clone(), server.authority}
+}
+
+func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connection, info, err := server.TransportCredentials.ServerHandshake(rawConnection)
+	if err != nil {
+		return nil, nil, err
+	}
+	tlsInfo := info.(credentials.TLSInfo)
+	identity, err := pki.IdentifyClient(server.authority, tlsInfo.State)
+	if err != nil {
+		_ = connection.Close()
+		return nil, nil, err
+	}
+	client := Peer{Role: identity.Role, Name: identity.Name, IsNode: identity.IsNode, NodeID: identity.NodeID}
+	if address, isTCP := rawConnection.RemoteAddr().(*net.TCPAddr); isTCP {
+		client.Address = address.AddrPort().Addr().Unmap()
+	}
+	return connection, AuthInfo{tlsInfo, client}, nil
+}

@@ -1,0 +1,77 @@
+package merkle
+
+import (
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/coding/sha256batch"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// These functions give the results of HashLeaf and hashChildren for many inputs at
+// once, which is several times faster (journal/data-path-speed.md).
+
+const (
+	laneCount = sha256batch.LaneCount
+	// minBatchedLeafCount is the smallest subtree whose lowest level fills a batch.
+	minBatchedLeafCount = 2 * sha256batch.MinLaneCount
+)
+
+var pieceNodePrefixes = slices.Repeat([]byte{domainPieceNode}, laneCount)
+
+// AppendStripeLeaves appends, for each i, the leaf hash of shares[i], which is stripe
+// stripeIndex of piece numbers[i].
+func AppendStripeLeaves(leaves []byte, stripeIndex int, numbers []ids.PieceNumber, shares [][]byte) []byte {
+	for batch := range slices.Chunk(numbers, laneCount) {
+		prefixes := make([]byte, 0, laneCount*leafPrefixSize)
+		for _, number := range batch {
+			prefixes = appendLeafPrefix(prefixes, number, stripeIndex)
+		}
+		leaves, shares = sha256batch.AppendDigests(leaves, prefixes, shares[:len(batch)]), shares[len(batch):]
+	}
+	return leaves
+}
+
+// appendPieceLeaves appends the leaf hashes of data, the consecutive shares of piece
+// number from stripe stripeIndex on.
+func appendPieceLeaves(leaves []byte, number ids.PieceNumber, stripeIndex, shareSize int, data []byte) []byte {
+	for len(data) > 0 {
+		var shares [laneCount][]byte
+		prefixes := make([]byte, 0, laneCount*leafPrefixSize)
+		// A shorter last share is hashed by itself.
+		count := max(1, min(len(data)/shareSize, laneCount))
+		for index := range count {
+			shares[index] = data[:min(shareSize, len(data))]
+			data, prefixes = data[len(shares[index]):], appendLeafPrefix(prefixes, number, stripeIndex+index)
+		}
+		leaves, stripeIndex = sha256batch.AppendDigests(leaves, prefixes, shares[:count]), stripeIndex+count
+	}
+	return leaves
+}
+
+// hashLevels returns the root of the tree over leaves. Pairing the nodes of each level,
+// and promoting an unpaired last one, gives the same tree as splitSubtree.
+func hashLevels(leaves []byte) ids.Hash {
+	var storage levelStorage
+	for len(leaves) > HashSize {
+		leaves = storage.hashLevel(leaves)
+	}
+	return ids.Hash(leaves)
+}
+
+// levelStorage holds one level of a piece tree above the leaves.
+type levelStorage [(MaxStripeCount + 1) / 2 * HashSize]byte
+
+// hashLevel returns the parents of nodes. It overwrites its previous result, which
+// nodes may be.
+func (storage *levelStorage) hashLevel(nodes []byte) []byte {
+	parents := storage[:0]
+	for len(nodes) > HashSize {
+		var pairs [laneCount][]byte
+		count := min(len(nodes)/(2*HashSize), laneCount)
+		for index := range count {
+			pairs[index], nodes = nodes[:2*HashSize], nodes[2*HashSize:]
+		}
+		parents = sha256batch.AppendDigests(parents, pieceNodePrefixes[:count], pairs[:count])
+	}
+	return append(parents, nodes...)
+}

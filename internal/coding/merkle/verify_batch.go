@@ -1,0 +1,83 @@
+package merkle
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/coding/sha256batch"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+var segmentNodePrefixes = slices.Repeat([]byte{domainSegmentNode}, laneCount)
+
+// Verification holds the arguments and the results of one VerifyPiece.
+type Verification struct {
+	Root       ids.Hash
+	Geometry   Geometry
+	Number     ids.PieceNumber
+	Data, Path []byte
+
+	Leaves []byte
+	Err    error
+}
+
+// VerifyPieces sets the results of each verification. It hashes adjacent pieces of one
+// share and equal geometry together, which a repair batch consists of.
+func VerifyPieces(verifications []Verification) {
+	for len(verifications) > 0 {
+		count := 0
+		for count < min(len(verifications), laneCount) && verifications[count].canShareBatch(verifications[0].Geometry) {
+			count++
+		}
+		if count < sha256batch.MinLaneCount || !verifySingleShares(verifications[:count]) {
+			count = max(count, 1)
+			for index := range count {
+				next := &verifications[index]
+				next.Leaves, next.Err = VerifyPiece(nil, next.Root, next.Geometry, next.Number, next.Data, next.Path)
+			}
+		}
+		verifications = verifications[count:]
+	}
+}
+
+func (verification *Verification) canShareBatch(geometry Geometry) bool {
+	return verification.Geometry == geometry && geometry.Validate() == nil && geometry.GetStripeCount() == 1 &&
+		verification.Number < ids.TotalPieces && len(verification.Data) == geometry.PieceLength && len(verification.Path) == PathSize
+}
+
+// verifySingleShares reports whether every piece of batch is valid, and sets the results
+// only in that case.
+func verifySingleShares(batch []Verification) bool {
+	numbers, bodies := make([]ids.PieceNumber, 0, laneCount), make([][]byte, 0, laneCount)
+	for index := range batch {
+		numbers, bodies = append(numbers, batch[index].Number), append(bodies, batch[index].Data)
+	}
+	leaves := AppendStripeLeaves(make([]byte, 0, len(batch)*HashSize), 0, numbers, bodies)
+	hashes := make([]byte, 0, laneCount*HashSize)
+	for index, number := range numbers {
+		pieceRoot := bindPieceRoot(batch[index].Geometry, number, getHash(leaves, index))
+		hashes = append(hashes, pieceRoot[:]...)
+	}
+	var pairs [laneCount][2 * HashSize]byte
+	for level := range segmentTreeHeight {
+		for index, number := range numbers {
+			node, sibling := (firstLeafNode+int(number))>>level, getHash(batch[index].Path, level)
+			if !isCanonical(node^1, sibling) {
+				return false
+			}
+			bodies[index] = pairs[index][:]
+			copy(bodies[index][node%2*HashSize:], hashes[index*HashSize:][:HashSize])
+			copy(bodies[index][(node^1)%2*HashSize:], sibling[:])
+		}
+		hashes = sha256batch.AppendDigests(hashes[:0], segmentNodePrefixes[:len(batch)], bodies)
+	}
+	for index := range batch {
+		if !bytes.Equal(hashes[index*HashSize:][:HashSize], batch[index].Root[:]) {
+			return false
+		}
+	}
+	for index := range batch {
+		batch[index].Leaves, batch[index].Err = leaves[index*HashSize:][:HashSize:HashSize], nil
+	}
+	return true
+}

@@ -1,0 +1,139 @@
+package segment
+
+import (
+	"crypto/cipher"
+	"runtime"
+	"sync"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/coding/erasure"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// minStripesPerGoroutine is about 2 ms of encoding, which amortizes a goroutine.
+const minStripesPerGoroutine = 8
+
+var allPieceNumbers = func() (numbers [ids.TotalPieces]ids.PieceNumber) {
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		numbers[number] = number
+	}
+	return numbers
+}()
+
+// Piece is a whole piece with its path to the segment root.
+type Piece struct {
+	Number ids.PieceNumber
+	Data   []byte
+	// Path has merkle.PathSize bytes. It is also the proof of the whole piece.
+	Path []byte
+}
+
+// Encoded is a segment in its stored form.
+type Encoded struct {
+	Root   ids.Hash
+	Layout Layout
+	// Pieces is indexed by piece number. The slices are valid until Release.
+	Pieces [ids.TotalPieces]Piece
+
+	buffer *bufferpool.Buffer
+}
+
+// Release recycles the memory of the pieces. Calling it is optional.
+func (encoded *Encoded) Release() {
+	encoded.buffer.Release()
+	encoded.buffer, encoded.Pieces = nil, [ids.TotalPieces]Piece{}
+}
+
+// GetEncodedSize returns the size of the buffer that Encode takes from
+// bufferpool for a segment with this layout.
+func (layout Layout) GetEncodedSize() int {
+	return ids.TotalPieces * (layout.PieceLength + merkle.PathSize + layout.GetLeavesSize())
+}
+
+// Encode encrypts, erasure-codes and hashes plaintext, which it does not retain.
+// The result depends only on the arguments. Large segments use several cores.
+func Encode(key Key, id ids.SegmentID, plaintext []byte) (*Encoded, error) {
+	layout, err := NewLayout(len(plaintext))
+	if err != nil {
+		return nil, err
+	}
+	encoded := &Encoded{Layout: layout, buffer: bufferpool.Get(layout.GetEncodedSize())}
+	encoder := stripeEncoder{encoded: encoded, aead: newAEAD(key), id: id, plaintext: plaintext}
+	unused := encoded.buffer.Bytes
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		encoded.Pieces[number] = Piece{Number: number, Data: takePrefix(&unused, layout.PieceLength)}
+	}
+	for number := range encoder.leaves {
+		encoder.leaves[number] = takePrefix(&unused, layout.GetLeavesSize())
+	}
+	encoder.encodeAll()
+
+	var pieceRoots merkle.PieceRoots
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		pieceRoots[number] = merkle.HashLeaves(layout.Geometry, number, encoder.leaves[number])
+	}
+	var tree merkle.SegmentTree
+	encoded.Root = tree.Build(&pieceRoots)
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		encoded.Pieces[number].Path = tree.AppendPath(takePrefix(&unused, merkle.PathSize)[:0], number)
+	}
+	return encoded, nil
+}
+
+// takePrefix removes the first size bytes from buffer and returns them.
+func takePrefix(buffer *[]byte, size int) []byte {
+	prefix := (*buffer)[:size:size]
+	*buffer = (*buffer)[size:]
+	return prefix
+}
+
+// stripeEncoder completes one stripe at a time, so that coding and hashing read
+// their input from the processor's cache.
+type stripeEncoder struct {
+	encoded   *Encoded
+	aead      cipher.AEAD
+	id        ids.SegmentID
+	plaintext []byte
+	leaves    [ids.TotalPieces][]byte
+}
+
+func (encoder *stripeEncoder) encodeAll() {
+	stripeCount := encoder.encoded.Layout.GetStripeCount()
+	goroutineCount := max(1, min(runtime.GOMAXPROCS(0), stripeCount/minStripesPerGoroutine))
+	encodePartition := func(index int) {
+		for stripeIndex := index * stripeCount / goroutineCount; stripeIndex < (index+1)*stripeCount/goroutineCount; stripeIndex++ {
+			encoder.encodeStripe(stripeIndex)
+		}
+	}
+	var goroutines sync.WaitGroup
+	for index := 1; index < goroutineCount; index++ {
+		goroutines.Go(func() { encodePartition(index) })
+	}
+	encodePartition(0)
+	goroutines.Wait()
+}
+
+func (encoder *stripeEncoder) encodeStripe(stripeIndex int) {
+	stripe := merkle.StripeRange{First: stripeIndex, Count: 1}
+	plaintextOffset, plaintextLength := encoder.encoded.Layout.GetPlaintextRange(stripe)
+	shareOffset, shareLength := encoder.encoded.Layout.GetByteRange(stripe)
+
+	ciphertext := bufferpool.Get(ids.RequiredPieces * shareLength)
+	defer ciphertext.Release()
+	sealed := encoder.aead.Seal(ciphertext.Bytes[:0], makeStripeNonce(stripeIndex), encoder.plaintext[plaintextOffset:][:plaintextLength], encoder.id[:])
+	clear(ciphertext.Bytes[len(sealed):])
+
+	var shares [ids.TotalPieces][]byte
+	for number := range shares {
+		shares[number] = encoder.encoded.Pieces[number].Data[shareOffset:][:shareLength]
+	}
+	for number, share := range shares[:ids.RequiredPieces] {
+		copy(share, ciphertext.Bytes[number*shareLength:])
+	}
+	erasure.Encode(&shares)
+	stripeLeaves := merkle.AppendStripeLeaves(make([]byte, 0, ids.TotalPieces*merkle.HashSize), stripeIndex, allPieceNumbers[:], shares[:])
+	for number := range shares {
+		copy(encoder.leaves[number][stripeIndex*merkle.HashSize:], takePrefix(&stripeLeaves, merkle.HashSize))
+	}
+}

@@ -1,0 +1,256 @@
+package auditstate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+// Proposer replicates the module's commands in the control group.
+type Proposer struct {
+	Group replication.Group
+}
+
+func (proposer Proposer) propose(ctx context.Context, command *auditpb.Command) (any, error) {
+	return control.Propose(ctx, proposer.Group, control.TagAudit, command)
+}
+
+// IssueRound issues the challenges of stripes, except those for nodes that are at
+// reputation.MaxOpenChallenges or no longer audited. It returns nil if none is left.
+func (proposer Proposer) IssueRound(ctx context.Context, stripes []*auditpb.Stripe) (*Round, error) {
+	result, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_IssueRound{IssueRound: &auditpb.Round{Stripes: stripes}}})
+	round, _ := result.(*Round)
+	return round, err
+}
+
+// RecordAttempts closes a round and records attempts. It returns the nodes whose
+// reputation.Status changed.
+func (proposer Proposer) RecordAttempts(ctx context.Context, attempts *auditpb.RecordAttempts) ([]ids.NodeAlias, error) {
+	result, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: attempts}})
+	aliases, _ := result.([]ids.NodeAlias)
+	return aliases, err
+}
+
+// AcceptScrubReports returns the number of reports that may be marked lost. It
+// returns rpcerror.ErrUnavailable while the node has an issued challenge, so that
+// the answer to a challenge is recorded before a report that it prompted.
+func (proposer Proposer) AcceptScrubReports(ctx context.Context, reports *auditpb.AcceptScrubReports) (int64, error) {
+	result, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_AcceptScrubReports{AcceptScrubReports: reports}})
+	acceptedCount, _ := result.(int64)
+	return acceptedCount, err
+}
+
+// ChangeSuspension executes an operator's command.
+func (proposer Proposer) ChangeSuspension(ctx context.Context, command *auditpb.ChangeSuspension) error {
+	_, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_ChangeSuspension{ChangeSuspension: command}})
+	return err
+}
+
+// update collects the changes of one entry, which become visible together.
+type update struct {
+	state     *State
+	change    *control.Change
+	standings map[ids.NodeAlias]*reputation.Standing
+	// historyChanged has the nodes for which more than the counters may have changed.
+	historyChanged           map[ids.NodeAlias]bool
+	issuedRound, closedRound *Round
+}
+
+func (state *State) newUpdate(change *control.Change) *update {
+	return &update{
+		state: state, change: change,
+		standings: map[ids.NodeAlias]*reputation.Standing{}, historyChanged: map[ids.NodeAlias]bool{},
+	}
+}
+
+// Apply implements control.Module.
+func (state *State) Apply(change *control.Change, encoded []byte) (any, error) {
+	update := state.newUpdate(change)
+	result, rejection := update.executeCommand(encoded)
+	if rejection != nil {
+		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
+	}
+	for alias, standing := range update.standings {
+		facts := standing.GetFacts()
+		// An exit must wait for every debt, also for one that does not stop uploads.
+		if current, _ := change.GetFacts(alias); current.HasAny(fleet.Exiting) && len(standing.Debts) > 0 {
+			facts |= fleet.Contained
+		}
+		change.UpdateFacts(alias, facts, reputation.OwnedFacts&^facts)
+	}
+	return result, update.commit()
+}
+
+// ObserveFacts implements control.FactObserver. It records a disqualification that
+// the core module made.
+func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, _, after fleet.Facts) error {
+	if !after.HasAny(fleet.Disqualified) || state.GetStanding(alias).Status == reputation.StatusDisqualified {
+		return nil
+	}
+	update := state.newUpdate(change)
+	update.editStanding(alias, true).Disqualify(change.Time, "the node was offline for too long")
+	return update.commit()
+}
+
+func (update *update) executeCommand(encoded []byte) (any, error) {
+	command := &auditpb.Command{}
+	if err := proto.Unmarshal(encoded, command); err != nil {
+		return nil, fmt.Errorf("decode audit command: %w: %w", err, rpcerror.ErrInvalidArgument)
+	}
+	switch operation := command.Operation.(type) {
+	case *auditpb.Command_IssueRound:
+		return update.issueRound(operation.IssueRound)
+	case *auditpb.Command_RecordAttempts:
+		return update.recordAttempts(operation.RecordAttempts)
+	case *auditpb.Command_AcceptScrubReports:
+		return update.acceptScrubReports(operation.AcceptScrubReports)
+	case *auditpb.Command_ChangeSuspension:
+		return nil, update.changeSuspension(operation.ChangeSuspension)
+	default:
+		return nil, fmt.Errorf("audit command has no known operation: %w", rpcerror.ErrInvalidArgument)
+	}
+}
+
+// editStanding returns the entry's private copy of the standing of alias.
+func (update *update) editStanding(alias ids.NodeAlias, changesHistory bool) *reputation.Standing {
+	if update.standings[alias] == nil {
+		update.standings[alias] = update.state.GetStanding(alias).Clone()
+	}
+	update.historyChanged[alias] = update.historyChanged[alias] || changesHistory
+	return update.standings[alias]
+}
+
+// isMember reports whether alias has joined and has not left permanently.
+func (update *update) isMember(alias ids.NodeAlias) bool {
+	facts, found := update.change.GetFacts(alias)
+	return found && !facts.IsFinal()
+}
+
+func (update *update) issueRound(command *auditpb.Round) (*Round, error) {
+	if _, err := newRound(0, command.GetStripes()); err != nil {
+		return nil, fmt.Errorf("issue round: %w: %w", err, rpcerror.ErrInvalidArgument)
+	}
+	addedCounts := map[ids.NodeAlias]int{}
+	var stripes []*auditpb.Stripe
+	for _, stripe := range command.GetStripes() {
+		accepted := stripe.FilterHolders(func(index int) bool {
+			alias := ids.NodeAlias(stripe.Aliases[index])
+			standing, issuedCount := update.state.GetNode(alias)
+			addedCounts[alias]++
+			return update.isMember(alias) && standing.Status == reputation.StatusGood &&
+				issuedCount+len(standing.Debts)+addedCounts[alias] <= reputation.MaxOpenChallenges
+		})
+		if len(accepted.Aliases) > 0 {
+			stripes = append(stripes, accepted)
+		}
+	}
+	var err error
+	if len(stripes) > 0 {
+		update.issuedRound, err = newRound(RoundID(update.change.Index), stripes)
+	}
+	return update.issuedRound, err
+}
+
+func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAliases []ids.NodeAlias, err error) {
+	count := len(command.GetAliases())
+	lengths := []int{len(command.GetChallengeIds()), len(command.GetOutcomes()), len(command.GetOnline()), len(command.GetAttributable()), len(command.GetPieceCounts())}
+	if slices.Min(lengths) != count || slices.Max(lengths) != count {
+		return nil, fmt.Errorf("record attempts: lists have lengths %v, expected %d: %w", lengths, count, rpcerror.ErrInvalidArgument)
+	}
+	policy := reputation.NewPolicy(update.change.GetSettings())
+	roundID := RoundID(command.GetRoundId())
+	update.closedRound = update.state.GetRound(roundID)
+	recorded := make(map[reputation.ChallengeID]bool, count)
+	for index := range count {
+		alias, id := ids.NodeAlias(command.Aliases[index]), reputation.ChallengeID(command.ChallengeIds[index])
+		attempt := reputation.Attempt{
+			Outcome: reputation.Outcome(command.Outcomes[index]), Time: update.change.Time, NodeOnline: command.Online[index],
+			Attributable: command.Attributable[index], Braked: command.Braked, PieceCount: command.PieceCounts[index],
+		}
+		if recorded[id] || attempt.Outcome == reputation.OutcomeVoid || !update.isMember(alias) {
+			continue
+		}
+		recorded[id] = true
+		if GetRoundID(id) != roundID {
+			update.editStanding(alias, true).RecordRepeat(policy, id, attempt)
+		} else if challenge, found := update.closedRound.FindChallenge(alias, id); found {
+			update.editStanding(alias, attempt.Outcome != reputation.OutcomePassed).RecordFirstAttempt(policy, challenge, attempt)
+		}
+	}
+	for _, alias := range slices.Sorted(maps.Keys(update.standings)) {
+		if update.standings[alias].Status != update.state.GetStanding(alias).Status {
+			changedAliases = append(changedAliases, alias)
+		}
+	}
+	return changedAliases, nil
+}
+
+func (update *update) acceptScrubReports(command *auditpb.AcceptScrubReports) (int64, error) {
+	alias := ids.NodeAlias(command.GetAlias())
+	if !update.isMember(alias) {
+		return 0, nil
+	}
+	standing, issuedCount := update.state.GetNode(alias)
+	if issuedCount > 0 && standing.Score == 0 && len(standing.Debts) == 0 {
+		return 0, fmt.Errorf("node %d has %d issued challenges: %w", alias, issuedCount, rpcerror.ErrUnavailable)
+	}
+	return update.editStanding(alias, true).AcceptScrubReports(command.ReportCount, command.PieceCount, update.change.Time), nil
+}
+
+func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error {
+	alias := ids.NodeAlias(command.GetAlias())
+	facts, found := update.change.GetFacts(alias)
+	switch {
+	case !found:
+		return fmt.Errorf("node alias %d: %w", alias, controlerror.ErrNotFound)
+	case facts.IsFinal():
+		return fmt.Errorf("the node is %s, which is final: %w", facts.Summarize(), rpcerror.ErrInvalidArgument)
+	case command.Suspend:
+		update.editStanding(alias, true).Suspend(update.change.Time, command.Reason)
+	default:
+		update.editStanding(alias, true).Reinstate(update.change.Time, command.Reason)
+	}
+	return nil
+}
+
+// commit writes the changes to the store and publishes them in memory.
+func (update *update) commit() (err error) {
+	store := update.change.Store
+	putRow := func(keyType byte, id uint64, row proto.Message) {
+		encoded, encodeErr := proto.MarshalOptions{Deterministic: true}.Marshal(row)
+		err = errors.Join(err, encodeErr)
+		store.Set(encodeKey(keyType, id), encoded)
+	}
+	for alias, standing := range update.standings {
+		putRow(keyCounters, uint64(alias), auditpb.NewCounters(standing))
+		if update.historyChanged[alias] {
+			putRow(keyHistory, uint64(alias), auditpb.NewHistory(standing))
+		}
+	}
+	state := update.state
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	maps.Copy(state.standings, update.standings)
+	if round := update.issuedRound; round != nil {
+		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes})
+		state.addRound(round)
+	}
+	if round := update.closedRound; round != nil {
+		store.Delete(encodeKey(keyRound, uint64(round.ID)))
+		state.removeRound(round)
+	}
+	return err
+}

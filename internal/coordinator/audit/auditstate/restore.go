@@ -1,0 +1,36 @@
+package auditstate
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+)
+
+var _ control.LossObserver = (*State)(nil)
+
+// ObserveLoss implements control.LossObserver. A node may have answered an issued or owed
+// challenge, or passed its recheck, in the lost entries, and then collected the piece.
+// So every open challenge is dropped, and a suspension by verdict becomes one that
+// only the operator ends.
+func (state *State) ObserveLoss(change *control.Change) error {
+	for _, id := range state.ListRounds() {
+		update := state.newUpdate(change)
+		update.closedRound = state.GetRound(id)
+		if err := update.commit(); err != nil {
+			return err
+		}
+	}
+	update := state.newUpdate(change)
+	for _, alias := range slices.Sorted(maps.Keys(state.standings)) {
+		standing := update.editStanding(alias, true)
+		standing.Debts = nil
+		if standing.Status == reputation.StatusSuspended {
+			standing.Suspend(change.Time, "suspended in the restored metadata: "+standing.StatusReason)
+		}
+		change.UpdateFacts(alias, 0, fleet.Contained|fleet.ContainmentOverdue)
+	}
+	return update.commit()
+}

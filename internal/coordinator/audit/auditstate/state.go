@@ -1,0 +1,170 @@
+// Package auditstate is the control group's module for audits: the rounds of issued
+// challenges and the standing of every node. Every coordinator keeps it in memory.
+//
+// A challenge is in exactly one state: issued (in a Round), owed (a Debt in the
+// node's standing), or closed. Each transition is one log entry.
+package auditstate
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+// A store key is the module's tag, one of these, and a big-endian uint64.
+const (
+	keyCounters = 'c'
+	keyHistory  = 'h'
+	keyRound    = 'r'
+	keySize     = 2 + 8
+)
+
+// newStanding is the standing of a node that has no stored one.
+var newStanding = &reputation.Standing{}
+
+// State implements control.Module. Its Get and List methods are safe for concurrent
+// use and read the local replica. Standings and rounds are immutable once
+// published: callers must not modify them.
+type State struct {
+	mutex     sync.RWMutex
+	standings map[ids.NodeAlias]*reputation.Standing
+	rounds    map[RoundID]*Round
+	// issuedCounts has the number of each node's challenges in rounds.
+	issuedCounts map[ids.NodeAlias]int
+}
+
+// Register adds the audit module to core, before core is loaded, and returns it.
+func Register(core *control.State) *State {
+	state := &State{
+		standings: map[ids.NodeAlias]*reputation.Standing{}, rounds: map[RoundID]*Round{}, issuedCounts: map[ids.NodeAlias]int{},
+	}
+	core.AddModule(control.TagAudit, state)
+	return state
+}
+
+func encodeKey(keyType byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(control.TagAudit), keyType}, id)
+}
+
+// Load implements control.Module.
+func (state *State) Load(store kv.Reader) error {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	clear(state.standings)
+	clear(state.rounds)
+	clear(state.issuedCounts)
+	return kv.ScanPrefix(store, []byte{byte(control.TagAudit)}, func(key, value []byte) error {
+		if err := state.loadRow(key, value); err != nil {
+			return fmt.Errorf("load audit row %x: %w", key, err)
+		}
+		return nil
+	})
+}
+
+func (state *State) loadRow(key, value []byte) error {
+	if len(key) != keySize {
+		return fmt.Errorf("key has %d bytes, expected %d", len(key), keySize)
+	}
+	id := binary.BigEndian.Uint64(key[2:])
+	var part interface {
+		proto.Message
+		CopyTo(*reputation.Standing)
+	}
+	switch key[1] {
+	case keyCounters:
+		part = &auditpb.Counters{}
+	case keyHistory:
+		part = &auditpb.History{}
+	case keyRound:
+		message := &auditpb.Round{}
+		if err := proto.Unmarshal(value, message); err != nil {
+			return err
+		}
+		round, err := newRound(RoundID(id), message.Stripes)
+		if err == nil {
+			state.addRound(round)
+		}
+		return err
+	default:
+		return fmt.Errorf("unknown key type %q", key[1])
+	}
+	if err := proto.Unmarshal(value, part); err != nil {
+		return err
+	}
+	if state.standings[ids.NodeAlias(id)] == nil {
+		state.standings[ids.NodeAlias(id)] = &reputation.Standing{}
+	}
+	part.CopyTo(state.standings[ids.NodeAlias(id)])
+	return nil
+}
+
+func (state *State) addRound(round *Round) {
+	state.rounds[round.ID] = round
+	for _, issued := range round.challenges {
+		state.issuedCounts[issued.alias]++
+	}
+}
+
+func (state *State) removeRound(round *Round) {
+	delete(state.rounds, round.ID)
+	for _, issued := range round.challenges {
+		if state.issuedCounts[issued.alias]--; state.issuedCounts[issued.alias] == 0 {
+			delete(state.issuedCounts, issued.alias)
+		}
+	}
+}
+
+// GetStanding returns the standing of alias. It is never nil.
+func (state *State) GetStanding(alias ids.NodeAlias) *reputation.Standing {
+	standing, _ := state.GetNode(alias)
+	return standing
+}
+
+// GetNode returns the standing of alias and the number of its issued challenges.
+func (state *State) GetNode(alias ids.NodeAlias) (standing *reputation.Standing, issuedCount int) {
+	state.mutex.RLock()
+	defer state.mutex.RUnlock()
+	if standing = state.standings[alias]; standing == nil {
+		standing = newStanding
+	}
+	return standing, state.issuedCounts[alias]
+}
+
+// HasOpenChallenge reports whether a challenge of alias is issued or owed.
+func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
+	standing, issuedCount := state.GetNode(alias)
+	return issuedCount > 0 || len(standing.Debts) > 0
+}
+
+// AllowsGarbageCollection reports whether alias may be sent a filter: no challenge
+// is issued or owed, and no recheck is pending. Call it after a linearizable read of
+// the control group that follows the filter's snapshot. Any later challenge then
+// finds a piece that the filter lacks to be unlisted, and is void.
+func (state *State) AllowsGarbageCollection(alias ids.NodeAlias) bool {
+	standing, issuedCount := state.GetNode(alias)
+	return issuedCount == 0 && len(standing.Debts) == 0 && !standing.IsSuspended()
+}
+
+// GetRound returns the issued round id, or nil once it is closed.
+func (state *State) GetRound(id RoundID) *Round {
+	state.mutex.RLock()
+	defer state.mutex.RUnlock()
+	return state.rounds[id]
+}
+
+// ListRounds returns the IDs of the issued rounds, oldest first.
+func (state *State) ListRounds() []RoundID {
+	state.mutex.RLock()
+	defer state.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(state.rounds))
+}

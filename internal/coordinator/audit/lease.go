@@ -1,0 +1,266 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+const (
+	// shardTimeout keeps a shard without a leader from stopping the audits of the others.
+	shardTimeout = 2 * time.Second
+	// leaseMargin is added to twice audit.timeout to give the duration of a lease.
+	leaseMargin = 2 * shardTimeout
+)
+
+func getLeaseExpiry(policy *reputation.Policy, now clustertime.Time) clustertime.Time {
+	return now.Add(2*policy.Timeout + leaseMargin)
+}
+
+// LeaseRound implements auditpb.AuditWorkServer. Rounds are planned only on request,
+// so nothing is issued and no debt ages while the workers are down.
+func (service *Service) LeaseRound(ctx context.Context, _ *auditpb.LeaseRoundRequest) (*auditpb.LeaseRoundResponse, error) {
+	current, err := service.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	policy, isPaused := service.getPolicy()
+	now := service.getTime(current)
+	response := &auditpb.LeaseRoundResponse{ControlTime: int64(now)}
+	current.mutex.Lock()
+	current.lastLeaseAt = now
+	current.mutex.Unlock()
+	if isPaused {
+		return response, nil
+	}
+	if round := service.claimExpiredRound(current, policy, now); round != nil {
+		// A node may have been asked already, so a shard that does not answer voids
+		// nothing: the round waits for its next lease.
+		if tasks, err := service.checkRound(ctx, round); err == nil {
+			response.RoundId, response.Tasks = uint64(round.ID), tasks
+			return response, nil
+		}
+	}
+
+	plan, requests := service.planRound(current, policy, now)
+	for _, repeat := range plan.Repeats {
+		response.Tasks = append(response.Tasks, service.newRepeatTask(repeat.Alias, repeat.Challenge))
+	}
+	stripes, err := service.drawStripes(ctx, requests)
+	if err != nil {
+		service.config.Logger.Debug("some shards drew no challenges", "error", err)
+	}
+	current.recordDraws(plan, stripes, now)
+	if len(stripes) == 0 {
+		return response, nil
+	}
+	round, err := service.proposer.IssueRound(ctx, stripes)
+	if round == nil {
+		return response, err
+	}
+	current.mutex.Lock()
+	current.roundExpiries[round.ID] = getLeaseExpiry(policy, now)
+	current.mutex.Unlock()
+	tasks, err := service.checkRound(ctx, round)
+	if err != nil {
+		service.config.Logger.Debug("challenges are void because their shard did not answer", "error", err)
+	}
+	response.RoundId, response.Tasks = uint64(round.ID), append(response.Tasks, tasks...)
+	return response, nil
+}
+
+// claimExpiredRound renews and returns a round whose lease has expired, or nil. A
+// round of an earlier term gets a full lease, in which its worker can still report.
+func (service *Service) claimExpiredRound(current *term, policy *reputation.Policy, now clustertime.Time) *auditstate.Round {
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	maps.DeleteFunc(current.roundExpiries, func(id auditstate.RoundID, _ clustertime.Time) bool {
+		return service.config.State.GetRound(id) == nil
+	})
+	for _, id := range service.config.State.ListRounds() {
+		expiry, isKnown := current.roundExpiries[id]
+		if isKnown && now < expiry {
+			continue
+		}
+		current.roundExpiries[id] = getLeaseExpiry(policy, now)
+		if isKnown {
+			return service.config.State.GetRound(id)
+		}
+	}
+	return nil
+}
+
+// drawRequests has at most one request per shard.
+type drawRequests map[ids.ShardID]*auditpb.DrawStripesRequest
+
+func (requests drawRequests) getRequest(shard ids.ShardID) *auditpb.DrawStripesRequest {
+	if requests[shard] == nil {
+		requests[shard] = &auditpb.DrawStripesRequest{Shard: uint32(shard)}
+	}
+	return requests[shard]
+}
+
+func (service *Service) planRound(current *term, policy *reputation.Policy, now clustertime.Time) (schedule.Round, drawRequests) {
+	view, _ := service.config.Control.GetView()
+	usage := current.usage.Load()
+	requests := drawRequests{}
+	if len(usage.weights) == 0 {
+		return schedule.Round{}, requests
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	maps.DeleteFunc(current.repeatExpiries, func(_ ids.NodeAlias, expiry clustertime.Time) bool { return now >= expiry })
+	nodes := make([]schedule.Node, 0, view.Nodes.GetAliasLimit())
+	for member := range view.Nodes.AllNodes() {
+		if member.Facts.IsFinal() {
+			continue
+		}
+		node := schedule.Node{Alias: member.Alias, Facts: member.Facts, PieceCount: usage.getPieceCount(member.Alias)}
+		node.Standing, node.IssuedCount = service.config.State.GetNode(member.Alias)
+		_, node.IsRepeating = current.repeatExpiries[member.Alias]
+		nodes = append(nodes, node)
+	}
+	plan := current.planner.PlanRound(policy, nodes, now)
+	for _, repeat := range plan.Repeats {
+		current.repeatExpiries[repeat.Alias] = getLeaseExpiry(policy, now)
+	}
+	addDraw := func(alias ids.NodeAlias, weighting schedule.Weighting) {
+		shard, found := current.drawer.drawShard(usage, alias, weighting)
+		if !found {
+			return
+		}
+		request := requests.getRequest(shard)
+		request.Draws = append(request.Draws, &auditpb.Draw{Alias: uint32(alias), Weighting: uint32(weighting)})
+		if standing := service.config.State.GetStanding(alias); standing.Score > 0 {
+			request.EscalatedAliases = append(request.EscalatedAliases, uint32(alias))
+		}
+	}
+	for _, draw := range plan.Draws {
+		addDraw(draw.Alias, draw.Weighting)
+	}
+	for _, weighting := range plan.Stripes {
+		addDraw(sample.AnyNode, weighting)
+	}
+	for alias, piece := range current.suspects.takePieces(now) {
+		request := requests.getRequest(piece.Segment.Shard())
+		request.Directed = append(request.Directed, auditpb.NewPiece(alias, piece, 0))
+	}
+	return plan, requests
+}
+
+// drawStripes returns the stripes of the shards that answered, and the errors of the others.
+func (service *Service) drawStripes(ctx context.Context, requests drawRequests) (stripes []*auditpb.Stripe, err error) {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	failures := callShards(requests, func(request *auditpb.DrawStripesRequest) error {
+		response, err := service.config.Shards.DrawStripes(ctx, request)
+		mutex.Lock()
+		defer mutex.Unlock()
+		stripes = append(stripes, response.GetStripes()...)
+		return err
+	})
+	return stripes, joinFailures(failures)
+}
+
+func joinFailures(failures map[ids.ShardID]error) error {
+	return errors.Join(slices.Collect(maps.Values(failures))...)
+}
+
+// recordDraws reports to the planner which nodes the drawn stripes cover.
+func (current *term) recordDraws(plan schedule.Round, stripes []*auditpb.Stripe, now clustertime.Time) {
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	pendingDraws := make(map[ids.NodeAlias]bool, len(plan.Draws))
+	for _, draw := range plan.Draws {
+		pendingDraws[draw.Alias] = true
+	}
+	for _, stripe := range stripes {
+		if stripe.Directed {
+			continue
+		}
+		for _, alias := range stripe.Aliases {
+			if !pendingDraws[ids.NodeAlias(alias)] {
+				current.planner.RecordChallenge(ids.NodeAlias(alias), now)
+			}
+			delete(pendingDraws, ids.NodeAlias(alias))
+		}
+	}
+	for alias := range pendingDraws {
+		current.planner.CancelDraw(alias)
+	}
+}
+
+// checkRound reads the records of an issued round, and returns tasks for the
+// challenges whose pieces are still listed in a shard that answered.
+func (service *Service) checkRound(ctx context.Context, round *auditstate.Round) ([]*auditpb.Task, error) {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	requests := map[ids.ShardID]*auditpb.CheckPiecesRequest{}
+	for _, stripe := range round.Stripes {
+		shard := stripe.GetShard()
+		if requests[shard] == nil {
+			requests[shard] = &auditpb.CheckPiecesRequest{Shard: uint32(shard)}
+		}
+		requests[shard].Stripes = append(requests[shard].Stripes, stripe)
+	}
+	var mutex sync.Mutex
+	listed := map[ids.ShardID][]bool{}
+	failures := callShards(requests, func(request *auditpb.CheckPiecesRequest) error {
+		response, err := service.config.Shards.CheckPieces(ctx, request)
+		if err != nil {
+			return fmt.Errorf("check pieces of round %d: %w", round.ID, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		listed[ids.ShardID(request.Shard)] = response.Listed
+		return nil
+	})
+	var tasks []*auditpb.Task
+	firstIndex := 0
+	for _, stripe := range round.Stripes {
+		remaining := listed[stripe.GetShard()]
+		var challengeIDs []uint64
+		kept := stripe.FilterHolders(func(index int) bool {
+			isListed := index < len(remaining) && remaining[index]
+			if isListed {
+				challengeIDs = append(challengeIDs, uint64(round.ID.GetChallengeID(firstIndex+index)))
+			}
+			return isListed
+		})
+		listed[stripe.GetShard()] = remaining[min(len(remaining), len(stripe.Aliases)):]
+		firstIndex += len(stripe.Aliases)
+		if len(challengeIDs) > 0 {
+			tasks = append(tasks, service.newTask(kept, challengeIDs))
+		}
+	}
+	return tasks, joinFailures(failures)
+}
+
+func (service *Service) newRepeatTask(alias ids.NodeAlias, challenge reputation.Challenge) *auditpb.Task {
+	task := service.newTask(auditpb.NewStripe(alias, challenge), []uint64{uint64(challenge.ID)})
+	task.IsRepeat = true
+	return task
+}
+
+func (service *Service) newTask(stripe *auditpb.Stripe, challengeIDs []uint64) *auditpb.Task {
+	task := &auditpb.Task{Stripe: stripe, ChallengeIds: challengeIDs}
+	view, _ := service.config.Control.GetView()
+	for _, alias := range stripe.Aliases {
+		task.Offline = append(task.Offline, view.Nodes.GetFacts(ids.NodeAlias(alias)).HasAny(fleet.Offline))
+	}
+	return task
+}

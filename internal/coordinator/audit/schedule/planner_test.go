@@ -1,0 +1,98 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+func newNodes(count int, standing *reputation.Standing) []Node {
+	nodes := make([]Node, count)
+	for index := range nodes {
+		nodes[index] = Node{Alias: ids.NodeAlias(index + 1), Standing: standing, PieceCount: 1}
+	}
+	return nodes
+}
+
+// planFor plans a round each second, and returns the draws per alias and the total
+// number of challenges.
+func planFor(policy *reputation.Policy, nodes []Node, duration time.Duration) (drawCounts []int, totalCount int) {
+	planner := NewPlanner(rand.New(rand.NewPCG(1, 2)), 0)
+	drawCounts = make([]int, len(nodes)+1)
+	for elapsed := time.Second; elapsed <= duration; elapsed += time.Second {
+		round := planner.PlanRound(policy, nodes, clustertime.Time(elapsed))
+		for _, draw := range round.Draws {
+			drawCounts[draw.Alias]++
+			nodes[draw.Alias-1].IssuedCount = 0
+		}
+		totalCount += len(round.Draws) + len(round.Repeats) + len(round.Stripes)*ids.TotalPieces
+	}
+	return drawCounts, totalCount
+}
+
+func TestEveryNodeWithAPieceGetsTheCoverageFloor(t *testing.T) {
+	nodes := newNodes(20, &reputation.Standing{})
+	nodes[0].PieceCount = 0
+	drawCounts, _ := planFor(reputation.NewPolicy(settings.Values{}), nodes, 24*time.Hour)
+	for _, node := range nodes {
+		if count := drawCounts[node.Alias]; (node.PieceCount > 0) != (count >= 1500) || count > 1800 {
+			t.Errorf("node %d with %d pieces received %d challenges in a day", node.Alias, node.PieceCount, count)
+		}
+	}
+}
+
+func TestEscalationStaysWithinTheBudgetAndKeepsTheFloor(t *testing.T) {
+	const duration = 3 * time.Minute
+	policy := reputation.NewPolicy(settings.Values{})
+	nodes := newNodes(20_000, &reputation.Standing{Score: 1})
+	nodes[0].Standing = &reputation.Standing{}
+	drawCounts, totalCount := planFor(policy, nodes, duration)
+	if rate := float64(totalCount) * ChallengeBytes / duration.Seconds(); rate > 10.01e6 || rate < 9.9e6 {
+		t.Errorf("audit traffic is %.0f bytes a second, expected the limit of %d", rate, policy.BytesPerSecond)
+	}
+	if drawCounts[1] < 2 {
+		t.Errorf("the node in good standing received %d challenges, expected at least 2", drawCounts[1])
+	}
+}
+
+func TestFailureRaisesTheRateToOneASecond(t *testing.T) {
+	nodes := newNodes(1, &reputation.Standing{Score: reputation.FailureWeight})
+	if drawCounts, _ := planFor(reputation.NewPolicy(settings.Values{}), nodes, 100*time.Second); drawCounts[1] < 99 {
+		t.Fatalf("%d challenges in 100 s, expected at least 99", drawCounts[1])
+	}
+}
+
+func TestBrakeNeedsAMajorityAndReleasesItself(t *testing.T) {
+	policy := reputation.NewPolicy(settings.Values{})
+	var brake Brake
+	if brake.GetState(policy, 0).AllowsDeadlines() {
+		t.Fatal("deadlines are allowed without any observation")
+	}
+	for _, failingPercent := range []int{15, 40, 60, 90, 0} {
+		for alias := range ids.NodeAlias(1000) {
+			outcome := reputation.OutcomePassed
+			if int(alias)*37%100 < failingPercent {
+				outcome = reputation.OutcomeUnanswered
+			}
+			brake.RecordOutcome(alias, outcome, false, 0)
+		}
+		if state := brake.GetState(policy, 0); state.Engaged != (failingPercent > 50) || state.AllowsDeadlines() == state.Engaged {
+			t.Errorf("state is %+v with %d%% of the nodes failing", state, failingPercent)
+		}
+	}
+}
+
+func BenchmarkPlanRound(b *testing.B) {
+	policy, nodes := reputation.NewPolicy(settings.Values{}), newNodes(20_000, &reputation.Standing{})
+	planner := NewPlanner(rand.New(rand.NewPCG(1, 2)), 0)
+	for now := clustertime.Time(0); b.Loop(); now = now.Add(time.Second) {
+		for _, draw := range planner.PlanRound(policy, nodes, now).Draws {
+			nodes[draw.Alias-1].IssuedCount = 0
+		}
+	}
+}

@@ -1,0 +1,107 @@
+// Package schedule decides which nodes are challenged when: the coverage floor,
+// escalation, retries of debts, the traffic budget and the brake.
+//
+// The package is pure: time and randomness are parameters. A Planner serves the
+// coordinator; an event-driven simulator can call the per-node functions that the
+// Planner is built from.
+package schedule
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+)
+
+const (
+	// ChallengeBytes is the traffic charged for one challenge: a 4 KiB share, a
+	// proof of 17 hashes, the order and framing.
+	ChallengeBytes = 5 << 10
+	// ProbeChallengeCount is the number of random challenges, at the escalated
+	// rate, that a report about a node triggers. They find a loss of 10% with a
+	// probability of 99.9%.
+	ProbeChallengeCount = 64
+	// escalationDebtLimit is the number of debts at which escalation pauses, which
+	// leaves room for the challenges that show whether the node answers others.
+	escalationDebtLimit = reputation.MaxOpenChallenges / 2
+)
+
+// Weighting is the distribution from which a piece or a segment is drawn.
+type Weighting uint8
+
+const (
+	// ByCount gives every piece the same probability.
+	ByCount Weighting = iota
+	// ByBytes gives every stored byte the same probability.
+	ByBytes
+	// WeightingCount is the number of weightings.
+	WeightingCount
+)
+
+// DrawWeighting returns each weighting with equal probability.
+func DrawWeighting(random *rand.Rand) Weighting { return Weighting(random.IntN(int(WeightingCount))) }
+
+// Node is what scheduling knows about one node.
+type Node struct {
+	Alias    ids.NodeAlias
+	Facts    fleet.Facts
+	Standing *reputation.Standing
+	// IssuedCount is the number of its challenges that await a first attempt.
+	IssuedCount int
+	// IsRepeating is set while a worker has its retries or rechecks.
+	IsRepeating bool
+	// PieceCount is the number of pieces that can be sampled.
+	PieceCount int64
+}
+
+// IsOnline reports whether the node sends heartbeats.
+func (node *Node) IsOnline() bool { return !node.Facts.HasAny(fleet.Offline) }
+
+// AcceptsChallenge reports whether a new challenge may be issued to the node.
+func (node *Node) AcceptsChallenge() bool {
+	return !node.Facts.IsFinal() && node.Standing.Status == reputation.StatusGood &&
+		node.IssuedCount+len(node.Standing.Debts) < reputation.MaxOpenChallenges
+}
+
+// IsEscalated reports whether the node is challenged at the escalated rate: its
+// score is above zero, it leaves one challenge unanswered while it passes others,
+// or a report about it is being probed.
+func (node *Node) IsEscalated(probing bool) bool {
+	debts := node.Standing.Debts
+	if !node.IsOnline() || len(debts) >= escalationDebtLimit {
+		return false
+	}
+	for index := range debts {
+		if debts[index].SelectiveAttempts > 0 {
+			return true
+		}
+	}
+	return node.Standing.Score > 0 || probing && len(debts) == 0
+}
+
+// GetChallengeInterval returns the longest time between two random challenges.
+func (node *Node) GetChallengeInterval(policy *reputation.Policy, probing bool) time.Duration {
+	switch {
+	case node.IsEscalated(probing):
+		return min(policy.CoverageInterval, policy.EscalatedInterval)
+	case node.IsOnline() && len(node.Standing.Debts) > 0:
+		return min(policy.CoverageInterval, policy.RetryInterval)
+	default:
+		return policy.CoverageInterval
+	}
+}
+
+// DrawJitter returns the fraction of its interval after which a node's next
+// challenge is due. It is at most 1, so the coverage floor holds every day.
+func DrawJitter(random *rand.Rand) float64 { return 0.8 + 0.2*random.Float64() }
+
+// ListRetries returns the debts that one retry round attempts. An offline node is
+// asked only for its oldest, which is the first to reach the absence limit.
+func (node *Node) ListRetries() []reputation.Debt {
+	if debts := node.Standing.Debts; node.IsOnline() || len(debts) == 0 {
+		return debts
+	}
+	return node.Standing.Debts[:1]
+}

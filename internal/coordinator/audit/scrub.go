@@ -1,0 +1,96 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+const (
+	// maxScrubReportPieces bounds one report of a node.
+	maxScrubReportPieces = 1024
+	scrubTimeout         = 30 * time.Second
+)
+
+// ReportDamagedPieces marks pieces that the node alias found damaged as lost, without
+// a penalty. It works on any coordinator, and is idempotent. It returns
+// rpcerror.ErrResourceExhausted if reputation.Standing.AcceptScrubReports defers some
+// of them; random challenges then measure the node's loss.
+func (service *Service) ReportDamagedPieces(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error {
+	request := &auditpb.ReportDamageRequest{Alias: uint32(alias)}
+	for _, piece := range pieces {
+		request.Pieces = append(request.Pieces, auditpb.NewPiece(alias, piece, 0))
+	}
+	ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
+	defer cancel()
+	_, err := router.CallMethod(ctx, service.config.Router, ids.ControlGroup, auditpb.NewAuditScrubClient, auditpb.AuditScrubClient.ReportDamage, request)
+	return err
+}
+
+// ReportDamage implements auditpb.AuditScrubServer.
+func (service *Service) ReportDamage(ctx context.Context, request *auditpb.ReportDamageRequest) (*auditpb.ReportDamageResponse, error) {
+	current, err := service.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	alias := ids.NodeAlias(request.Alias)
+	// Pieces that are deleted, replaced or already lost do not use the allowance.
+	listed, err := service.findListedPieces(ctx, alias, request.Pieces)
+	if err != nil || len(listed) == 0 {
+		return &auditpb.ReportDamageResponse{}, err
+	}
+	acceptedCount, err := service.proposer.AcceptScrubReports(ctx, &auditpb.AcceptScrubReports{
+		Alias: request.Alias, ReportCount: int64(len(listed)), PieceCount: current.usage.Load().getPieceCount(alias),
+	})
+	if err != nil {
+		return nil, err
+	}
+	marks := markRequests{}
+	for _, stripe := range listed[:acceptedCount] {
+		challenge := stripe.GetChallenge(0, 0)
+		mark := marks.getRequest(challenge.Piece.Segment)
+		mark.Lost = append(mark.Lost, auditpb.NewPiece(alias, challenge.Piece, challenge.Generation))
+	}
+	if _, err := service.sendMarks(ctx, marks); err != nil {
+		return nil, fmt.Errorf("mark damaged pieces lost: %w: %w", rpcerror.ErrUnavailable, err)
+	}
+	if int(acceptedCount) == len(listed) {
+		return &auditpb.ReportDamageResponse{}, nil
+	}
+	policy, _ := service.getPolicy()
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.planner.StartProbe(policy, alias, service.getTime(current))
+	return nil, fmt.Errorf("%d of %d damaged pieces are deferred, because audits of the node are in progress or its daily allowance is used: %w",
+		len(listed)-int(acceptedCount), len(listed), rpcerror.ErrResourceExhausted)
+}
+
+// findListedPieces returns a stripe for each distinct piece that alias holds and that
+// is not lost.
+func (service *Service) findListedPieces(ctx context.Context, alias ids.NodeAlias, pieces []*auditpb.Piece) ([]*auditpb.Stripe, error) {
+	if len(pieces) > maxScrubReportPieces {
+		return nil, fmt.Errorf("report has %d pieces, expected at most %d: %w", len(pieces), maxScrubReportPieces, rpcerror.ErrInvalidArgument)
+	}
+	requests, seen := drawRequests{}, map[ids.PieceID]bool{}
+	for _, piece := range pieces {
+		id, err := piece.ParseID()
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
+		}
+		if service.isKnownShard(id) && !seen[id] {
+			seen[id] = true
+			request := requests.getRequest(id.Segment.Shard())
+			request.Directed = append(request.Directed, auditpb.NewPiece(alias, id, 0))
+		}
+	}
+	stripes, err := service.drawStripes(ctx, requests)
+	if err != nil {
+		return nil, fmt.Errorf("read the records of damaged pieces: %w: %w", rpcerror.ErrUnavailable, err)
+	}
+	return stripes, nil
+}

@@ -1,0 +1,187 @@
+// Package audit is the coordinator's side of audits. On the control leader it turns
+// the schedule into rounds of challenges, leases them to workers and records the
+// outcomes. docs/audits.md describes the behavior.
+//
+// The steps of a challenge are ordered so that a crash between any two is safe:
+//
+//  1. A shard draws a piece from its sample (package auditshard).
+//  2. The challenge is committed as issued (package auditstate).
+//  3. The record is read linearizably; an unlisted piece makes the challenge void.
+//  4. A worker asks the node (package auditor).
+//  5. On a failure the slot is marked lost.
+//  6. One entry closes the challenge or turns it into a debt.
+//
+// A round that does not reach step 6 is leased again from step 3.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// Shards reaches the leaders of the shards. Every call is idempotent.
+type Shards interface {
+	DrawStripes(context.Context, *auditpb.DrawStripesRequest) (*auditpb.DrawStripesResponse, error)
+	CheckPieces(context.Context, *auditpb.CheckPiecesRequest) (*auditpb.CheckPiecesResponse, error)
+	MarkPieces(context.Context, *auditpb.MarkPiecesRequest) (*auditpb.MarkPiecesResponse, error)
+	// FetchUsage returns what each node holds, indexed by shard. A shard that did not
+	// answer has nil.
+	FetchUsage(context.Context) ([]*repairpb.NodeUsage, error)
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Groups  replication.Groups
+	Control *control.State
+	// State is the module that auditstate.Register added to Control.
+	State    *auditstate.State
+	Shards   Shards
+	Fallback Fallback
+	// Router forwards scrub reports to the control leader.
+	Router *router.Router
+	Logger *slog.Logger
+}
+
+// Service implements the audit services of the control leader, and the entry points
+// that other components of any coordinator call.
+type Service struct {
+	auditpb.UnimplementedAuditWorkServer
+	auditpb.UnimplementedAuditSuspectsServer
+	auditpb.UnimplementedAuditScrubServer
+	auditpb.UnimplementedAuditAdminServer
+
+	config   Config
+	group    replication.Group
+	proposer auditstate.Proposer
+	// term is nil unless this coordinator leads the control group.
+	term atomic.Pointer[term]
+}
+
+// term is the soft state of one term of leadership.
+type term struct {
+	startTime      clustertime.Time
+	startMonotonic time.Time
+	usage          atomic.Pointer[usageTable]
+	fallbackQueue  chan []fallbackAttempt
+
+	// mutex guards the remaining fields. It is not held during I/O.
+	mutex   sync.Mutex
+	planner *schedule.Planner
+	drawer  shardDrawer
+	brake   schedule.Brake
+	// roundExpiries has the time at which each issued round is leased again.
+	roundExpiries map[auditstate.RoundID]clustertime.Time
+	// repeatExpiries has the nodes whose retries or rechecks are leased.
+	repeatExpiries  map[ids.NodeAlias]clustertime.Time
+	fallbackResults map[fallbackKey]fallbackResult
+	suspects        suspectQueue
+	lastLeaseAt     clustertime.Time
+}
+
+// NewService returns a service that starts with Run.
+func NewService(config Config) *Service {
+	group := config.Groups.GetGroup(ids.ControlGroup)
+	return &Service{config: config, group: group, proposer: auditstate.Proposer{Group: group}}
+}
+
+// Register adds the services to registrar.
+func (service *Service) Register(registrar grpc.ServiceRegistrar) {
+	auditpb.RegisterAuditWorkServer(registrar, service)
+	auditpb.RegisterAuditSuspectsServer(registrar, service)
+	auditpb.RegisterAuditScrubServer(registrar, service)
+	auditpb.RegisterAuditAdminServer(registrar, service)
+}
+
+// Run serves audits whenever this coordinator leads the control group, until ctx ends.
+func (service *Service) Run(ctx context.Context) error {
+	service.group.RunWhileLeader(ctx, func(ctx context.Context) {
+		now := service.group.GetTime()
+		current := &term{
+			startTime: now, startMonotonic: time.Now(), lastLeaseAt: now,
+			planner: schedule.NewPlanner(sample.NewSecureRandom(), now), drawer: shardDrawer{sample.NewSecureRandom()},
+			roundExpiries: map[auditstate.RoundID]clustertime.Time{}, repeatExpiries: map[ids.NodeAlias]clustertime.Time{},
+			fallbackQueue: make(chan []fallbackAttempt, fallbackQueueLength), fallbackResults: map[fallbackKey]fallbackResult{},
+		}
+		current.usage.Store(&usageTable{})
+		service.inheritPasses(&current.brake, now)
+		service.term.Store(current)
+		defer service.term.Store(nil)
+		var loops sync.WaitGroup
+		loops.Go(func() { service.refreshUsage(ctx, current) })
+		loops.Go(func() { service.monitorStatus(ctx, current) })
+		for range fallbackConcurrency {
+			loops.Go(func() { service.runFallbackAttempts(ctx, current) })
+		}
+		loops.Wait()
+	})
+	return nil
+}
+
+// inheritPasses gives brake the online nodes that the replicated state does not suspect.
+func (service *Service) inheritPasses(brake *schedule.Brake, now clustertime.Time) {
+	view, _ := service.config.Control.GetView()
+	for node := range view.Nodes.AllNodes() {
+		standing := service.config.State.GetStanding(node.Alias)
+		if node.Facts.IsHealthy() && standing.Passed > 0 && standing.Score == 0 && len(standing.Debts) == 0 {
+			brake.InheritPass(node.Alias, now)
+		}
+	}
+}
+
+func (service *Service) getTerm() (*term, error) {
+	if err := service.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	if current := service.term.Load(); current != nil {
+		return current, nil
+	}
+	return nil, fmt.Errorf("audit scheduling is starting: %w", rpcerror.ErrUnavailable)
+}
+
+// getTime returns the control time, interpolated between log entries.
+func (service *Service) getTime(current *term) clustertime.Time {
+	return max(service.group.GetTime(), current.startTime.Add(time.Since(current.startMonotonic)))
+}
+
+func (service *Service) getPolicy() (policy *reputation.Policy, isPaused bool) {
+	view, _ := service.config.Control.GetView()
+	return reputation.NewPolicy(view.Settings), settings.AuditPaused.Get(view.Settings)
+}
+
+// callShards runs call concurrently for each request and returns the errors by shard.
+func callShards[Request any](requests map[ids.ShardID]Request, call func(Request) error) map[ids.ShardID]error {
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	failures := map[ids.ShardID]error{}
+	for shard, request := range requests {
+		calls.Go(func() {
+			if err := call(request); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failures[shard] = fmt.Errorf("shard %d: %w", shard, err)
+			}
+		})
+	}
+	calls.Wait()
+	return failures
+}

@@ -1,0 +1,169 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+)
+
+// DefaultQueueCapacity is 25 seconds of work for a whole cluster that repairs 10,000
+// segments a second, in one shard. An entry takes about 90 bytes.
+const DefaultQueueCapacity = 1 << 18
+
+// Config holds the dependencies of a Checker.
+type Config struct {
+	Groups    replication.Groups
+	Fleet     fleet.Source
+	Observers []Observer
+	// QueueCapacity bounds the queue of one shard. 0 is DefaultQueueCapacity.
+	QueueCapacity int
+	Logger        *slog.Logger
+}
+
+// Checker maintains the Summary and the repair queue of each shard that this
+// coordinator leads.
+type Checker struct {
+	config Config
+	// terms is indexed by shard, and has nil for a shard with another leader.
+	terms    []atomic.Pointer[term]
+	assessor atomic.Pointer[ranking.Assessor]
+	// periodicLock lets one periodic scan run at a time. cores bounds all scans, and
+	// leaves a quarter of the cores to requests.
+	periodicLock, cores chan struct{}
+}
+
+// New returns a Checker that does nothing until Run.
+func New(config Config) *Checker {
+	if config.QueueCapacity == 0 {
+		config.QueueCapacity = DefaultQueueCapacity
+	}
+	return &Checker{
+		config:       config,
+		terms:        make([]atomic.Pointer[term], config.Groups.GetShardCount()),
+		periodicLock: make(chan struct{}, 1),
+		cores:        make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
+	}
+}
+
+// Run scans the shards that this coordinator leads until ctx is canceled.
+func (checker *Checker) Run(ctx context.Context) error {
+	var shards sync.WaitGroup
+	for index := range checker.terms {
+		shard := ids.ShardID(index)
+		group := checker.config.Groups.GetGroup(shard.Group())
+		shards.Go(func() {
+			group.RunWhileLeader(ctx, func(leaderContext context.Context) {
+				current := newTerm(leaderContext, checker, shard, group)
+				checker.terms[shard].Store(current)
+				defer checker.terms[shard].Store(nil)
+				current.run(leaderContext)
+			})
+		})
+	}
+	shards.Wait()
+	return nil
+}
+
+// GetAssessor returns the Assessor of the current fleet view.
+func (checker *Checker) GetAssessor() *ranking.Assessor {
+	view, _ := checker.config.Fleet.GetView()
+	// A change of settings also replaces the table, because it advances the epoch.
+	assessor := checker.assessor.Load()
+	if assessor == nil || assessor.GetView().Nodes != view.Nodes {
+		assessor = ranking.NewAssessor(view)
+		checker.assessor.Store(assessor)
+	}
+	return assessor
+}
+
+// RecordSegmentChange queues segment at once if it needs work. It is the
+// OnSegmentChanged hook of the shard state machines.
+func (checker *Checker) RecordSegmentChange(segment record.View) {
+	shard := segment.GetID().Shard()
+	if int(shard) >= len(checker.terms) {
+		return
+	}
+	if current := checker.terms[shard].Load(); current != nil {
+		if counts, action := checker.GetAssessor().AssessSegment(segment); action.IsQueued() {
+			current.queue.Offer(NewItem(segment, counts, action))
+		}
+	}
+}
+
+// GetQueue returns the repair queue of shard for the current term. It returns
+// *replication.NotLeaderError unless this coordinator leads the shard.
+func (checker *Checker) GetQueue(shard ids.ShardID) (*queue.Queue, error) {
+	current, err := checker.getTerm(shard)
+	if err != nil {
+		return nil, err
+	}
+	return current.queue, nil
+}
+
+// Freshness selects the scan that GetSummary returns. The zero value accepts any scan
+// of the current term.
+type Freshness struct {
+	// IsFresh requires a scan that starts after the call.
+	IsFresh bool
+	// MaxAge, if not 0, requires a scan that started at most this long before the
+	// call, unless the last scan took longer than MaxAge / maxAgePerScanDuration.
+	MaxAge time.Duration
+}
+
+// maxAgePerScanDuration limits the scans that MaxAge causes to a tenth of a core per shard.
+const maxAgePerScanDuration = 10
+
+// GetSummary returns the last complete scan of shard, and waits for one if necessary.
+// It returns *replication.NotLeaderError unless this coordinator leads the shard.
+func (checker *Checker) GetSummary(ctx context.Context, shard ids.ShardID, freshness Freshness) (*Summary, error) {
+	current, err := checker.getTerm(shard)
+	if err != nil {
+		return nil, err
+	}
+	calledAt := time.Now()
+	for {
+		last := current.result.Load()
+		switch summary := last.summary; {
+		case last.err != nil && !last.startedAt.Before(calledAt):
+			return nil, fmt.Errorf("scan shard %d: %w", shard, last.err)
+		case summary == nil:
+		case freshness.IsFresh && summary.StartedAt.Before(calledAt):
+		case calledAt.Sub(summary.StartedAt) > freshness.MaxAge && summary.Duration*maxAgePerScanDuration < freshness.MaxAge:
+		default:
+			return summary, nil
+		}
+		current.requestScan(calledAt)
+		select {
+		case <-last.replaced:
+		case <-current.ended:
+			return nil, fmt.Errorf("leadership of shard %d ended: %w", shard, rpcerror.ErrUnavailable)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (checker *Checker) getTerm(shard ids.ShardID) (*term, error) {
+	if int(shard) >= len(checker.terms) {
+		return nil, fmt.Errorf("shard is %d, expected less than %d: %w", shard, len(checker.terms), rpcerror.ErrInvalidArgument)
+	}
+	if err := checker.config.Groups.GetGroup(shard.Group()).CheckLeader(); err != nil {
+		return nil, err
+	}
+	if current := checker.terms[shard].Load(); current != nil {
+		return current, nil
+	}
+	return nil, fmt.Errorf("checker of shard %d has not started: %w", shard, rpcerror.ErrUnavailable)
+}

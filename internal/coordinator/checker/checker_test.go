@@ -1,0 +1,301 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+)
+
+const testPieceSize = 1088
+
+// makeSegmentKey mirrors the stored format, so that tests can write malformed rows.
+func makeSegmentKey(id ids.SegmentID) []byte { return append([]byte{'s'}, id[:]...) }
+
+func newTable(nodeCount int, getFacts func(alias int) fleet.Facts) *fleet.Table {
+	nodes := make([]fleet.Node, nodeCount)
+	for index := range nodes {
+		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Facts: getFacts(index + 1)}
+	}
+	return new(fleet.Table).WithChanges(1, nodes)
+}
+
+func newOfflineTable(nodeCount, offlineCount int) *fleet.Table {
+	return newTable(nodeCount, func(alias int) fleet.Facts {
+		if alias <= offlineCount {
+			return fleet.Offline | fleet.OfflineBeyondGrace
+		}
+		return 0
+	})
+}
+
+// newRandomSegment fills about holderCount slots with distinct aliases up to nodeCount.
+func newRandomSegment(random *rand.Rand, nodeCount, holderCount, accountCount int) *record.Segment {
+	segment := &record.Segment{
+		ShareSize: 4096, PlaintextSize: 29 << 10, PieceSize: testPieceSize,
+		Account: ids.AccountID(1 + random.IntN(accountCount)), WrappedKey: make([]byte, 48),
+	}
+	for number := range segment.Slots {
+		if alias := ids.NodeAlias(1 + random.IntN(nodeCount)); random.IntN(ids.TotalPieces) < holderCount {
+			if _, isHolder := segment.FindSlot(alias); !isHolder {
+				segment.Slots[number].Alias = alias
+			}
+		}
+	}
+	return segment
+}
+
+func encodeView(t testing.TB, segment *record.Segment) record.View {
+	encoded, err := segment.Encode()
+	testcheck.RequireNoError(t, err)
+	view, err := record.NewView(segment.ID, encoded)
+	testcheck.RequireNoError(t, err)
+	return view
+}
+
+func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
+	const nodeCount = 300
+	random := rand.New(rand.NewPCG(1, 2))
+	factChoices := []fleet.Facts{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, fleet.Offline, fleet.Offline | fleet.OfflineBeyondGrace, fleet.Suspended, fleet.Exiting}
+	view := fleet.View{Nodes: newTable(nodeCount, func(int) fleet.Facts { return factChoices[random.IntN(len(factChoices))] })}
+	repairQueue, assessor := queue.New(10_000, time.Now()), ranking.NewAssessor(view)
+	counter := newAggregator(Scan{Fleet: view}, repairQueue)
+	expected := Summary{Nodes: make([]NodeUsage, nodeCount+1)}
+	var expectedRanks [ranking.RankCount]int64
+	expectedAccount := AccountUsage{Account: 2}
+	for range 2000 {
+		segment := newRandomSegment(random, nodeCount, 25+random.IntN(56), 3)
+		segment.ID = ids.NewSegmentID(0, 0)
+		for number, slot := range segment.Slots {
+			switch {
+			case slot.IsEmpty():
+			case random.IntN(30) == 0:
+				segment.Slots[number].Lost = true
+				expected.Nodes[slot.Alias].LostCount++
+			default:
+				expected.Nodes[slot.Alias].PieceCount++
+				expected.Nodes[slot.Alias].PieceBytes += testPieceSize
+			}
+		}
+		stored := encodeView(t, segment)
+		counter.observeSegment(stored)
+		counts, action := assessor.AssessSegment(stored)
+		expected.HealthHistogram[segment.CountSlots(view.Nodes).Healthy]++
+		if segment.CountSlots(view.Nodes).Retrievable < ids.RequiredPieces {
+			expected.UnrecoverableCount++
+		}
+		if action.IsQueued() {
+			expectedRanks[ranking.GetRank(action, counts)]++
+		}
+		if segment.Account == 2 {
+			expectedAccount.SegmentCount++
+			expectedAccount.PlaintextBytes += uint64(segment.PlaintextSize)
+		}
+	}
+	summary := counter.completeSummary()
+	if summary.HealthHistogram != expected.HealthHistogram || summary.UnrecoverableCount != expected.UnrecoverableCount || summary.Accounts[1] != expectedAccount {
+		t.Errorf("histogram %v, %d unrecoverable and account %v, expected %v, %d and %v", summary.HealthHistogram, summary.UnrecoverableCount,
+			summary.Accounts[1], expected.HealthHistogram, expected.UnrecoverableCount, expectedAccount)
+	}
+	for alias, usage := range summary.Nodes {
+		if usage.BlockedCount = 0; usage != expected.Nodes[alias] {
+			t.Errorf("usage of node %d is %+v, expected %+v", alias, usage, expected.Nodes[alias])
+		}
+	}
+	for rank, load := range repairQueue.GetStatus().Waiting {
+		if load.SegmentCount != expectedRanks[rank] {
+			t.Errorf("rank %d has %d segments, expected %d", rank, load.SegmentCount, expectedRanks[rank])
+		}
+	}
+}
+
+func TestNodeCounterDoesNotOverflow(t *testing.T) {
+	const rowCount, pieceSize = 3*rowsPerFlush + 5, merkle.MaxPieceLength
+	segment := &record.Segment{ShareSize: 4096, PlaintextSize: ids.MaxSegmentSize, PieceSize: pieceSize}
+	segment.Slots[7].Alias = 1
+	counter, stored := newNodeCounter(newOfflineTable(2, 0)), encodeView(t, segment)
+	for range rowCount {
+		var holders record.Holders
+		stored.ReadHolders(&holders)
+		if counts := counter.countSlots(stored, &holders); counts.Health != 1 {
+			t.Fatalf("health is %d, expected 1", counts.Health)
+		}
+	}
+	counter.flushWords()
+	if expected := []NodeUsage{{}, {PieceCount: rowCount, PieceBytes: rowCount * pieceSize}, {}}; !slices.Equal(counter.usage, expected) {
+		t.Fatalf("usage is %v, expected %v", counter.usage, expected)
+	}
+}
+
+// rowWriter is a state machine whose commands are a segment key followed by its value.
+type rowWriter struct{}
+
+func (rowWriter) Load(kv.Reader) error { return nil }
+
+func (rowWriter) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
+	keySize := len(makeSegmentKey(ids.SegmentID{}))
+	transaction.Set(entry.Command[:keySize], entry.Command[keySize:])
+	return nil, nil
+}
+
+// fixture is a Checker of one shard on 200 nodes, with itself as fleet and Observer.
+type fixture struct {
+	*Checker
+	t     *testing.T
+	group *replicationtest.Group
+
+	mutex                                 sync.Mutex
+	view                                  fleet.View
+	viewChanged                           chan struct{}
+	rowCount, completedCount, failedCount int
+}
+
+func startFixture(t *testing.T) *fixture {
+	groups := replicationtest.NewGroups(1, func(ids.GroupID) replication.StateMachine { return rowWriter{} })
+	f := &fixture{t: t, group: groups.GetTestGroup(ids.ShardID(0).Group()), view: fleet.View{Nodes: newOfflineTable(200, 0)}, viewChanged: make(chan struct{})}
+	f.Checker = New(Config{Groups: groups, Fleet: f, Observers: []Observer{f}, Logger: slog.New(slog.DiscardHandler)})
+	go func() { _ = f.Run(t.Context()) }()
+	synctest.Wait()
+	return f
+}
+
+func (f *fixture) update(change func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change()
+}
+
+func (f *fixture) GetView() (view fleet.View, changed <-chan struct{}) {
+	f.update(func() { view, changed = f.view, f.viewChanged })
+	return view, changed
+}
+
+func (f *fixture) BeginScan(Scan) Pass                         { f.update(func() { f.rowCount = 0 }); return f }
+func (f *fixture) ObserveSegment(record.View, []ids.NodeAlias) { f.update(func() { f.rowCount++ }) }
+func (f *fixture) Complete()                                   { f.update(func() { f.completedCount++ }) }
+func (f *fixture) Fail(error)                                  { f.update(func() { f.failedCount++ }) }
+
+func (f *fixture) setOfflineCount(count int) {
+	f.update(func() {
+		close(f.viewChanged)
+		f.view.Nodes, f.viewChanged = newOfflineTable(200, count), make(chan struct{})
+	})
+}
+
+func (f *fixture) writeRow(id ids.SegmentID, value []byte) {
+	_, err := f.group.Propose(f.t.Context(), append(makeSegmentKey(id), value...))
+	testcheck.RequireNoError(f.t, err)
+}
+
+func (f *fixture) writeSegment(health int) record.View {
+	segment := &record.Segment{ID: ids.NewSegmentID(0, 0), ShareSize: 4096, PlaintextSize: 1, PieceSize: 64}
+	for number := range health {
+		segment.Slots[number].Alias = ids.NodeAlias(number + 1)
+	}
+	stored := encodeView(f.t, segment)
+	f.writeRow(segment.ID, stored.GetBytes())
+	return stored
+}
+
+func (f *fixture) checkScans(expectedCompleted, expectedRows int) {
+	f.t.Helper()
+	synctest.Wait()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.completedCount != expectedCompleted || f.rowCount != expectedRows {
+		f.t.Fatalf("%d scans completed and the last had %d rows, expected %d and %d", f.completedCount, f.rowCount, expectedCompleted, expectedRows)
+	}
+}
+
+func TestScanStartsEarlyOnlyAfterLargeChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.writeSegment(60)
+		f.checkScans(1, 0)
+		f.setOfflineCount(1)
+		f.checkScans(1, 0)
+		f.setOfflineCount(2)
+		f.checkScans(2, 1)
+		time.Sleep(minScanPeriod)
+		f.checkScans(3, 1)
+	})
+}
+
+func TestRemainderOfAnOutageIsScannedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.setOfflineCount(29)
+		f.checkScans(2, 0)
+		f.setOfflineCount(30)
+		f.checkScans(3, 0)
+
+		// Periodic scans run once a second, and the last starts after the settling duration.
+		elapsed := getSettlingDuration(f.view.Settings) + minScanPeriod
+		time.Sleep(elapsed)
+		f.setOfflineCount(31)
+		f.checkScans(3+int(elapsed/minScanPeriod), 0)
+	})
+}
+
+func TestGetSummaryHonorsFreshness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		for _, test := range []struct {
+			freshness     Freshness
+			expectedCount uint64
+		}{{Freshness{}, 0}, {Freshness{MaxAge: time.Second}, 0}, {Freshness{MaxAge: 50 * time.Millisecond}, 3}, {Freshness{IsFresh: true}, 4}} {
+			f.writeSegment(60)
+			time.Sleep(100 * time.Millisecond)
+			summary, err := f.GetSummary(t.Context(), 0, test.freshness)
+			if err != nil || summary.SegmentCount != test.expectedCount {
+				t.Fatalf("summary for %+v is %+v with error %v, expected %d segments", test.freshness, summary, err, test.expectedCount)
+			}
+		}
+		f.group.SetLeader(false)
+		if _, err := f.GetSummary(context.Background(), 0, Freshness{}); !errors.As(err, new(*replication.NotLeaderError)) {
+			t.Fatalf("GetSummary on a follower returned %v, expected NotLeaderError", err)
+		}
+	})
+}
+
+func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.RecordSegmentChange(f.writeSegment(45))
+		f.RecordSegmentChange(f.writeSegment(52))
+		f.writeRow(ids.SegmentID{}, []byte("malformed"))
+		time.Sleep(time.Millisecond)
+		if _, err := f.GetSummary(t.Context(), 0, Freshness{IsFresh: true}); !errors.Is(err, record.ErrMalformed) {
+			t.Fatalf("GetSummary returned %v, expected %v", err, record.ErrMalformed)
+		}
+		f.checkScans(1, 0)
+		repairQueue, err := f.GetQueue(0)
+		testcheck.RequireNoError(t, err)
+		if waiting := repairQueue.GetStatus().Waiting; f.failedCount != 1 || waiting[45].SegmentCount != 1 || waiting[52].SegmentCount != 0 {
+			t.Fatalf("%d scans failed and the queue is %v, expected 1 and one segment of health 45", f.failedCount, waiting)
+		}
+	})
+}
+
+func TestScanPeriodFollowsTheCPUBudget(t *testing.T) {
+	if period, expected := getScanPeriod(3*time.Second, 16, settings.Values{}), 96*time.Second; period != expected {
+		t.Fatalf("period is %v, expected %v", period, expected)
+	}
+}

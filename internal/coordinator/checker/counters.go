@@ -1,0 +1,172 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+)
+
+// A row updates 80 random nodes and one random account, so its cost is cache misses.
+// These layouts minimize the working set; journal/scan-versus-reverse-index.md has the
+// gain over plain structures.
+
+// NodeUsage counts the slots that name one node.
+type NodeUsage struct {
+	// PieceCount and PieceBytes exclude lost slots.
+	PieceCount, PieceBytes uint64
+	LostCount              uint64
+	// BlockedCount counts the slots of an exiting node that cannot be replaced now.
+	BlockedCount uint64
+}
+
+// A node's word holds, from the lowest bit: the index of its Tally, its piece count and
+// its piece bytes since the last flush. A node holds at most one slot of a row, so the
+// fields cannot overflow in rowsPerFlush rows with pieces below 64 MiB.
+const (
+	countShift   = 8
+	bytesShift   = countShift + 15
+	rowsPerFlush = 1<<(bytesShift-countShift) - 1
+)
+
+// nodeCounter tallies the slots of rows and adds them to the usage of their holders.
+type nodeCounter struct {
+	// words and usage are indexed by alias.
+	words []uint64
+	usage []NodeUsage
+	// tallies holds the distinct values of ranking.TallySlot, of which there are at most 64.
+	tallies           [1 << countShift]ranking.Tally
+	unflushedRowCount int
+}
+
+func newNodeCounter(nodes *fleet.Table) *nodeCounter {
+	aliasLimit := max(nodes.GetAliasLimit(), 1)
+	counter := &nodeCounter{words: make([]uint64, aliasLimit), usage: make([]NodeUsage, aliasLimit)}
+	tallies := counter.tallies[:1]
+	for node := range nodes.AllNodes() {
+		tally := ranking.TallySlot(node.Facts, false)
+		if !slices.Contains(tallies, tally) {
+			tallies = append(tallies, tally)
+		}
+		counter.words[node.Alias] = uint64(slices.Index(tallies, tally))
+	}
+	return counter
+}
+
+func (counter *nodeCounter) countSlots(segment record.View, holders *record.Holders) ranking.Counts {
+	var sum ranking.Tally
+	words, tallies := counter.words, &counter.tallies
+	increment := uint64(segment.GetPieceSize())<<bytesShift | 1<<countShift
+	countHolder := func(alias ids.NodeAlias) {
+		if int(alias) < len(words) {
+			word := words[alias]
+			words[alias] = word + increment
+			sum += tallies[uint8(word)]
+		}
+	}
+	aliases := holders.GetAliases()
+	for ; len(aliases) >= 4; aliases = aliases[4:] { // Loading the aliases before the stores saves a tenth.
+		first, second, third, fourth := aliases[0], aliases[1], aliases[2], aliases[3]
+		countHolder(first)
+		countHolder(second)
+		countHolder(third)
+		countHolder(fourth)
+	}
+	for _, alias := range aliases {
+		countHolder(alias)
+	}
+	for number := ids.PieceNumber(0); holders.HasLostSlot && number < ids.TotalPieces; number++ {
+		if slot := segment.GetSlot(number); slot.Lost && int(slot.Alias) < len(words) {
+			counter.usage[slot.Alias].LostCount++
+			sum += tallies[uint8(words[slot.Alias])].AsLost()
+		}
+	}
+	if counter.unflushedRowCount++; counter.unflushedRowCount == rowsPerFlush {
+		counter.flushWords()
+	}
+	return sum.Unpack()
+}
+
+func (counter *nodeCounter) flushWords() {
+	for alias := 1; alias < len(counter.words); alias++ {
+		word := counter.words[alias]
+		counter.usage[alias].PieceCount += word >> countShift & rowsPerFlush
+		counter.usage[alias].PieceBytes += word >> bytesShift
+		counter.words[alias] = uint64(uint8(word))
+	}
+	counter.unflushedRowCount = 0
+}
+
+// AccountUsage counts the segments of one account, pending ones included.
+type AccountUsage struct {
+	Account                      ids.AccountID
+	SegmentCount, PlaintextBytes uint64
+}
+
+const accountsPerPage = 1024
+
+type accountPage [accountsPerPage]struct{ segmentCount, plaintextBytes uint64 }
+
+type accountRow struct {
+	account       ids.AccountID
+	plaintextSize uint32
+}
+
+// accountCounter sums rows by account.
+type accountCounter struct {
+	// pages is a sparse array. Account IDs are consecutive, so the map stays small.
+	pages map[ids.AccountID]*accountPage
+	// recentPages is a direct-mapped cache of pages.
+	recentPages [256]struct {
+		index ids.AccountID
+		page  *accountPage
+	}
+	// unflushed rows are added in one loop, in which their cache misses overlap.
+	unflushed []accountRow
+}
+
+func newAccountCounter() *accountCounter {
+	const rowsPerAccountFlush = 1024
+	return &accountCounter{pages: map[ids.AccountID]*accountPage{}, unflushed: make([]accountRow, 0, rowsPerAccountFlush)}
+}
+
+func (counter *accountCounter) countSegment(account ids.AccountID, plaintextSize uint32) {
+	counter.unflushed = append(counter.unflushed, accountRow{account, plaintextSize})
+	if len(counter.unflushed) == cap(counter.unflushed) {
+		counter.flushRows()
+	}
+}
+
+func (counter *accountCounter) flushRows() {
+	for _, row := range counter.unflushed {
+		index := row.account / accountsPerPage
+		recent := &counter.recentPages[uint8(index)]
+		if recent.page == nil || recent.index != index {
+			if counter.pages[index] == nil {
+				counter.pages[index] = new(accountPage)
+			}
+			recent.index, recent.page = index, counter.pages[index]
+		}
+		totals := &recent.page[row.account%accountsPerPage]
+		totals.segmentCount++
+		totals.plaintextBytes += uint64(row.plaintextSize)
+	}
+	counter.unflushed = counter.unflushed[:0]
+}
+
+func (counter *accountCounter) listUsage() (usage []AccountUsage) {
+	counter.flushRows()
+	for _, pageIndex := range slices.Sorted(maps.Keys(counter.pages)) {
+		for offset, totals := range counter.pages[pageIndex] {
+			if totals.segmentCount > 0 {
+				usage = append(usage, AccountUsage{
+					Account: pageIndex*accountsPerPage + ids.AccountID(offset), SegmentCount: totals.segmentCount, PlaintextBytes: totals.plaintextBytes,
+				})
+			}
+		}
+	}
+	return usage
+}

@@ -1,0 +1,72 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+const (
+	// minScanPeriod applies to shards so small that the CPU budget allows more scans.
+	minScanPeriod = time.Second
+	// A change to one in largeChangeDivisor nodes is large. It costs the average
+	// segment 0.8 pieces, of the 23 between the threshold and the loss of data.
+	largeChangeDivisor = 100
+)
+
+// getScanPeriod returns the period at which scans of scanDuration use one shard's part
+// of checker.cpu_budget.
+func getScanPeriod(scanDuration time.Duration, shardCount int, values settings.Values) time.Duration {
+	coresPerShard := settings.CheckerCPUBudget.Get(values) / float64(shardCount)
+	return max(minScanPeriod, time.Duration(float64(scanDuration)/coresPerShard))
+}
+
+// fleetChange grades how outdated the ranking of a scan is under a later fleet view.
+type fleetChange uint8
+
+const (
+	noChange fleetChange = iota
+	smallChange
+	// After a largeChange, the next scan must not wait for its period.
+	largeChange
+)
+
+// getSettlingDuration returns the time after the start of a large change in which even
+// a small one causes a scan. The nodes of one outage are found offline over a heartbeat
+// interval, so the last of them would otherwise wait for the periodic scan.
+func getSettlingDuration(values settings.Values) time.Duration {
+	return settings.NodeOfflineTimeout.Get(values) / 2
+}
+
+func compareFleets(before, after fleet.View) fleetChange {
+	for _, threshold := range []settings.Setting[int]{settings.RepairThreshold, settings.RepairUrgentThreshold} {
+		if threshold.Get(before.Settings) != threshold.Get(after.Settings) {
+			return largeChange
+		}
+	}
+	nodeCount, changedCount := 0, 0
+	for node := range before.Nodes.AllNodes() {
+		if node.Facts.IsFinal() {
+			continue
+		}
+		nodeCount++
+		facts := after.Nodes.GetFacts(node.Alias)
+		if facts == node.Facts {
+			continue
+		}
+		previous, next := ranking.TallySlot(node.Facts, false).Unpack(), ranking.TallySlot(facts, false).Unpack()
+		if previous.Health != next.Health || previous.WithinGrace != next.WithinGrace || previous.Retrievable != next.Retrievable {
+			changedCount++
+		}
+	}
+	switch {
+	case changedCount == 0:
+		return noChange
+	case changedCount*largeChangeDivisor < nodeCount:
+		return smallChange
+	default:
+		return largeChange
+	}
+}

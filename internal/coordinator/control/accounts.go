@@ -1,0 +1,148 @@
+package control
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// MaxBucketsPerKey bounds the list that is searched on every request of the key.
+const MaxBucketsPerKey = 100
+
+// IsKeyValid reports whether key, which may be nil, authenticates requests at now.
+func IsKeyValid(key *controlpb.AccessKey, now clustertime.Time) bool {
+	return key != nil && !key.Revoked && !hasExpired(key.ExpiresAt, now)
+}
+
+func (change *Change) createAccount(command *controlpb.CreateAccount) (uint64, error) {
+	state := change.state
+	if err := validateName("account name", command.Name); err != nil {
+		return 0, err
+	}
+	if err := validateQuota(command.QuotaBytes); err != nil {
+		return 0, err
+	}
+	if state.FindAccount(command.Name) != nil {
+		return 0, fmt.Errorf("account %q: %w", command.Name, controlerror.ErrAlreadyExists)
+	}
+	state.counters.LastAccountId++
+	state.accounts.put(change.Store, &controlpb.Account{
+		Id: state.counters.LastAccountId, Name: command.Name, CreatedAt: int64(change.Time),
+		QuotaBytes: command.QuotaBytes, RequestsPerSecond: command.RequestsPerSecond,
+	})
+	return state.counters.LastAccountId, nil
+}
+
+func validateQuota(quotaBytes int64) error {
+	if quotaBytes < 0 {
+		return newInvalidArgument("quota is %d bytes, expected 0 (unlimited) or more", quotaBytes)
+	}
+	return nil
+}
+
+func (change *Change) requireAccount(name string) (*controlpb.Account, error) {
+	account := change.state.FindAccount(name)
+	if account == nil {
+		return nil, fmt.Errorf("account %q: %w", name, controlerror.ErrNotFound)
+	}
+	return account, nil
+}
+
+func (change *Change) updateAccount(command *controlpb.UpdateAccount) (uint64, error) {
+	account, err := change.requireAccount(command.Name)
+	if err != nil {
+		return 0, err
+	}
+	if err := validateQuota(command.GetQuotaBytes()); err != nil {
+		return 0, err
+	}
+	account = proto.CloneOf(account)
+	if command.Suspended != nil {
+		account.Suspended = *command.Suspended
+	}
+	if command.QuotaBytes != nil {
+		account.QuotaBytes = *command.QuotaBytes
+	}
+	if command.RequestsPerSecond != nil {
+		account.RequestsPerSecond = *command.RequestsPerSecond
+	}
+	change.state.accounts.put(change.Store, account)
+	return account.Id, nil
+}
+
+func (change *Change) createKey(command *controlpb.CreateKey) (uint64, error) {
+	account, err := change.requireAccount(command.AccountName)
+	if err != nil {
+		return 0, err
+	}
+	if len(command.BucketNames) > MaxBucketsPerKey {
+		return 0, newInvalidArgument("key names %d buckets, expected at most %d", len(command.BucketNames), MaxBucketsPerKey)
+	}
+	for _, name := range command.BucketNames {
+		if err := ValidateBucketName(name); err != nil {
+			return 0, err
+		}
+	}
+	return account.Id, change.insertKey(&controlpb.AccessKey{
+		Id: command.Id, AccountId: account.Id, ReadOnly: command.ReadOnly, BucketNames: command.BucketNames,
+	})
+}
+
+func (change *Change) insertKey(key *controlpb.AccessKey) error {
+	if err := validateName("access key ID", key.Id); err != nil {
+		return err
+	}
+	if change.state.GetKey(key.Id) != nil {
+		return fmt.Errorf("access key %q: %w", key.Id, controlerror.ErrAlreadyExists)
+	}
+	key.CreatedAt = int64(change.Time)
+	change.state.keys.put(change.Store, key)
+	return nil
+}
+
+// cloneKey returns a modifiable copy of the key with id.
+func (change *Change) cloneKey(id string) (*controlpb.AccessKey, error) {
+	key := change.state.GetKey(id)
+	if key == nil {
+		return nil, fmt.Errorf("access key %q: %w", id, controlerror.ErrNotFound)
+	}
+	return proto.CloneOf(key), nil
+}
+
+func (change *Change) rotateKey(command *controlpb.RotateKey) (uint64, error) {
+	oldKey, err := change.cloneKey(command.OldId)
+	if err != nil {
+		return 0, err
+	}
+	if !IsKeyValid(oldKey, change.Time) {
+		return 0, fmt.Errorf("rotate access key %q: it is revoked or expired: %w", oldKey.Id, rpcerror.ErrPermissionDenied)
+	}
+	if err := validateDuration("rotation grace", command.Grace); err != nil {
+		return 0, err
+	}
+	newKey := &controlpb.AccessKey{Id: command.NewId, AccountId: oldKey.AccountId, ReadOnly: oldKey.ReadOnly, BucketNames: oldKey.BucketNames}
+	if err := change.insertKey(newKey); err != nil {
+		return 0, err
+	}
+	// A second rotation never extends the life of the old key.
+	if expiresAt := int64(change.Time) + command.Grace; oldKey.ExpiresAt == 0 || expiresAt < oldKey.ExpiresAt {
+		oldKey.ExpiresAt = expiresAt
+	}
+	change.state.keys.put(change.Store, oldKey)
+	return oldKey.AccountId, nil
+}
+
+func (change *Change) revokeKey(command *controlpb.RevokeKey) (uint64, error) {
+	key, err := change.cloneKey(command.Id)
+	if err != nil {
+		return 0, err
+	}
+	key.Revoked = true
+	change.state.keys.put(change.Store, key)
+	return key.AccountId, nil
+}

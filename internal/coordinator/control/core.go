@@ -1,0 +1,147 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// RequestRetention is the control time for which the result of a command with a
+// request ID is kept. Callers must stop retrying earlier.
+const RequestRetention = time.Hour
+
+// ProposeCore replicates a command of the core module. The result is the alias,
+// account ID or bucket ID that the command concerned, or 0.
+func ProposeCore(ctx context.Context, group replication.Group, command *controlpb.Command) (uint64, error) {
+	result, err := Propose(ctx, group, TagCore, command)
+	id, _ := result.(uint64)
+	return id, err
+}
+
+// coreModule decodes controlpb.Command and deduplicates it by request ID.
+type coreModule struct {
+	state   *State
+	results recordTable[string, *controlpb.RequestResult]
+	// expiryQueue has the elements of results, oldest first.
+	expiryQueue []*controlpb.RequestResult
+}
+
+func (core *coreModule) Load(store kv.Reader) error {
+	core.results.keyType, core.results.getKey = 'q', (*controlpb.RequestResult).GetRequestId
+	if err := core.results.load(store); err != nil {
+		return err
+	}
+	core.expiryQueue = core.results.listAll()
+	slices.SortFunc(core.expiryQueue, func(left, right *controlpb.RequestResult) int {
+		return cmp.Compare(left.AppliedAt, right.AppliedAt)
+	})
+	return core.state.loadRecords(store)
+}
+
+func (core *coreModule) Apply(change *Change, encoded []byte) (any, error) {
+	for len(core.expiryQueue) > 0 && change.Time.Sub(clustertime.Time(core.expiryQueue[0].AppliedAt)) > RequestRetention {
+		core.results.remove(change.Store, core.expiryQueue[0])
+		core.expiryQueue = core.expiryQueue[1:]
+	}
+	value, rejection := core.executeOnce(change, encoded)
+	if rejection != nil {
+		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
+	}
+	return value, nil
+}
+
+func (core *coreModule) executeOnce(change *Change, encoded []byte) (uint64, error) {
+	command := &controlpb.Command{}
+	if err := proto.Unmarshal(encoded, command); err != nil {
+		return 0, newInvalidArgument("decode control command: %v", err)
+	}
+	if earlier := core.results.get(command.RequestId); earlier != nil {
+		return earlier.Value, nil
+	}
+	value, err := change.executeCommand(command)
+	if err == nil && command.RequestId != "" {
+		result := &controlpb.RequestResult{RequestId: command.RequestId, Value: value, AppliedAt: int64(change.Time)}
+		core.results.put(change.Store, result)
+		core.expiryQueue = append(core.expiryQueue, result)
+	}
+	return value, err
+}
+
+// executeCommand changes nothing if it returns an error.
+func (change *Change) executeCommand(command *controlpb.Command) (uint64, error) {
+	switch operation := command.Operation.(type) {
+	case *controlpb.Command_Operator:
+		return change.executeOperatorCommand(operation.Operator)
+	case *controlpb.Command_JoinNode:
+		return change.joinNode(operation.JoinNode)
+	case *controlpb.Command_ChangeNodeAddress:
+		return 0, change.changeNodeAddress(operation.ChangeNodeAddress)
+	case *controlpb.Command_UpdateLiveness:
+		change.updateLiveness(operation.UpdateLiveness)
+		return 0, nil
+	case *controlpb.Command_RequestExit:
+		return 0, change.requestExit(operation.RequestExit)
+	case *controlpb.Command_MarkExited:
+		return 0, change.markExited(operation.MarkExited)
+	case *controlpb.Command_CreateBucket:
+		return change.createBucket(operation.CreateBucket)
+	case *controlpb.Command_AdvanceBucketDeletion:
+		return 0, change.advanceBucketDeletion(operation.AdvanceBucketDeletion)
+	default:
+		return 0, newInvalidArgument("control command has no known operation")
+	}
+}
+
+func (change *Change) executeOperatorCommand(command *controlpb.OperatorCommand) (uint64, error) {
+	switch operation := command.Operation.(type) {
+	case *controlpb.OperatorCommand_SetSettings:
+		return 0, change.setSettings(operation.SetSettings.Overrides)
+	case *controlpb.OperatorCommand_CreateAccount:
+		return change.createAccount(operation.CreateAccount)
+	case *controlpb.OperatorCommand_UpdateAccount:
+		return change.updateAccount(operation.UpdateAccount)
+	case *controlpb.OperatorCommand_CreateKey:
+		return change.createKey(operation.CreateKey)
+	case *controlpb.OperatorCommand_RotateKey:
+		return change.rotateKey(operation.RotateKey)
+	case *controlpb.OperatorCommand_RevokeKey:
+		return change.revokeKey(operation.RevokeKey)
+	case *controlpb.OperatorCommand_CreateJoinToken:
+		return 0, change.createJoinToken(operation.CreateJoinToken)
+	case *controlpb.OperatorCommand_RevokeJoinToken:
+		return 0, change.revokeJoinToken(operation.RevokeJoinToken)
+	case *controlpb.OperatorCommand_SetRegionRule:
+		return 0, change.setRegionRule(operation.SetRegionRule)
+	case *controlpb.OperatorCommand_RotateNodeKey:
+		return 0, change.rotateNodeKey(operation.RotateNodeKey)
+	default:
+		return 0, newInvalidArgument("operator command has no known operation")
+	}
+}
+
+func (change *Change) setSettings(overrides map[string]string) error {
+	values, err := change.settings.WithOverrides(overrides)
+	if err != nil {
+		return newInvalidArgument("%v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(overrides)) {
+		change.state.overrides.put(change.Store, &controlpb.SettingOverride{Name: name, Value: overrides[name]})
+	}
+	change.settings, change.settingsChanged = values, true
+	return nil
+}
+
+func newInvalidArgument(format string, arguments ...any) error {
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), rpcerror.ErrInvalidArgument)
+}

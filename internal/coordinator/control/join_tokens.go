@@ -1,0 +1,64 @@
+package control
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// DigestJoinSecret returns the key under which the token with secret is stored.
+func DigestJoinSecret(secret []byte) string {
+	digest := sha256.Sum256(secret)
+	return hex.EncodeToString(digest[:])
+}
+
+// CheckJoinToken returns nil if token, which may be nil, admits another node at now.
+func CheckJoinToken(token *controlpb.JoinToken, now clustertime.Time) error {
+	switch {
+	case token == nil:
+		return fmt.Errorf("the join token is unknown or revoked: %w", rpcerror.ErrPermissionDenied)
+	case hasExpired(token.ExpiresAt, now):
+		return fmt.Errorf("the join token has expired: %w", rpcerror.ErrPermissionDenied)
+	case token.MaxUses != 0 && token.UseCount >= token.MaxUses:
+		return fmt.Errorf("the join token has reached its limit of %d nodes: %w", token.MaxUses, rpcerror.ErrPermissionDenied)
+	default:
+		return nil
+	}
+}
+
+func (change *Change) createJoinToken(command *controlpb.CreateJoinToken) error {
+	if len(command.Digest) != 2*sha256.Size {
+		return newInvalidArgument("join token digest has %d characters, expected %d", len(command.Digest), 2*sha256.Size)
+	}
+	if err := validateDuration("join token lifetime", command.Lifetime); err != nil {
+		return err
+	}
+	if command.Region != "" {
+		if err := validateName("region name", command.Region); err != nil {
+			return err
+		}
+	}
+	if change.state.GetJoinToken(command.Digest) != nil {
+		return fmt.Errorf("join token %s: %w", command.Digest, controlerror.ErrAlreadyExists)
+	}
+	token := &controlpb.JoinToken{Digest: command.Digest, Region: command.Region, MaxUses: command.MaxUses, CreatedAt: int64(change.Time)}
+	if command.Lifetime != 0 {
+		token.ExpiresAt = int64(change.Time) + command.Lifetime
+	}
+	change.state.joinTokens.put(change.Store, token)
+	return nil
+}
+
+func (change *Change) revokeJoinToken(command *controlpb.RevokeJoinToken) error {
+	token := change.state.GetJoinToken(command.Digest)
+	if token == nil {
+		return fmt.Errorf("join token %q: %w", command.Digest, controlerror.ErrNotFound)
+	}
+	change.state.joinTokens.remove(change.Store, token)
+	return nil
+}

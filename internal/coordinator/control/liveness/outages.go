@@ -1,0 +1,60 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// brakeReleaseDelay is the time that the remaining nodes get to reconnect after most
+// of the fleet has become reachable again.
+const brakeReleaseDelay = time.Hour
+
+// OutageMonitor finds the nodes whose outage has passed a deadline in control time.
+type OutageMonitor struct {
+	// brakedAt is the last time at which over half of the fleet was offline.
+	brakedAt clustertime.Time
+}
+
+// NewOutageMonitor returns the monitor of a term that starts at now. It assumes that
+// the brake was engaged until then.
+func NewOutageMonitor(now clustertime.Time) *OutageMonitor { return &OutageMonitor{brakedAt: now} }
+
+// AddTransitions adds to update the nodes that have passed the offline grace or are due
+// for disqualification. No node is disqualified while over half of the fleet is offline,
+// because the fault is then more likely the cluster's own.
+func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, view fleet.View,
+	getRecord func(ids.NodeAlias) *controlpb.NodeRecord, now clustertime.Time,
+) {
+	grace, limit := settings.RepairOfflineGrace.Get(view.Settings), settings.NodeOfflineDisqualifyAfter.Get(view.Settings)
+	var overdue []uint32
+	memberCount, offlineCount := 0, 0
+	for node := range view.Nodes.AllNodes() {
+		if node.Facts.IsFinal() {
+			continue
+		}
+		memberCount++
+		if !node.Facts.HasAny(fleet.Offline) {
+			continue
+		}
+		offlineCount++
+		record := getRecord(node.Alias)
+		if !node.Facts.HasAny(fleet.OfflineBeyondGrace) && control.HasBeenOfflineFor(record, grace, now) {
+			update.BeyondGrace = append(update.BeyondGrace, uint32(node.Alias))
+		}
+		if control.HasBeenOfflineFor(record, limit, now) {
+			overdue = append(overdue, uint32(node.Alias))
+		}
+	}
+	if 2*offlineCount > memberCount {
+		monitor.brakedAt = now
+	}
+	if now.Sub(monitor.brakedAt) >= min(brakeReleaseDelay, limit) {
+		update.Disqualified = overdue
+	}
+}

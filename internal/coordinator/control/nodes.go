@@ -1,0 +1,166 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// joinNode returns the alias of the node. A node that has already joined keeps its
+// alias and its facts, and does not use the token again.
+func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
+	state := change.state
+	id, err := ids.NodeIDFromBytes(command.NodeId)
+	if err != nil {
+		return 0, newInvalidArgument("join: %v", err)
+	}
+	if existing := state.FindNode(id); existing != nil {
+		return uint64(existing.Alias), nil
+	}
+	token := state.GetJoinToken(command.TokenDigest)
+	if err := CheckJoinToken(token, change.Time); err != nil {
+		return 0, err
+	}
+	node := &controlpb.NodeRecord{
+		Alias: state.counters.LastAlias + 1, Id: id[:], Address: command.Address, AdvertisedAddress: command.AdvertisedAddress, AddressVersion: 1, KeyVersion: 1,
+		Facts: uint32(fleet.Unvetted), JoinedAt: int64(change.Time), TokenRegion: token.Region,
+	}
+	if command.Full {
+		node.Facts |= uint32(fleet.Full)
+	}
+	if err := change.locateNode(node, command.ObservedIp); err != nil {
+		return 0, err
+	}
+	token = proto.CloneOf(token)
+	token.UseCount++
+	state.joinTokens.put(change.Store, token)
+	state.counters.LastAlias++
+	change.putNode(node)
+	return uint64(node.Alias), nil
+}
+
+func (change *Change) requireNode(alias uint32) (*controlpb.NodeRecord, error) {
+	node := change.GetNode(ids.NodeAlias(alias))
+	if node == nil {
+		return nil, fmt.Errorf("node alias %d: %w", alias, controlerror.ErrNotFound)
+	}
+	return node, nil
+}
+
+func (change *Change) changeNodeAddress(command *controlpb.ChangeNodeAddress) error {
+	node, err := change.requireNode(command.Alias)
+	if err != nil || (node.Address == command.Address && node.AdvertisedAddress == command.AdvertisedAddress && node.ObservedIp == command.ObservedIp) {
+		return err
+	}
+	if node.AddressVersion != command.ExpectedVersion {
+		return fmt.Errorf("change address of node %d: address version is %d, expected %d: %w",
+			node.Alias, node.AddressVersion, command.ExpectedVersion, controlerror.ErrConflict)
+	}
+	node = proto.CloneOf(node)
+	node.Address, node.AdvertisedAddress = command.Address, command.AdvertisedAddress
+	node.AddressVersion++
+	if err := change.locateNode(node, command.ObservedIp); err != nil {
+		return err
+	}
+	change.putNode(node)
+	return nil
+}
+
+func (change *Change) rotateNodeKey(command *controlpb.RotateNodeKey) error {
+	node := change.state.nodes.find(string(command.NodeId))
+	if node == nil {
+		return fmt.Errorf("node %x: %w", command.NodeId, controlerror.ErrNotFound)
+	}
+	if node.KeyVersion == math.MaxUint16 {
+		return fmt.Errorf("node %x is at the last key version, %d: %w", node.Id, node.KeyVersion, rpcerror.ErrResourceExhausted)
+	}
+	node = proto.CloneOf(node)
+	node.KeyVersion++
+	node.KeyRotatedAt = int64(change.Time)
+	change.putNode(node)
+	return nil
+}
+
+func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
+	updateAll := func(aliases []uint32, add, remove fleet.Facts) {
+		for _, alias := range aliases {
+			change.UpdateFacts(ids.NodeAlias(alias), add, remove)
+		}
+	}
+	updateAll(command.Online, 0, fleet.Offline|fleet.OfflineBeyondGrace)
+	updateAll(command.Offline, fleet.Offline, 0)
+	updateAll(command.Full, fleet.Full, 0)
+	updateAll(command.NotFull, 0, fleet.Full)
+
+	updateIfOfflineFor := func(aliases []uint32, duration time.Duration, add fleet.Facts) {
+		for _, alias := range aliases {
+			if HasBeenOfflineFor(change.GetNode(ids.NodeAlias(alias)), duration, change.Time) {
+				change.UpdateFacts(ids.NodeAlias(alias), add, 0)
+			}
+		}
+	}
+	grace := settings.RepairOfflineGrace.Get(change.settings)
+	// With a grace of 0, a node passes it in the epoch in which it goes offline.
+	updateIfOfflineFor(command.Offline, grace, fleet.OfflineBeyondGrace)
+	updateIfOfflineFor(command.BeyondGrace, grace, fleet.OfflineBeyondGrace)
+	updateIfOfflineFor(command.Disqualified, settings.NodeOfflineDisqualifyAfter.Get(change.settings), fleet.Disqualified)
+}
+
+// HasBeenOfflineFor reports whether node, which may be nil, was marked offline at
+// least duration before now and still is.
+func HasBeenOfflineFor(node *controlpb.NodeRecord, duration time.Duration, now clustertime.Time) bool {
+	return fleet.Facts(node.GetFacts()).HasAny(fleet.Offline) && now.Sub(clustertime.Time(node.OfflineSince)) >= duration
+}
+
+func (change *Change) requestExit(command *controlpb.RequestExit) error {
+	node, err := change.requireNode(command.Alias)
+	if err != nil {
+		return err
+	}
+	if fleet.Facts(node.Facts).HasAny(fleet.Disqualified) {
+		return fmt.Errorf("node %d is disqualified: %w", node.Alias, controlerror.ErrExitBlocked)
+	}
+	change.UpdateFacts(ids.NodeAlias(node.Alias), fleet.Exiting, 0)
+	return nil
+}
+
+func (change *Change) markExited(command *controlpb.MarkExited) error {
+	return change.MarkExited(ids.NodeAlias(command.Alias), fleet.Epoch(command.MinScanEpoch))
+}
+
+// MarkExited completes the exit of alias, given that no shard has a slot that names
+// it in snapshots at minScanEpoch or later. It fails with
+// controlerror.ErrExitBlocked if a condition does not hold at this entry.
+func (change *Change) MarkExited(alias ids.NodeAlias, minScanEpoch fleet.Epoch) error {
+	node, err := change.requireNode(uint32(alias))
+	if err != nil {
+		return err
+	}
+	var reason string
+	switch facts := fleet.Facts(node.Facts); {
+	case facts.HasAny(fleet.Exited):
+		return nil
+	case !facts.HasAny(fleet.Exiting):
+		reason = "has not requested an exit"
+	case facts.HasAny(fleet.Disqualified | fleet.Suspended):
+		reason = "is " + string(facts.Summarize())
+	case facts.HasAny(fleet.Contained | fleet.ContainmentOverdue):
+		reason = "owes an audit"
+	case uint64(minScanEpoch) < node.ExitEpoch:
+		reason = fmt.Sprintf("was scanned at fleet epoch %d, expected at least %d", minScanEpoch, node.ExitEpoch)
+	default:
+		change.UpdateFacts(alias, fleet.Exited, 0)
+		return nil
+	}
+	return fmt.Errorf("node %d %s: %w", alias, reason, controlerror.ErrExitBlocked)
+}

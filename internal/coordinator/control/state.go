@@ -1,0 +1,210 @@
+// Package control is the state machine of the control group: nodes, regions, join
+// tokens, accounts, keys, buckets and settings, and further state that modules add.
+// Every coordinator keeps all of it in memory.
+package control
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+var countersKey = []byte{byte(TagCore), '#'}
+
+// State implements replication.StateMachine and fleet.Source. Its Get, Find and
+// List methods are safe for concurrent use and read the local replica, which may
+// lag. They return nil for an unknown key; callers must not modify a record.
+type State struct {
+	modules []taggedModule
+	// counters is accessed only by Load and Apply.
+	counters *controlpb.Counters
+
+	nodes       recordTable[uint32, *controlpb.NodeRecord]
+	regions     recordTable[uint32, *controlpb.Region]
+	regionRules recordTable[string, *controlpb.RegionRule]
+	joinTokens  recordTable[string, *controlpb.JoinToken]
+	accounts    recordTable[uint64, *controlpb.Account]
+	keys        recordTable[string, *controlpb.AccessKey]
+	buckets     recordTable[uint64, *controlpb.Bucket]
+	overrides   recordTable[string, *controlpb.SettingOverride]
+
+	view         broadcast[fleet.View]
+	appliedIndex broadcast[uint64]
+}
+
+// NewState returns an empty state with the core module.
+func NewState() *State {
+	state := &State{counters: &controlpb.Counters{}}
+	state.nodes.keyType, state.nodes.getKey = 'n', (*controlpb.NodeRecord).GetAlias
+	state.nodes.getName = func(node *controlpb.NodeRecord) string { return string(node.Id) }
+	state.regions.keyType, state.regions.getKey = 'r', (*controlpb.Region).GetId
+	state.regions.getName = (*controlpb.Region).GetName
+	state.regionRules.keyType, state.regionRules.getKey = 'm', (*controlpb.RegionRule).GetCidr
+	state.joinTokens.keyType, state.joinTokens.getKey = 't', (*controlpb.JoinToken).GetDigest
+	state.accounts.keyType, state.accounts.getKey = 'a', (*controlpb.Account).GetId
+	state.accounts.getName = (*controlpb.Account).GetName
+	state.keys.keyType, state.keys.getKey = 'k', (*controlpb.AccessKey).GetId
+	state.keys.getOwner = (*controlpb.AccessKey).GetAccountId
+	state.buckets.keyType, state.buckets.getKey = 'b', (*controlpb.Bucket).GetId
+	state.buckets.getName, state.buckets.getOwner = (*controlpb.Bucket).GetName, (*controlpb.Bucket).GetAccountId
+	state.overrides.keyType, state.overrides.getKey = 's', (*controlpb.SettingOverride).GetName
+	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
+	state.appliedIndex.publish(0)
+	state.AddModule(TagCore, &coreModule{state: state})
+	return state
+}
+
+// Load implements replication.StateMachine.
+func (state *State) Load(store kv.Reader) error {
+	encoded, _, err := store.Get(countersKey)
+	if err == nil {
+		err = proto.Unmarshal(encoded, state.counters)
+	}
+	if err != nil {
+		return fmt.Errorf("load control counters: %w", err)
+	}
+	for _, registered := range state.modules {
+		if err := registered.module.Load(store); err != nil {
+			return fmt.Errorf("load control module %q: %w", registered.tag, err)
+		}
+	}
+	state.appliedIndex.publish(state.counters.AppliedIndex)
+	return nil
+}
+
+// loadRecords loads the core tables and publishes their view.
+func (state *State) loadRecords(store kv.Reader) error {
+	for _, load := range []func(kv.Reader) error{
+		state.nodes.load, state.regions.load, state.regionRules.load, state.joinTokens.load,
+		state.accounts.load, state.keys.load, state.buckets.load, state.overrides.load,
+	} {
+		if err := load(store); err != nil {
+			return err
+		}
+	}
+	overrides := map[string]string{}
+	for _, override := range state.overrides.listAll() {
+		overrides[override.Name] = override.Value
+	}
+	values, err := settings.Values{}.WithOverrides(overrides)
+	if err != nil {
+		return err
+	}
+	var nodes []fleet.Node
+	for _, record := range state.nodes.listAll() {
+		nodes = append(nodes, record.ToFleetNode())
+	}
+	state.view.publish(fleet.View{Nodes: new(fleet.Table).WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: values})
+	return nil
+}
+
+// Apply implements replication.StateMachine.
+func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
+	var module Module
+	if len(entry.Command) > 0 {
+		module = state.findModule(Tag(entry.Command[0]))
+	}
+	if module == nil {
+		return fmt.Errorf("control entry %d has no registered module tag: %w", entry.Index, rpcerror.ErrInvalidArgument), nil
+	}
+	if entry.RecoveryEpoch != state.counters.RecoveryEpoch {
+		if err := state.amendAfterOverride(transaction, entry); err != nil {
+			return nil, fmt.Errorf("amend control state for recovery epoch %d: %w", entry.RecoveryEpoch, err)
+		}
+	}
+	view, _ := state.GetView()
+	change := state.newChange(transaction, entry.Time, entry.Index)
+	result, err := module.Apply(change, entry.Command[1:])
+	if err == nil && (len(change.factsBefore) > 0 || change.settingsChanged) {
+		err = state.advanceEpoch(change, view.Nodes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("apply control entry %d: %w", entry.Index, err)
+	}
+	state.counters.AppliedIndex++
+	transaction.Set(countersKey, encodeRecord(state.counters))
+	state.appliedIndex.publish(state.counters.AppliedIndex)
+	return result, nil
+}
+
+func (state *State) newChange(store kv.Transaction, now clustertime.Time, index uint64) *Change {
+	view, _ := state.GetView()
+	return &Change{Store: store, Time: now, Index: index, state: state, settings: view.Settings, factsBefore: map[ids.NodeAlias]fleet.Facts{}}
+}
+
+// advanceEpoch notifies the fact observers and publishes the view after change.
+func (state *State) advanceEpoch(change *Change, previous *fleet.Table) error {
+	nodes := make([]fleet.Node, 0, len(change.factsBefore))
+	for _, alias := range slices.Sorted(maps.Keys(change.factsBefore)) {
+		node := state.GetNode(alias).ToFleetNode()
+		nodes = append(nodes, node)
+		for _, registered := range state.modules {
+			if observer, observes := registered.module.(FactObserver); observes && node.Facts != change.factsBefore[alias] {
+				if err := observer.ObserveFacts(change, alias, change.factsBefore[alias], node.Facts); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	state.counters.Epoch++
+	state.view.publish(fleet.View{Nodes: previous.WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: change.settings})
+	return nil
+}
+
+// GetView implements fleet.Source.
+func (state *State) GetView() (fleet.View, <-chan struct{}) { return state.view.get() }
+
+// GetAppliedIndex returns the number of commands that the state reflects.
+func (state *State) GetAppliedIndex() uint64 {
+	index, _ := state.appliedIndex.get()
+	return index
+}
+
+// WaitForIndex returns once GetAppliedIndex is at least index.
+func (state *State) WaitForIndex(ctx context.Context, index uint64) error {
+	for {
+		appliedIndex, changed := state.appliedIndex.get()
+		if appliedIndex >= index {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for control index %d at index %d: %w", index, appliedIndex, ctx.Err())
+		}
+	}
+}
+
+// broadcast is a value with one writer, whose readers can wait for a change.
+type broadcast[T any] struct {
+	current atomic.Pointer[broadcastVersion[T]]
+}
+
+type broadcastVersion[T any] struct {
+	value   T
+	changed chan struct{}
+}
+
+func (variable *broadcast[T]) publish(value T) {
+	if previous := variable.current.Swap(&broadcastVersion[T]{value, make(chan struct{})}); previous != nil {
+		close(previous.changed)
+	}
+}
+
+func (variable *broadcast[T]) get() (T, <-chan struct{}) {
+	version := variable.current.Load()
+	return version.value, version.changed
+}

@@ -1,0 +1,167 @@
+package controlapi
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// The gRPC metadata keys of a customer's credential.
+const (
+	AccessKeyHeader = "nimbara-access-key"
+	SecretKeyHeader = "nimbara-secret-key"
+)
+
+// secretSize bytes encode to the 40 characters of an S3 secret key.
+const secretSize = 30
+
+// Access is the kind of a customer request.
+type Access uint8
+
+const (
+	// AccessRead is allowed to every key.
+	AccessRead Access = iota + 1
+	// AccessWrite changes or deletes data without adding any. It is refused to a
+	// read-only key.
+	AccessWrite
+	// AccessUpload is AccessWrite that is also refused to an account over its quota.
+	AccessUpload
+)
+
+// Identity is an authenticated customer. Its records must not be modified.
+type Identity struct {
+	Account *controlpb.Account
+	Key     *controlpb.AccessKey
+}
+
+// Authorizer checks customer requests against the local control replica, on any
+// coordinator. It denies a request only after catching up with the control leader,
+// and returns rpcerror.ErrUnavailable if it cannot.
+type Authorizer struct {
+	replica   *replica
+	masterKey [32]byte
+	// secrets caches the derived secret of each existing access key ID.
+	secrets      sync.Map
+	requestRates keyedLimiter[uint64]
+}
+
+// DeriveSecretKey returns the secret of accessKey in the cluster with masterKey.
+func DeriveSecretKey(masterKey [32]byte, accessKey string) string {
+	derivationKey := masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets)
+	mac := hmac.New(sha256.New, derivationKey[:])
+	mac.Write([]byte(accessKey))
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:secretSize])
+}
+
+func newAuthorizer(replica *replica, masterKey [32]byte) *Authorizer {
+	return &Authorizer{replica: replica, masterKey: masterKey}
+}
+
+// getSecret returns the secret of key. Secrets are derived, so neither the log, the
+// store nor a backup contains one.
+func (authorizer *Authorizer) getSecret(key *controlpb.AccessKey) string {
+	if secret, found := authorizer.secrets.Load(key.Id); found {
+		return secret.(string)
+	}
+	secret := DeriveSecretKey(authorizer.masterKey, key.Id)
+	authorizer.secrets.Store(key.Id, secret)
+	return secret
+}
+
+var errInvalidCredential = fmt.Errorf("the access key is unknown, revoked or expired, or the secret key is incorrect: %w", rpcerror.ErrUnauthenticated)
+
+// findIdentity fails for a key that is unknown, revoked or expired.
+func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
+	state := authorizer.replica.state
+	key := state.GetKey(accessKey)
+	if key == nil || !control.IsKeyValid(key, authorizer.replica.group.GetTime()) {
+		return Identity{}, errInvalidCredential
+	}
+	return Identity{Account: state.GetAccount(ids.AccountID(key.AccountId)), Key: key}, nil
+}
+
+// Authenticate verifies the credential in the gRPC metadata of ctx, refuses a
+// suspended account, and counts one request toward the account's rate limit.
+func (authorizer *Authorizer) Authenticate(ctx context.Context) (Identity, error) {
+	return authorizer.authorize(ctx, func(Identity) error { return nil })
+}
+
+// AuthorizeBucket is Authenticate for a request on the objects of bucket. It returns
+// controlerror.ErrBucketNotFound for a deleted bucket ID, and
+// rpcerror.ErrPermissionDenied for another account's bucket or an insufficient key.
+func (authorizer *Authorizer) AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access Access) (ids.AccountID, error) {
+	identity, err := authorizer.authorize(ctx, func(identity Identity) error {
+		record := authorizer.replica.state.GetBucket(bucket)
+		if record == nil {
+			return fmt.Errorf("bucket ID %d: %w", bucket, controlerror.ErrBucketNotFound)
+		}
+		return identity.checkBucket(record, access)
+	})
+	return ids.AccountID(identity.Account.GetId()), err
+}
+
+func (authorizer *Authorizer) authorize(ctx context.Context, checkPermission func(Identity) error) (Identity, error) {
+	accessKeys, secrets := metadata.ValueFromIncomingContext(ctx, AccessKeyHeader), metadata.ValueFromIncomingContext(ctx, SecretKeyHeader)
+	if len(accessKeys) != 1 || len(secrets) != 1 {
+		return Identity{}, fmt.Errorf("request has %d access keys and %d secret keys, expected one of each: %w",
+			len(accessKeys), len(secrets), rpcerror.ErrUnauthenticated)
+	}
+	var identity Identity
+	err := authorizer.replica.confirmDenial(ctx, func() (err error) {
+		if identity, err = authorizer.findIdentity(accessKeys[0]); err != nil {
+			return err
+		}
+		if subtle.ConstantTimeCompare([]byte(secrets[0]), []byte(authorizer.getSecret(identity.Key))) != 1 {
+			return errInvalidCredential
+		}
+		if identity.Account.Suspended {
+			return fmt.Errorf("account %q: %w", identity.Account.Name, controlerror.ErrAccountSuspended)
+		}
+		return checkPermission(identity)
+	})
+	if err != nil {
+		return Identity{}, err
+	}
+	if limit := identity.Account.RequestsPerSecond; limit != 0 &&
+		!authorizer.requestRates.takeToken(identity.Account.Id, rateLimit{rate.Limit(limit), int(limit)}) {
+		return Identity{}, fmt.Errorf("account %q is limited to %d requests a second: %w", identity.Account.Name, limit, controlerror.ErrRateLimited)
+	}
+	return identity, nil
+}
+
+func (identity Identity) checkBucket(bucket *controlpb.Bucket, access Access) error {
+	if bucket.AccountId != identity.Account.Id {
+		return fmt.Errorf("the bucket belongs to another account: %w", rpcerror.ErrPermissionDenied)
+	}
+	return identity.checkAccess(bucket.Name, access)
+}
+
+// checkAccess applies the limits of the key and the account, but not ownership.
+func (identity Identity) checkAccess(bucketName string, access Access) error {
+	switch key, account := identity.Key, identity.Account; {
+	case len(key.BucketNames) > 0 && !slices.Contains(key.BucketNames, bucketName):
+		return fmt.Errorf("access key %s does not cover bucket %q: %w", key.Id, bucketName, rpcerror.ErrPermissionDenied)
+	case access != AccessRead && key.ReadOnly:
+		return fmt.Errorf("access key %s is read-only: %w", key.Id, rpcerror.ErrPermissionDenied)
+	case access == AccessUpload && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:
+		return fmt.Errorf("account %q stores %d bytes, and its quota is %d: %w",
+			account.Name, account.UsedBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
+	default:
+		return nil
+	}
+}

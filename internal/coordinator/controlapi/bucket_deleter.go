@@ -1,0 +1,138 @@
+package controlapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// shardCallTimeout bounds one round of calls to all shards.
+	shardCallTimeout = 10 * time.Second
+	// resumeInterval is the period at which the leader looks for interrupted deletions.
+	resumeInterval       = time.Second
+	maxConcurrentResumes = 16
+)
+
+// SealFunc applies seal in shard. It is idempotent. A seal fails with
+// objecterror.ErrBucketHasObjects, or with objecterror.ErrStaleSealAttempt once its
+// attempt has been refused or unsealed in that shard.
+type SealFunc func(ctx context.Context, shard ids.ShardID, seal *shardpb.SetSeal) error
+
+func newRoutedSealFunc(coordinators *router.Router) SealFunc {
+	return func(ctx context.Context, shard ids.ShardID, seal *shardpb.SetSeal) error {
+		_, err := router.CallMethod(ctx, coordinators, shard.Group(),
+			shardpb.NewShardsClient, shardpb.ShardsClient.SetBucketSeal, &shardpb.SetBucketSealRequest{Shard: uint32(shard), Seal: seal})
+		return err
+	}
+}
+
+// bucketDeleter drives the seal protocol on the control leader. The bucket's record
+// holds the whole state, and each step is conditional on it, so requests, the resume
+// loop and a deposed leader may drive one deletion concurrently.
+type bucketDeleter struct {
+	replica    *replica
+	setSeal    SealFunc
+	shardCount int
+	logger     *slog.Logger
+}
+
+// deleteBucket returns nil once id is deleted, or controlerror.ErrBucketNotEmpty once
+// an attempt that began during the call has been undone.
+func (deleter *bucketDeleter) deleteBucket(ctx context.Context, id ids.BucketID) error {
+	firstAttempt := deleter.replica.state.GetBucket(id).GetDeletionAttempt() + 1
+	for {
+		bucket := deleter.replica.state.GetBucket(id)
+		if bucket == nil {
+			return nil
+		}
+		if bucket.Phase == controlpb.BucketPhase_BUCKET_PHASE_ACTIVE && bucket.DeletionAttempt >= firstAttempt {
+			return fmt.Errorf("delete bucket %q: %w", bucket.Name, controlerror.ErrBucketNotEmpty)
+		}
+		if err := deleter.advanceDeletion(ctx, bucket); err != nil {
+			return err
+		}
+	}
+}
+
+// advanceDeletion performs the shard calls of the bucket's phase and then records the
+// next phase. After a crash in between, the next leader repeats the calls.
+func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *controlpb.Bucket) error {
+	var step controlpb.DeletionStep
+	var err error
+	switch bucket.Phase {
+	case controlpb.BucketPhase_BUCKET_PHASE_ACTIVE:
+		step = controlpb.DeletionStep_DELETION_STEP_BEGIN
+	case controlpb.BucketPhase_BUCKET_PHASE_SEALING:
+		step, err = controlpb.DeletionStep_DELETION_STEP_COMMIT, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_SEAL)
+		// One refusal decides, even if another shard is unreachable.
+		if errors.Is(err, objecterror.ErrBucketHasObjects) || errors.Is(err, objecterror.ErrStaleSealAttempt) {
+			step, err = controlpb.DeletionStep_DELETION_STEP_ABORT, nil
+		}
+	case controlpb.BucketPhase_BUCKET_PHASE_UNSEALING:
+		step, err = controlpb.DeletionStep_DELETION_STEP_RESTORE, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_UNSEAL)
+	case controlpb.BucketPhase_BUCKET_PHASE_PURGING:
+		step, err = controlpb.DeletionStep_DELETION_STEP_REMOVE, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_PURGE)
+	}
+	if err != nil {
+		return fmt.Errorf("delete bucket %q: %w", bucket.Name, err)
+	}
+	_, err = control.ProposeCore(ctx, deleter.replica.group, &controlpb.Command{Operation: &controlpb.Command_AdvanceBucketDeletion{
+		AdvanceBucketDeletion: &controlpb.AdvanceBucketDeletion{BucketId: bucket.Id, ExpectedAttempt: bucket.DeletionAttempt, Step: step},
+	}})
+	if errors.Is(err, controlerror.ErrConflict) || errors.Is(err, controlerror.ErrBucketNotFound) {
+		return nil // Another driver has made this step.
+	}
+	return err
+}
+
+// setSeals applies action in every shard and returns the first error. A refused seal
+// cancels the other calls; the unseal that follows fences any that still arrive.
+func (deleter *bucketDeleter) setSeals(ctx context.Context, bucket *controlpb.Bucket, action shardpb.SetSeal_Action) error {
+	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
+	defer cancel()
+	seal := &shardpb.SetSeal{BucketId: bucket.Id, Attempt: bucket.DeletionAttempt, Action: action}
+	calls := &errgroup.Group{}
+	if action == shardpb.SetSeal_ACTION_SEAL {
+		calls, ctx = errgroup.WithContext(ctx)
+	}
+	for shard := range ids.ShardID(deleter.shardCount) {
+		calls.Go(func() error { return deleter.setSeal(ctx, shard, seal) })
+	}
+	return calls.Wait()
+}
+
+// resumeDeletions completes the deletions whose request or leader has ended.
+func (deleter *bucketDeleter) resumeDeletions(ctx context.Context) {
+	poll.RunNowAndAtEachTick(ctx, resumeInterval, func() {
+		var resumes errgroup.Group
+		resumes.SetLimit(maxConcurrentResumes)
+		for _, bucket := range deleter.replica.state.ListBucketsInDeletion() {
+			resumes.Go(func() error {
+				for bucket.GetPhase() != controlpb.BucketPhase_BUCKET_PHASE_ACTIVE {
+					if err := deleter.advanceDeletion(ctx, bucket); err != nil {
+						return err
+					}
+					bucket = deleter.replica.state.GetBucket(ids.BucketID(bucket.Id))
+				}
+				return nil
+			})
+		}
+		if err := resumes.Wait(); err != nil && ctx.Err() == nil {
+			deleter.logger.Warn("a bucket deletion is waiting for a shard", "error", err)
+		}
+	})
+}

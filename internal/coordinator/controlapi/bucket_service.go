@@ -1,0 +1,122 @@
+package controlapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const maxSettleWait = time.Second
+
+// bucketChangeLimit bounds the control log entries that one account causes.
+var bucketChangeLimit = rateLimit{perSecond: 50, burst: control.MaxBucketsPerAccount}
+
+type bucketService struct {
+	controlpb.UnimplementedBucketsServer
+	*Server
+	changeRates keyedLimiter[uint64]
+}
+
+// authenticateAtLeader returns the caller once the state is linearizable.
+func (service *bucketService) authenticateAtLeader(ctx context.Context) (Identity, error) {
+	if err := service.replica.readAtLeader(ctx); err != nil {
+		return Identity{}, err
+	}
+	return service.authorizer.Authenticate(ctx)
+}
+
+func (service *bucketService) checkChangeRate(identity Identity) error {
+	if !service.changeRates.takeToken(identity.Account.Id, bucketChangeLimit) {
+		return fmt.Errorf("an account may create or delete %v buckets a second: %w", bucketChangeLimit.perSecond, controlerror.ErrRateLimited)
+	}
+	return nil
+}
+
+func newBucketInfo(bucket *controlpb.Bucket) *controlpb.BucketInfo {
+	return &controlpb.BucketInfo{Id: bucket.Id, Name: bucket.Name, CreatedAt: bucket.CreatedAt}
+}
+
+func (service *bucketService) CreateBucket(ctx context.Context, request *controlpb.CreateBucketRequest) (*controlpb.BucketInfo, error) {
+	identity, err := service.authenticateAtLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
+	if err := cmp.Or(err, control.ValidateBucketName(request.Name), identity.checkAccess(request.Name, AccessWrite), service.checkChangeRate(identity)); err != nil {
+		return nil, err
+	}
+	id, err := control.ProposeCore(ctx, service.replica.group, &controlpb.Command{RequestId: requestID, Operation: &controlpb.Command_CreateBucket{
+		CreateBucket: &controlpb.CreateBucket{AccountId: identity.Account.Id, Name: request.Name},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	// The record is absent if the bucket was deleted before this retry.
+	return &controlpb.BucketInfo{Id: id, Name: request.Name, CreatedAt: service.replica.state.GetBucket(ids.BucketID(id)).GetCreatedAt()}, nil
+}
+
+func (service *bucketService) ListBuckets(ctx context.Context, _ *controlpb.ListBucketsRequest) (*controlpb.ListBucketsResponse, error) {
+	identity, err := service.authenticateAtLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &controlpb.ListBucketsResponse{}
+	for _, bucket := range service.replica.state.ListBuckets(ids.AccountID(identity.Account.Id)) {
+		if identity.checkBucket(bucket, AccessRead) == nil {
+			response.Buckets = append(response.Buckets, newBucketInfo(bucket))
+		}
+	}
+	slices.SortFunc(response.Buckets, func(left, right *controlpb.BucketInfo) int { return cmp.Compare(left.Name, right.Name) })
+	return response, nil
+}
+
+func (service *bucketService) ResolveBucket(ctx context.Context, request *controlpb.ResolveBucketRequest) (*controlpb.BucketInfo, error) {
+	identity, err := service.authenticateAtLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket := service.findSettledBucket(ctx, request.Name)
+	if bucket == nil {
+		return nil, fmt.Errorf("bucket %.80q: %w", request.Name, controlerror.ErrBucketNotFound)
+	}
+	if err := identity.checkBucket(bucket, AccessRead); err != nil {
+		return nil, err
+	}
+	return newBucketInfo(bucket), nil
+}
+
+// findSettledBucket waits up to maxSettleWait for a deletion in progress to end, so that
+// a client that met a seal resolves the name once instead of polling.
+func (service *bucketService) findSettledBucket(ctx context.Context, name string) *controlpb.Bucket {
+	ctx, cancel := context.WithTimeout(ctx, maxSettleWait)
+	defer cancel()
+	state := service.replica.state
+	for {
+		index := state.GetAppliedIndex()
+		bucket := state.FindBucket(name)
+		if bucket.GetPhase() == controlpb.BucketPhase_BUCKET_PHASE_ACTIVE || state.WaitForIndex(ctx, index+1) != nil {
+			return bucket
+		}
+	}
+}
+
+func (service *bucketService) DeleteBucket(ctx context.Context, request *controlpb.DeleteBucketRequest) (*controlpb.DeleteBucketResponse, error) {
+	identity, err := service.authenticateAtLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	id := ids.BucketID(request.BucketId)
+	if bucket := service.replica.state.GetBucket(id); bucket != nil {
+		if err = cmp.Or(identity.checkBucket(bucket, AccessWrite), service.checkChangeRate(identity)); err == nil {
+			err = service.deleter.deleteBucket(ctx, id)
+		}
+	}
+	return &controlpb.DeleteBucketResponse{}, err
+}

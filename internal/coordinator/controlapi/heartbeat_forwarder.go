@@ -1,0 +1,107 @@
+package controlapi
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const (
+	forwardInterval = 100 * time.Millisecond
+	// maxBatchHeartbeats is above the heartbeats of 100,000 nodes in the timeout of
+	// one forward, and encodes to about 6 MB. Further heartbeats are refused.
+	maxBatchHeartbeats = 200_000
+)
+
+// heartbeatForwarder sends the heartbeats that this coordinator receives to the
+// control leader in batches.
+type heartbeatForwarder struct {
+	replica *replica
+	leader  *livenessLeader
+	logger  *slog.Logger
+
+	mutex   sync.Mutex
+	pending *controlpb.ForwardHeartbeatsRequest
+	// isFailing holds from a failed forward until the next successful one.
+	isFailing bool
+	// duplicates has the refused instance of each node that runs twice.
+	duplicates map[ids.NodeAlias]uint64
+}
+
+func newHeartbeatForwarder(replica *replica, leader *livenessLeader, logger *slog.Logger) *heartbeatForwarder {
+	return &heartbeatForwarder{
+		replica: replica, leader: leader, logger: logger,
+		pending: &controlpb.ForwardHeartbeatsRequest{}, duplicates: map[ids.NodeAlias]uint64{},
+	}
+}
+
+// enqueueHeartbeat fails while heartbeats do not reach the leader, so that the node
+// tries another coordinator before its timeout.
+func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbeat) error {
+	forwarder.mutex.Lock()
+	defer forwarder.mutex.Unlock()
+	batch := forwarder.pending
+	if forwarder.isFailing || len(batch.Aliases) >= maxBatchHeartbeats {
+		return fmt.Errorf("this coordinator cannot forward heartbeats to the control leader: %w", rpcerror.ErrUnavailable)
+	}
+	batch.Aliases = append(batch.Aliases, uint32(heartbeat.Alias))
+	batch.InstanceIds = append(batch.InstanceIds, heartbeat.InstanceID)
+	batch.FreeBytes = append(batch.FreeBytes, heartbeat.FreeBytes)
+	batch.UsedBytes = append(batch.UsedBytes, heartbeat.UsedBytes)
+	return nil
+}
+
+// isDuplicate reports whether the leader has identified instance as a second process.
+func (forwarder *heartbeatForwarder) isDuplicate(alias ids.NodeAlias, instance uint64) bool {
+	forwarder.mutex.Lock()
+	defer forwarder.mutex.Unlock()
+	duplicate, found := forwarder.duplicates[alias]
+	return found && duplicate == instance
+}
+
+func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
+	poll.RunNowAndAtEachTick(ctx, forwardInterval, func() {
+		forwarder.mutex.Lock()
+		batch, wasFailing := forwarder.pending, forwarder.isFailing
+		forwarder.pending = &controlpb.ForwardHeartbeatsRequest{}
+		forwarder.mutex.Unlock()
+		// After a failure an empty batch tests whether the leader is reachable again.
+		if len(batch.Aliases) == 0 && !wasFailing {
+			return
+		}
+		response, err := forwarder.sendBatch(ctx, batch)
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			forwarder.logger.Warn("heartbeats do not reach the control leader", "error", err)
+		}
+
+		forwarder.mutex.Lock()
+		defer forwarder.mutex.Unlock()
+		if forwarder.isFailing = err != nil; forwarder.isFailing {
+			return
+		}
+		for _, alias := range batch.Aliases {
+			delete(forwarder.duplicates, ids.NodeAlias(alias))
+		}
+		for alias, instance := range response.DuplicateInstances {
+			forwarder.duplicates[ids.NodeAlias(alias)] = instance
+		}
+	})
+}
+
+func (forwarder *heartbeatForwarder) sendBatch(ctx context.Context, batch *controlpb.ForwardHeartbeatsRequest) (*controlpb.ForwardHeartbeatsResponse, error) {
+	if response, err := forwarder.leader.recordHeartbeats(batch); err == nil {
+		return response, nil
+	}
+	view, _ := forwarder.replica.state.GetView()
+	ctx, cancel := context.WithTimeout(ctx, liveness.GetHeartbeatInterval(view.Settings))
+	defer cancel()
+	return callPeer(ctx, forwarder.replica.router, controlpb.ControlPeerClient.ForwardHeartbeats, batch)
+}

@@ -1,0 +1,87 @@
+package controlapi_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/dialback"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+// fakeNetwork has one DNS name and one node, and opens no connection.
+type fakeNetwork struct {
+	mutex              sync.Mutex
+	recordedIP, nodeIP netip.Addr
+}
+
+func (network *fakeNetwork) setAddresses(recordedIP, nodeIP string) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.recordedIP, network.nodeIP = netip.MustParseAddr(recordedIP), netip.MustParseAddr(nodeIP)
+}
+
+func (network *fakeNetwork) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	return []netip.Addr{network.recordedIP}, nil
+}
+
+func (network *fakeNetwork) dial(_ context.Context, _ ids.NodeID, address string, allowPrivate bool) error {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	host, _, _ := net.SplitHostPort(address)
+	ip, err := netip.ParseAddr(host)
+	if err != nil {
+		ip = network.recordedIP
+	}
+	if err := dialback.CheckIP(ip, allowPrivate); err != nil || ip == network.nodeIP {
+		return err
+	}
+	return errors.New("connection refused")
+}
+
+func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
+	const advertised = "node.test:7777"
+	network := &fakeNetwork{}
+	network.setAddresses("203.0.113.1", "203.0.113.1")
+	f := newFixture(t, controltest.Options{Dial: network.dial, Resolver: network})
+	expectError(t, "SetSettings", f.operator.SetSettings(t.Context(), map[string]string{"node.offline_timeout": "1s"}), nil)
+	node := f.newNode()
+	request := f.newJoinRequest(f.startListener(node))
+	request.Address = advertised
+	controltest.Must(node.Join(t.Context(), request))
+	getPublishedAddress := func() string {
+		view, _ := f.Leader.State.GetView()
+		return view.Nodes.GetNode(1).Address
+	}
+	sendHeartbeat := func() string {
+		time.Sleep(heartbeatSpacing)
+		response, _ := node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1, FreeBytes: 1 << 40})
+		return response.GetAddressError()
+	}
+	if address := getPublishedAddress(); address != "203.0.113.1:7777" {
+		t.Fatalf("address after the join is %s, expected 203.0.113.1:7777", address)
+	}
+
+	network.setAddresses("127.0.0.1", "127.0.0.1")
+	controltest.WaitUntil(t, "the node is told of the refusal", func() bool { return strings.Contains(sendHeartbeat(), "private or loopback") })
+	if address := getPublishedAddress(); address != "203.0.113.1:7777" {
+		t.Fatalf("address after a loopback DNS record is %s, expected 203.0.113.1:7777", address)
+	}
+
+	network.setAddresses("203.0.113.2", "203.0.113.2")
+	controltest.WaitUntil(t, "the new DNS record is published", func() bool {
+		return sendHeartbeat() == "" && getPublishedAddress() == "203.0.113.2:7777"
+	})
+	if record := f.Leader.State.GetNode(1); record.AddressVersion != 2 || record.AdvertisedAddress != advertised {
+		t.Fatalf("record is %v, expected address version 2 and the advertised address %s", record, advertised)
+	}
+}

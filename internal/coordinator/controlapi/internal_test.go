@@ -1,0 +1,81 @@
+package controlapi
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+func TestQuotaRefusesOnlyUploads(t *testing.T) {
+	identity := Identity{Account: &controlpb.Account{QuotaBytes: 100, UsedBytes: 100}, Key: &controlpb.AccessKey{}}
+	for access, expected := range map[Access]error{AccessRead: nil, AccessWrite: nil, AccessUpload: controlerror.ErrQuotaExceeded} {
+		if err := identity.checkAccess("photos", access); !errors.Is(err, expected) {
+			t.Errorf("access %d returned %v, expected %v", access, err, expected)
+		}
+	}
+}
+
+type switchableGroup struct {
+	replication.Group
+	currentErr error
+}
+
+func (group *switchableGroup) CheckCurrent() error { return group.currentErr }
+
+func TestReplicaAnswersOnlyWithinStalenessBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &switchableGroup{}
+		local := &replica{group: group, createdAt: time.Now()}
+		for index, step := range []struct {
+			delay                time.Duration
+			currentErr, expected error
+		}{
+			{0, &replication.NotLeaderError{}, rpcerror.ErrUnavailable},
+			{time.Second, nil, nil},
+			{maxStaleness - time.Second, &replication.NotLeaderError{}, nil},
+			{time.Second, &replication.NotLeaderError{}, rpcerror.ErrUnavailable},
+		} {
+			time.Sleep(step.delay)
+			group.currentErr = step.currentErr
+			if err := local.checkFresh(); !errors.Is(err, step.expected) {
+				t.Fatalf("step %d returned %v, expected %v", index, err, step.expected)
+			}
+		}
+	})
+}
+
+func TestKeyedLimiterDeletesIdleKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter keyedLimiter[int]
+		for key := range 10 * minSweepSize {
+			limiter.takeToken(key, rateLimit{perSecond: 1, burst: 1})
+			if limiter.hasToken(key) || len(limiter.limiters) > minSweepSize {
+				t.Fatalf("key %d has a token: %t; limiter has %d keys", key, limiter.hasToken(key), len(limiter.limiters))
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
+func FuzzParsePieceIDs(f *testing.F) {
+	f.Add(make([]byte, 2*encodedPieceIDSize))
+	f.Add([]byte("0123456789abcdefg"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		pieces, err := parsePieceIDs(encoded, 16)
+		if err == nil && len(pieces)*encodedPieceIDSize != len(encoded) {
+			t.Fatalf("%d bytes gave %d pieces", len(encoded), len(pieces))
+		}
+		for _, piece := range pieces {
+			if piece.Number >= ids.TotalPieces || piece.Segment.Shard() >= 16 {
+				t.Fatalf("accepted piece %s", piece)
+			}
+		}
+	})
+}

@@ -1,0 +1,161 @@
+package controlapi
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const (
+	// maxStaleness is the time for which a replica without a control leader keeps
+	// authorizing requests. It spans several elections, so that a control failover
+	// does not stall the shards, and bounds the life of a revoked key in a partition.
+	maxStaleness = 30 * time.Second
+	// leaderCallTimeout bounds a call from this coordinator to the control leader.
+	leaderCallTimeout = 5 * time.Second
+)
+
+// replica gives handlers on any coordinator bounded-staleness reads, linearizable
+// reads and writes of the control state. Its errors are never
+// replication.NotLeaderError, which would misdirect the caller of a shard's leader.
+type replica struct {
+	state  *control.State
+	group  replication.Group
+	router *router.Router
+
+	createdAt time.Time
+	// freshFor is the time after createdAt until which the state may be used.
+	freshFor atomic.Int64
+
+	// roundMutex is held while a round runs; mutex guards nextRound.
+	roundMutex sync.Mutex
+	mutex      sync.Mutex
+	nextRound  *synchronizeRound
+}
+
+type synchronizeRound struct {
+	done chan struct{}
+	err  error
+}
+
+// checkFresh returns nil if the replica has followed a leader within maxStaleness.
+func (replica *replica) checkFresh() error {
+	age := time.Since(replica.createdAt)
+	remaining := time.Duration(replica.freshFor.Load()) - age
+	if remaining > maxStaleness-time.Second {
+		return nil
+	}
+	if replica.group.CheckCurrent() == nil {
+		replica.freshFor.Store(int64(age + maxStaleness))
+	} else if remaining <= 0 {
+		return errNotCurrent
+	}
+	return nil
+}
+
+var errNotCurrent = fmt.Errorf("the control replica is recovering or has no leader: %w", rpcerror.ErrUnavailable)
+
+// checkCurrent returns nil if the replica follows a leader, so that its time is accurate.
+func (replica *replica) checkCurrent() error {
+	if replica.group.CheckCurrent() != nil {
+		return errNotCurrent
+	}
+	return nil
+}
+
+// readAtLeader returns nil once the state is linearizable, and
+// replication.NotLeaderError on a follower.
+func (replica *replica) readAtLeader(ctx context.Context) error {
+	return replica.group.Read(ctx, func(kv.Reader, clustertime.Time) error { return nil })
+}
+
+// synchronize returns nil once the state has every command that was acknowledged
+// before the call. Concurrent callers share the next round, so invalid credentials
+// cause at most one call to the leader at a time.
+func (replica *replica) synchronize(ctx context.Context) error {
+	replica.mutex.Lock()
+	round := replica.nextRound
+	if round == nil {
+		round = &synchronizeRound{done: make(chan struct{})}
+		replica.nextRound = round
+		go replica.runRound(round) // Ends within twice leaderCallTimeout.
+	}
+	replica.mutex.Unlock()
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (replica *replica) runRound(round *synchronizeRound) {
+	defer close(round.done)
+	replica.roundMutex.Lock()
+	defer replica.roundMutex.Unlock()
+	replica.mutex.Lock()
+	replica.nextRound = nil
+	replica.mutex.Unlock()
+
+	ctx, cancel := context.WithTimeout(context.Background(), leaderCallTimeout)
+	defer cancel()
+	if replica.group.CheckLeader() == nil && replica.readAtLeader(ctx) == nil {
+		return
+	}
+	response, err := callPeer(ctx, replica.router, controlpb.ControlPeerClient.GetReadIndex, &controlpb.GetReadIndexRequest{})
+	if err == nil {
+		err = replica.state.WaitForIndex(ctx, response.AppliedIndex)
+	}
+	if err != nil {
+		round.err = fmt.Errorf("catch up with the control leader: %s: %w", err.Error(), rpcerror.ErrUnavailable)
+	}
+}
+
+// confirmDenial returns nil if check does. Otherwise the denial may be the result of
+// replication lag, so it synchronizes and returns the result of a second check.
+func (replica *replica) confirmDenial(ctx context.Context, check func() error) error {
+	if err := replica.checkFresh(); err != nil || check() == nil {
+		return err
+	}
+	if err := replica.synchronize(ctx); err != nil {
+		return err
+	}
+	return check()
+}
+
+// proposeCommand replicates an idempotent command through the leader, and returns once the
+// local state reflects it.
+func (replica *replica) proposeCommand(ctx context.Context, command *controlpb.Command) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+	defer cancel()
+	if replica.group.CheckLeader() == nil {
+		if _, err := control.ProposeCore(ctx, replica.group, command); err == nil || replica.group.CheckLeader() == nil {
+			return err
+		}
+	}
+	response, err := callPeer(ctx, replica.router, controlpb.ControlPeerClient.ForwardCommand, command)
+	if err != nil {
+		return err
+	}
+	return replica.state.WaitForIndex(ctx, response.AppliedIndex)
+}
+
+// callPeer calls a method of the ControlPeer service at the control leader.
+func callPeer[Request, Response any](ctx context.Context, coordinators *router.Router,
+	method func(controlpb.ControlPeerClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	return router.CallMethod(ctx, coordinators, ids.ControlGroup, controlpb.NewControlPeerClient, method, request)
+}

@@ -1,0 +1,140 @@
+// Package controlapi serves the control state over gRPC to customers, storage nodes,
+// gateways, workers and operators, and runs the control leader's loops for node
+// liveness and bucket deletion.
+package controlapi
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/dialback"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+// Config holds the dependencies of a Server.
+type Config struct {
+	// State is the state machine of the control group in Groups.
+	State     *control.State
+	Groups    replication.Groups
+	Router    *router.Router
+	MasterKey [32]byte
+	Logger    *slog.Logger
+	// GetCoordinatorAddresses, if set, provides the list in heartbeat replies.
+	GetCoordinatorAddresses func() []string
+	// Dial defaults to dialback.Dial.
+	Dial dialback.Func
+	// Resolver defaults to net.DefaultResolver.
+	Resolver dialback.Resolver
+	// SetSeal defaults to calling the shard leaders through Router.
+	SetSeal SealFunc
+}
+
+// NodeHooks connects the node service to other components. Every field is optional.
+type NodeHooks struct {
+	// StatusProviders each add their fields to the reply of GetStatus.
+	StatusProviders []func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error
+	// MarkPiecesLost marks the slots of pieces lost where they name alias.
+	MarkPiecesLost func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error
+	// AllowsDisqualification suspends the disqualification of offline nodes while it is false.
+	AllowsDisqualification func() bool
+	// GetFilterGeneration changes when the node has new garbage collection filters.
+	GetFilterGeneration func(alias ids.NodeAlias) uint64
+}
+
+// Server implements the services of packages controlpb and adminpb, and
+// nodepb.NodeService.
+type Server struct {
+	// NodeHooks may be set before Run and before the first request.
+	NodeHooks NodeHooks
+
+	config     Config
+	replica    *replica
+	authorizer *Authorizer
+	keyring    *order.Keyring
+	liveness   *livenessLeader
+	forwarder  *heartbeatForwarder
+	addresses  *addressVerifier
+	deleter    *bucketDeleter
+}
+
+// New returns a server, which needs both Register and Run.
+func New(config Config) *Server {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.Dial == nil {
+		config.Dial = dialback.Dial
+	}
+	if config.Resolver == nil {
+		config.Resolver = net.DefaultResolver
+	}
+	if config.SetSeal == nil {
+		config.SetSeal = newRoutedSealFunc(config.Router)
+	}
+	local := &replica{state: config.State, group: config.Groups.GetGroup(ids.ControlGroup), router: config.Router, createdAt: time.Now()}
+	leader := &livenessLeader{replica: local, dial: config.Dial, logger: config.Logger}
+	server := &Server{
+		config:     config,
+		replica:    local,
+		authorizer: newAuthorizer(local, config.MasterKey),
+		keyring:    order.NewKeyring(order.DeriveRootKey(config.MasterKey)),
+		liveness:   leader,
+		forwarder:  newHeartbeatForwarder(local, leader, config.Logger),
+		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),
+		deleter:    &bucketDeleter{replica: local, setSeal: config.SetSeal, shardCount: config.Groups.GetShardCount(), logger: config.Logger},
+	}
+	leader.hooks = &server.NodeHooks
+	return server
+}
+
+// GetAuthorizer returns the authorizer for the handlers of customer requests.
+func (server *Server) GetAuthorizer() *Authorizer { return server.authorizer }
+
+// Synchronize returns nil once the local control state has every command that was
+// acknowledged before the call. It works on any coordinator.
+func (server *Server) Synchronize(ctx context.Context) error { return server.replica.synchronize(ctx) }
+
+// ListNodes returns every node with its last heartbeat. It fails unless this coordinator
+// leads the control group.
+func (server *Server) ListNodes(ctx context.Context) (*adminpb.ListNodesResponse, error) {
+	return adminService{Server: server}.ListNodes(ctx, &adminpb.ListNodesRequest{})
+}
+
+// Register adds the services. Their .proto files say which roles may call each.
+func (server *Server) Register(registrar grpc.ServiceRegistrar) {
+	controlpb.RegisterBucketsServer(registrar, &bucketService{Server: server})
+	controlpb.RegisterCredentialsServer(registrar, credentialService{Server: server})
+	controlpb.RegisterFleetServer(registrar, fleetService{Server: server})
+	controlpb.RegisterProbesServer(registrar, probeService{Server: server})
+	controlpb.RegisterControlPeerServer(registrar, peerService{Server: server})
+	adminpb.RegisterAdminServer(registrar, adminService{Server: server})
+	nodepb.RegisterNodeServiceServer(registrar, &nodeService{Server: server})
+}
+
+// Run forwards heartbeats and runs the leader's loops until ctx is canceled.
+func (server *Server) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
+	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
+	loops.Go(func() { server.addresses.verifyChanges(ctx) })
+	loops.Go(func() {
+		// Without requests nothing else would record that the replica is current.
+		poll.RunNowAndAtEachTick(ctx, time.Second, func() { _ = server.replica.checkFresh() })
+	})
+	loops.Wait()
+	return nil
+}

@@ -1,0 +1,92 @@
+package coordinatormetrics
+
+import (
+	"context"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/gcpb"
+)
+
+var (
+	nodeCount      = describeMetric("nimbara_nodes", "Storage nodes by region and state.", "region", "state")
+	uploadTargets  = describeMetric("nimbara_nodes_upload_targets", "Nodes that accept new pieces, at most one per subnet if placement.distinct_subnets is true.")
+	duplicateNodes = describeMetric("nimbara_nodes_duplicated", "Node identities that run in two processes.")
+	freeBytes      = describeMetric("nimbara_nodes_free_bytes", "Free space that the selectable nodes report.")
+	usedBytes      = describeMetric("nimbara_nodes_used_bytes", "Used space that the selectable and the full nodes report.")
+	massSilence    = describeMetric("nimbara_nodes_mass_silence", "1 while over a third of the nodes send no heartbeats but answer probes.")
+
+	repairThreshold = describeMetric("nimbara_repair_threshold", "The setting repair.threshold.")
+	urgentThreshold = describeMetric("nimbara_repair_urgent_threshold", "The setting repair.urgent_threshold.")
+	bandwidthLimit  = describeMetric("nimbara_repair_bandwidth_limit_bytes_per_second", "The setting repair.bandwidth_limit; 0 is unlimited.")
+	taskPaused      = describeMetric("nimbara_paused", "1 while the operator has paused the task.", "task")
+
+	garbageCycles   = describeMetric("nimbara_gc_cycles_total", "Garbage collection cycles since the cluster was created.")
+	garbageFailures = describeMetric("nimbara_gc_failed_shards", "Shards whose pass failed in the last cycle.")
+	garbageWithheld = describeMetric("nimbara_gc_withheld_nodes", "Nodes that get no filter because of an audit or a suspension.")
+)
+
+var pauseSettings = map[string]settings.Setting[bool]{
+	"repair": settings.RepairPaused, "audit": settings.AuditPaused, "gc": settings.GCPaused, "accounting": settings.AccountingPaused,
+}
+
+func (collector *Collector) collectControl(ctx context.Context, output sink) {
+	nodes, err := collector.ListNodes(ctx)
+	if err != nil {
+		return
+	}
+	collectNodes(output, nodes)
+
+	view, _ := collector.Fleet.GetView()
+	output.addGauge(uploadTargets, float64(adminpb.CountUploadTargets(nodes.Nodes, settings.PlacementDistinctSubnets.Get(view.Settings))))
+	output.addGauge(repairThreshold, float64(settings.RepairThreshold.Get(view.Settings)))
+	output.addGauge(urgentThreshold, float64(settings.RepairUrgentThreshold.Get(view.Settings)))
+	output.addGauge(bandwidthLimit, float64(settings.RepairBandwidthLimit.Get(view.Settings)))
+	for task, setting := range pauseSettings {
+		output.addFlag(taskPaused, setting.Get(view.Settings), task)
+	}
+
+	if garbage, err := collector.GetGarbageStatus(ctx, &gcpb.GetStatusRequest{}); err == nil {
+		failureCount := 0
+		for _, pass := range garbage.LastCycle.GetPasses() {
+			if pass.Error != "" {
+				failureCount++
+			}
+		}
+		output.addCounter(garbageCycles, garbage.LastCycle.GetGeneration())
+		output.addGauge(garbageFailures, float64(failureCount))
+		output.addGauge(garbageWithheld, float64(garbage.WithheldNodeCount))
+	}
+}
+
+func collectNodes(output sink, response *adminpb.ListNodesResponse) {
+	type regionState struct {
+		region uint32
+		state  fleet.State
+	}
+	counts := map[regionState]int{}
+	var duplicateCount, freeByteCount, usedByteCount float64
+	for _, node := range response.Nodes {
+		facts := fleet.Facts(node.Record.GetFacts())
+		counts[regionState{node.Record.GetRegion(), facts.Summarize()}]++
+		if facts.IsSelectable() {
+			freeByteCount += float64(node.FreeBytes)
+		}
+		if facts.IsEligible() {
+			usedByteCount += float64(node.UsedBytes)
+		}
+		if node.DuplicateInstance {
+			duplicateCount++
+		}
+	}
+	for _, region := range response.Regions {
+		for _, state := range fleet.States {
+			output.addGauge(nodeCount, float64(counts[regionState{region.Id, state}]), region.Name, string(state))
+		}
+	}
+	output.addGauge(duplicateNodes, duplicateCount)
+	output.addGauge(freeBytes, freeByteCount)
+	output.addGauge(usedBytes, usedByteCount)
+	output.addFlag(massSilence, response.MassSilence)
+}

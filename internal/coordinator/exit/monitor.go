@@ -1,0 +1,113 @@
+// Package exit completes graceful exits and reports their progress. The pieces of an
+// exiting node are moved through the repair queue.
+package exit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// checkInterval is the period of the completion check while a node is exiting, and
+	// the lifetime of the reports from which progress is answered.
+	checkInterval = time.Second
+	// checkTimeout bounds one check.
+	checkTimeout = 10 * time.Second
+)
+
+// Config holds the dependencies of a Monitor.
+type Config struct {
+	Groups replication.Groups
+	Fleet  fleet.Source
+	// FetchReports is checker.FetchReports with the coordinator's router.
+	FetchReports func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error)
+	// HasOpenChallenge is auditstate.State.HasOpenChallenge. No fact shows an issued
+	// challenge, or a debt from before the exit request that was not attributed to the node.
+	HasOpenChallenge func(ids.NodeAlias) bool
+	Logger           *slog.Logger
+}
+
+// Monitor marks nodes as exited on the control leader, and answers GetProgress on any
+// coordinator.
+type Monitor struct {
+	config Config
+	// progressLock guards the reports that GetProgress shares between its callers.
+	progressLock      chan struct{}
+	progressReports   []*repairpb.ShardReport
+	progressFetchedAt time.Time
+}
+
+// NewMonitor returns a Monitor that completes exits while Run is active.
+func NewMonitor(config Config) *Monitor {
+	return &Monitor{config: config, progressLock: make(chan struct{}, 1)}
+}
+
+// Run returns when ctx is canceled.
+func (monitor *Monitor) Run(ctx context.Context) error {
+	group := monitor.config.Groups.GetGroup(ids.ControlGroup)
+	group.RunWhileLeader(ctx, func(leaderContext context.Context) {
+		poll.RunAtEachTick(leaderContext, checkInterval, func() {
+			if err := monitor.completeExits(leaderContext, group); err != nil && leaderContext.Err() == nil {
+				monitor.config.Logger.Warn("cannot check exits", "error", err)
+			}
+		})
+	})
+	return nil
+}
+
+func (monitor *Monitor) completeExits(ctx context.Context, group replication.Group) error {
+	view, _ := monitor.config.Fleet.GetView()
+	var candidates []*fleet.Node
+	for node := range view.Nodes.AllNodes() {
+		if ranking.IsExitInProgress(node.Facts) && describeFactBlocker(node.Facts) == "" {
+			candidates = append(candidates, node)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	reports, err := monitor.config.FetchReports(ctx, &repairpb.GetShardReportRequest{})
+	if err != nil {
+		return err
+	}
+	minScanEpoch, isNamed := uint64(math.MaxUint64), map[ids.NodeAlias]bool{}
+	for _, report := range reports {
+		minScanEpoch = min(minScanEpoch, report.FleetEpoch)
+		for _, backlog := range report.Exits {
+			isNamed[ids.NodeAlias(backlog.NodeAlias)] = true
+		}
+	}
+	for _, node := range candidates {
+		// A challenge that is issued after these reports finds no slot, and is void.
+		if isNamed[node.Alias] || monitor.config.HasOpenChallenge(node.Alias) {
+			continue
+		}
+		// A scan from before the fence does not list the node. The state machine rejects
+		// its epoch, and checks the node's facts again.
+		_, err := control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_MarkExited{
+			MarkExited: &controlpb.MarkExited{Alias: uint32(node.Alias), MinScanEpoch: minScanEpoch},
+		}})
+		if err == nil {
+			monitor.config.Logger.Info("node has exited", "node", node.ID)
+		} else if !errors.Is(err, controlerror.ErrExitBlocked) {
+			return fmt.Errorf("mark node %s exited: %w", node.ID, err)
+		}
+	}
+	return nil
+}

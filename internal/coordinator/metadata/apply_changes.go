@@ -1,0 +1,185 @@
+package metadata
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// RepairCounters are the totals of one shard since the cluster's creation.
+type RepairCounters struct {
+	SegmentsRepaired, BytesRead, BytesWritten uint64
+}
+
+// ReadRepairCounters returns the counters in store.
+func ReadRepairCounters(store kv.Reader) (RepairCounters, error) {
+	row, err := readRow[shardpb.RepairCountersRow](store, repairCountersKey)
+	return RepairCounters{row.GetSegmentsRepaired(), row.GetBytesRead(), row.GetBytesWritten()}, err
+}
+
+func (apply *applier) addRepairCounters(added RepairCounters) error {
+	if added == (RepairCounters{}) {
+		return nil
+	}
+	counters, err := ReadRepairCounters(apply.store)
+	if err != nil {
+		return err
+	}
+	return writeRow(apply.store, repairCountersKey, &shardpb.RepairCountersRow{
+		SegmentsRepaired: counters.SegmentsRepaired + added.SegmentsRepaired,
+		BytesRead:        counters.BytesRead + added.BytesRead,
+		BytesWritten:     counters.BytesWritten + added.BytesWritten,
+	})
+}
+
+func validateSegmentChange(change *shardpb.ChangeSegments_Segment) error {
+	if len(change.GetSlotChanges())%slotChangeSize != 0 {
+		return reject(shardpb.Rejection_REJECTION_MALFORMED, "slot changes have %d bytes, expected a multiple of %d", len(change.GetSlotChanges()), slotChangeSize)
+	}
+	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
+		if action, slot := decodeSlotChange(encoded); action < actionMarkLost || action > actionReplace || slot.Number >= ids.TotalPieces {
+			return reject(shardpb.Rejection_REJECTION_MALFORMED, "invalid action %d on piece number %d", action, slot.Number)
+		}
+	}
+	return checkIDSize("segment ID", change.GetSegmentId())
+}
+
+func (apply *applier) changeSegments(command *shardpb.ChangeSegments) (*shardpb.Result, error) {
+	for _, change := range command.GetSegments() {
+		if err := validateSegmentChange(change); err != nil {
+			return nil, err
+		}
+	}
+	result := &shardpb.Result{}
+	counters := RepairCounters{BytesRead: command.GetBytesRead(), BytesWritten: command.GetBytesWritten()}
+	for _, change := range command.GetSegments() {
+		editor := slotEditor{apply: apply, deadline: clustertime.Time(change.GetDeadline())}
+		var err error
+		if result.Outcomes, err = editor.changeSegment(change, result.GetOutcomes()); err != nil {
+			return nil, err
+		}
+		if editor.hasReplaced && command.GetIsRepair() {
+			counters.SegmentsRepaired++
+		}
+		if editor.isRepetition {
+			counters.BytesRead, counters.BytesWritten = 0, 0
+		}
+	}
+	return result, apply.addRepairCounters(counters)
+}
+
+// slotEditor judges the changes to one segment.
+type slotEditor struct {
+	apply    *applier
+	deadline clustertime.Time
+	segment  *record.Segment
+	// occupancy matches the segment's healthy slots while hasOccupancy is set. It may
+	// also list holders that were replaced.
+	occupancy    placement.Occupancy
+	hasOccupancy bool
+
+	hasMarkedLost, hasReplaced, isRepetition bool
+}
+
+// changeSegment appends one SlotOutcome per slot change to outcomes.
+func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, outcomes []byte) ([]byte, error) {
+	var err error
+	editor.segment, err = ReadSegment(editor.apply.store, ids.SegmentID(change.GetSegmentId()))
+	if errors.Is(err, objecterror.ErrSegmentNotFound) {
+		return append(outcomes, slices.Repeat([]byte{byte(SlotSegmentNotFound)}, len(change.GetSlotChanges())/slotChangeSize)...), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	isModified, previousFlags := false, editor.segment.Flags
+	if change.GetFlagInconsistent() {
+		editor.segment.Flags |= record.InconsistentCoding
+	}
+	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
+		var outcome SlotOutcome
+		if action, slot := decodeSlotChange(encoded); action == actionReplace {
+			outcome = editor.replaceHolder(slot)
+		} else {
+			outcome = editor.setLost(slot.SlotRef, action == actionMarkLost)
+		}
+		isModified = isModified || outcome == SlotApplied
+		outcomes = append(outcomes, byte(outcome))
+	}
+	if !isModified && editor.segment.Flags == previousFlags {
+		return outcomes, nil
+	}
+	return outcomes, editor.apply.writeSegment(editor.segment, editor.hasMarkedLost)
+}
+
+func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
+	slot, flags := &editor.segment.Slots[reference.Number], &editor.segment.Flags
+	if slot.IsEmpty() || reference != NewSlotRef(editor.segment, reference.Number) {
+		return SlotChanged
+	}
+	if isLost && (slot.Lost || *flags&record.HasClearedSlot != 0) {
+		*flags |= record.ClearingDisabled
+	}
+	switch {
+	case slot.Lost == isLost:
+		return SlotAlreadyApplied
+	case !isLost && *flags&record.ClearingDisabled != 0:
+		return SlotChanged
+	case !isLost:
+		*flags |= record.HasClearedSlot
+	}
+	slot.Lost = isLost
+	editor.hasOccupancy = false
+	editor.hasMarkedLost = editor.hasMarkedLost || isLost
+	return SlotApplied
+}
+
+func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
+	slot := &editor.segment.Slots[change.Number]
+	node := editor.apply.nodes.GetNode(change.NewHolder)
+	switch {
+	case !slot.IsEmpty() && slot.Alias == change.NewHolder && int(slot.Generation) == int(change.Generation)+1:
+		editor.isRepetition = true
+		return SlotAlreadyApplied
+	case change.SlotRef != NewSlotRef(editor.segment, change.Number):
+		return SlotChanged
+	case slot.IsHealthy(editor.apply.nodes):
+		return SlotHealthy
+	case editor.apply.now > editor.deadline:
+		return SlotDeadlinePassed
+	case node == nil || !node.Facts.IsEligible():
+		return SlotNodeIneligible
+	case slot.Generation == record.MaxGeneration:
+		return SlotGenerationExhausted
+	}
+	if !editor.hasOccupancy || editor.occupancy.CheckRoom(node) != nil {
+		if number, isHolder := editor.segment.FindSlot(node.Alias); isHolder && number != change.Number {
+			return SlotPlacementViolated
+		}
+		editor.rebuildOccupancy(change.Number)
+		if editor.occupancy.CheckRoom(node) != nil {
+			editor.hasOccupancy = false // It omits a slot that keeps its holder.
+			return SlotPlacementViolated
+		}
+	}
+	editor.occupancy.AddHolder(node)
+	*slot = record.Slot{Alias: node.Alias, Generation: slot.Generation + 1}
+	editor.hasReplaced = true
+	return SlotApplied
+}
+
+// rebuildOccupancy records every slot except the one that is being replaced.
+func (editor *slotEditor) rebuildOccupancy(omitted ids.PieceNumber) {
+	editor.occupancy, editor.hasOccupancy = editor.apply.rules.NewOccupancy(), true
+	for number, slot := range editor.segment.Slots {
+		if ids.PieceNumber(number) != omitted {
+			editor.occupancy.AddSlot(editor.apply.nodes, slot.Alias, slot.Lost)
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package metadata
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+func (apply *applier) createUpload(mutation *shardpb.Mutation, create *shardpb.CreateUpload) error {
+	rowKey := makeUploadKey(getBucket(mutation), mutation.GetKey(), mutation.GetId())
+	expiresAt := apply.addTimeout(time.Duration(create.GetIdleTimeoutNanos()))
+	apply.store.Set(makeTimerKey(expiresAt, timerUploadExpiry, mutation.GetId()), rowKey)
+	return writeRow(apply.store, rowKey, &shardpb.UploadRow{ExpiresAt: int64(expiresAt), Upload: &metadatapb.Upload{
+		UploadId:         mutation.GetId(),
+		CreatedUnixNanos: mutation.GetWallUnixNanos(),
+		Attributes:       create.GetAttributes(),
+		Checksum:         create.GetChecksum(),
+	}})
+}
+
+// readUpload returns an upload of the mutation's key, or a rejection.
+func (apply *applier) readUpload(mutation *shardpb.Mutation, uploadID []byte) (rowKey []byte, row *shardpb.UploadRow, err error) {
+	rowKey = makeUploadKey(getBucket(mutation), mutation.GetKey(), uploadID)
+	if row, err = readRow[shardpb.UploadRow](apply.store, rowKey); err == nil && row == nil {
+		err = reject(shardpb.Rejection_REJECTION_UPLOAD_NOT_FOUND, "upload %x", uploadID)
+	}
+	return rowKey, row, err
+}
+
+func (apply *applier) commitPart(mutation *shardpb.Mutation, commit *shardpb.CommitPart) (*shardpb.Result, error) {
+	uploadKey, upload, err := apply.readUpload(mutation, commit.GetUploadId())
+	if err != nil {
+		return nil, err
+	}
+	partKey := makePartKey(tablePendingPart, commit.GetUploadId(), commit.GetPartNumber())
+	previous, err := readRow[shardpb.PartRow](apply.store, partKey)
+	if err != nil {
+		return nil, err
+	}
+	content, err := apply.createContent(mutation, commit.GetContent())
+	if err != nil {
+		return nil, err
+	}
+	if err := apply.deleteContent(previous.GetContent()); err != nil {
+		return nil, err
+	}
+	upload.ExpiresAt = int64(apply.addTimeout(time.Duration(commit.GetIdleTimeoutNanos())))
+	if err := writeRow(apply.store, uploadKey, upload); err != nil {
+		return nil, err
+	}
+	part := &metadatapb.Part{
+		Number:            commit.GetPartNumber(),
+		Size:              content.size,
+		Etag:              commit.GetEtag(),
+		Checksum:          commit.GetChecksum(),
+		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
+	}
+	result := &shardpb.Result{Part: part, PieceCount: content.pieceCount}
+	return result, writeRow(apply.store, partKey, &shardpb.PartRow{Part: part, Content: content.reference})
+}
+
+func (apply *applier) abortUpload(mutation *shardpb.Mutation, uploadID []byte) error {
+	rowKey, _, err := apply.readUpload(mutation, uploadID)
+	if err != nil {
+		return err
+	}
+	return apply.deleteUpload(rowKey)
+}
+
+// deleteUpload deletes an upload's row and its pending parts.
+func (apply *applier) deleteUpload(rowKey []byte) error {
+	apply.store.Delete(rowKey)
+	return apply.startDeletion(timerDeletePendingParts, rowKey[len(rowKey)-idSize:])
+}
+
+func (apply *applier) completeUpload(mutation *shardpb.Mutation, complete *shardpb.CompleteUpload) (*shardpb.Result, error) {
+	uploadID := complete.GetUploadId()
+	objectKey := makeObjectKey(getBucket(mutation), mutation.GetKey())
+	previous, err := readRow[shardpb.ObjectRow](apply.store, objectKey)
+	if err != nil {
+		return nil, err
+	}
+	// S3 clients repeat a completion whose response was lost, with a new ticket.
+	if id := previous.GetContent().GetUploadId(); len(id) > 0 && bytes.Equal(id, uploadID) && previous.GetObject().GetEtag() == complete.GetEtag() {
+		previous.Object.Attributes = nil
+		return &shardpb.Result{Object: previous.GetObject()}, nil
+	}
+	uploadKey, upload, err := apply.readUpload(mutation, uploadID)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkConditions(complete.GetConditions(), previous.GetObject()); err != nil {
+		return nil, err
+	}
+	parts, size, err := apply.readListedParts(complete)
+	if err != nil {
+		return nil, err
+	}
+	// The health check reads every segment, so it follows all cheaper checks.
+	for _, part := range parts {
+		if err := apply.checkHealth(part.GetContent()); err != nil {
+			return nil, err
+		}
+	}
+
+	var offset uint64
+	for index, row := range parts {
+		apply.store.Delete(makePartKey(tablePendingPart, uploadID, row.GetPart().GetNumber()))
+		row.Part.Number, row.Part.Offset = uint32(index+1), offset
+		offset += row.GetPart().GetSize()
+		if err := writeRow(apply.store, makePartKey(tableCompletedPart, uploadID, row.GetPart().GetNumber()), row); err != nil {
+			return nil, err
+		}
+	}
+	if err := apply.deleteUpload(uploadKey); err != nil {
+		return nil, err
+	}
+	if err := apply.deleteContent(previous.GetContent()); err != nil {
+		return nil, err
+	}
+	return apply.writeObject(objectKey, &shardpb.ObjectRow{Content: &shardpb.ContentRef{UploadId: uploadID}, Object: &metadatapb.Object{
+		Version:           mutation.GetId(),
+		Size:              size,
+		Etag:              complete.GetEtag(),
+		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
+		Checksum:          complete.GetChecksum(),
+		Attributes:        upload.GetUpload().GetAttributes(),
+		PartCount:         uint32(len(parts)),
+	}})
+}
+
+// readListedParts returns the rows of the parts that complete lists, and their
+// total size, after S3's validation.
+func (apply *applier) readListedParts(complete *shardpb.CompleteUpload) (parts []*shardpb.PartRow, size uint64, err error) {
+	var previousNumber uint32
+	var segmentCount int
+	for _, listed := range complete.GetParts() {
+		// A repeated number would give one content two owners.
+		if listed.GetNumber() <= previousNumber {
+			return nil, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "part %d follows part %d", listed.GetNumber(), previousNumber)
+		}
+		previousNumber = listed.GetNumber()
+		row, err := apply.readListedPart(complete.GetUploadId(), listed)
+		if err != nil {
+			return nil, 0, err
+		}
+		count, err := countContentSegments(apply.store, row.GetContent())
+		if err != nil {
+			return nil, 0, err
+		}
+		parts, size, segmentCount = append(parts, row), size+row.GetPart().GetSize(), segmentCount+count
+	}
+	switch {
+	case len(parts) == 0:
+		return nil, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "no part is listed")
+	case size > objectlimit.MaxObjectSize || segmentCount > objectlimit.MaxSegmentCount:
+		return nil, 0, reject(shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE, "%d bytes in %d segments, expected at most %d in %d",
+			size, segmentCount, uint64(objectlimit.MaxObjectSize), objectlimit.MaxSegmentCount)
+	case complete.ExpectedSize != nil && size != complete.GetExpectedSize():
+		return nil, 0, reject(shardpb.Rejection_REJECTION_SIZE_MISMATCH, "the parts have %d bytes, expected %d", size, complete.GetExpectedSize())
+	}
+	for _, row := range parts[:len(parts)-1] {
+		if part := row.GetPart(); part.GetSize() < objectlimit.MinPartSize {
+			return nil, 0, reject(shardpb.Rejection_REJECTION_PART_TOO_SMALL, "part %d has %d bytes, expected at least %d",
+				part.GetNumber(), part.GetSize(), objectlimit.MinPartSize)
+		}
+	}
+	return parts, size, nil
+}
+
+func (apply *applier) readListedPart(uploadID []byte, listed *metadatapb.CompletedPart) (*shardpb.PartRow, error) {
+	row, err := readRow[shardpb.PartRow](apply.store, makePartKey(tablePendingPart, uploadID, listed.GetNumber()))
+	switch part := row.GetPart(); {
+	case err != nil:
+		return nil, err
+	case row == nil:
+		return nil, reject(shardpb.Rejection_REJECTION_INVALID_PART, "part %d was not uploaded", listed.GetNumber())
+	case part.GetEtag() != listed.GetEtag():
+		return nil, reject(shardpb.Rejection_REJECTION_INVALID_PART, "part %d has ETag %q, expected %q", listed.GetNumber(), part.GetEtag(), listed.GetEtag())
+	case listed.GetChecksumValue() != "" && part.GetChecksum().GetValue() != listed.GetChecksumValue():
+		return nil, reject(shardpb.Rejection_REJECTION_INVALID_PART, "part %d has checksum %q, expected %q",
+			listed.GetNumber(), part.GetChecksum().GetValue(), listed.GetChecksumValue())
+	}
+	return row, nil
+}

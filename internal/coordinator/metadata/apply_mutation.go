@@ -1,0 +1,71 @@
+package metadata
+
+import (
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+var operationOneof = (*shardpb.Mutation)(nil).ProtoReflect().Descriptor().Oneofs().ByName("operation")
+
+// applyMutation runs mutation at most once. Its result is stored as a timer that
+// becomes due exactly when the deadline check starts to reject the mutation, so at
+// every time a repetition is either answered from that row or rejected.
+func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result, error) {
+	field := mutation.ProtoReflect().WhichOneof(operationOneof)
+	if field == nil {
+		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "unknown operation")
+	}
+	if err := checkIDSize("mutation ID", mutation.GetId()); err != nil {
+		return nil, err
+	}
+	deadline := clustertime.Time(mutation.GetDeadline())
+	if apply.now > deadline {
+		return nil, reject(shardpb.Rejection_REJECTION_TICKET_EXPIRED, "the deadline passed %s ago", apply.now.Sub(deadline))
+	}
+	resultKey := makeTimerKey(deadline, timerResult, mutation.GetId())
+	result, err := readRow[shardpb.Result](apply.store, resultKey)
+	switch {
+	case err != nil:
+		return nil, err
+	case result != nil && result.GetOperation() != uint32(field.Number()):
+		return nil, reject(shardpb.Rejection_REJECTION_TICKET_REUSED, "the ticket was used for an operation other than %s", field.Name())
+	case result != nil:
+		return result, nil
+	}
+	// Rejections are stored too: otherwise a delayed duplicate could take effect
+	// after the caller has been told that the write failed.
+	if result, err = convertRejection(apply.runOperation(mutation)); err != nil {
+		return nil, err
+	}
+	result.Operation = uint32(field.Number())
+	return result, writeRow(apply.store, resultKey, result)
+}
+
+func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result, error) {
+	if apply.sealedBuckets[getBucket(mutation)] {
+		return nil, reject(shardpb.Rejection_REJECTION_BUCKET_SEALED, "bucket ID %d", mutation.GetBucketId())
+	}
+	switch operation := mutation.GetOperation().(type) {
+	case *shardpb.Mutation_CommitSegment:
+		return apply.commitSegment(mutation, operation.CommitSegment)
+	case *shardpb.Mutation_CommitObject:
+		return apply.commitObject(mutation, operation.CommitObject)
+	case *shardpb.Mutation_DeleteObjects:
+		return apply.deleteObjects(mutation, operation.DeleteObjects)
+	case *shardpb.Mutation_UpdateObject:
+		return apply.updateObject(mutation, operation.UpdateObject)
+	case *shardpb.Mutation_CreateUpload:
+		return &shardpb.Result{}, apply.createUpload(mutation, operation.CreateUpload)
+	case *shardpb.Mutation_CommitPart:
+		return apply.commitPart(mutation, operation.CommitPart)
+	case *shardpb.Mutation_CompleteUpload:
+		return apply.completeUpload(mutation, operation.CompleteUpload)
+	case *shardpb.Mutation_AbortUpload:
+		return &shardpb.Result{}, apply.abortUpload(mutation, operation.AbortUpload.GetUploadId())
+	default:
+		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "unknown operation")
+	}
+}
+
+func getBucket(mutation *shardpb.Mutation) ids.BucketID { return ids.BucketID(mutation.GetBucketId()) }

@@ -1,0 +1,103 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// nodeRowSize is the size of a node's facts (2 bytes), region (2) and subnet (8).
+const nodeRowSize = 12
+
+// ReadFleetEpoch returns the fleet epoch that the shard had applied in store. No
+// entry after store places a piece on a node that is ineligible at that epoch,
+// unless a later epoch makes it eligible again.
+func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
+	row, err := readRow[shardpb.FleetRow](store, fleetKey)
+	return fleet.Epoch(row.GetEpoch()), err
+}
+
+// newFleetDelta returns the command that brings a shard from epoch since to view.
+// It carries the derived placement rules, so that replicas with different
+// binaries or defaults still apply entries identically.
+func newFleetDelta(view fleet.View, since fleet.Epoch) *shardpb.Command {
+	rules := placement.NewRules(view)
+	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
+		Epoch:           uint64(view.Nodes.GetEpoch()),
+		RegionCap:       uint32(rules.RegionCap),
+		DistinctSubnets: rules.DistinctSubnets,
+	}}
+	for _, node := range view.Nodes.ListChanges(since) {
+		delta.Aliases = append(delta.Aliases, uint32(node.Alias))
+		delta.Facts = append(delta.Facts, uint32(node.Facts))
+		delta.Regions = append(delta.Regions, uint32(node.Region))
+		delta.Subnets = append(delta.Subnets, uint64(node.Subnet))
+	}
+	return &shardpb.Command{Command: &shardpb.Command_FleetDelta{FleetDelta: delta}}
+}
+
+// applyFleetDelta ignores a delta that is not newer than the shard's epoch or that
+// would leave a gap. The result always has the shard's epoch.
+func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Result, error) {
+	epoch := uint64(apply.nodes.GetEpoch())
+	if delta.GetSinceEpoch() > epoch || delta.GetFleet().GetEpoch() <= epoch {
+		return &shardpb.Result{FleetEpoch: epoch}, nil
+	}
+	count := len(delta.GetAliases())
+	if len(delta.GetFacts()) != count || len(delta.GetRegions()) != count || len(delta.GetSubnets()) != count {
+		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "the arrays of a fleet delta differ in length")
+	}
+	nodes := make([]fleet.Node, 0, count)
+	for index, alias := range delta.GetAliases() {
+		// A node whose alias fits no slot stays unknown, and therefore ineligible.
+		if alias != 0 && ids.NodeAlias(alias) <= record.MaxAlias {
+			nodes = append(nodes, fleet.Node{
+				Alias:  ids.NodeAlias(alias),
+				Facts:  fleet.Facts(delta.GetFacts()[index]),
+				Region: fleet.RegionID(delta.GetRegions()[index]),
+				Subnet: fleet.SubnetID(delta.GetSubnets()[index]),
+			})
+		}
+	}
+	for _, node := range nodes {
+		value := binary.BigEndian.AppendUint16(make([]byte, 0, nodeRowSize), uint16(node.Facts))
+		value = binary.BigEndian.AppendUint16(value, uint16(node.Region))
+		apply.store.Set(makeNodeKey(node.Alias), binary.BigEndian.AppendUint64(value, uint64(node.Subnet)))
+	}
+	apply.setFleet(apply.nodes, delta.GetFleet(), nodes)
+	return &shardpb.Result{FleetEpoch: delta.GetFleet().GetEpoch()}, writeRow(apply.store, fleetKey, delta.GetFleet())
+}
+
+func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, changes []fleet.Node) {
+	machine.nodes = base.WithChanges(fleet.Epoch(row.GetEpoch()), changes)
+	machine.denseFacts = nil
+	machine.rules = placement.Rules{RegionCap: int(row.GetRegionCap()), DistinctSubnets: row.GetDistinctSubnets()}
+}
+
+func (machine *StateMachine) loadFleet(store kv.Reader) error {
+	row, err := readRow[shardpb.FleetRow](store, fleetKey)
+	if err != nil {
+		return err
+	}
+	var nodes []fleet.Node
+	err = kv.ScanPrefix(store, []byte{tableNode}, func(key, value []byte) error {
+		if len(value) != nodeRowSize {
+			return fmt.Errorf("node row %x has %d bytes, expected %d", key, len(value), nodeRowSize)
+		}
+		nodes = append(nodes, fleet.Node{
+			Alias:  ids.NodeAlias(binary.BigEndian.Uint32(key[1:])),
+			Facts:  fleet.Facts(binary.BigEndian.Uint16(value)),
+			Region: fleet.RegionID(binary.BigEndian.Uint16(value[2:])),
+			Subnet: fleet.SubnetID(binary.BigEndian.Uint64(value[4:])),
+		})
+		return nil
+	})
+	machine.setFleet(&fleet.Table{}, row, nodes)
+	return err
+}

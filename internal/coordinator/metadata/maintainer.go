@@ -1,0 +1,152 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// fleetDeltaInterval batches the changes of a fleet that changes continuously.
+	fleetDeltaInterval = 20 * time.Millisecond
+	// sweepInterval is the delay between sweeps, and after a failed proposal.
+	sweepInterval = time.Second
+	// sweepRowLimit keeps the apply time of one sweep at a few milliseconds.
+	sweepRowLimit = 1024
+)
+
+// Maintainer runs the leader loops of the shards: one copies fleet changes into a
+// shard's log, and one runs its due timers.
+type Maintainer struct {
+	groups replication.Groups
+	fleet  fleet.Source
+	logger *slog.Logger
+	feeds  []fleetFeed
+}
+
+type fleetFeed struct {
+	// proposing admits one delta at a time.
+	proposing *semaphore.Weighted
+	// appliedEpoch is the last epoch that the shard was seen to have applied.
+	appliedEpoch atomic.Uint64
+}
+
+// NewMaintainer returns the maintainer of all shards of groups.
+func NewMaintainer(groups replication.Groups, source fleet.Source, logger *slog.Logger) *Maintainer {
+	feeds := make([]fleetFeed, groups.GetShardCount())
+	for index := range feeds {
+		feeds[index].proposing = semaphore.NewWeighted(1)
+	}
+	return &Maintainer{groups: groups, fleet: source, logger: logger, feeds: feeds}
+}
+
+// Run maintains the shards that this coordinator leads until ctx is canceled.
+func (maintainer *Maintainer) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	for index := range maintainer.feeds {
+		shard := ids.ShardID(index)
+		for _, loop := range []func(context.Context, ids.ShardID){maintainer.feedFleet, maintainer.sweepShard} {
+			loops.Go(func() {
+				maintainer.groups.GetGroup(shard.Group()).RunWhileLeader(ctx, func(leaderContext context.Context) { loop(leaderContext, shard) })
+			})
+		}
+	}
+	loops.Wait()
+	return nil
+}
+
+// SyncFleet returns once shard has applied at least epoch, which comes from a view
+// of the maintainer's source. It costs nothing if that is already known.
+func (maintainer *Maintainer) SyncFleet(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
+	feed := &maintainer.feeds[shard]
+	if feed.appliedEpoch.Load() >= uint64(epoch) {
+		return nil
+	}
+	if err := feed.proposing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer feed.proposing.Release(1)
+	if feed.appliedEpoch.Load() >= uint64(epoch) {
+		return nil
+	}
+	group := maintainer.groups.GetGroup(shard.Group())
+	// Another leader may have advanced the epoch, which shortens the delta.
+	var applied fleet.Epoch
+	err := group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		applied, err = ReadFleetEpoch(store)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if view, _ := maintainer.fleet.GetView(); view.Nodes.GetEpoch() > applied {
+		result, err := Propose(ctx, group, newFleetDelta(view, applied))
+		if err != nil {
+			return err
+		}
+		applied = fleet.Epoch(result.GetFleetEpoch())
+	}
+	feed.appliedEpoch.Store(uint64(applied))
+	if applied < epoch {
+		return fmt.Errorf("shard %d is at fleet epoch %d, expected at least %d", shard, applied, epoch)
+	}
+	return nil
+}
+
+func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) {
+	for {
+		view, changed := maintainer.fleet.GetView()
+		if err := maintainer.SyncFleet(ctx, shard, view.Nodes.GetEpoch()); err != nil {
+			if poll.SleepFor(ctx, sweepInterval) != nil {
+				return
+			}
+			maintainer.logger.Warn("failed to send fleet changes to a shard", "shard", shard, "error", err)
+			continue
+		}
+		if poll.SleepFor(ctx, fleetDeltaInterval) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID) {
+	for poll.SleepFor(ctx, sweepInterval) == nil {
+		if err := proposeSweeps(ctx, maintainer.groups.GetGroup(shard.Group())); err != nil && ctx.Err() == nil {
+			maintainer.logger.Warn("failed to sweep a shard", "shard", shard, "error", err)
+		}
+	}
+}
+
+// proposeSweeps runs the due timers of a shard's group in entries of bounded size. It
+// proposes nothing if none is due.
+func proposeSweeps(ctx context.Context, group replication.Group) error {
+	var hasMore bool
+	err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {
+		_, hasMore, err = readDueTimers(store, now, 0)
+		return err
+	})
+	for err == nil && hasMore {
+		var result *shardpb.Result
+		result, err = Propose(ctx, group, &shardpb.Command{Command: &shardpb.Command_Sweep{Sweep: &shardpb.Sweep{RowLimit: sweepRowLimit}}})
+		hasMore = result.GetHasMore()
+	}
+	return err
+}

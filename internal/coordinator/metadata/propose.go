@@ -1,0 +1,55 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+var rejectionErrors = map[shardpb.Rejection]error{
+	shardpb.Rejection_REJECTION_MALFORMED:           rpcerror.ErrInvalidArgument,
+	shardpb.Rejection_REJECTION_TICKET_EXPIRED:      objecterror.ErrTicketExpired,
+	shardpb.Rejection_REJECTION_TICKET_REUSED:       objecterror.ErrInvalidTicket,
+	shardpb.Rejection_REJECTION_BUCKET_SEALED:       objecterror.ErrBucketSealed,
+	shardpb.Rejection_REJECTION_BUCKET_NOT_EMPTY:    objecterror.ErrBucketHasObjects,
+	shardpb.Rejection_REJECTION_STALE_ATTEMPT:       objecterror.ErrStaleSealAttempt,
+	shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND:    objecterror.ErrObjectNotFound,
+	shardpb.Rejection_REJECTION_PRECONDITION_FAILED: objecterror.ErrPreconditionFailed,
+	shardpb.Rejection_REJECTION_TOO_FEW_PIECES:      objecterror.ErrTooFewPieces,
+	shardpb.Rejection_REJECTION_INVALID_STREAM:      objecterror.ErrInvalidStream,
+	shardpb.Rejection_REJECTION_UPLOAD_NOT_FOUND:    objecterror.ErrUploadNotFound,
+	shardpb.Rejection_REJECTION_INVALID_PART:        objecterror.ErrInvalidPart,
+	shardpb.Rejection_REJECTION_PART_TOO_SMALL:      objecterror.ErrPartTooSmall,
+	shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE:    objecterror.ErrObjectTooLarge,
+	shardpb.Rejection_REJECTION_SIZE_MISMATCH:       objecterror.ErrSizeMismatch,
+}
+
+// Propose replicates command in a shard's group. It returns a rejection as the
+// corresponding error of package objecterror, and the group's errors unchanged.
+func Propose(ctx context.Context, group replication.Group, command *shardpb.Command) (*shardpb.Result, error) {
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		return nil, fmt.Errorf("encode shard command: %w", err)
+	}
+	applied, err := group.Propose(ctx, encoded)
+	if err != nil {
+		return nil, err
+	}
+	result, isShardResult := applied.(*shardpb.Result)
+	if !isShardResult {
+		return nil, fmt.Errorf("group returned a result of type %T, expected that of a shard", applied)
+	}
+	if result.GetRejection() == shardpb.Rejection_REJECTION_NONE {
+		return result, nil
+	}
+	if sentinel, isKnown := rejectionErrors[result.GetRejection()]; isKnown {
+		return nil, fmt.Errorf("%s: %w", result.GetDetail(), sentinel)
+	}
+	return nil, fmt.Errorf("%s: unknown rejection %d", result.GetDetail(), result.GetRejection())
+}

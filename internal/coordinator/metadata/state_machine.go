@@ -1,0 +1,132 @@
+// Package metadata is the state machine of one shard: objects, multipart uploads
+// and segment records. It also provides typed proposals and reads for the
+// coordinator's components, and the leader loops that feed and sweep a shard.
+// docs/metadata.md states the formats and invariants.
+package metadata
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// StateMachineConfig configures a StateMachine. The zero value is valid.
+type StateMachineConfig struct {
+	// OnSegmentChanged, if not nil, is called from Apply on every replica with the
+	// new record, after a segment is created or one of its slots is marked lost. It
+	// must not block or retain the view.
+	OnSegmentChanged func(record.View)
+}
+
+// StateMachine implements replication.StateMachine for one shard. Its fields
+// cache rows of the store, and only Load and Apply use them.
+type StateMachine struct {
+	config StateMachineConfig
+	// nodes has only the alias, facts, region and subnet of each node.
+	nodes *fleet.Table
+	// denseFacts is nil, or derived from nodes by checkHealth.
+	denseFacts    *record.DenseFacts
+	rules         placement.Rules
+	sealedBuckets map[ids.BucketID]bool
+}
+
+// NewStateMachine returns the state machine of an empty shard.
+func NewStateMachine(config StateMachineConfig) *StateMachine {
+	return &StateMachine{config: config, nodes: &fleet.Table{}, sealedBuckets: map[ids.BucketID]bool{}}
+}
+
+// Load implements replication.StateMachine.
+func (machine *StateMachine) Load(store kv.Reader) error {
+	if err := machine.loadFleet(store); err != nil {
+		return fmt.Errorf("load the shard's fleet: %w", err)
+	}
+	if err := machine.loadSeals(store); err != nil {
+		return fmt.Errorf("load the shard's sealed buckets: %w", err)
+	}
+	return nil
+}
+
+// inlineDeleteRows is the number of rows that a command other than Sweep deletes
+// itself, about 8 GiB of segments. Timers delete the rest.
+const inlineDeleteRows = 128
+
+// applier applies one entry. A transaction has no rollback, so each method
+// returns a rejection only before its first write.
+type applier struct {
+	*StateMachine
+	store kv.Transaction
+	now   clustertime.Time
+	// deleteBudget is the number of unreferenced rows that the entry may still delete.
+	deleteBudget int
+}
+
+// Apply implements replication.StateMachine. The result is a *shardpb.Result.
+func (machine *StateMachine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
+	apply := &applier{StateMachine: machine, store: transaction, now: entry.Time, deleteBudget: inlineDeleteRows}
+	result, err := convertRejection(apply.applyCommand(entry.Command))
+	if err != nil {
+		return nil, fmt.Errorf("apply shard entry %d: %w", entry.Index, err)
+	}
+	return result, nil
+}
+
+func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
+	var envelope shardpb.Command
+	if err := proto.Unmarshal(encoded, &envelope); err != nil {
+		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "command of %d bytes does not decode", len(encoded))
+	}
+	switch command := envelope.GetCommand().(type) {
+	case *shardpb.Command_Mutation:
+		return apply.applyMutation(command.Mutation)
+	case *shardpb.Command_ChangeSegments:
+		return apply.changeSegments(command.ChangeSegments)
+	case *shardpb.Command_FleetDelta:
+		return apply.applyFleetDelta(command.FleetDelta)
+	case *shardpb.Command_SetSeal:
+		return &shardpb.Result{}, apply.setSeal(command.SetSeal)
+	case *shardpb.Command_AbortStream:
+		return &shardpb.Result{}, apply.abortStream(command.AbortStream.GetStreamId())
+	case *shardpb.Command_Sweep:
+		return apply.sweepTimers(int(command.Sweep.GetRowLimit()))
+	default:
+		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "unknown command")
+	}
+}
+
+// rejection is the error by which a command reports that it had no effect. Any
+// other error from an applier is a failure of the store.
+type rejection struct {
+	reason shardpb.Rejection
+	detail string
+}
+
+func (r *rejection) Error() string { return fmt.Sprintf("%s: %s", r.reason, r.detail) }
+
+func reject(reason shardpb.Rejection, format string, arguments ...any) error {
+	return &rejection{reason: reason, detail: fmt.Sprintf(format, arguments...)}
+}
+
+// convertRejection moves a rejection from err into the result.
+func convertRejection(result *shardpb.Result, err error) (*shardpb.Result, error) {
+	if rejected, isRejection := errors.AsType[*rejection](err); isRejection {
+		return &shardpb.Result{Rejection: rejected.reason, Detail: rejected.detail}, nil
+	}
+	return result, err
+}
+
+func checkIDSize(name string, id []byte) error {
+	if len(id) != idSize {
+		return reject(shardpb.Rejection_REJECTION_MALFORMED, "%s has %d bytes, expected %d", name, len(id), idSize)
+	}
+	return nil
+}

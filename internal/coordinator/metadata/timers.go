@@ -1,0 +1,187 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// timerKind is the action of a timer row. A timer is due once the shard's time is
+// above the time in its key, and is never created with a time in the past. The
+// values are part of the stored format.
+type timerKind byte
+
+const (
+	// timerResult holds the Result of a mutation and has no action.
+	timerResult timerKind = iota + 1
+	timerStreamExpiry
+	// timerUploadExpiry holds the key of the upload's row.
+	timerUploadExpiry
+	timerDeleteStream
+	timerDeletePendingParts
+	timerDeleteCompletedParts
+	// timerDeleteUploads has a bucket ID as its ID.
+	timerDeleteUploads
+)
+
+// addTimeout returns the time at which timeout ends. Overflow and negative values
+// give the current time, since no timer may precede the sweep's cursor.
+func (apply *applier) addTimeout(timeout time.Duration) clustertime.Time {
+	return max(apply.now, apply.now.Add(timeout))
+}
+
+// readDueTimers starts at a stored cursor, so that the store does not iterate over
+// the deletion markers of the timers that have already run.
+func readDueTimers(store kv.Reader, now clustertime.Time, limit int) (timers []rawRow, hasMore bool, err error) {
+	cursor, found, err := store.Get(timerCursorKey)
+	if err != nil {
+		return nil, false, err
+	}
+	if !found {
+		cursor = makeTimerPrefix(0)
+	}
+	return readRange(store, cursor, makeTimerPrefix(now), limit)
+}
+
+func (apply *applier) sweepTimers(rowLimit int) (*shardpb.Result, error) {
+	apply.deleteBudget = rowLimit
+	timers, hasMore, err := readDueTimers(apply.store, apply.now, rowLimit)
+	if err != nil {
+		return nil, err
+	}
+	var cursor []byte
+	for _, timer := range timers {
+		cursor = timer.key
+		isDone, err := apply.runTimer(timer)
+		if err != nil {
+			return nil, err
+		}
+		if !isDone {
+			hasMore = true
+			break
+		}
+		apply.store.Delete(timer.key)
+		apply.deleteBudget--
+	}
+	if cursor != nil {
+		apply.store.Set(timerCursorKey, cursor)
+	}
+	return &shardpb.Result{HasMore: hasMore}, nil
+}
+
+func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
+	kind, id := timerKind(timer.key[timerPrefixSize]), timer.key[timerPrefixSize+1:]
+	switch kind {
+	case timerResult:
+		return true, nil
+	case timerStreamExpiry:
+		stream, err := readRow[shardpb.StreamRow](apply.store, makeIDKey(tableStream, id))
+		if err != nil || stream == nil || stream.GetIsClosed() || apply.postponeTimer(timer, stream.GetExpiresAt()) {
+			return true, err
+		}
+		return true, apply.abortStream(id)
+	case timerUploadExpiry:
+		upload, err := readRow[shardpb.UploadRow](apply.store, timer.value)
+		if err != nil || upload == nil || apply.postponeTimer(timer, upload.GetExpiresAt()) {
+			return true, err
+		}
+		return true, apply.deleteUpload(timer.value)
+	default:
+		return apply.continueDeletion(kind, id)
+	}
+}
+
+// postponeTimer copies timer to expiresAt and returns true, unless that has passed.
+func (apply *applier) postponeTimer(timer rawRow, expiresAt int64) bool {
+	if clustertime.Time(expiresAt) < apply.now {
+		return false
+	}
+	apply.store.Set(append(makeTimerPrefix(clustertime.Time(expiresAt)), timer.key[timerPrefixSize:]...), timer.value)
+	return true
+}
+
+// deleteContent deletes the segments of an object or a part that the entry removes.
+// content may be nil.
+func (apply *applier) deleteContent(content *shardpb.ContentRef) error {
+	switch {
+	case len(content.GetSegmentId()) > 0:
+		apply.store.Delete(makeIDKey(tableSegment, content.GetSegmentId()))
+	case len(content.GetStreamId()) > 0:
+		return apply.startDeletion(timerDeleteStream, content.GetStreamId())
+	case len(content.GetUploadId()) > 0:
+		return apply.startDeletion(timerDeleteCompletedParts, content.GetUploadId())
+	}
+	return nil
+}
+
+// startDeletion deletes as many rows as deleteBudget allows, and leaves a timer for
+// the rest.
+func (apply *applier) startDeletion(kind timerKind, id []byte) error {
+	isDone, err := apply.continueDeletion(kind, id)
+	if err == nil && !isDone {
+		apply.store.Set(makeTimerKey(apply.now, kind, id), nil)
+	}
+	return err
+}
+
+func (apply *applier) continueDeletion(kind timerKind, id []byte) (isDone bool, err error) {
+	switch kind {
+	case timerDeleteStream:
+		isDone, err = apply.deleteRows(makeIDKey(tableExtent, id), apply.deleteExtent)
+		if isDone {
+			apply.store.Delete(makeIDKey(tableStream, id))
+		}
+		return isDone, err
+	case timerDeletePendingParts:
+		return apply.deleteRows(makeIDKey(tablePendingPart, id), apply.deletePart)
+	case timerDeleteCompletedParts:
+		return apply.deleteRows(makeIDKey(tableCompletedPart, id), apply.deletePart)
+	case timerDeleteUploads:
+		return apply.deleteRows(makeIDKey(tableUpload, id), func(row rawRow) error { return apply.deleteUpload(row.key) })
+	default:
+		return false, fmt.Errorf("timer for ID %x has unknown kind %d", id, kind)
+	}
+}
+
+// deleteRows calls deleteRow for the rows with prefix, within deleteBudget.
+func (apply *applier) deleteRows(prefix []byte, deleteRow func(rawRow) error) (isDone bool, err error) {
+	if apply.deleteBudget <= 0 {
+		return false, nil
+	}
+	rows, hasMore, err := readPrefix(apply.store, prefix, apply.deleteBudget)
+	if err != nil {
+		return false, err
+	}
+	apply.deleteBudget -= len(rows)
+	for _, row := range rows {
+		if err := deleteRow(row); err != nil {
+			return false, err
+		}
+	}
+	return !hasMore, nil
+}
+
+func (apply *applier) deleteExtent(row rawRow) error {
+	deleted, err := decodeExtent(row.key, row.value)
+	if err != nil {
+		return err
+	}
+	apply.store.Delete(row.key)
+	apply.store.Delete(makeSegmentKey(deleted.segmentID))
+	return nil
+}
+
+func (apply *applier) deletePart(row rawRow) error {
+	part, err := decodeRow[shardpb.PartRow](row.key, row.value)
+	if err != nil {
+		return err
+	}
+	apply.store.Delete(row.key)
+	return apply.deleteContent(part.GetContent())
+}
+
+func encodeBucketID(bucketID uint64) []byte { return binary.BigEndian.AppendUint64(nil, bucketID) }

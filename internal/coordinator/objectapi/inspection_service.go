@@ -1,0 +1,171 @@
+package objectapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// maxPageSegments keeps a page of records at about 1 MB.
+	maxPageSegments = 2048
+	// maxPageScannedRows keeps a filtered page at about 100 ms.
+	maxPageScannedRows = 250_000
+	// maxPageObjects keeps a page of objects with the longest keys at about 2 MB.
+	maxPageObjects = 2048
+)
+
+// errStopScan ends a scan early.
+var errStopScan = errors.New("scan stopped")
+
+// inspectionService implements shardpb.InspectionServer.
+type inspectionService struct {
+	shardpb.UnimplementedInspectionServer
+	server      *Server
+	riskIndexes riskIndexCache
+}
+
+func (service *inspectionService) ResolveBucket(ctx context.Context, request *shardpb.ResolveBucketRequest) (*shardpb.ResolveBucketResponse, error) {
+	config := &service.server.config
+	return readGroup(ctx, config.Groups.GetGroup(ids.ControlGroup), func(kv.Reader) (*shardpb.ResolveBucketResponse, error) {
+		bucket := config.Catalog.FindBucket(request.GetName())
+		if bucket == nil {
+			return nil, fmt.Errorf("bucket %q: %w", request.GetName(), controlerror.ErrBucketNotFound)
+		}
+		return &shardpb.ResolveBucketResponse{BucketId: bucket.GetId()}, nil
+	})
+}
+
+func exportRecord(view record.View) *shardpb.SegmentRecord {
+	id := view.GetID()
+	return &shardpb.SegmentRecord{SegmentId: id[:], Record: view.EncodeWithoutKey()}
+}
+
+func (service *inspectionService) ScanSegments(ctx context.Context, request *shardpb.ScanSegmentsRequest) (*shardpb.ScanSegmentsResponse, error) {
+	group, err := service.server.getLedGroup(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	bucket, fraction := ids.BucketID(request.GetBucketId()), request.GetSampleFraction()
+	if isInRange := fraction > 0 && fraction <= 1; !isInRange {
+		return nil, newArgumentError("sample_fraction is %v, expected above 0 and at most 1", fraction)
+	}
+	return readGroup(ctx, group, func(store kv.Reader) (*shardpb.ScanSegmentsResponse, error) {
+		response := &shardpb.ScanSegmentsResponse{}
+		scannedCount := 0
+		err := metadata.ScanSegmentRange(store, request.GetCursor(), nil, func(view record.View) error {
+			if scannedCount++; scannedCount > maxPageScannedRows || len(response.GetSegments()) == maxPageSegments {
+				id := view.GetID()
+				response.NextCursor = id[:]
+				return errStopScan
+			}
+			if (bucket == 0 || view.GetBucket() == bucket) && rand.Float64() < fraction {
+				response.Segments = append(response.Segments, exportRecord(view))
+			}
+			return nil
+		})
+		if errors.Is(err, errStopScan) {
+			err = nil
+		}
+		return response, err
+	})
+}
+
+func (service *inspectionService) GetObjectSegments(ctx context.Context, request *shardpb.GetObjectSegmentsRequest) (*shardpb.GetObjectSegmentsResponse, error) {
+	bucket := ids.BucketID(request.GetBucketId())
+	shard, err := locateKeys(bucket, []string{request.GetKey()}, service.server.config.Groups.GetShardCount())
+	if err != nil {
+		return nil, err
+	}
+	return readGroup(ctx, service.server.config.Groups.GetGroup(shard.Group()), func(store kv.Reader) (*shardpb.GetObjectSegmentsResponse, error) {
+		object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
+		if err != nil {
+			return nil, err
+		}
+		response := &shardpb.GetObjectSegmentsResponse{Version: object.Info.GetVersion(), Size: object.Info.GetSize(), NextOffset: request.GetOffset()}
+		for response.GetNextOffset() < response.GetSize() && len(response.GetSegments()) < maxPageSegments {
+			view, offset, err := object.FindSegment(response.GetNextOffset())
+			if err != nil {
+				return nil, err
+			}
+			response.Segments = append(response.Segments, exportRecord(view))
+			response.NextOffset = offset + uint64(view.GetPlaintextSize())
+		}
+		return response, nil
+	})
+}
+
+// assumeOffline returns the facts of nodes with every node of regions offline.
+func assumeOffline(nodes *fleet.Table, regions []uint32) *record.DenseFacts {
+	var changes []fleet.Node
+	for node := range nodes.AllNodes() {
+		if slices.Contains(regions, uint32(node.Region)) {
+			changes = append(changes, fleet.Node{Alias: node.Alias, Facts: node.Facts | fleet.Offline | fleet.OfflineBeyondGrace})
+		}
+	}
+	return record.NewDenseFacts(nodes.WithChanges(nodes.GetEpoch(), changes))
+}
+
+func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request *shardpb.FindAtRiskObjectsRequest) (*shardpb.FindAtRiskObjectsResponse, error) {
+	group, err := service.server.getLedGroup(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := group.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	facts, threshold := assumeOffline(service.server.getView().Nodes, request.GetOfflineRegions()), request.GetHealthThreshold()
+	response := &shardpb.FindAtRiskObjectsResponse{}
+	index, err := service.riskIndexes.getIndex(request, func() (riskIndex, error) { return buildRiskIndex(snapshot, facts, threshold) })
+	if err != nil || len(index) == 0 {
+		return response, err
+	}
+	response.NextCursor, err = metadata.ScanObjects(snapshot, request.GetCursor(), maxPageObjects, func(object metadata.Object) error {
+		atRisk, err := assessObject(object, facts, index)
+		if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
+			catalog := service.server.config.Catalog
+			bucket := catalog.GetBucket(object.Bucket)
+			atRisk.Bucket, atRisk.Account = bucket.GetName(), catalog.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
+			response.Objects = append(response.Objects, atRisk)
+		}
+		return err
+	})
+	return response, err
+}
+
+// assessObject reads the records of an object with several segments, which were
+// committed together and so are near each other in the store.
+func assessObject(object metadata.Object, facts *record.DenseFacts, index riskIndex) (*shardpb.AtRiskObject, error) {
+	assessed := &shardpb.AtRiskObject{
+		Key:            object.Info.GetKey(),
+		Size:           object.Info.GetSize(),
+		MinHealth:      ids.TotalPieces,
+		MinRetrievable: ids.TotalPieces,
+	}
+	if id, isSingle := object.GetSingleSegment(); isSingle {
+		entry := index.findEntry(id)
+		if entry == nil {
+			return nil, nil
+		}
+		assessed.MinHealth, assessed.MinRetrievable = uint32(entry.health), uint32(entry.retrievable)
+		return assessed, nil
+	}
+	return assessed, object.VisitSegments(func(view record.View) error {
+		counts := view.CountSlots(facts)
+		assessed.MinHealth = min(assessed.GetMinHealth(), uint32(counts.Healthy))
+		assessed.MinRetrievable = min(assessed.GetMinRetrievable(), uint32(counts.Retrievable))
+		return nil
+	})
+}

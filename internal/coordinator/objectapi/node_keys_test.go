@@ -1,0 +1,41 @@
+package objectapi
+
+import (
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
+	f := newFixture(t, 140)
+	begun := f.beginSegment()
+	uploaded := f.storePieces(begun, 0, ids.TotalPieces)
+	var rotated []fleet.Node
+	for index, keyVersion := range map[int]uint16{3: 1, 20: 1, 21: 1, 40: 2} { // Version 2 no longer accepts version 0.
+		node := *f.nodes.GetNode(ids.NodeAlias(uploaded.Receipts.Aliases[index]))
+		node.KeyVersion, node.ChangedAt = keyVersion, 2
+		rotated = append(rotated, node)
+	}
+	f.nodes = f.nodes.WithChanges(2, rotated)
+	uploaded.Receipts.Macs[21*order.MACSize] ^= 1
+	uploaded.Receipts.Aliases[50] = 9999
+	if count := f.commitObject(newCommit(uploaded)).GetPieceCount(); count != 77 {
+		t.Fatalf("commit kept %d pieces, expected 77 without the forged, the outdated and the unknown receipt", count)
+	}
+
+	response, err := f.GetObject(t.Context(), &metadatapb.GetObjectRequest{BucketId: 1, Key: "key"})
+	f.expectError(err, nil)
+	orders := response.GetSegment().GetOrders()
+	for index, alias := range orders.GetAliases() {
+		node := f.nodes.GetNode(ids.NodeAlias(alias))
+		key := f.nodeKeys.keyring.GetKey(node.ID, node.KeyVersion)
+		f.expectError(key.CheckOrder(&order.Order{
+			Action: order.ActionGet, Piece: ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
+			SizeLimit: orders.GetSizeLimit(), Expiry: clustertime.Time(orders.GetExpiry()), KeyVersion: node.KeyVersion, MAC: order.MAC(orders.GetMacs()[index*order.MACSize:]),
+		}, order.ActionGet, f.getControlTime()), nil)
+	}
+}

@@ -1,0 +1,178 @@
+package objectapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/grpc"
+	grpcmetadata "google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+)
+
+// maxPreviewedObjectSize bounds the bytes of a prefetch that is discarded. The transfer
+// of a larger object takes much longer than a quorum round.
+const maxPreviewedObjectSize = 256 << 10
+
+// readObjectVersion reads an object that must have version, unless that is empty.
+func readObjectVersion(store kv.Reader, bucket ids.BucketID, key string, version []byte) (metadata.Object, error) {
+	object, err := metadata.ReadObject(store, bucket, key)
+	isChanged := errors.Is(err, objecterror.ErrObjectNotFound) || err == nil && !bytes.Equal(version, object.Info.GetVersion())
+	if len(version) > 0 && isChanged {
+		return metadata.Object{}, fmt.Errorf("key %q: %w", key, objecterror.ErrObjectChanged)
+	}
+	return object, err
+}
+
+// resolveOffset converts an offset within size bytes, negative from their end, to
+// one from their start.
+func resolveOffset(offset int64, size uint64) uint64 {
+	if offset < 0 {
+		return uint64(max(0, int64(size)+offset))
+	}
+	return uint64(offset)
+}
+
+// GetObject implements metadatapb.MetadataServer.
+func (server *Server) GetObject(ctx context.Context, request *metadatapb.GetObjectRequest) (*metadatapb.GetObjectResponse, error) {
+	scope, err := server.authorizeKey(ctx, request, controlapi.AccessRead)
+	if err != nil {
+		return nil, err
+	}
+	isAlone := server.objectReadCount.Add(1) == 1
+	defer server.objectReadCount.Add(-1)
+	if isAlone && request.GetAcceptsPreview() {
+		server.sendPreview(ctx, scope, request)
+	}
+	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.GetObjectResponse, error) {
+		return server.readObject(store, scope.bucket, request, math.MaxUint64)
+	})
+}
+
+// sendPreview lets the client read a small segment during the quorum round of request
+// (journal/data-path-speed.md). After a failure the client only waits for the response.
+func (server *Server) sendPreview(ctx context.Context, scope scope, request *metadatapb.GetObjectRequest) {
+	_ = scope.group.ReadUnconfirmed(func(store kv.Reader) error {
+		preview, err := server.readObject(store, scope.bucket, request, maxPreviewedObjectSize)
+		if preview.GetSegment() == nil {
+			return err
+		}
+		preview.Object = &metadatapb.Object{Size: preview.GetObject().GetSize()}
+		encoded, err := proto.Marshal(preview)
+		if err != nil {
+			return err
+		}
+		return grpc.SendHeader(ctx, grpcmetadata.Pairs(objectlimit.PreviewHeader, string(encoded)))
+	})
+}
+
+// readObject describes no segment of an object that has more than maxSize bytes.
+func (server *Server) readObject(store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest, maxSize uint64) (*metadatapb.GetObjectResponse, error) {
+	object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
+	if err != nil {
+		return nil, err
+	}
+	response := &metadatapb.GetObjectResponse{Object: object.Info}
+	size := object.Info.GetSize()
+	if request.GetPartNumber() != 0 {
+		if response.Part, err = object.ReadPart(request.GetPartNumber()); err != nil {
+			return nil, err
+		}
+		size = response.GetPart().GetSize()
+	}
+	offset := resolveOffset(request.GetOffset(), size)
+	if offset >= size || object.Info.GetSize() > maxSize {
+		return response, nil
+	}
+	var view record.View
+	if view, response.SegmentOffset, err = object.FindSegment(response.GetPart().GetOffset() + offset); err != nil {
+		return nil, err
+	}
+	response.Segment, err = server.describeSegment(view)
+	return response, err
+}
+
+// HeadObject implements metadatapb.MetadataServer.
+func (server *Server) HeadObject(ctx context.Context, request *metadatapb.HeadObjectRequest) (*metadatapb.HeadObjectResponse, error) {
+	scope, err := server.authorizeKey(ctx, request, controlapi.AccessRead)
+	if err != nil {
+		return nil, err
+	}
+	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.HeadObjectResponse, error) {
+		object, err := metadata.ReadObject(store, scope.bucket, request.GetKey())
+		response := &metadatapb.HeadObjectResponse{Object: object.Info}
+		if err == nil && request.GetPartNumber() != 0 {
+			response.Part, err = object.ReadPart(request.GetPartNumber())
+		}
+		return response, err
+	})
+}
+
+// segmentRequest is a request that names a segment by its ID.
+type segmentRequest interface {
+	GetBucketId() uint64
+	GetSegmentId() []byte
+}
+
+func (server *Server) authorizeSegment(ctx context.Context, request segmentRequest) (scope, ids.SegmentID, error) {
+	id, err := ids.SegmentIDFromBytes(request.GetSegmentId())
+	if err != nil {
+		return scope{}, id, newArgumentError("%v", err)
+	}
+	scope, err := server.authorizeShard(ctx, request.GetBucketId(), uint32(id.Shard()), controlapi.AccessRead)
+	return scope, id, err
+}
+
+// readBucketSegment reports a segment of another bucket as not found.
+func readBucketSegment(ctx context.Context, scope scope, id ids.SegmentID) (record.View, error) {
+	view, err := readGroup(ctx, scope.group, func(store kv.Reader) (record.View, error) { return metadata.ReadSegmentView(store, id) })
+	if err == nil && view.GetBucket() != scope.bucket {
+		return record.View{}, fmt.Errorf("segment %s: %w", id, objecterror.ErrSegmentNotFound)
+	}
+	return view, err
+}
+
+// GetSegment implements metadatapb.MetadataServer.
+func (server *Server) GetSegment(ctx context.Context, request *metadatapb.GetSegmentRequest) (*metadatapb.GetSegmentResponse, error) {
+	scope, id, err := server.authorizeSegment(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	view, err := readBucketSegment(ctx, scope, id)
+	if err != nil {
+		return nil, err
+	}
+	described, err := server.describeSegment(view)
+	return &metadatapb.GetSegmentResponse{Segment: described}, err
+}
+
+func (server *Server) authorizeList(ctx context.Context, request listRequest) (scope, metadata.ListQuery, error) {
+	scope, err := server.authorizeShard(ctx, request.GetBucketId(), request.GetShard(), controlapi.AccessRead)
+	if err != nil {
+		return scope, metadata.ListQuery{}, err
+	}
+	query, err := newListQuery(request)
+	return scope, query, err
+}
+
+// ListObjects implements metadatapb.MetadataServer.
+func (server *Server) ListObjects(ctx context.Context, request *metadatapb.ListObjectsRequest) (*metadatapb.ListObjectsResponse, error) {
+	scope, query, err := server.authorizeList(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.ListObjectsResponse, error) {
+		return metadata.ListObjects(store, query)
+	})
+}

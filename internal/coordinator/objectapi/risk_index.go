@@ -1,0 +1,80 @@
+package objectapi
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// riskIndexIdleTimeout frees the index of a report that was abandoned.
+const riskIndexIdleTimeout = 30 * time.Second
+
+// riskIndex lists the segments of a shard that were below a health threshold in one
+// scan, in order of ID. It replaces a random read per object in a report of at-risk objects.
+type riskIndex []riskEntry
+
+type riskEntry struct {
+	id                  ids.SegmentID
+	health, retrievable uint8
+}
+
+func buildRiskIndex(store kv.Reader, facts *record.DenseFacts, threshold uint32) (index riskIndex, err error) {
+	err = metadata.ScanSegments(store, func(view record.View) error {
+		if counts := view.CountSlots(facts); uint32(counts.Healthy) < threshold {
+			index = append(index, riskEntry{view.GetID(), uint8(counts.Healthy), uint8(counts.Retrievable)})
+		}
+		return nil
+	})
+	return index, err
+}
+
+// findEntry returns nil for a segment that was not at risk, or did not exist, in the scan.
+func (index riskIndex) findEntry(id ids.SegmentID) *riskEntry {
+	position, found := slices.BinarySearchFunc(index, id, func(entry riskEntry, id ids.SegmentID) int { return bytes.Compare(entry.id[:], id[:]) })
+	if !found {
+		return nil
+	}
+	return &index[position]
+}
+
+// riskIndexCache keeps the index of each report in progress between its pages.
+type riskIndexCache struct {
+	// indexes maps the result of getRiskIndexKey to a *cachedRiskIndex.
+	indexes sync.Map
+}
+
+type cachedRiskIndex struct {
+	index  riskIndex
+	expiry *time.Timer
+}
+
+func getRiskIndexKey(request *shardpb.FindAtRiskObjectsRequest) string {
+	return fmt.Sprint(request.GetShard(), request.GetHealthThreshold(), request.GetOfflineRegions())
+}
+
+// getIndex calls build for the first page of a report, and for a later one if the
+// index has expired or was built by another coordinator.
+func (cache *riskIndexCache) getIndex(request *shardpb.FindAtRiskObjectsRequest, build func() (riskIndex, error)) (riskIndex, error) {
+	key := getRiskIndexKey(request)
+	if value, found := cache.indexes.Load(key); found && len(request.GetCursor()) > 0 {
+		cached := value.(*cachedRiskIndex)
+		cached.expiry.Reset(riskIndexIdleTimeout)
+		return cached.index, nil
+	}
+	index, err := build()
+	if err != nil {
+		return nil, err
+	}
+	cached := &cachedRiskIndex{index: index}
+	cached.expiry = time.AfterFunc(riskIndexIdleTimeout, func() { cache.indexes.CompareAndDelete(key, cached) })
+	cache.indexes.Store(key, cached)
+	return index, nil
+}

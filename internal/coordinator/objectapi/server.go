@@ -1,0 +1,170 @@
+// Package objectapi serves the gRPC services of the shards: Metadata for customers,
+// UploadRing for gateways, Shards for other coordinators and Inspection for administrators.
+// It authorizes and validates requests, issues tickets and orders, and verifies receipts; package
+// metadata judges everything that depends on a shard's state.
+package objectapi
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// Authorizer is the part of controlapi.Authorizer that the server uses.
+type Authorizer interface {
+	Authenticate(ctx context.Context) (controlapi.Identity, error)
+	AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access controlapi.Access) (ids.AccountID, error)
+}
+
+// Catalog is the part of control.State that gives administrators names. Its methods
+// return nil for an unknown record.
+type Catalog interface {
+	FindBucket(name string) *controlpb.Bucket
+	GetBucket(id ids.BucketID) *controlpb.Bucket
+	GetAccount(id ids.AccountID) *controlpb.Account
+}
+
+// Config holds the dependencies of a Server.
+type Config struct {
+	// Groups has a metadata.StateMachine in each shard group.
+	Groups     replication.Groups
+	Fleet      fleet.Source
+	Authorizer Authorizer
+	Catalog    Catalog
+	MasterKey  [32]byte
+	Logger     *slog.Logger
+	// ReportSuspect, if not nil, receives the pieces that customers report, within a
+	// rate limit per account. It must not block.
+	ReportSuspect func(ids.NodeAlias, ids.PieceID)
+}
+
+// Server implements metadatapb.MetadataServer.
+type Server struct {
+	metadatapb.UnimplementedMetadataServer
+
+	config       Config
+	maintainer   *metadata.Maintainer
+	nodeKeys     *nodeKeyCache
+	keyWrapper   *segment.KeyWrapper
+	tickets      ticketSigner
+	selectors    *selectorCache
+	reportLimits *reportLimiter
+	// objectReadCount counts the GetObject calls in progress. A busy server sends no previews.
+	objectReadCount atomic.Int32
+}
+
+// NewServer returns the server of one coordinator.
+func NewServer(config Config) *Server {
+	return &Server{
+		config:       config,
+		maintainer:   metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger),
+		nodeKeys:     newNodeKeyCache(order.NewKeyring(order.DeriveRootKey(config.MasterKey))),
+		keyWrapper:   segment.NewKeyWrapper(config.MasterKey),
+		tickets:      newTicketSigner(config.MasterKey),
+		selectors:    newSelectorCache(config.Fleet),
+		reportLimits: newReportLimiter(),
+	}
+}
+
+// Register adds the services to registrar.
+func (server *Server) Register(registrar grpc.ServiceRegistrar) {
+	metadatapb.RegisterMetadataServer(registrar, server)
+	metadatapb.RegisterUploadRingServer(registrar, &ringService{server: server})
+	shardpb.RegisterShardsServer(registrar, &shardService{server: server})
+	shardpb.RegisterInspectionServer(registrar, &inspectionService{server: server})
+}
+
+// Run feeds fleet changes to, and sweeps, the shards that this coordinator leads,
+// until ctx is canceled.
+func (server *Server) Run(ctx context.Context) error { return server.maintainer.Run(ctx) }
+
+// SyncFleet returns once shard has applied at least epoch. It uses the server's
+// maintainer, so that a coordinator proposes one fleet delta per shard at a time.
+func (server *Server) SyncFleet(ctx context.Context, shard ids.ShardID, epoch fleet.Epoch) error {
+	return server.maintainer.SyncFleet(ctx, shard, epoch)
+}
+
+// scope is an authorized request on one shard of one bucket.
+type scope struct {
+	account ids.AccountID
+	bucket  ids.BucketID
+	// keys are the object keys that the request names, all in shard.
+	keys  []string
+	shard ids.ShardID
+	group replication.Group
+}
+
+// getLedGroup returns the group of shard if this coordinator leads it.
+func (server *Server) getLedGroup(shard uint32) (replication.Group, error) {
+	if count := server.config.Groups.GetShardCount(); int64(shard) >= int64(count) {
+		return nil, newArgumentError("shard is %d, expected below %d", shard, count)
+	}
+	group := server.config.Groups.GetGroup(ids.ShardID(shard).Group())
+	return group, group.CheckLeader()
+}
+
+// authorizeShard checks leadership first, so that a misrouted attempt does not
+// count toward the account's rate limit.
+func (server *Server) authorizeShard(ctx context.Context, bucketID uint64, shard uint32, access controlapi.Access) (scope, error) {
+	group, err := server.getLedGroup(shard)
+	if err != nil {
+		return scope{}, err
+	}
+	account, err := server.config.Authorizer.AuthorizeBucket(ctx, ids.BucketID(bucketID), access)
+	return scope{account: account, bucket: ids.BucketID(bucketID), shard: ids.ShardID(shard), group: group}, err
+}
+
+// keyRequest is a request that names one object key.
+type keyRequest interface {
+	GetBucketId() uint64
+	GetKey() string
+}
+
+func (server *Server) authorizeKey(ctx context.Context, request keyRequest, access controlapi.Access) (scope, error) {
+	return server.authorizeKeys(ctx, request.GetBucketId(), []string{request.GetKey()}, access)
+}
+
+func (server *Server) authorizeKeys(ctx context.Context, bucketID uint64, keys []string, access controlapi.Access) (scope, error) {
+	shard, err := locateKeys(ids.BucketID(bucketID), keys, server.config.Groups.GetShardCount())
+	if err != nil {
+		return scope{}, err
+	}
+	authorized, err := server.authorizeShard(ctx, bucketID, uint32(shard), access)
+	authorized.keys = keys
+	return authorized, err
+}
+
+// readGroup returns the result of read on a linearizable view of group.
+func readGroup[Result any](ctx context.Context, group replication.Group, read func(kv.Reader) (Result, error)) (result Result, err error) {
+	err = group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		result, err = read(store)
+		return err
+	})
+	return result, err
+}
+
+func (server *Server) getView() fleet.View {
+	view, _ := server.config.Fleet.GetView()
+	return view
+}
+
+func newArgumentError(format string, arguments ...any) error {
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, arguments...), rpcerror.ErrInvalidArgument)
+}

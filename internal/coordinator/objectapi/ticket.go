@@ -1,0 +1,100 @@
+package objectapi
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+)
+
+// ticketKind is the first byte of a ticket.
+type ticketKind byte
+
+const (
+	mutationTicket ticketKind = iota + 1
+	segmentTicket
+)
+
+const ticketMACSize = 16
+
+// ticket is the state of a write between its begin and its commit, which the
+// customer keeps so that a begin needs no log entry.
+type ticket struct {
+	Kind ticketKind
+	// ID identifies the mutation, and the segment if there is one.
+	ID ids.SegmentID
+	// Deadline is in the shard's time.
+	Deadline clustertime.Time
+	// MaxSize and WrappedKey are zero in a mutationTicket.
+	MaxSize    uint32
+	WrappedKey segment.WrappedKey
+}
+
+// Byte offsets of the fields in an encoded ticket.
+const (
+	ticketOffsetID         = 1
+	ticketOffsetDeadline   = ticketOffsetID + len(ids.SegmentID{})
+	ticketOffsetMaxSize    = ticketOffsetDeadline + 8
+	ticketOffsetWrappedKey = ticketOffsetMaxSize + 4
+	ticketOffsetMAC        = ticketOffsetWrappedKey + segment.WrappedKeySize
+	ticketSize             = ticketOffsetMAC + ticketMACSize
+)
+
+// ticketSigner authenticates tickets. The MAC also covers the account, bucket and
+// keys of the scope, which the ticket does not carry.
+type ticketSigner struct{ key []byte }
+
+func newTicketSigner(masterKey [32]byte) ticketSigner {
+	key := masterkey.DeriveSubkey(masterKey, masterkey.Tickets)
+	return ticketSigner{key: key[:]}
+}
+
+// appendScope appends an unambiguous encoding of the scope's account, bucket and keys.
+func appendScope(message []byte, scope scope) []byte {
+	message = binary.BigEndian.AppendUint64(message, uint64(scope.account))
+	message = binary.BigEndian.AppendUint64(message, uint64(scope.bucket))
+	for _, key := range scope.keys {
+		message = append(binary.BigEndian.AppendUint32(message, uint32(len(key))), key...)
+	}
+	return message
+}
+
+func (signer ticketSigner) computeMAC(fields []byte, scope scope) []byte {
+	mac := hmac.New(sha256.New, signer.key)
+	mac.Write(fields)
+	mac.Write(appendScope(make([]byte, 0, 128), scope))
+	return mac.Sum(nil)[:ticketMACSize]
+}
+
+func (signer ticketSigner) signTicket(issued ticket, scope scope) []byte {
+	encoded := append(append(make([]byte, 0, ticketSize), byte(issued.Kind)), issued.ID[:]...)
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(issued.Deadline))
+	encoded = append(binary.BigEndian.AppendUint32(encoded, issued.MaxSize), issued.WrappedKey[:]...)
+	return append(encoded, signer.computeMAC(encoded, scope)...)
+}
+
+// verifyTicket returns a ticket of kind that was issued for scope and has not
+// expired on this replica. The state machine checks the deadline again.
+func (signer ticketSigner) verifyTicket(encoded []byte, kind ticketKind, scope scope) (ticket, error) {
+	if len(encoded) != ticketSize || ticketKind(encoded[0]) != kind ||
+		!hmac.Equal(encoded[ticketOffsetMAC:], signer.computeMAC(encoded[:ticketOffsetMAC], scope)) {
+		return ticket{}, fmt.Errorf("the ticket was not issued for this account, bucket, key and kind of write: %w", objecterror.ErrInvalidTicket)
+	}
+	verified := ticket{
+		Kind:       kind,
+		ID:         ids.SegmentID(encoded[ticketOffsetID:]),
+		Deadline:   clustertime.Time(binary.BigEndian.Uint64(encoded[ticketOffsetDeadline:])),
+		MaxSize:    binary.BigEndian.Uint32(encoded[ticketOffsetMaxSize:]),
+		WrappedKey: segment.WrappedKey(encoded[ticketOffsetWrappedKey:]),
+	}
+	if now := scope.group.GetTime(); now > verified.Deadline {
+		return ticket{}, fmt.Errorf("the deadline passed %s ago: %w", now.Sub(verified.Deadline), objecterror.ErrTicketExpired)
+	}
+	return verified, nil
+}

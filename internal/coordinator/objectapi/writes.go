@@ -1,0 +1,128 @@
+package objectapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// proposeMutation completes mutation, which has only its operation, and replicates it.
+func proposeMutation(ctx context.Context, scope scope, issued ticket, mutation *shardpb.Mutation) (*shardpb.Result, error) {
+	mutation.Id, mutation.Deadline = issued.ID[:], int64(issued.Deadline)
+	mutation.BucketId, mutation.WallUnixNanos = uint64(scope.bucket), time.Now().UnixNano()
+	if mutation.GetDeleteObjects() == nil {
+		mutation.Key = scope.keys[0]
+	}
+	result, err := metadata.Propose(ctx, scope.group, &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
+	if result.GetObject() != nil {
+		result.Object.Key = mutation.GetKey()
+	}
+	return result, err
+}
+
+// ticketRequest is a write on one key with a ticket from BeginMutation.
+type ticketRequest interface {
+	keyRequest
+	GetTicket() []byte
+}
+
+func (server *Server) authorizeMutation(ctx context.Context, request ticketRequest) (scope, ticket, error) {
+	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
+	if err != nil {
+		return scope, ticket{}, err
+	}
+	issued, err := server.tickets.verifyTicket(request.GetTicket(), mutationTicket, scope)
+	return scope, issued, err
+}
+
+// CommitObject implements metadatapb.MetadataServer.
+func (server *Server) CommitObject(ctx context.Context, request *metadatapb.CommitObjectRequest) (*metadatapb.CommitObjectResponse, error) {
+	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(validateDigests("etag", request.GetEtag()), validateChecksum(request.GetChecksum()),
+		validateAttributes(request.GetAttributes()), validateConditions(request.GetConditions())); err != nil {
+		return nil, err
+	}
+	issued, content, err := server.verifyContent(ctx, request.GetContent(), objectlimit.MaxObjectSize, scope)
+	if err != nil {
+		return nil, err
+	}
+	etag := request.GetEtag()
+	if etag == "" {
+		// The suffix tells S3 clients that the ETag is not the MD5 of the content.
+		etag = issued.ID.String() + "-1"
+	}
+	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_CommitObject{CommitObject: &shardpb.CommitObject{
+		Content:    content,
+		Etag:       etag,
+		Checksum:   request.GetChecksum(),
+		Attributes: request.GetAttributes(),
+		Conditions: request.GetConditions(),
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	return &metadatapb.CommitObjectResponse{Object: result.GetObject(), PieceCount: result.GetPieceCount()}, nil
+}
+
+// DeleteObjects implements metadatapb.MetadataServer.
+func (server *Server) DeleteObjects(ctx context.Context, request *metadatapb.DeleteObjectsRequest) (*metadatapb.DeleteObjectsResponse, error) {
+	keys := make([]string, len(request.GetObjects()))
+	for index, object := range request.GetObjects() {
+		keys[index] = object.GetKey()
+	}
+	scope, err := server.authorizeKeys(ctx, request.GetBucketId(), keys, controlapi.AccessWrite)
+	if err != nil {
+		return nil, err
+	}
+	issued, err := server.tickets.verifyTicket(request.GetTicket(), mutationTicket, scope)
+	if err != nil {
+		return nil, err
+	}
+	command := &shardpb.DeleteObjects{}
+	for _, object := range request.GetObjects() {
+		if err := validateConditions(object.GetConditions()); err != nil {
+			return nil, err
+		}
+		command.Targets = append(command.Targets, &shardpb.DeleteObjects_Target{Key: object.GetKey(), Conditions: object.GetConditions()})
+	}
+	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: command}})
+	if err != nil {
+		return nil, err
+	}
+	response := &metadatapb.DeleteObjectsResponse{}
+	for _, outcome := range result.GetOutcomes() {
+		response.Outcomes = append(response.Outcomes, metadatapb.DeleteOutcome(outcome))
+	}
+	return response, nil
+}
+
+// UpdateObject implements metadatapb.MetadataServer.
+func (server *Server) UpdateObject(ctx context.Context, request *metadatapb.UpdateObjectRequest) (*metadatapb.UpdateObjectResponse, error) {
+	scope, issued, err := server.authorizeMutation(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(validateAttributes(request.GetAttributes()), validateChecksum(request.GetChecksum()), validateConditions(request.GetConditions())); err != nil {
+		return nil, err
+	}
+	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_UpdateObject{UpdateObject: &shardpb.UpdateObject{
+		Attributes:      request.GetAttributes(),
+		ReplaceMetadata: request.GetReplaceMetadata(),
+		ReplaceTags:     request.GetReplaceTags(),
+		Conditions:      request.GetConditions(),
+		Checksum:        request.GetChecksum(),
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	return &metadatapb.UpdateObjectResponse{Object: result.GetObject()}, nil
+}

@@ -1,0 +1,314 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/segment"
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/repair"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/worker/rebuild"
+	"github.com/nimbara/nimbara/proto/repairpb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	regionCount = 7
+	shardCount  = 2
+	bucketID    = 1
+	smallSize   = 29 << 10
+	waitTimeout = time.Minute
+)
+
+// testCluster is the real checker, service, worker and shard state machines in one
+// process, with in-memory groups and nodes.
+type testCluster struct {
+	*repair.Service
+	repairpb.ScheduleServiceServer
+	t          testing.TB
+	tasks      sync.WaitGroup
+	groups     *replicationtest.Groups
+	maintainer *metadata.Maintainer
+	keys       *order.Keyring
+	// nodes is indexed by alias.
+	nodes   []*testNode
+	uploads []*upload
+	// beforeCommit, if set, runs before each CommitResults of a worker.
+	beforeCommit atomic.Pointer[func(context.Context, *repairpb.CommitResultsRequest) error]
+	suspects     sync.Map
+	// workerMemoryLimit is rebuild.Config.MemoryLimit.
+	workerMemoryLimit int64
+
+	mutex       sync.Mutex
+	view        fleet.View
+	viewChanged chan struct{}
+}
+
+type upload struct {
+	id      ids.SegmentID
+	encoded *segment.Encoded
+}
+
+func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
+	cluster := &testCluster{
+		t: t, keys: order.NewKeyring(order.RootKey{1}), nodes: make([]*testNode, 1),
+		view: fleet.View{Nodes: &fleet.Table{}}, viewChanged: make(chan struct{}),
+	}
+	t.Cleanup(cluster.tasks.Wait)
+	logger := slog.New(slog.DiscardHandler)
+	var scanner *checker.Checker
+	cluster.groups = replicationtest.NewGroups(shardCount, func(ids.GroupID) replication.StateMachine {
+		return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(changed record.View) { scanner.RecordSegmentChange(changed) }})
+	})
+	cluster.maintainer = metadata.NewMaintainer(cluster.groups, cluster, logger)
+	scanner = checker.New(checker.Config{Groups: cluster.groups, Fleet: cluster, QueueCapacity: queueCapacity, Logger: logger})
+	cluster.Service = repair.NewService(repair.Config{
+		Groups: cluster.groups, Fleet: cluster, Checker: scanner, Keys: cluster.keys, SyncFleet: cluster.maintainer.SyncFleet, Logger: logger,
+		ReportQueue: func(ctx context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
+			return cluster.ReportQueue(ctx, request)
+		},
+	})
+	cluster.Register(cluster)
+	cluster.addNodes(nodeCount)
+	cluster.tasks.Go(func() { _ = scanner.Run(t.Context()) })
+	cluster.tasks.Go(func() { _ = cluster.Run(t.Context()) })
+	return cluster
+}
+
+// RegisterService implements grpc.ServiceRegistrar, to obtain the scheduler.
+func (cluster *testCluster) RegisterService(_ *grpc.ServiceDesc, server any) {
+	if scheduler, isScheduler := server.(repairpb.ScheduleServiceServer); isScheduler {
+		cluster.ScheduleServiceServer = scheduler
+	}
+}
+
+func (cluster *testCluster) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {
+	if hook := cluster.beforeCommit.Load(); hook != nil {
+		if err := (*hook)(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	return cluster.Service.CommitResults(ctx, request)
+}
+
+func (cluster *testCluster) setCommitHook(hook func(context.Context, *repairpb.CommitResultsRequest) error) {
+	cluster.beforeCommit.Store(&hook)
+}
+
+func (cluster *testCluster) startWorker() (stop context.CancelFunc) {
+	ctx, stop := context.WithCancel(cluster.t.Context())
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	worker := rebuild.NewWorker(rebuild.Config{
+		Coordinator: cluster, Fleet: cluster, Pool: pool, Keys: cluster.keys, Logger: slog.New(slog.DiscardHandler),
+		MemoryLimit:    cluster.workerMemoryLimit,
+		GetControlTime: func() clustertime.Time { return replicationtest.StartTime },
+		ReportSuspect:  func(alias ids.NodeAlias, _ ids.PieceID) { cluster.suspects.Store(alias, true) },
+	})
+	cluster.tasks.Go(func() {
+		defer pool.Close()
+		_ = worker.Run(ctx)
+	})
+	return stop
+}
+
+func (cluster *testCluster) GetView() (fleet.View, <-chan struct{}) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	return cluster.view, cluster.viewChanged
+}
+
+func (cluster *testCluster) publishView(changes []fleet.Node, overrides map[string]string) {
+	view, _ := cluster.GetView()
+	epoch := view.Nodes.GetEpoch() + 1
+	for index := range changes {
+		changes[index].ChangedAt = epoch
+	}
+	values, err := view.Settings.WithOverrides(overrides)
+	testcheck.RequireNoError(cluster.t, err)
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	close(cluster.viewChanged)
+	cluster.view, cluster.viewChanged = fleet.View{Nodes: view.Nodes.WithChanges(epoch, changes), Settings: values}, make(chan struct{})
+}
+
+func (cluster *testCluster) addNodes(count int) {
+	var rows []fleet.Node
+	for range count {
+		node := startNode(cluster.t, &cluster.tasks, ids.NodeAlias(len(cluster.nodes)), cluster.keys)
+		cluster.nodes, rows = append(cluster.nodes, node), append(rows, node.row)
+	}
+	cluster.publishView(rows, nil)
+}
+
+// setFacts replaces the facts of the aliases from 1 to lastAlias.
+func (cluster *testCluster) setFacts(lastAlias int, facts fleet.Facts) {
+	var rows []fleet.Node
+	for _, node := range cluster.nodes[1 : lastAlias+1] {
+		rows = append(rows, node.row)
+		rows[len(rows)-1].Facts = facts
+	}
+	cluster.publishView(rows, nil)
+}
+
+func (cluster *testCluster) setBehavior(first, last int, next behavior) {
+	for _, node := range cluster.nodes[first : last+1] {
+		node.setBehavior(next)
+	}
+}
+
+func (cluster *testCluster) encodeSegment(size int) *upload {
+	id := ids.NewSegmentID(ids.ShardID(len(cluster.uploads)%shardCount), replicationtest.StartTime)
+	plaintext := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(len(cluster.uploads))}).Read(plaintext)
+	encoded, err := segment.Encode(segment.NewKey(), id, plaintext)
+	testcheck.RequireNoError(cluster.t, err)
+	return &upload{id: id, encoded: encoded}
+}
+
+// commitSegment stores random pieces of added on the aliases from 1 to health.
+func (cluster *testCluster) commitSegment(added *upload, health int) {
+	layout := added.encoded.Layout
+	stored := record.Segment{
+		ShareSize: uint32(layout.ShareSize), PlaintextSize: uint32(layout.PlaintextSize), PieceSize: uint32(layout.PieceLength),
+		Account: 1, Bucket: bucketID, Root: added.encoded.Root,
+	}
+	for index, number := range rand.New(rand.NewPCG(uint64(len(cluster.uploads)), 0)).Perm(ids.TotalPieces)[:health] {
+		piece := added.encoded.Pieces[number]
+		stored.Slots[number].Alias = ids.NodeAlias(index + 1)
+		cluster.nodes[index+1].storePiece(ids.PieceID{Segment: added.id, Number: piece.Number}, piece.Data, piece.Path)
+	}
+	encoded, err := stored.Encode()
+	testcheck.RequireNoError(cluster.t, err)
+	cluster.proposeMutation(added.id, &shardpb.Mutation{Key: added.id.String(), Operation: &shardpb.Mutation_CommitObject{
+		CommitObject: &shardpb.CommitObject{Content: &shardpb.NewContent{Record: encoded}},
+	}})
+	cluster.uploads = append(cluster.uploads, added)
+}
+
+func (cluster *testCluster) addSegments(count, size, health int) {
+	for range count {
+		cluster.commitSegment(cluster.encodeSegment(size), health)
+	}
+}
+
+func (cluster *testCluster) proposeMutation(id ids.SegmentID, mutation *shardpb.Mutation) {
+	view, _ := cluster.GetView()
+	testcheck.RequireNoError(cluster.t, cluster.maintainer.SyncFleet(cluster.t.Context(), id.Shard(), view.Nodes.GetEpoch()))
+	mutation.Id, mutation.BucketId, mutation.Deadline = id[:], bucketID, int64(replicationtest.StartTime.Add(time.Hour))
+	_, err := metadata.Propose(cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
+	testcheck.RequireNoError(cluster.t, err)
+}
+
+// readSegment returns nil for a deleted segment.
+func (cluster *testCluster) readSegment(id ids.SegmentID) *record.Segment {
+	segments, err := metadata.GetSegments(cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), []ids.SegmentID{id})
+	testcheck.RequireNoError(cluster.t, err)
+	return segments[0]
+}
+
+// totals is the sum of fresh reports of all shards.
+type totals struct {
+	belowThreshold, unrecoverable, inconsistent   uint64
+	queued, leased, deferred                      uint64
+	repaired, bytesRead, bytesWritten             uint64
+	remainingExitPieces, blockedExitPieces, total uint64
+}
+
+func (cluster *testCluster) getTotals() (sum totals, err error) {
+	for shard := range uint32(shardCount) {
+		report, err := cluster.GetShardReport(cluster.t.Context(), &repairpb.GetShardReportRequest{Shard: shard, Fresh: true})
+		if err != nil {
+			return sum, err
+		}
+		sum.total += report.SegmentCount
+		sum.belowThreshold += report.BelowThreshold
+		sum.unrecoverable += report.Unrecoverable
+		sum.inconsistent += report.Inconsistent
+		sum.queued += report.Repair.Queued
+		sum.leased += report.Repair.Leased
+		sum.deferred += report.Repair.Deferred
+		sum.repaired += report.Repair.SegmentsRepaired
+		sum.bytesRead += report.Repair.BytesRead
+		sum.bytesWritten += report.Repair.BytesWritten
+		for _, backlog := range report.Exits {
+			sum.remainingExitPieces += backlog.RemainingPieces
+			sum.blockedExitPieces += backlog.BlockedPieces
+		}
+	}
+	return sum, nil
+}
+
+func (cluster *testCluster) waitUntil(description string, condition func(totals) bool) totals {
+	cluster.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(20 * time.Millisecond) {
+		sum, err := cluster.getTotals()
+		if err == nil && condition(sum) {
+			return sum
+		}
+		if time.Now().After(deadline) {
+			cluster.t.Fatalf("timed out waiting until %s: totals are %+v, error is %v", description, sum, err)
+		}
+	}
+}
+
+func (cluster *testCluster) waitUntilRepaired() totals {
+	cluster.t.Helper()
+	return cluster.waitUntil("every segment is repaired", func(sum totals) bool {
+		return sum.belowThreshold == 0 && sum.queued == 0 && sum.remainingExitPieces == 0
+	})
+}
+
+// checkPieces requires that each segment has expectedHealth, and that the holder of each
+// healthy slot stores the uploader's bytes.
+func (cluster *testCluster) checkPieces(expectedHealth int) {
+	cluster.t.Helper()
+	for _, checked := range cluster.uploads {
+		if health, err := cluster.verifySegment(checked); err != nil || health != expectedHealth {
+			cluster.t.Fatalf("segment %s has health %d and error %v, expected %d", checked.id, health, err, expectedHealth)
+		}
+	}
+}
+
+func (cluster *testCluster) verifySegment(checked *upload) (health int, err error) {
+	view, _ := cluster.GetView()
+	for number, slot := range cluster.readSegment(checked.id).Slots {
+		if !slot.IsHealthy(view.Nodes) {
+			continue
+		}
+		expected := checked.encoded.Pieces[number]
+		piece, _ := cluster.nodes[slot.Alias].loadPiece(ids.PieceID{Segment: checked.id, Number: expected.Number})
+		if !bytes.Equal(piece.Data, expected.Data) || !bytes.Equal(piece.Path, expected.Path) {
+			return health, fmt.Errorf("piece %d on node %d differs from the upload", number, slot.Alias)
+		}
+		health++
+	}
+	return health, nil
+}
+
+func (cluster *testCluster) countTransfers() (getCount, putCount, putCallCount int64) {
+	for _, node := range cluster.nodes[1:] {
+		getCount += node.getCount.Load()
+		putCount += node.putCount.Load()
+		putCallCount += node.putCallCount.Load()
+	}
+	return getCount, putCount, putCallCount
+}

@@ -1,0 +1,178 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleetwait"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// segmentsPerEntry bounds the time for which a customer's write waits behind the apply
+// of a repair entry to a few milliseconds.
+const segmentsPerEntry = schedule.SegmentsPerQuantum
+
+// CommitResults implements repairpb.WorkServiceServer.
+func (service *Service) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {
+	current, repairQueue, err := service.getShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	segmentIDs, err := parseSegmentIDs(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
+	}
+	current.traffic.recordTraffic(request.Lease, time.Now())
+	// The shard would reject the replacement of a holder that it still considers healthy.
+	view, err := fleetwait.WaitForEpoch(ctx, service.config.Fleet, fleet.Epoch(request.FleetEpoch))
+	if err != nil {
+		return nil, err
+	}
+	if err := service.config.SyncFleet(ctx, current.shard, fleet.Epoch(request.FleetEpoch)); err != nil {
+		return nil, err
+	}
+	for start := 0; start < len(segmentIDs); start += segmentsPerEntry {
+		end := min(start+segmentsPerEntry, len(segmentIDs))
+		entry := commitEntry{
+			service: service, shard: current, queue: repairQueue, nodes: view.Nodes, request: request,
+			segmentIDs: segmentIDs[start:end], results: request.Results[start:end],
+		}
+		if err := entry.commit(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &repairpb.CommitResultsResponse{}, nil
+}
+
+func parseSegmentIDs(request *repairpb.CommitResultsRequest) ([]ids.SegmentID, error) {
+	if len(request.Results) > maxLeaseSegments {
+		return nil, fmt.Errorf("request has %d results, expected at most %d", len(request.Results), maxLeaseSegments)
+	}
+	segmentIDs := make([]ids.SegmentID, len(request.Results))
+	for index, result := range request.Results {
+		id, err := ids.SegmentIDFromBytes(result.GetSegmentId())
+		if err != nil {
+			return nil, err
+		}
+		if uint32(id.Shard()) != request.Shard {
+			return nil, fmt.Errorf("segment %s is in shard %d, expected %d", id, id.Shard(), request.Shard)
+		}
+		segmentIDs[index] = id
+	}
+	return segmentIDs, nil
+}
+
+// commitEntry is the part of a request that becomes one log entry.
+type commitEntry struct {
+	service    *Service
+	shard      *shardTerm
+	queue      *queue.Queue
+	nodes      *fleet.Table
+	request    *repairpb.CommitResultsRequest
+	segmentIDs []ids.SegmentID
+	results    []*repairpb.SegmentResult
+	// replacements is reusable memory.
+	replacements []workwire.Replacement
+}
+
+func (entry *commitEntry) commit(ctx context.Context) error {
+	// Only the immutable fields of these records are used. Apply checks the slots.
+	segments, err := metadata.GetSegments(ctx, entry.shard.group, entry.segmentIDs)
+	if err != nil {
+		return err
+	}
+	batch := metadata.ChangeBatch{IsRepair: entry.request.IsRepair}
+	for index, result := range entry.results {
+		if segments[index] == nil {
+			continue
+		}
+		change, err := entry.verifyResult(segments[index], result)
+		if err != nil {
+			return fmt.Errorf("%w: result of segment %s: %w", rpcerror.ErrInvalidArgument, entry.segmentIDs[index], err)
+		}
+		if len(change.MarkLost) > 0 || len(change.Replacements) > 0 || change.FlagInconsistent {
+			batch.Segments = append(batch.Segments, change)
+		}
+	}
+	hasProgressed := make(map[ids.SegmentID]bool, len(batch.Segments))
+	if len(batch.Segments) > 0 {
+		traffic := entry.shard.traffic.takeUnreplicated()
+		batch.BytesRead, batch.BytesWritten = traffic.read, traffic.written
+		outcomes, err := metadata.ChangeSegments(ctx, entry.shard.group, batch)
+		if err != nil {
+			return err
+		}
+		for index, outcome := range outcomes {
+			hasProgressed[batch.Segments[index].Segment] = outcome.CountReplaced() > 0
+		}
+	}
+	return entry.updateQueue(ctx, hasProgressed)
+}
+
+// verifyResult omits the replacements whose receipts are invalid.
+func (entry *commitEntry) verifyResult(segment *record.Segment, result *repairpb.SegmentResult) (metadata.SegmentChange, error) {
+	change := metadata.SegmentChange{
+		Segment: segment.ID, Deadline: clustertime.Time(entry.request.CommitDeadline), FlagInconsistent: result.IsInconsistent,
+	}
+	lostSlots, err := workwire.ParseSlots(nil, result.LostSlots)
+	if err != nil {
+		return change, err
+	}
+	for _, slot := range lostSlots {
+		change.MarkLost = append(change.MarkLost, convertSlot(slot))
+	}
+	if entry.replacements, err = workwire.ParseReplacements(entry.replacements[:0], result.Replacements); err != nil {
+		return change, err
+	}
+	change.Replacements = make([]metadata.Replacement, 0, len(entry.replacements))
+	for _, replacement := range entry.replacements {
+		target := entry.nodes.GetNode(replacement.Target)
+		if target == nil {
+			return change, fmt.Errorf("target alias %d is unknown at epoch %d", replacement.Target, entry.nodes.GetEpoch())
+		}
+		receipt := metadata.NewExpectedReceipt(segment, replacement.Number, target)
+		receipt.CommitDeadline, receipt.KeyVersion, receipt.MAC = change.Deadline, replacement.KeyVersion, replacement.MAC
+		if err := metadata.VerifyReceipt(entry.service.config.Keys, segment, target, &receipt); err != nil {
+			entry.service.config.Logger.Warn("repair receipt rejected", "node", target.ID, "piece", receipt.Piece, "error", err)
+			continue
+		}
+		change.Replacements = append(change.Replacements, metadata.Replacement{SlotRef: convertSlot(replacement.Slot), NewHolder: target.Alias})
+	}
+	return change, nil
+}
+
+func convertSlot(slot workwire.Slot) metadata.SlotRef {
+	return metadata.SlotRef{Number: slot.Number, Holder: slot.Alias, Generation: slot.Generation}
+}
+
+// updateQueue ends the lease of each finished segment. One that still needs work waits
+// again if it gained a piece, and is deferred otherwise, so that a segment that cannot
+// be repaired does not occupy the workers.
+func (entry *commitEntry) updateQueue(ctx context.Context, hasProgressed map[ids.SegmentID]bool) error {
+	leaseID, now := queue.LeaseID(entry.request.Lease.GetLeaseId()), time.Now()
+	var finished []ids.SegmentID
+	for index, result := range entry.results {
+		if !result.IsPartial {
+			finished = append(finished, entry.segmentIDs[index])
+		}
+	}
+	assessor := entry.service.config.Checker.GetAssessor()
+	_, err := visitSegments(ctx, entry.shard, entry.queue, finished, assessor, func(_ record.View, item queue.Item) {
+		if hasProgressed[item.ID] {
+			entry.queue.Requeue(leaseID, item)
+		} else {
+			entry.queue.Defer(leaseID, item, now)
+		}
+	})
+	return err
+}

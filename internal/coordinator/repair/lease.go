@@ -1,0 +1,137 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// maxLeaseSegments keeps a lease and its results below 4 MB, and each commit in one entry.
+	maxLeaseSegments = metadata.MaxBatchSegments
+	// maxRenewedLeases bounds one RenewLeases request.
+	maxRenewedLeases = 1024
+	// minCommitWindow is the time from a lease to its commit deadline without a
+	// bandwidth limit. Garbage collection spares the new pieces until then.
+	minCommitWindow = 10 * time.Minute
+	// Under a limit, the window grows by commitWindowFactor times the lease's transfer
+	// time, because the limit is shared with other leases.
+	commitWindowFactor = 64
+	maxCommitWindow    = 24 * time.Hour
+)
+
+// LeaseSegments implements repairpb.WorkServiceServer.
+func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest) (*repairpb.LeaseSegmentsResponse, error) {
+	current, repairQueue, err := service.getShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if request.MaxRank > uint32(ranking.RankMove) {
+		return nil, fmt.Errorf("max_rank is %d, expected at most %d: %w", request.MaxRank, ranking.RankMove, rpcerror.ErrInvalidArgument)
+	}
+	defer current.isReportStale.Store(true)
+	assessor := service.config.Checker.GetAssessor()
+	view := assessor.GetView()
+	response := &repairpb.LeaseSegmentsResponse{LeaseId: rand.Uint64(), FleetEpoch: uint64(view.Nodes.GetEpoch())}
+	if settings.RepairPaused.Get(view.Settings) {
+		return response, nil
+	}
+	leaseID := queue.LeaseID(response.LeaseId)
+	segmentIDs := repairQueue.Lease(leaseID, queue.Limit{
+		MaxRank: ranking.Rank(request.MaxRank),
+		Load: ranking.Load{
+			SegmentCount: int64(min(request.MaxSegments, maxLeaseSegments)),
+			ByteCount:    int64(min(request.MaxBytes, math.MaxInt64)),
+		},
+	}, time.Now())
+	if len(segmentIDs) == 0 {
+		return response, nil
+	}
+
+	// The queue may be as old as the last scan, so each entry is judged again.
+	var byteCount int64
+	now, err := visitSegments(ctx, current, repairQueue, segmentIDs, assessor, func(stored record.View, item queue.Item) {
+		if isMove := item.Rank == ranking.RankMove; uint32(item.Rank) > request.MaxRank || (!isMove && request.MaxRank == uint32(ranking.RankMove)) {
+			repairQueue.Requeue(leaseID, item)
+			return
+		}
+		response.SegmentIds = append(response.SegmentIds, item.ID[:]...)
+		response.Records = append(response.Records, stored.GetBytes())
+		byteCount += int64(item.ByteCount)
+	})
+	if err != nil {
+		// The lease expires.
+		return nil, err
+	}
+	response.CommitDeadline = int64(now.Add(getCommitWindow(byteCount, settings.RepairBandwidthLimit.Get(view.Settings))))
+	current.traffic.recordTraffic(&repairpb.Traffic{LeaseId: response.LeaseId}, time.Now())
+	return response, nil
+}
+
+func getCommitWindow(byteCount, bandwidthLimit int64) time.Duration {
+	if bandwidthLimit == 0 {
+		return minCommitWindow
+	}
+	seconds := min(commitWindowFactor*float64(byteCount)/float64(bandwidthLimit), maxCommitWindow.Seconds())
+	return minCommitWindow + time.Duration(seconds)*time.Second
+}
+
+// visitSegments reads segments in one linearizable view, whose time it returns. It calls
+// visit for those that need work, and removes the others from the queue.
+func visitSegments(ctx context.Context, current *shardTerm, repairQueue *queue.Queue, segmentIDs []ids.SegmentID,
+	assessor *ranking.Assessor, visit func(stored record.View, item queue.Item),
+) (readTime clustertime.Time, err error) {
+	err = current.group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
+		readTime = now
+		for _, id := range segmentIDs {
+			stored, err := metadata.ReadSegmentView(store, id)
+			if errors.Is(err, objecterror.ErrSegmentNotFound) {
+				repairQueue.Remove(id)
+				continue
+			}
+			if err != nil {
+				return err
+			}
+			if counts, action := assessor.AssessSegment(stored); action.IsQueued() {
+				visit(stored, checker.NewItem(stored, counts, action))
+			} else {
+				repairQueue.Remove(id)
+			}
+		}
+		return nil
+	})
+	return readTime, err
+}
+
+// RenewLeases implements repairpb.WorkServiceServer.
+func (service *Service) RenewLeases(_ context.Context, request *repairpb.RenewLeasesRequest) (*repairpb.RenewLeasesResponse, error) {
+	current, repairQueue, err := service.getShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Leases) > maxRenewedLeases {
+		return nil, fmt.Errorf("request has %d leases, expected at most %d: %w", len(request.Leases), maxRenewedLeases, rpcerror.ErrInvalidArgument)
+	}
+	now := time.Now()
+	for _, traffic := range request.Leases {
+		repairQueue.Renew(queue.LeaseID(traffic.GetLeaseId()), now)
+		current.traffic.recordTraffic(traffic, now)
+	}
+	return &repairpb.RenewLeasesResponse{}, nil
+}

@@ -1,0 +1,163 @@
+package queue
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+const (
+	// The delay before a deferred segment is retried doubles from minRetryDelay to
+	// maxRetryDelay.
+	minRetryDelay = time.Second
+	maxRetryDelay = 10 * time.Minute
+	// maxEarlyRetryDelay replaces maxRetryDelay after the fleet has improved. It is
+	// not 0 because in a large fleet some node returns every few seconds.
+	maxEarlyRetryDelay = 8 * time.Second
+	// maxFailureCount keeps the doubling of the delay inside a time.Duration.
+	maxFailureCount = 16
+)
+
+// LeaseID identifies a lease. A lease only avoids duplicate work.
+type LeaseID uint64
+
+type lease struct {
+	expiry time.Time
+	// segments may contain segments that have since left the lease.
+	segments []ids.SegmentID
+}
+
+// Limit bounds a lease.
+type Limit struct {
+	// MaxRank selects only moves if it is RankMove, and otherwise repairs up to it.
+	MaxRank ranking.Rank
+	// Load may be exceeded in bytes by a lease of one segment.
+	Load ranking.Load
+}
+
+// Lease moves the lowest-ranked waiting segments within limit to a new lease, and
+// returns them in ascending order of rank.
+func (queue *Queue) Lease(id LeaseID, limit Limit, now time.Time) []ids.SegmentID {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	rank := ranking.Rank(0)
+	if limit.MaxRank == ranking.RankMove {
+		rank = ranking.RankMove
+	}
+	var segments []ids.SegmentID
+	var byteCount int64
+	for rank <= limit.MaxRank && int64(len(segments)) < limit.Load.SegmentCount {
+		index := queue.waiting[rank].head
+		if index == 0 {
+			rank++
+			continue
+		}
+		item := queue.getItem(index)
+		byteCount += int64(item.ByteCount)
+		if byteCount > limit.Load.ByteCount && len(segments) > 0 {
+			break
+		}
+		queue.updateEntry(index, item, stateLeased)
+		queue.arena.entries[index].lease = id
+		segments = append(segments, item.ID)
+	}
+	if len(segments) > 0 {
+		queue.leases[id] = &lease{expiry: now.Add(ranking.LeaseDuration), segments: segments}
+	}
+	return segments
+}
+
+// Renew extends the lease, unless Advance has already expired it.
+func (queue *Queue) Renew(id LeaseID, now time.Time) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if renewed := queue.leases[id]; renewed != nil {
+		renewed.expiry = now.Add(ranking.LeaseDuration)
+	}
+}
+
+// Remove deletes a segment that needs no work or cannot be worked on, in any state.
+func (queue *Queue) Remove(segment ids.SegmentID) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.indexes[segment]; found {
+		queue.unlinkEntry(index)
+		queue.deleteEntry(index)
+	}
+}
+
+// Requeue returns a segment that still needs work from lease id to the waiting
+// state. It has no effect on a segment that the lease does not hold.
+func (queue *Queue) Requeue(id LeaseID, item Item) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.findLeased(id, item.ID); found {
+		queue.arena.entries[index].failureCount = 0
+		queue.arena.entries[index].scanGeneration = queue.scanGeneration
+		queue.updateEntry(index, item, stateWaiting)
+	}
+}
+
+// Defer postpones a segment on which the holder of lease id made no progress. It
+// has no effect on a segment that the lease does not hold.
+func (queue *Queue) Defer(id LeaseID, item Item, now time.Time) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.findLeased(id, item.ID); found {
+		current := &queue.arena.entries[index]
+		current.failureCount = min(current.failureCount+1, maxFailureCount)
+		current.deferredAt, current.isRetryEarly = int64(now.Sub(queue.origin)), false
+		current.scanGeneration = queue.scanGeneration
+		queue.updateEntry(index, item, stateDeferred)
+	}
+}
+
+// ShortenRetryDelays limits the delay of the segments that are deferred now to
+// maxEarlyRetryDelay. Call it when a holder or an eligible node has returned.
+func (queue *Queue) ShortenRetryDelays() {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for index := queue.deferred.head; index != 0; index = queue.arena.entries[index].next {
+		queue.arena.entries[index].isRetryEarly = true
+	}
+}
+
+// Advance returns the segments of expired leases, and the deferred segments whose
+// delay has passed, to the waiting state.
+func (queue *Queue) Advance(now time.Time) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for id, held := range queue.leases {
+		if now.Before(held.expiry) {
+			continue
+		}
+		delete(queue.leases, id)
+		for _, segment := range held.segments {
+			if index, found := queue.findLeased(id, segment); found {
+				queue.updateEntry(index, queue.getItem(index), stateWaiting)
+			}
+		}
+	}
+	elapsed := now.Sub(queue.origin)
+	for index := queue.deferred.head; index != 0; {
+		current := queue.arena.entries[index]
+		if elapsed-time.Duration(current.deferredAt) >= current.getRetryDelay() {
+			queue.updateEntry(index, queue.getItem(index), stateWaiting)
+		}
+		index = current.next
+	}
+}
+
+func (deferred *entry) getRetryDelay() time.Duration {
+	limit := maxRetryDelay
+	if deferred.isRetryEarly {
+		limit = maxEarlyRetryDelay
+	}
+	return min(minRetryDelay<<(deferred.failureCount-1), limit)
+}
+
+func (queue *Queue) findLeased(id LeaseID, segment ids.SegmentID) (entryIndex, bool) {
+	index, found := queue.indexes[segment]
+	return index, found && queue.arena.entries[index].state == stateLeased && queue.arena.entries[index].lease == id
+}

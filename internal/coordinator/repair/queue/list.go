@@ -1,0 +1,95 @@
+package queue
+
+import (
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+type state uint8
+
+const (
+	stateWaiting state = iota + 1
+	stateLeased
+	stateDeferred
+)
+
+// entryIndex is an index into arena.entries. 0 means no entry.
+type entryIndex int32
+
+// entry contains no pointers, so the garbage collector does not scan the arena.
+type entry struct {
+	id ids.SegmentID
+	// lease is set in stateLeased.
+	lease LeaseID
+	// deferredAt is set in stateDeferred, as an offset from Queue.origin.
+	deferredAt     int64
+	byteCount      uint32
+	scanGeneration uint32
+	previous, next entryIndex
+	rank           ranking.Rank
+	state          state
+	// failureCount is the number of consecutive attempts without progress.
+	failureCount uint8
+	// isRetryEarly is set in stateDeferred once the fleet has improved.
+	isRetryEarly bool
+}
+
+// list is a doubly linked list of entries of one arena.
+type list struct {
+	head, tail entryIndex
+	load       ranking.Load
+}
+
+// arena stores entries in one slice and reuses released indexes.
+type arena struct {
+	entries     []entry
+	freeIndexes []entryIndex
+}
+
+func (arena *arena) allocateEntry(value entry) entryIndex {
+	if last := len(arena.freeIndexes) - 1; last >= 0 {
+		index := arena.freeIndexes[last]
+		arena.freeIndexes = arena.freeIndexes[:last]
+		arena.entries[index] = value
+		return index
+	}
+	if len(arena.entries) == 0 {
+		arena.entries = append(arena.entries, entry{})
+	}
+	arena.entries = append(arena.entries, value)
+	return entryIndex(len(arena.entries) - 1)
+}
+
+func (arena *arena) releaseEntry(index entryIndex) {
+	arena.entries[index] = entry{}
+	arena.freeIndexes = append(arena.freeIndexes, index)
+}
+
+func (arena *arena) appendEntry(target *list, index entryIndex) {
+	added := &arena.entries[index]
+	added.previous, added.next = target.tail, 0
+	if target.tail == 0 {
+		target.head = index
+	} else {
+		arena.entries[target.tail].next = index
+	}
+	target.tail = index
+	target.load.SegmentCount++
+	target.load.ByteCount += int64(added.byteCount)
+}
+
+func (arena *arena) unlinkEntry(source *list, index entryIndex) {
+	removed := &arena.entries[index]
+	if removed.previous == 0 {
+		source.head = removed.next
+	} else {
+		arena.entries[removed.previous].next = removed.next
+	}
+	if removed.next == 0 {
+		source.tail = removed.previous
+	} else {
+		arena.entries[removed.next].previous = removed.previous
+	}
+	source.load.SegmentCount--
+	source.load.ByteCount -= int64(removed.byteCount)
+}

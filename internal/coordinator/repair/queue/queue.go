@@ -1,0 +1,209 @@
+// Package queue is the repair queue of one shard: bounded, in memory and ordered by
+// rank. It is derived state, which the next scan rebuilds after a failover. It has
+// no clock; callers pass the time.
+package queue
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+// Item is one segment that needs work.
+type Item struct {
+	ID   ids.SegmentID
+	Rank ranking.Rank
+	// ByteCount estimates the bytes to read plus write.
+	ByteCount uint32
+}
+
+// Queue is safe for concurrent use. A segment is in at most one of the states
+// waiting, leased and deferred.
+type Queue struct {
+	// capacity bounds waiting repairs, waiting moves and deferred segments
+	// separately, so that none of them displaces another.
+	capacity int64
+	origin   time.Time
+
+	mutex   sync.Mutex
+	arena   arena
+	indexes map[ids.SegmentID]entryIndex
+	waiting [ranking.RankCount]list
+	// waitingRepairCount is the length of the waiting lists below RankMove.
+	waitingRepairCount int64
+	leased             list
+	deferred           list
+	leases             map[LeaseID]*lease
+	scanGeneration     uint32
+	// Each flag is set if the capacity has discarded a segment since BeginScan.
+	hasDiscardedRepair, hasDiscardedMove bool
+}
+
+// New returns an empty queue. now is any reading of the callers' monotonic clock.
+func New(capacity int, now time.Time) *Queue {
+	return &Queue{
+		capacity: int64(capacity),
+		origin:   now,
+		indexes:  map[ids.SegmentID]entryIndex{},
+		leases:   map[LeaseID]*lease{},
+	}
+}
+
+// Offer adds item or updates its rank. A full queue keeps the lowest ranks. Offer
+// reports whether the segment is deferred.
+func (queue *Queue) Offer(item Item) (isDeferred bool) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.indexes[item.ID]; found {
+		current := &queue.arena.entries[index]
+		current.scanGeneration = queue.scanGeneration
+		isDeferred = current.state == stateDeferred
+		if current.rank != item.Rank || current.byteCount != item.ByteCount {
+			queue.updateEntry(index, item, current.state)
+		}
+		return isDeferred
+	}
+	if queue.makeRoom(item.Rank) {
+		index := queue.arena.allocateEntry(entry{
+			id: item.ID, rank: item.Rank, byteCount: item.ByteCount, scanGeneration: queue.scanGeneration,
+		})
+		queue.indexes[item.ID] = index
+		queue.linkEntry(index, stateWaiting)
+	}
+	return false
+}
+
+// BeginScan starts a generation. Call it before the scan opens its snapshot or
+// offers its first row.
+func (queue *Queue) BeginScan() {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.scanGeneration++
+	queue.hasDiscardedRepair, queue.hasDiscardedMove = false, false
+}
+
+// CompleteScan removes the segments that are not leased and were not offered since
+// BeginScan, because they no longer need work.
+func (queue *Queue) CompleteScan() {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for index := range queue.arena.entries {
+		current := &queue.arena.entries[index]
+		if (current.state == stateWaiting || current.state == stateDeferred) && current.scanGeneration != queue.scanGeneration {
+			queue.unlinkEntry(entryIndex(index))
+			queue.deleteEntry(entryIndex(index))
+		}
+	}
+	if len(queue.indexes) == 0 && len(queue.arena.entries) > 0 {
+		// A map never shrinks, so return the memory of a past storm.
+		queue.arena, queue.indexes = arena{}, map[ids.SegmentID]entryIndex{}
+	}
+}
+
+// NeedsRefill reports whether the capacity has discarded segments for which there
+// is room now. It is false while the deferred segments are at capacity, because a
+// scan would then only offer segments that have already failed.
+func (queue *Queue) NeedsRefill() bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.deferred.load.SegmentCount >= queue.capacity {
+		return false
+	}
+	return (queue.hasDiscardedRepair && queue.waitingRepairCount <= queue.capacity/2) ||
+		(queue.hasDiscardedMove && queue.waiting[ranking.RankMove].load.SegmentCount <= queue.capacity/2)
+}
+
+// Status is the content of a Queue.
+type Status struct {
+	Waiting       ranking.Histogram
+	LeasedCount   int64
+	DeferredCount int64
+}
+
+// GetStatus returns the current content.
+func (queue *Queue) GetStatus() Status {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	status := Status{LeasedCount: queue.leased.load.SegmentCount, DeferredCount: queue.deferred.load.SegmentCount}
+	for rank := range queue.waiting {
+		status.Waiting[rank] = queue.waiting[rank].load
+	}
+	return status
+}
+
+// makeRoom reports whether a segment of rank may wait, and discards the
+// highest-ranked repair if that is necessary.
+func (queue *Queue) makeRoom(rank ranking.Rank) bool {
+	if rank == ranking.RankMove {
+		hasRoom := queue.waiting[rank].load.SegmentCount < queue.capacity
+		queue.hasDiscardedMove = queue.hasDiscardedMove || !hasRoom
+		return hasRoom
+	}
+	if queue.waitingRepairCount < queue.capacity {
+		return true
+	}
+	queue.hasDiscardedRepair = true
+	for highest := ranking.RankMove - 1; highest > rank; highest-- {
+		if index := queue.waiting[highest].tail; index != 0 {
+			queue.unlinkEntry(index)
+			queue.deleteEntry(index)
+			return true
+		}
+	}
+	return false
+}
+
+// updateEntry gives a linked entry the rank of item and moves it to next. It deletes
+// the entry if next is at capacity.
+func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
+	queue.unlinkEntry(index)
+	current := &queue.arena.entries[index]
+	current.rank, current.byteCount = item.Rank, item.ByteCount
+	if (next == stateWaiting && !queue.makeRoom(item.Rank)) ||
+		(next == stateDeferred && queue.deferred.load.SegmentCount >= queue.capacity) {
+		queue.deleteEntry(index)
+		return
+	}
+	queue.linkEntry(index, next)
+}
+
+func (queue *Queue) getItem(index entryIndex) Item {
+	current := &queue.arena.entries[index]
+	return Item{ID: current.id, Rank: current.rank, ByteCount: current.byteCount}
+}
+
+func (queue *Queue) getList(member *entry) *list {
+	switch member.state {
+	case stateLeased:
+		return &queue.leased
+	case stateDeferred:
+		return &queue.deferred
+	default:
+		return &queue.waiting[member.rank]
+	}
+}
+
+func (queue *Queue) linkEntry(index entryIndex, next state) {
+	current := &queue.arena.entries[index]
+	current.state = next
+	queue.arena.appendEntry(queue.getList(current), index)
+	if next == stateWaiting && current.rank != ranking.RankMove {
+		queue.waitingRepairCount++
+	}
+}
+
+func (queue *Queue) unlinkEntry(index entryIndex) {
+	current := &queue.arena.entries[index]
+	queue.arena.unlinkEntry(queue.getList(current), index)
+	if current.state == stateWaiting && current.rank != ranking.RankMove {
+		queue.waitingRepairCount--
+	}
+}
+
+// deleteEntry releases an unlinked entry.
+func (queue *Queue) deleteEntry(index entryIndex) {
+	delete(queue.indexes, queue.arena.entries[index].id)
+	queue.arena.releaseEntry(index)
+}

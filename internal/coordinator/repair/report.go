@@ -1,0 +1,77 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// GetShardReport implements repairpb.ReportServiceServer. It may also be called
+// in-process on the shard's leader.
+func (service *Service) GetShardReport(ctx context.Context, request *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error) {
+	current, repairQueue, err := service.getShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := service.config.Checker.GetSummary(ctx, current.shard, checker.Freshness{
+		IsFresh: request.Fresh, MaxAge: time.Duration(request.MaxAgeMs) * time.Millisecond,
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The queue is read before the counters, so that the counters of an empty queue are final.
+	queued := repairQueue.GetStatus()
+	counters, err := readCounters(ctx, current.group)
+	if err != nil {
+		return nil, err
+	}
+	traffic := current.traffic.getTotal()
+	report := convertSummary(summary, request)
+	report.Repair = &repairpb.RepairStatus{
+		Queued: uint64(queued.LeasedCount), Leased: uint64(queued.LeasedCount),
+		Deferred:         uint64(queued.DeferredCount) + summary.WaitingCount,
+		SegmentsRepaired: counters.SegmentsRepaired, BytesRead: traffic.read, BytesWritten: traffic.written,
+	}
+	for _, load := range queued.Waiting {
+		report.Repair.Queued += uint64(load.SegmentCount)
+		report.Repair.QueuedBytes += uint64(load.ByteCount)
+	}
+	return report, nil
+}
+
+func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRequest) *repairpb.ShardReport {
+	report := &repairpb.ShardReport{
+		Shard: uint32(summary.Shard), ScanTime: int64(summary.Time), FleetEpoch: uint64(summary.FleetEpoch),
+		ScanAgeMs: uint64(time.Since(summary.StartedAt).Milliseconds()), ScanDurationUs: uint64(summary.Duration.Microseconds()),
+		SegmentCount: summary.SegmentCount, HealthHistogram: slices.Clone(summary.HealthHistogram[:]),
+		BelowThreshold: summary.BelowThresholdCount, Unrecoverable: summary.UnrecoverableCount, Inconsistent: summary.InconsistentCount,
+	}
+	for node := range summary.Fleet.Nodes.AllNodes() {
+		usage := summary.Nodes[node.Alias]
+		if remaining := usage.PieceCount + usage.LostCount; remaining > 0 && ranking.IsExitInProgress(node.Facts) {
+			report.Exits = append(report.Exits, &repairpb.ExitBacklog{
+				NodeAlias: uint32(node.Alias), RemainingPieces: remaining, BlockedPieces: usage.BlockedCount,
+			})
+		}
+	}
+	if request.IncludeNodes {
+		report.Nodes = &repairpb.NodeUsage{PieceCounts: make([]uint64, len(summary.Nodes)), PieceBytes: make([]uint64, len(summary.Nodes))}
+		for alias, usage := range summary.Nodes {
+			report.Nodes.PieceCounts[alias], report.Nodes.PieceBytes[alias] = usage.PieceCount, usage.PieceBytes
+		}
+	}
+	if request.IncludeAccounts {
+		accounts := &repairpb.AccountUsage{}
+		for _, usage := range summary.Accounts {
+			accounts.AccountIds = append(accounts.AccountIds, uint64(usage.Account))
+			accounts.SegmentCounts = append(accounts.SegmentCounts, usage.SegmentCount)
+			accounts.PlaintextBytes = append(accounts.PlaintextBytes, usage.PlaintextBytes)
+		}
+		report.Accounts = accounts
+	}
+	return report
+}

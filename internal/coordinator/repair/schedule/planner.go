@@ -1,0 +1,139 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+const (
+	// ReportLifetime is the time after which the histogram of a shard that has
+	// stopped reporting no longer delays the work of the other shards.
+	ReportLifetime = 3 * time.Second
+	// repairBytesPerMoveByte gives moves one eighth of the planned bytes while
+	// repairs wait and none is urgent. The guarantee is one tenth.
+	repairBytesPerMoveByte = 7
+	// SegmentsPerQuantum is what one shard supplies before the next shard of equal rank.
+	// Shards lease and commit in parallel, and this many results fit in one log entry.
+	SegmentsPerQuantum = 128
+)
+
+// Assignment is the part of a batch that one shard supplies.
+type Assignment struct {
+	Shard   ids.ShardID
+	MaxRank ranking.Rank
+	Load    ranking.Load
+}
+
+type shardQueue struct {
+	waiting    ranking.Histogram
+	reportedAt time.Time
+}
+
+// Planner divides batches among shards, lowest rank first. It has no clock and is
+// not safe for concurrent use.
+type Planner struct {
+	shards []shardQueue
+	// firstShard rotates, so that shards with equal ranks are served round-robin.
+	firstShard int
+	// moveCredit is the repair bytes planned, less repairBytesPerMoveByte times the
+	// move bytes planned, while both kinds were waiting.
+	moveCredit int64
+}
+
+// NewPlanner returns a Planner that knows of no work.
+func NewPlanner(shardCount int) *Planner { return &Planner{shards: make([]shardQueue, shardCount)} }
+
+// SetHistogram replaces the waiting work of shard.
+func (planner *Planner) SetHistogram(shard ids.ShardID, waiting ranking.Histogram, now time.Time) {
+	planner.shards[shard] = shardQueue{waiting: waiting, reportedAt: now}
+}
+
+// PlanBatch returns the assignments of one batch within limit, all repairs or all
+// moves, and subtracts them from the histograms. A batch of one segment may exceed
+// limit.ByteCount.
+func (planner *Planner) PlanBatch(limit ranking.Load, urgentThreshold int, now time.Time) []Assignment {
+	lowestRank, hasMoves := ranking.RankMove, false
+	for index := range planner.shards {
+		shard := &planner.shards[index]
+		if now.Sub(shard.reportedAt) > ReportLifetime {
+			shard.waiting = ranking.Histogram{}
+		}
+		for rank := range lowestRank {
+			if shard.waiting[rank].SegmentCount > 0 {
+				lowestRank = rank
+				break
+			}
+		}
+		hasMoves = hasMoves || shard.waiting[ranking.RankMove].SegmentCount > 0
+	}
+	planner.firstShard = (planner.firstShard + 1) % len(planner.shards)
+	hasRepairs, isUrgent := lowestRank != ranking.RankMove, int(lowestRank) < urgentThreshold
+	isShared := hasRepairs && hasMoves && !isUrgent
+
+	if !hasRepairs || (isShared && planner.moveCredit > 0) {
+		assignments, byteCount := planner.takeRanks(ranking.RankMove, ranking.RankMove, limit)
+		if isShared {
+			planner.moveCredit -= repairBytesPerMoveByte * byteCount
+		}
+		return assignments
+	}
+	assignments, byteCount := planner.takeRanks(lowestRank, ranking.RankMove-1, limit)
+	if isShared {
+		planner.moveCredit += byteCount
+	}
+	return assignments
+}
+
+func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Load) (assignments []Assignment, byteCount int64) {
+	perShard := make([]Assignment, len(planner.shards))
+	remaining := limit
+	// A rank is entered only if all lower ranks are exhausted.
+	for rank, hasProgress := lowest, true; rank <= highest && hasProgress; {
+		isExhausted := true
+		hasProgress = false
+		for offset := range planner.shards {
+			shard := (planner.firstShard + offset) % len(planner.shards)
+			waiting := &planner.shards[shard].waiting[rank]
+			quantum := ranking.Load{SegmentCount: min(remaining.SegmentCount, SegmentsPerQuantum), ByteCount: remaining.ByteCount}
+			taken := takeLoad(waiting, quantum, remaining == limit)
+			isExhausted = isExhausted && waiting.SegmentCount == 0
+			if taken.SegmentCount == 0 {
+				continue
+			}
+			hasProgress = true
+			remaining.SegmentCount -= taken.SegmentCount
+			remaining.ByteCount -= taken.ByteCount
+			assignment := &perShard[shard]
+			assignment.Shard, assignment.MaxRank = ids.ShardID(shard), rank
+			assignment.Load.SegmentCount += taken.SegmentCount
+			assignment.Load.ByteCount += taken.ByteCount
+		}
+		if isExhausted {
+			rank, hasProgress = rank+1, true
+		}
+	}
+	for _, assignment := range perShard {
+		if assignment.Load.SegmentCount > 0 {
+			assignments = append(assignments, assignment)
+		}
+	}
+	return assignments, limit.ByteCount - remaining.ByteCount
+}
+
+// takeLoad removes from waiting the segments that fit limit at their mean size.
+func takeLoad(waiting *ranking.Load, limit ranking.Load, takesAtLeastOne bool) ranking.Load {
+	if waiting.SegmentCount == 0 {
+		return ranking.Load{}
+	}
+	meanSize := max(1, (waiting.ByteCount+waiting.SegmentCount-1)/waiting.SegmentCount)
+	count := max(0, min(waiting.SegmentCount, limit.SegmentCount, limit.ByteCount/meanSize))
+	if takesAtLeastOne {
+		count = max(count, 1)
+	}
+	taken := ranking.Load{SegmentCount: count, ByteCount: min(count*meanSize, waiting.ByteCount)}
+	waiting.SegmentCount -= taken.SegmentCount
+	waiting.ByteCount -= taken.ByteCount
+	return taken
+}

@@ -1,0 +1,202 @@
+// Package schedule runs on the control leader. It orders repair work across shards
+// and leases the bytes of repair.bandwidth_limit to workers. Its state is soft:
+// shards report again to a new leader within a second.
+package schedule
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// planTimeout bounds the time for which PlanBatch waits for work.
+const planTimeout = time.Second
+
+// Service implements repairpb.ScheduleService.
+type Service struct {
+	repairpb.UnimplementedScheduleServiceServer
+	groups replication.Groups
+	fleet  fleet.Source
+	// term is nil unless this coordinator leads the control group.
+	term atomic.Pointer[term]
+}
+
+// term is the state of one term of leadership.
+type term struct {
+	ended <-chan struct{}
+	// leaseLock admits LeaseBytes calls one at a time in arrival order, and guards allocator.
+	leaseLock chan struct{}
+	allocator *bandwidth.Allocator
+
+	mutex   sync.Mutex
+	planner *Planner
+	// reported is closed and replaced by each ReportQueue.
+	reported chan struct{}
+}
+
+// NewService returns a Service that serves while Run is active and leads.
+func NewService(groups replication.Groups, source fleet.Source) *Service {
+	return &Service{groups: groups, fleet: source}
+}
+
+// Register adds the service to registrar.
+func (service *Service) Register(registrar grpc.ServiceRegistrar) {
+	repairpb.RegisterScheduleServiceServer(registrar, service)
+}
+
+// Run returns when ctx is canceled.
+func (service *Service) Run(ctx context.Context) {
+	service.groups.GetGroup(ids.ControlGroup).RunWhileLeader(ctx, func(leaderContext context.Context) {
+		service.term.Store(&term{
+			ended:     leaderContext.Done(),
+			leaseLock: make(chan struct{}, 1),
+			allocator: bandwidth.NewAllocator(time.Now()),
+			planner:   NewPlanner(service.groups.GetShardCount()),
+			reported:  make(chan struct{}),
+		})
+		<-leaderContext.Done()
+		service.term.Store(nil)
+	})
+}
+
+var errTermInactive = fmt.Errorf("repair scheduler has no active term: %w", rpcerror.ErrUnavailable)
+
+func (service *Service) getTerm() (*term, error) {
+	if err := service.groups.GetGroup(ids.ControlGroup).CheckLeader(); err != nil {
+		return nil, err
+	}
+	if current := service.term.Load(); current != nil {
+		return current, nil
+	}
+	return nil, errTermInactive
+}
+
+// ReportQueue implements repairpb.ScheduleServiceServer.
+func (service *Service) ReportQueue(_ context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
+	current, err := service.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	if shardCount := service.groups.GetShardCount(); int(request.Shard) >= shardCount ||
+		len(request.SegmentCounts) != ranking.RankCount || len(request.ByteCounts) != ranking.RankCount {
+		return nil, fmt.Errorf("report has shard %d and %d and %d ranks, expected a shard below %d and %d ranks: %w",
+			request.Shard, len(request.SegmentCounts), len(request.ByteCounts), shardCount, ranking.RankCount, rpcerror.ErrInvalidArgument)
+	}
+	var waiting ranking.Histogram
+	for rank := range waiting {
+		waiting[rank] = ranking.Load{SegmentCount: clampCount(request.SegmentCounts[rank]), ByteCount: clampCount(request.ByteCounts[rank])}
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.planner.SetHistogram(ids.ShardID(request.Shard), waiting, time.Now())
+	close(current.reported)
+	current.reported = make(chan struct{})
+	return &repairpb.ReportQueueResponse{}, nil
+}
+
+// clampCount converts a wire count, leaving room to add and multiply a few of them.
+func clampCount(count uint64) int64 { return int64(min(count, math.MaxInt64>>10)) }
+
+// PlanBatch implements repairpb.ScheduleServiceServer.
+func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*repairpb.PlanBatchResponse, error) {
+	current, err := service.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	limit := ranking.Load{SegmentCount: int64(request.MaxSegments), ByteCount: clampCount(request.MaxBytes)}
+	timeout := time.After(planTimeout)
+	response := &repairpb.PlanBatchResponse{}
+	for {
+		view, viewChanged := service.fleet.GetView()
+		var assignments []Assignment
+		current.mutex.Lock()
+		if !settings.RepairPaused.Get(view.Settings) {
+			assignments = current.planner.PlanBatch(limit, settings.RepairUrgentThreshold.Get(view.Settings), time.Now())
+		}
+		reported := current.reported
+		current.mutex.Unlock()
+		for _, assignment := range assignments {
+			response.Assignments = append(response.Assignments, &repairpb.LeaseSegmentsRequest{
+				Shard: uint32(assignment.Shard), MaxRank: uint32(assignment.MaxRank),
+				MaxSegments: uint32(assignment.Load.SegmentCount), MaxBytes: uint64(assignment.Load.ByteCount),
+			})
+		}
+		if len(assignments) > 0 {
+			return response, nil
+		}
+		select {
+		case <-reported:
+		case <-viewChanged:
+		case <-timeout:
+			return response, nil
+		case <-current.ended:
+			return nil, errTermInactive
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// LeaseBytes implements repairpb.ScheduleServiceServer.
+func (service *Service) LeaseBytes(ctx context.Context, request *repairpb.LeaseBytesRequest) (*repairpb.LeaseBytesResponse, error) {
+	receivedAt := time.Now()
+	current, err := service.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	if err := service.waitForBytes(ctx, current, clampCount(request.ByteCount)); err != nil {
+		return nil, err
+	}
+	validFor := time.Since(receivedAt) + bandwidth.LeasePeriod
+	// A quorum confirms the leadership after the lease began, so a later leader's
+	// term began after it too.
+	err = service.groups.GetGroup(ids.ControlGroup).Read(ctx, func(kv.Reader, clustertime.Time) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return &repairpb.LeaseBytesResponse{ValidForUs: uint64(validFor.Microseconds())}, nil
+}
+
+func (service *Service) waitForBytes(ctx context.Context, current *term, byteCount int64) error {
+	select {
+	case current.leaseLock <- struct{}{}:
+		defer func() { <-current.leaseLock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		view, viewChanged := service.fleet.GetView()
+		limit := settings.RepairBandwidthLimit.Get(view.Settings)
+		if limit == 0 {
+			return nil
+		}
+		delay := current.allocator.TryLease(byteCount, limit, time.Now())
+		if delay == 0 {
+			return nil
+		}
+		select {
+		case <-time.After(delay):
+		case <-viewChanged:
+		case <-current.ended:
+			return errTermInactive
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package config
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+)
+
+// ClientVariable is the environment variable that names the Client file.
+const ClientVariable = "NIMBARA_CONFIG"
+
+// Client configures the object commands, which need an access key, and the admin
+// commands, which need an admin certificate.
+type Client struct {
+	Connection
+	AccessKey string `toml:"access_key,omitempty"`
+	SecretKey string `toml:"secret_key,omitempty"`
+}
+
+// LoadClient reads the file that ClientVariable names.
+func LoadClient() (*Client, error) {
+	path := os.Getenv(ClientVariable)
+	if path == "" {
+		return nil, fmt.Errorf("%s is not set, expected the path of a client configuration file (for a local cluster: source DIR/env)", ClientVariable)
+	}
+	client, err := LoadClientFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s must name the TOML file of a customer or an admin bundle: %w", ClientVariable, err)
+	}
+	return client, nil
+}
+
+// LoadClientFile reads a Client file.
+func LoadClientFile(path string) (*Client, error) {
+	client := &Client{}
+	return client, load(path, client, client.loadFiles)
+}
+
+// LoadAdmin is LoadClient for a command that needs the admin role.
+func LoadAdmin() (*Client, error) {
+	client, err := LoadClient()
+	if err != nil {
+		return nil, err
+	}
+	if err := client.CheckRole(pki.RoleAdmin); err != nil {
+		return nil, fmt.Errorf("%s: %w", os.Getenv(ClientVariable), err)
+	}
+	return client, nil
+}
+
+// Service is the part that the files of all long-running roles share.
+type Service struct {
+	Connection
+	MetricsListen string `toml:"metrics_listen,omitempty" comment:"HOST:PORT for /metrics and /ready, without authentication."`
+}
+
+// GetCertificate returns the role certificate of a loaded file.
+func (service *Service) GetCertificate() *x509.Certificate { return service.Certificate.Leaf }
+
+// Coordinator configures a coordinator. Its name is that in its certificate.
+type Coordinator struct {
+	Service
+	Listen        string `toml:"listen" comment:"HOST:PORT for clients, nodes and the other coordinators."`
+	DataDirectory string `toml:"data_dir" comment:"Directory of the Raft log and the metadata."`
+	MasterKeyFile string `toml:"master_key_file" comment:"The cluster's master key. No object can be decrypted without it."`
+	ShardCount    int    `toml:"shard_count" comment:"Fixed at cluster creation."`
+	// Members replaces Connection.Coordinators.
+	Members map[string]string `toml:"members" comment:"Name and HOST:PORT of the coordinators to contact, this one included."`
+
+	Name      string   `toml:"-"`
+	MasterKey [32]byte `toml:"-"`
+}
+
+// LoadCoordinator reads a Coordinator file.
+func LoadCoordinator(path string) (*Coordinator, error) {
+	coordinator := &Coordinator{}
+	return coordinator, load(path, coordinator, func(directory string) error {
+		if len(coordinator.Members) == 0 || coordinator.ShardCount < 1 {
+			return errors.New("members or shard_count is missing: \"nimbara cluster join\" writes both")
+		}
+		coordinator.Coordinators = append(coordinator.Coordinators, slices.Collect(maps.Values(coordinator.Members))...)
+		if err := coordinator.loadFiles(directory); err != nil {
+			return err
+		}
+		err := errors.Join(coordinator.CheckRole(pki.RoleCoordinator), CheckAddress("listen", coordinator.Listen),
+			resolvePath("data_dir", directory, &coordinator.DataDirectory))
+		if err != nil {
+			return err
+		}
+		coordinator.Name = coordinator.Certificate.Leaf.Subject.CommonName
+		content, err := readFile("master_key_file", directory, &coordinator.MasterKeyFile)
+		if err != nil {
+			return err
+		}
+		key, err := hex.AppendDecode(nil, bytes.TrimSpace(content))
+		if err != nil || len(key) != len(coordinator.MasterKey) {
+			return fmt.Errorf("master_key_file %s is damaged, expected 64 hexadecimal digits", coordinator.MasterKeyFile)
+		}
+		coordinator.MasterKey = [32]byte(key)
+		return nil
+	})
+}
+
+// Worker configures a repair and audit worker.
+type Worker struct {
+	Service
+}
+
+// LoadWorker reads a Worker file.
+func LoadWorker(path string) (*Worker, error) {
+	worker := &Worker{}
+	return worker, load(path, worker, func(directory string) error {
+		if err := worker.loadFiles(directory); err != nil {
+			return err
+		}
+		return worker.CheckRole(pki.RoleWorker)
+	})
+}
+
+// Gateway configures an S3 gateway.
+type Gateway struct {
+	Service
+	Listen             string `toml:"listen" comment:"HOST:PORT for S3 clients."`
+	Region             string `toml:"region" comment:"Region name in SigV4 signatures."`
+	Domain             string `toml:"domain,omitempty" comment:"Enables virtual-hosted requests to BUCKET.domain."`
+	TLSCertificateFile string `toml:"tls_certificate_file,omitempty" comment:"Certificate chain for HTTPS."`
+	TLSKeyFile         string `toml:"tls_key_file,omitempty"`
+}
+
+// DefaultRegion is the S3 region that clients use unless configured otherwise.
+const DefaultRegion = "us-east-1"
+
+// LoadGateway reads a Gateway file.
+func LoadGateway(path string) (*Gateway, error) {
+	gateway := &Gateway{Region: DefaultRegion}
+	return gateway, load(path, gateway, func(directory string) error {
+		if err := gateway.loadFiles(directory); err != nil {
+			return err
+		}
+		err := errors.Join(gateway.CheckRole(pki.RoleGateway), CheckAddress("listen", gateway.Listen))
+		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
+			err = errors.Join(err, resolvePath("tls_certificate_file", directory, &gateway.TLSCertificateFile),
+				resolvePath("tls_key_file", directory, &gateway.TLSKeyFile))
+		}
+		return err
+	})
+}

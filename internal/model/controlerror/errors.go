@@ -1,0 +1,36 @@
+// Package controlerror defines the errors of the control group's services. Both
+// clients and coordinators import it.
+package controlerror
+
+import (
+	"google.golang.org/grpc/codes"
+
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+)
+
+// Errors that customers receive, besides those of package rpcerror.
+var (
+	// ErrBucketNotFound also reports a bucket ID that has been deleted. The caller
+	// should then resolve the name again.
+	ErrBucketNotFound     = rpcerror.Define(codes.NotFound, "BUCKET_NOT_FOUND", "bucket not found")
+	ErrBucketExists       = rpcerror.Define(codes.AlreadyExists, "BUCKET_EXISTS", "the bucket name belongs to another account")
+	ErrBucketAlreadyOwned = rpcerror.Define(codes.AlreadyExists, "BUCKET_ALREADY_OWNED", "the account already owns the bucket")
+	ErrBucketNotEmpty     = rpcerror.Define(codes.FailedPrecondition, "BUCKET_NOT_EMPTY", "the bucket is not empty")
+	ErrInvalidBucketName  = rpcerror.Define(codes.InvalidArgument, "INVALID_BUCKET_NAME", "invalid bucket name")
+	ErrTooManyBuckets     = rpcerror.Define(codes.ResourceExhausted, "TOO_MANY_BUCKETS", "the account has too many buckets")
+	ErrAccountSuspended   = rpcerror.Define(codes.PermissionDenied, "ACCOUNT_SUSPENDED", "the account is suspended")
+	ErrQuotaExceeded      = rpcerror.Define(codes.ResourceExhausted, "QUOTA_EXCEEDED", "storage quota exceeded")
+	ErrRateLimited        = rpcerror.Define(codes.ResourceExhausted, "RATE_LIMITED", "request rate limit exceeded")
+)
+
+// Errors that operators and the cluster's own processes receive.
+var (
+	// ErrNotFound reports an unknown account, key, token, region rule or node.
+	ErrNotFound = rpcerror.Define(codes.NotFound, "CONTROL_RECORD_NOT_FOUND", "not found")
+	// ErrAlreadyExists reports an account name, key ID or token that is in use.
+	ErrAlreadyExists = rpcerror.Define(codes.AlreadyExists, "CONTROL_RECORD_EXISTS", "already exists")
+	// ErrConflict reports that the record changed after the proposer read it.
+	ErrConflict = rpcerror.Define(codes.Aborted, "CONTROL_RECORD_CHANGED", "the record changed concurrently")
+	// ErrExitBlocked reports that a condition for starting or completing an exit does not hold.
+	ErrExitBlocked = rpcerror.Define(codes.FailedPrecondition, "EXIT_BLOCKED", "the exit is blocked")
+)

@@ -1,0 +1,102 @@
+package fleet
+
+// Facts is a set of independent statements about a node. Each predicate takes
+// the most restrictive value among the facts that hold. The bit values are part
+// of the stored format.
+type Facts uint16
+
+const (
+	// Contained holds while the node owes an audit.
+	Contained Facts = 1 << iota
+	// ContainmentOverdue holds once a debt is older than containment.overdue.
+	ContainmentOverdue
+	// Offline holds after node.offline_timeout without a heartbeat.
+	Offline
+	// OfflineBeyondGrace holds, with Offline, after repair.offline_grace.
+	OfflineBeyondGrace
+	// Exiting holds from the node's exit request on. It is irrevocable.
+	Exiting
+	// Suspended holds after an audit verdict or an operator's command.
+	Suspended
+	// Disqualified is final.
+	Disqualified
+	// Exited is final.
+	Exited
+	// Full holds while the node reports too little space for new pieces.
+	Full
+	// Unvetted holds until the node has passed vetting.
+	Unvetted
+)
+
+const (
+	finalFacts     = Disqualified | Exited
+	unhealthyFacts = ContainmentOverdue | Offline | Exiting | Suspended | finalFacts
+)
+
+// HasAny reports whether at least one fact of set holds.
+func (facts Facts) HasAny(set Facts) bool { return facts&set != 0 }
+
+// IsFinal reports whether the node has left the network permanently.
+func (facts Facts) IsFinal() bool { return facts.HasAny(finalFacts) }
+
+// IsEligible reports whether a commit may place a new piece on the node. Full is
+// not considered, because a receipt proves that the piece was stored.
+func (facts Facts) IsEligible() bool { return !facts.HasAny(unhealthyFacts | Contained) }
+
+// IsSelectable reports whether placement may choose the node.
+func (facts Facts) IsSelectable() bool { return facts.IsEligible() && !facts.HasAny(Full) }
+
+// IsHealthy reports whether the node's pieces count toward segment health.
+func (facts Facts) IsHealthy() bool { return !facts.HasAny(unhealthyFacts) }
+
+// IsWithinGrace reports whether the node is unhealthy only because of an outage
+// shorter than repair.offline_grace.
+func (facts Facts) IsWithinGrace() bool {
+	return facts&(unhealthyFacts|OfflineBeyondGrace) == Offline
+}
+
+// IsReachable reports whether the node's pieces count as retrievable.
+func (facts Facts) IsReachable() bool { return !facts.HasAny(Offline) }
+
+// IsPaid reports whether the node earns for its pieces.
+func (facts Facts) IsPaid() bool { return !facts.HasAny(unhealthyFacts &^ Exiting) }
+
+// State is the one-word summary of Facts that operators see.
+type State string
+
+// The states, from least to most restrictive.
+const (
+	StateOnline       State = "online"
+	StateContained    State = "contained"
+	StateOffline      State = "offline"
+	StateExiting      State = "exiting"
+	StateSuspended    State = "suspended"
+	StateDisqualified State = "disqualified"
+	StateExited       State = "exited"
+)
+
+// States lists every State, from least to most restrictive.
+var States = []State{
+	StateOnline, StateContained, StateOffline, StateExiting,
+	StateSuspended, StateDisqualified, StateExited,
+}
+
+// Summarize returns the most restrictive state that facts imply.
+func (facts Facts) Summarize() State {
+	switch {
+	case facts.HasAny(Exited):
+		return StateExited
+	case facts.HasAny(Disqualified):
+		return StateDisqualified
+	case facts.HasAny(Suspended):
+		return StateSuspended
+	case facts.HasAny(Exiting):
+		return StateExiting
+	case facts.HasAny(Offline):
+		return StateOffline
+	case facts.HasAny(Contained):
+		return StateContained
+	default:
+		return StateOnline
+	}
+}

@@ -1,0 +1,119 @@
+package reputation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// ChallengeID identifies a challenge in the cluster. IDs are never reused.
+type ChallengeID uint64
+
+// Challenge asks a node for one share and its Merkle proof. It is self-contained:
+// the answer can be verified after the segment's record has changed or is gone.
+type Challenge struct {
+	ID         ChallengeID
+	Piece      ids.PieceID
+	Generation uint32
+	Root       ids.Hash
+	// PieceSize and ShareSize are the geometry that Root commits to.
+	PieceSize   uint32
+	ShareSize   uint32
+	StripeIndex uint32
+	// Directed is set if a report chose the piece. Only randomly drawn challenges
+	// change the score or count toward vetting.
+	Directed bool
+}
+
+// Outcome is the result of one attempt at a challenge. The values are part of the
+// stored format.
+type Outcome uint8
+
+const (
+	// OutcomeVoid means that the record no longer listed the piece when the
+	// challenge was issued, or that no attempt was made.
+	OutcomeVoid Outcome = iota
+	// OutcomePassed means that the share had a valid proof.
+	OutcomePassed
+	// OutcomeUnanswered covers timeouts, refused connections, rejected orders and
+	// every unclassified error. The node owes the challenge.
+	OutcomeUnanswered
+	// OutcomeNotFound means that the node said it lacks the piece.
+	OutcomeNotFound
+	// OutcomeInvalidProof means that the share did not verify against the root.
+	OutcomeInvalidProof
+	// OutcomeDeadlineExceeded means that a debt reached Policy.Deadline.
+	OutcomeDeadlineExceeded
+	// OutcomeWithheld means that an overdue debt reached SelectiveAttemptLimit.
+	OutcomeWithheld
+)
+
+// IsFailure reports whether the outcome marks the slot lost and counts against
+// the node.
+func (outcome Outcome) IsFailure() bool { return outcome >= OutcomeNotFound }
+
+func (outcome Outcome) String() string {
+	names := [...]string{"void", "passed", "unanswered", "not_found", "invalid_proof", "deadline_exceeded", "withheld"}
+	if int(outcome) < len(names) {
+		return names[outcome]
+	}
+	return fmt.Sprintf("outcome_%d", outcome)
+}
+
+// Attempt is one try at a challenge, with its circumstances.
+type Attempt struct {
+	Outcome Outcome
+	Time    clustertime.Time
+	// NodeOnline is whether the node was sending heartbeats.
+	NodeOnline bool
+	// Attributable is whether silence is the node's fault: the worker reached
+	// another node in the same round, and the brake is released.
+	Attributable bool
+	// Braked is whether the brake is engaged. A failure then marks the slot lost but
+	// remains a debt, and counts only if it recurs after the brake is released.
+	Braked bool
+	// PieceCount is the number of pieces that the node holds.
+	PieceCount int64
+}
+
+func (attempt Attempt) leavesDebt() bool {
+	return attempt.Outcome == OutcomeUnanswered || attempt.Braked && attempt.Outcome.IsFailure()
+}
+
+// Debt is a challenge that the node owes.
+type Debt struct {
+	Challenge
+	OpenedAt      clustertime.Time
+	LastAttemptAt clustertime.Time
+	// Age and OnlineAge advance only across attributable unanswered attempts.
+	// Invariant: OnlineAge <= Age.
+	Age, OnlineAge time.Duration
+	// SelectiveAttempts counts the unanswered attempts before each of which the node
+	// had passed another challenge since the previous one.
+	SelectiveAttempts uint32
+	// PassedAtLastAttempt is Standing.Passed at LastAttemptAt.
+	PassedAtLastAttempt uint64
+	// Attributed is set by the first attributable unanswered attempt. Only such a
+	// debt contains the node, so a disconnected worker cannot stop uploads.
+	Attributed bool
+	// Overdue is set by an attributable attempt that the node, while online, leaves
+	// unanswered at an Age of at least Policy.Overdue.
+	Overdue bool
+	// MarkedLost is set by a failure under the brake. A pass then clears the slot.
+	MarkedLost bool
+}
+
+// Failure is the evidence of one failed piece.
+type Failure struct {
+	Challenge
+	Time  clustertime.Time
+	Cause Outcome
+	// PieceCount is the number of pieces that the node held at Time.
+	PieceCount int64
+	// Cleared is set by a later valid proof or by an operator.
+	Cleared bool
+	// RecheckAttempts counts the attempts of the current suspension's recheck.
+	RecheckAttempts uint32
+}

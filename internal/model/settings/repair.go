@@ -1,0 +1,31 @@
+package settings
+
+import "github.com/nimbara/nimbara/internal/model/ids"
+
+// Settings of the checker and of repair.
+var (
+	RepairThreshold = defineInt(Definition{
+		Name: "repair.threshold", Default: "52",
+		Help: "A segment with fewer healthy pieces is queued for repair.",
+	}, ids.MinimumCommitPieces, ids.TotalPieces)
+	RepairUrgentThreshold = defineInt(Definition{
+		Name: "repair.urgent_threshold", Default: "41",
+		Help: "Below this health, repair ignores the offline grace and does not yield to customers.",
+	}, ids.MinimumCommitPieces, ids.TotalPieces)
+	RepairOfflineGrace = defineDuration(Definition{
+		Name: "repair.offline_grace", Default: "10m", Development: "0s",
+		Help: "Pieces on nodes offline for less than this still count toward the threshold.",
+	}, 0)
+	RepairBandwidthLimit = defineBytes(Definition{
+		Name: "repair.bandwidth_limit", Default: "0",
+		Help: "Cluster-wide bytes per second read plus written by repair and exits; 0 is unlimited.",
+	})
+	RepairPaused = defineBool(Definition{
+		Name: "repair.paused", Default: "false",
+		Help: "Stops handing out repair work. The queue is still maintained.",
+	})
+	CheckerCPUBudget = defineFloat(Definition{
+		Name: "checker.cpu_budget", Default: "0.5",
+		Help: "Cores that the periodic scans of all shards use together. Scans after a large loss of health ignore it.",
+	}, 0.001, 1024)
+)

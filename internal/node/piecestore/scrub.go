@@ -1,0 +1,78 @@
+package piecestore
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// maxDamagedPieces bounds the pieces that await a report. The next scrub finds
+// those that do not fit.
+const maxDamagedPieces = 1 << 16
+
+// ScrubPosition is the location at which a scrub continues. The zero value is the
+// start of the store.
+type ScrubPosition struct {
+	Log    uint32 `json:"log"`
+	Offset uint32 `json:"offset"`
+}
+
+// Scrub verifies the checksums of the live pieces from position on, until it has
+// read byteLimit bytes or finished a log. It returns the next position, which is the
+// zero value after the last log, and the bytes read. Damaged pieces are queued for
+// TakeDamagedPieces and stay in the store, because their other shares are usable.
+// Before each piece, Scrub calls pace with its size and holds no lock.
+func (store *Store) Scrub(ctx context.Context, position ScrubPosition, byteLimit int64, pace func(byteCount int64)) (next ScrubPosition, byteCount int64, err error) {
+	logs := store.listLogs(func(log *logFile) bool { return uint32(log.number) >= position.Log })
+	if len(logs) == 0 {
+		return ScrubPosition{}, 0, nil
+	}
+	log := logs[0]
+	if uint32(log.number) != position.Log {
+		position = ScrubPosition{Log: uint32(log.number)}
+	}
+	store.maintenanceMutex.Lock()
+	entries := store.listLogEntries(log)
+	store.maintenanceMutex.Unlock()
+	for _, stored := range entries {
+		if stored.location.offset < position.Offset || stored.trashEpoch != 0 {
+			continue
+		}
+		if position.Offset = stored.location.offset; byteCount >= byteLimit || ctx.Err() != nil {
+			return position, byteCount, ctx.Err()
+		}
+		byteCount += stored.getRecordSize()
+		pace(stored.getRecordSize())
+		switch _, err := store.ReadPiece(stored.getID()); {
+		case errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO):
+			store.recordDamage(&stored, err)
+		case err != nil && !errors.Is(err, ErrNotFound):
+			return position, byteCount, err
+		}
+	}
+	if len(logs) == 1 {
+		return ScrubPosition{}, byteCount, nil
+	}
+	return ScrubPosition{Log: uint32(logs[1].number)}, byteCount, nil
+}
+
+func (store *Store) recordDamage(stored *entry, cause error) {
+	store.logger.Warn("piece is damaged", "piece", stored.getID(), "error", cause)
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if len(store.damagedPieces) < maxDamagedPieces {
+		store.damagedPieces = append(store.damagedPieces, stored.getID())
+	}
+}
+
+// TakeDamagedPieces returns the pieces that scrubs and compactions have found
+// damaged since the last call.
+func (store *Store) TakeDamagedPieces() []ids.PieceID {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	pieces := store.damagedPieces
+	store.damagedPieces = nil
+	return pieces
+}

@@ -1,0 +1,298 @@
+package piecestore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+var (
+	// ErrNotFound is returned for a piece that is neither live nor in the trash.
+	ErrNotFound = errors.New("piece not found")
+	// ErrConflict is returned for a put of a stored piece with another root.
+	ErrConflict = errors.New("piece is stored under another root")
+	// ErrFull is returned for a put that exceeds the allocation or the disk.
+	ErrFull = errors.New("no space for the piece")
+	// ErrTooLarge is returned for a put that exceeds a limit of the record format.
+	ErrTooLarge = errors.New("piece is too large")
+	// ErrCorrupt is returned for a record or a file that fails its checksum.
+	ErrCorrupt = errors.New("checksum mismatch")
+	// ErrWouldBlock is returned by TryOpenPiece instead of waiting for the disk.
+	ErrWouldBlock = errors.New("piece is not in memory")
+	// ErrLocked is returned by Open while another process has the store open.
+	ErrLocked = errors.New("directory is in use by another process")
+)
+
+const (
+	// A log is 1/logsPerAllocation of the allocation, within these bounds. One log
+	// is kept free for compaction, and recovery reads one log.
+	logsPerAllocation = 32
+	minLogSizeLimit   = 64 << 10
+	maxLogSizeLimit   = 256 << 20
+	// visitBatchLength bounds the time for which an index scan blocks other callers.
+	visitBatchLength = 2048
+)
+
+// Options configures a Store.
+type Options struct {
+	// Allocation is the number of bytes that the store's files may occupy.
+	Allocation int64
+	Logger     *slog.Logger
+	// WrapFile, if set, decorates every file that the store opens.
+	WrapFile func(name string, opened File) File
+}
+
+// shardState holds the pieces of one metadata shard.
+type shardState struct {
+	index pieceIndex
+	// trashTimes has the shard time of each filter that trashed a piece.
+	trashTimes []clustertime.Time
+	// filterTime is the shard time of the last filter that was applied.
+	filterTime    clustertime.Time
+	trashFileSize int64
+}
+
+// Store is a directory of pieces. Its methods are safe for concurrent use.
+//
+// The lock order is maintenanceMutex, commitToken, mutex.
+type Store struct {
+	directory    directory
+	files        fileCache
+	logger       *slog.Logger
+	allocation   int64
+	logSizeLimit int64
+
+	// maintenanceMutex serializes the operations that remove index entries or logs,
+	// or write derived files.
+	maintenanceMutex  sync.Mutex
+	maintenanceNeeded chan struct{}
+
+	queueMutex sync.Mutex
+	queue      []*commitRequest
+	// commitToken has capacity 1. A goroutine that has sent to it owns writer.
+	commitToken chan struct{}
+	writer      logWriter
+
+	// mutex guards the remaining fields. It is never held during I/O.
+	mutex     sync.RWMutex
+	shards    map[ids.ShardID]*shardState
+	logs      map[logNumber]*logFile
+	activeLog *logFile
+	usage     Usage
+	// damagedPieces awaits TakeDamagedPieces.
+	damagedPieces []ids.PieceID
+	// availableBytes estimates the file system's free space between calls of GetUsage.
+	availableBytes int64
+}
+
+// Usage is the store's account of its space.
+type Usage struct {
+	// PieceCount and PieceBytes include the trash. PieceBytes includes record
+	// headers and hashes.
+	PieceCount int64 `json:"piece_count"`
+	PieceBytes int64 `json:"piece_bytes"`
+	TrashCount int64 `json:"trash_count"`
+	TrashBytes int64 `json:"trash_bytes"`
+	// DiskBytes is the size of all files, with the space that compaction can reclaim.
+	DiskBytes int64 `json:"disk_bytes"`
+	// FreeBytes is what puts can still add, within the allocation and the disk.
+	FreeBytes int64 `json:"free_bytes"`
+}
+
+// Open locks and recovers the store in the existing directory path.
+func Open(path string, options Options) (*Store, error) {
+	locked, err := lockDirectory(path)
+	if err != nil {
+		return nil, fmt.Errorf("open piece store %s: %w", path, err)
+	}
+	store, err := openDirectory(locked, options)
+	if err != nil {
+		return nil, fmt.Errorf("open piece store %s: %w", path, err)
+	}
+	return store, nil
+}
+
+func openDirectory(root directory, options Options) (*Store, error) {
+	if options.WrapFile != nil {
+		root = wrappedDirectory{directory: root, wrapFile: options.WrapFile}
+	}
+	store := &Store{
+		directory:         root,
+		files:             fileCache{directory: root},
+		logger:            cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		allocation:        options.Allocation,
+		logSizeLimit:      min(max(options.Allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit),
+		maintenanceNeeded: make(chan struct{}, 1),
+		commitToken:       make(chan struct{}, 1),
+		shards:            map[ids.ShardID]*shardState{},
+		logs:              map[logNumber]*logFile{},
+	}
+	err := store.recoverState()
+	if err == nil {
+		store.availableBytes, err = root.GetAvailableBytes()
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	store.requestMaintenance()
+	return store, nil
+}
+
+// Close releases the files and the lock. All other calls must have returned, and
+// all readers must be closed. It writes nothing: Open treats every start as a
+// recovery from a crash.
+func (store *Store) Close() error {
+	store.detachWriter()
+	store.files.closeUnusedFiles()
+	return store.directory.Close()
+}
+
+// GetUsage returns the current usage, and measures the disk's free space again.
+func (store *Store) GetUsage() Usage {
+	availableBytes, err := store.directory.GetAvailableBytes()
+	if err != nil {
+		store.logger.Warn("free disk space is unknown; refusing new pieces", "error", err)
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.availableBytes = availableBytes
+	usage := store.usage
+	usage.FreeBytes = store.getFreeBytes()
+	return usage
+}
+
+// getFreeBytes keeps room for the copy of one log, and for the derived files that
+// are not written yet. The caller holds mutex.
+func (store *Store) getFreeBytes() int64 {
+	reserve := store.logSizeLimit + store.logSizeLimit/2
+	return max(min(store.allocation-store.usage.DiskBytes, store.availableBytes)-reserve, 0)
+}
+
+// resizeFile sets a file's recorded size. The caller holds mutex.
+func (store *Store) resizeFile(recordedSize *int64, size int64) {
+	store.usage.DiskBytes += size - *recordedSize
+	store.availableBytes -= size - *recordedSize
+	*recordedSize = size
+}
+
+// findEntry returns the entry of id, or nil. The caller holds mutex.
+func (store *Store) findEntry(id ids.PieceID) *entry {
+	if shard := store.shards[id.Segment.Shard()]; shard != nil {
+		return shard.index.findEntry(id)
+	}
+	return nil
+}
+
+// getShard returns the state of id, creating it if needed. The caller holds mutex.
+func (store *Store) getShard(id ids.ShardID) *shardState {
+	if store.shards[id] == nil {
+		store.shards[id] = new(shardState)
+	}
+	return store.shards[id]
+}
+
+// setEntry inserts or replaces an entry. The caller holds mutex.
+func (store *Store) setEntry(value entry) {
+	if previous, replaced := store.getShard(value.segment.Shard()).index.setEntry(value); replaced {
+		store.countEntry(&previous, -1)
+	}
+	store.countEntry(&value, 1)
+}
+
+// removeEntry removes an entry of the index. The caller holds mutex.
+func (store *Store) removeEntry(stored *entry) {
+	store.countEntry(stored, -1)
+	store.shards[stored.segment.Shard()].index.removeEntry(stored.getID())
+}
+
+// countEntry adds (sign 1) or subtracts (sign -1) an entry in all totals.
+func (store *Store) countEntry(value *entry, sign int64) {
+	size := sign * value.getRecordSize()
+	store.logs[value.location.log].liveBytes += size
+	store.usage.PieceCount += sign
+	store.usage.PieceBytes += size
+	if value.trashEpoch != 0 {
+		store.usage.TrashCount += sign
+		store.usage.TrashBytes += size
+	}
+}
+
+// visitShard calls visit, with mutex held, once for each entry that shard had at
+// the start. visit may change or remove that entry. The caller holds
+// maintenanceMutex, so no other goroutine removes an entry.
+func (store *Store) visitShard(shard *shardState, visit func(*entry)) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for position := shard.index.count - 1; position >= 0; position-- {
+		visit(shard.index.getEntry(position))
+		if position%visitBatchLength == 0 {
+			store.mutex.Unlock()
+			store.mutex.Lock() // Releasing the mutex has admitted waiting readers.
+		}
+	}
+}
+
+// listEntries returns the selected entries in location order. The caller holds
+// maintenanceMutex.
+func (store *Store) listEntries(isSelected func(*entry) bool) []entry {
+	store.mutex.RLock()
+	shards := slices.Collect(maps.Values(store.shards))
+	store.mutex.RUnlock()
+	var entries []entry
+	for _, shard := range shards {
+		store.visitShard(shard, func(stored *entry) {
+			if isSelected(stored) {
+				entries = append(entries, *stored)
+			}
+		})
+	}
+	slices.SortFunc(entries, func(left, right entry) int {
+		return cmp.Or(cmp.Compare(left.location.log, right.location.log), cmp.Compare(left.location.offset, right.location.offset))
+	})
+	return entries
+}
+
+func (store *Store) listLogEntries(log *logFile) []entry {
+	return store.listEntries(func(stored *entry) bool { return stored.location.log == log.number })
+}
+
+// listLogs returns the selected logs in order. isSelected runs with mutex held.
+func (store *Store) listLogs(isSelected func(*logFile) bool) []*logFile {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	var logs []*logFile
+	for _, log := range store.logs {
+		if isSelected(log) {
+			logs = append(logs, log)
+		}
+	}
+	slices.SortFunc(logs, compareLogs)
+	return logs
+}
+
+func compareLogs(left, right *logFile) int { return cmp.Compare(left.number, right.number) }
+
+// Summary describes a stored piece.
+type Summary struct {
+	ID         ids.PieceID
+	RecordSize int64
+}
+
+// ListPieces returns all pieces, trashed ones included, in the order of their records.
+func (store *Store) ListPieces() []Summary {
+	store.maintenanceMutex.Lock()
+	defer store.maintenanceMutex.Unlock()
+	entries := store.listEntries(func(*entry) bool { return true })
+	summaries := make([]Summary, len(entries))
+	for index := range entries {
+		summaries[index] = Summary{ID: entries[index].getID(), RecordSize: entries[index].getRecordSize()}
+	}
+	return summaries
+}

@@ -1,0 +1,189 @@
+package piecestore
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+func newFilter(filterTime clustertime.Time, listed ...Piece) Filter {
+	return Filter{Time: filterTime, Retention: testRetention, Contains: func(id ids.PieceID) bool {
+		return slices.ContainsFunc(listed, func(piece Piece) bool { return piece.ID == id })
+	}}
+}
+
+func requireFilterResult(t *testing.T, store *Store, filter Filter, expected FilterResult) {
+	t.Helper()
+	if actual, err := store.ApplyFilter(filter); err != nil || actual != expected {
+		t.Fatalf("filter at time %d returned %+v and error %v, expected %+v", filter.Time, actual, err, expected)
+	}
+}
+
+func requireTrashCount(t *testing.T, store *Store, expected int64) {
+	t.Helper()
+	if actual := store.GetUsage().TrashCount; actual != expected {
+		t.Fatalf("trash has %d pieces, expected %d", actual, expected)
+	}
+}
+
+func TestFilterTrashesOnlyUnlistedExpiredPiecesOfItsShard(t *testing.T) {
+	store, pieces := openTestStore(t, newMemoryDirectory(), smallAllocation), newPieces(4, 100)
+	listed, inFlight, otherShard, garbage := pieces[0], &pieces[1], &pieces[2], pieces[3]
+	inFlight.CommitDeadline = 200
+	otherShard.ID = newPieceID(1, 2)
+	putEachPiece(t, store, pieces...)
+	requireFilterResult(t, store, newFilter(200, listed), FilterResult{TrashedCount: 1})
+	requireStored(t, store, pieces...)
+	requireFilterResult(t, store, newFilter(200+testRetention, listed, *inFlight), FilterResult{PurgedCount: 1})
+	requireStored(t, store, pieces[:3]...)
+	requireReadError(t, store, ErrNotFound, garbage)
+}
+
+func TestRetentionSpansRestartsAndCompaction(t *testing.T) {
+	store, pieces := openTestStore(t, newMemoryDirectory(), smallAllocation), newPieces(3, 100)
+	putEachPiece(t, store, pieces...)
+	requireFilterResult(t, store, newFilter(200, pieces[1:]...), FilterResult{TrashedCount: 1})
+	testcheck.RequireNoError(t, store.Purge([]ids.PieceID{pieces[1].ID}))
+	_, originalLog, _ := store.findPiece(pieces[0].ID)
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if _, log, _ := store.findPiece(pieces[0].ID); log == originalLog {
+		t.Fatal("compaction did not move the trashed piece")
+	}
+	store = restartAfterPowerLoss(t, store)
+	requireTrashCount(t, store, 1)
+	requireFilterResult(t, store, newFilter(199+testRetention, pieces[2]), FilterResult{})
+	requireStored(t, store, pieces[0])
+	requireFilterResult(t, store, newFilter(200+testRetention, pieces[2]), FilterResult{PurgedCount: 1})
+	// A later filter rewrites the trash file, which must keep the purged record.
+	requireFilterResult(t, store, newFilter(300+testRetention, pieces[2]), FilterResult{})
+	requireReadError(t, restartAfterPowerLoss(t, store), ErrNotFound, pieces[:2]...)
+}
+
+func TestListedPieceLeavesTheTrash(t *testing.T) {
+	store, piece := openTestStore(t, newMemoryDirectory(), smallAllocation), newPiece(1, 100)
+	putEachPiece(t, store, piece)
+	requireFilterResult(t, store, newFilter(200), FilterResult{TrashedCount: 1})
+	requireFilterResult(t, store, newFilter(5000, piece), FilterResult{RestoredCount: 1})
+	store = restartAfterPowerLoss(t, store)
+	requireTrashCount(t, store, 0)
+	requireFilterResult(t, store, newFilter(5000), FilterResult{})
+	requireFilterResult(t, store, newFilter(4000), FilterResult{})
+	requireFilterResult(t, store, newFilter(9000), FilterResult{TrashedCount: 1})
+}
+
+func TestPutRevivesTrashedAndPurgedPieces(t *testing.T) {
+	store, piece := openTestStore(t, newMemoryDirectory(), smallAllocation), newPiece(1, 100)
+	putEachPiece(t, store, piece)
+	requireFilterResult(t, store, newFilter(200), FilterResult{TrashedCount: 1})
+	putEachPiece(t, store, piece)
+	requireTrashCount(t, store, 0)
+	store = restartAfterPowerLoss(t, store)
+	requireFilterResult(t, store, newFilter(5000), FilterResult{TrashedCount: 1})
+	requireFilterResult(t, store, newFilter(9000), FilterResult{PurgedCount: 1})
+	putEachPiece(t, store, piece)
+	requireStored(t, restartAfterPowerLoss(t, store), piece)
+}
+
+func TestFullStoreCompactsWithinItsAllocation(t *testing.T) {
+	root := newMemoryDirectory()
+	root.capacity = smallAllocation
+	store := openTestStore(t, root, smallAllocation)
+	var kept, deleted []Piece
+	for serial := 0; ; serial++ {
+		piece := newPiece(serial, 4000)
+		if err := putPiece(store, piece); errors.Is(err, ErrFull) {
+			break
+		} else if testcheck.RequireNoError(t, err); serial%2 == 0 {
+			kept = append(kept, piece)
+		} else {
+			deleted = append(deleted, piece)
+		}
+	}
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if usage := store.GetUsage(); usage.PieceBytes < smallAllocation*9/10 || usage.DiskBytes != root.getUsedBytes() {
+		t.Fatalf("full store has usage %+v and %d bytes of files, expected equal sizes and 90%% of the allocation in pieces", usage, root.getUsedBytes())
+	}
+	requireFilterResult(t, store, newFilter(200, kept...), FilterResult{TrashedCount: len(deleted)})
+	requireFilterResult(t, store, newFilter(5000, kept...), FilterResult{PurgedCount: len(deleted)})
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if usage := store.GetUsage(); root.getUsedBytes() > smallAllocation*55/100 || usage.DiskBytes != root.getUsedBytes() {
+		t.Fatalf("compacted store has usage %+v and %d bytes of files, expected equal sizes of about half the allocation", usage, root.getUsedBytes())
+	}
+	store = restartAfterPowerLoss(t, store)
+	requireStored(t, store, kept...)
+	requireReadError(t, store, ErrNotFound, deleted...)
+	putEachPiece(t, store, deleted[:100]...)
+}
+
+func TestPutRespectsFreeDiskSpace(t *testing.T) {
+	root := newMemoryDirectory()
+	root.reportedFreeBytes = 100 << 10
+	store := openTestStore(t, root, smallAllocation)
+	if err := putPiece(store, newPiece(1, 100)); !errors.Is(err, ErrFull) {
+		t.Fatalf("put with less free disk space than the compaction reserve returned %v, expected %v", err, ErrFull)
+	}
+	root.reportedFreeBytes = 1 << 20
+	store.GetUsage()
+	putEachPiece(t, store, newPiece(1, 100))
+}
+
+func TestCompactionReportsPieceWithDamagedHeader(t *testing.T) {
+	store, pieces := openTestStore(t, newMemoryDirectory(), smallAllocation), newPieces(4, 1000)
+	putEachPiece(t, store, pieces...)
+	flipRecordByte(store, pieces[0].ID, 30)
+	flipRecordByte(store, pieces[1].ID, 1000)
+	testcheck.RequireNoError(t, store.Purge([]ids.PieceID{pieces[2].ID}))
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if actual := store.TakeDamagedPieces(); !slices.Equal(actual, []ids.PieceID{pieces[0].ID}) {
+		t.Fatalf("damaged pieces are %v, expected %s", actual, pieces[0].ID)
+	}
+	requireReadError(t, store, ErrCorrupt, pieces[1])
+	requireStored(t, store, pieces[3])
+}
+
+func TestCompactionCopyNeverSupersedesLaterPut(t *testing.T) {
+	for _, isInSameGroup := range []bool{false, true} {
+		store, piece := openTestStore(t, newMemoryDirectory(), smallAllocation), newPiece(1, 100)
+		putEachPiece(t, store, piece)
+		stored, log, _ := store.findPiece(piece.ID)
+		staleCopy, err := store.readForCopy(&stored, log)
+		testcheck.RequireNoError(t, err)
+		piece.CommitDeadline++
+		records := []pendingRecord{{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}}, staleCopy}
+		if !isInSameGroup {
+			putEachPiece(t, store, piece)
+			records = records[1:]
+		}
+		testcheck.RequireNoError(t, store.commitCopies(records))
+		requireStored(t, store, piece)
+		requireStored(t, restartAfterPowerLoss(t, store), piece)
+	}
+}
+
+// Compaction removes a log after its copies have succeeded, so a copy that was skipped
+// in favor of a put must fail with that put.
+func TestCompactionCopyFailsWithThePutThatSupersedesIt(t *testing.T) {
+	root := newMemoryDirectory()
+	store, piece := openTestStore(t, root, smallAllocation), newPiece(1, 100)
+	putEachPiece(t, store, piece)
+	stored, log, _ := store.findPiece(piece.ID)
+	copied, err := store.readForCopy(&stored, log)
+	testcheck.RequireNoError(t, err)
+	root.injectFault = func(operation string) error {
+		if operation == "sync" {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	records := []pendingRecord{{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}}, copied}
+	store.commitRecords(records)
+	if putErr, copyErr := records[0].err, records[1].err; !errors.Is(putErr, ErrFull) || !errors.Is(copyErr, ErrFull) {
+		t.Fatalf("the put returned %v and the copy %v, expected %v for both", putErr, copyErr, ErrFull)
+	}
+	requireStored(t, store, piece)
+}

@@ -1,0 +1,171 @@
+package storagenode
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/auth/jointoken"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+const (
+	// connectionBufferSize replaces two 32 KiB buffers; most messages are heartbeats.
+	connectionBufferSize = 4 << 10
+	// meanConnectionLifetime spreads the nodes over a restarted or a new coordinator. It
+	// costs a fleet of 20,000 nodes 11 handshakes a second.
+	meanConnectionLifetime = 30 * time.Minute
+)
+
+// member is the content of a data directory that every command needs.
+type member struct {
+	dataDirectory string
+	config        Config
+	token         jointoken.Token
+	id            ids.NodeID
+	certificate   tls.Certificate
+	clientTLS     *tls.Config
+}
+
+func loadMember(dataDirectory string) (*member, error) {
+	key, err := loadIdentityKey(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &member{dataDirectory: dataDirectory, id: ids.NodeID(key.Public().(ed25519.PublicKey))}
+	if loaded.config, err = LoadConfig(dataDirectory); err != nil {
+		return nil, err
+	}
+	if err := loaded.config.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", loaded.getPath(configFileName), err)
+	}
+	if loaded.token, err = jointoken.Parse(loaded.config.JoinToken); err != nil {
+		return nil, err
+	}
+	if loaded.certificate, err = pki.NewNodeCertificate(key); err != nil {
+		return nil, err
+	}
+	loaded.clientTLS, err = pki.NewClientTLS(loaded.token.AuthorityPEM, &loaded.certificate)
+	return loaded, err
+}
+
+func (m *member) getPath(name string) string { return filepath.Join(m.dataDirectory, name) }
+
+// listCoordinators returns the addresses of current in random order, then the other
+// addresses of the join token, with which an owner can name new coordinators.
+func (m *member) listCoordinators(current *session) []string {
+	var addresses []string
+	for _, source := range [][]string{current.CoordinatorAddresses, m.token.CoordinatorAddresses} {
+		for _, index := range rand.Perm(len(source)) {
+			if !slices.Contains(addresses, source[index]) {
+				addresses = append(addresses, source[index])
+			}
+		}
+	}
+	return addresses
+}
+
+func (m *member) dialCoordinator(address string) (*grpc.ClientConn, error) {
+	options := append(router.NewDialOptions(m.clientTLS), grpc.WithReadBufferSize(connectionBufferSize), grpc.WithWriteBufferSize(connectionBufferSize))
+	return grpc.NewClient("passthrough:///"+address, options...)
+}
+
+// coordinatorClient keeps a connection to the coordinator that last answered, until
+// expiresAt. It is not safe for concurrent use.
+type coordinatorClient struct {
+	member     *member
+	address    string
+	connection *grpc.ClientConn
+	expiresAt  time.Time
+}
+
+// callAny runs call on one coordinator after another, each with timeout, until one
+// succeeds or refuses it. Otherwise it returns the last error.
+func (client *coordinatorClient) callAny(ctx context.Context, current *session, timeout time.Duration, call func(context.Context, nodepb.NodeServiceClient) error) (err error) {
+	attemptCall := func() (isFinal bool) {
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err = call(callContext, nodepb.NewNodeServiceClient(client.connection)); err != nil {
+			err = &coordinatorError{address: client.address, cause: err}
+		}
+		if isFinal = err == nil || isRefusal(err) || ctx.Err() != nil; !isFinal {
+			client.closeConnection()
+		}
+		return isFinal
+	}
+	var failedAddress, expiredAddress string
+	if client.connection != nil && time.Now().After(client.expiresAt) {
+		expiredAddress = client.address
+		client.closeConnection()
+	}
+	if client.connection != nil {
+		if attemptCall() {
+			return err
+		}
+		failedAddress = client.address
+	}
+	addresses := client.member.listCoordinators(current)
+	// The expired coordinator is second at the latest, because it may be the only one that
+	// this node can reach, and a timeout for each of the others would make the node offline.
+	if index := slices.Index(addresses, expiredAddress); index > 1 {
+		addresses[1], addresses[index] = addresses[index], addresses[1]
+	}
+	for _, address := range addresses {
+		if address == failedAddress {
+			continue
+		}
+		client.address, client.expiresAt = address, time.Now().Add(meanConnectionLifetime/2+rand.N(meanConnectionLifetime))
+		if client.connection, err = client.member.dialCoordinator(address); err == nil && attemptCall() {
+			return err
+		}
+	}
+	return err
+}
+
+func (client *coordinatorClient) closeConnection() {
+	if client.connection != nil {
+		_ = client.connection.Close() // It fails only for a closed connection.
+		client.connection = nil
+	}
+}
+
+// callOnce is callAny on a temporary connection.
+func (m *member) callOnce(ctx context.Context, current *session, timeout time.Duration, call func(context.Context, nodepb.NodeServiceClient) error) error {
+	client := coordinatorClient{member: m}
+	defer client.closeConnection()
+	return client.callAny(ctx, current, timeout, call)
+}
+
+// isRefusal reports whether err is a coordinator's decision about this node.
+func isRefusal(err error) bool {
+	switch status.Code(err) {
+	case codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.PermissionDenied, codes.InvalidArgument:
+		return true
+	default:
+		return false
+	}
+}
+
+// coordinatorError presents a gRPC error to the node's owner.
+type coordinatorError struct {
+	address string
+	cause   error
+}
+
+func (e *coordinatorError) Error() string {
+	return fmt.Sprintf("coordinator %s: %s", e.address, status.Convert(e.cause).Message())
+}
+
+func (e *coordinatorError) Unwrap() error { return e.cause }

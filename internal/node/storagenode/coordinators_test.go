@@ -1,0 +1,60 @@
+package storagenode
+
+import (
+	"context"
+	"crypto/tls"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+func TestExpiredConnectionsSpreadOverAllCoordinators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := coordinatorClient{member: &member{clientTLS: &tls.Config{MinVersion: tls.VersionTLS13}}}
+		defer client.closeConnection()
+		current := &session{}
+		current.CoordinatorAddresses = []string{"127.0.0.1:1", "127.0.0.1:2"}
+		listUsedAddresses := func(interval time.Duration) map[string]bool {
+			used := map[string]bool{}
+			for range 64 {
+				// The call sends nothing, so no connection is dialed.
+				testcheck.RequireNoError(t, client.callAny(t.Context(), current, time.Second, func(context.Context, nodepb.NodeServiceClient) error { return nil }))
+				used[client.address] = true
+				time.Sleep(interval)
+			}
+			return used
+		}
+		if used := listUsedAddresses(10 * time.Second); len(used) != 1 {
+			t.Errorf("calls within the shortest lifetime used %v, expected one coordinator", used)
+		}
+		if used := listUsedAddresses(2 * meanConnectionLifetime); len(used) != 2 {
+			t.Errorf("calls beyond the longest lifetime used %v, expected both coordinators", used)
+		}
+	})
+}
+
+func TestExpiredConnectionCostsAtMostOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, reachableAddress = time.Second, "127.0.0.1:1"
+		client := coordinatorClient{member: &member{clientTLS: &tls.Config{MinVersion: tls.VersionTLS13}}}
+		defer client.closeConnection()
+		current := &session{CoordinatorAddresses: []string{reachableAddress, "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}}
+		for round := range 64 {
+			startedAt := time.Now()
+			// The call sends nothing, so no connection is dialed.
+			testcheck.RequireNoError(t, client.callAny(t.Context(), current, timeout, func(ctx context.Context, _ nodepb.NodeServiceClient) error {
+				if client.address != reachableAddress {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			}))
+			if elapsed := time.Since(startedAt); round > 0 && elapsed > timeout {
+				t.Fatalf("call %d took %s, expected at most %s", round, elapsed, timeout)
+			}
+			time.Sleep(2 * meanConnectionLifetime)
+		}
+	})
+}

@@ -1,0 +1,145 @@
+package storagenode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+const (
+	// joinTimeout covers a dial-back and a replicated write.
+	joinTimeout = 20 * time.Second
+	// minRetryDelay doubles after each failed round, up to the heartbeat interval.
+	minRetryDelay = 100 * time.Millisecond
+	// maxTokenRefusals ends a node whose token is refused. The retries before it
+	// cover a coordinator that has not yet applied the token's creation.
+	maxTokenRefusals = 6
+	// problemLogInterval is the least time between two warnings about heartbeats.
+	problemLogInterval = 10 * time.Second
+)
+
+// heartbeatLoop joins the network and keeps the node's session current.
+type heartbeatLoop struct {
+	node         *node
+	client       coordinatorClient
+	instanceID   uint64
+	state        fleet.State
+	loggedAt     time.Time
+	hasWarned    bool
+	addressError string
+}
+
+// runHeartbeats returns nil when ctx ends, or an error if the node cannot ever join.
+func (n *node) runHeartbeats(ctx context.Context) error {
+	loop := heartbeatLoop{node: n, client: coordinatorClient{member: n.member}, instanceID: rand.Uint64()}
+	defer loop.client.closeConnection()
+	retryDelay, refusalCount := minRetryDelay, 0
+	for {
+		startedAt := time.Now()
+		err := loop.sendHeartbeat(ctx)
+		if status.Code(err) == codes.NotFound {
+			if err = loop.joinNetwork(ctx); err == nil {
+				err = loop.sendHeartbeat(ctx)
+			}
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		loop.publishResult(err)
+		current := n.session.Load()
+		if status.Code(err) == codes.PermissionDenied && len(current.OrderKeys) == 0 {
+			if refusalCount++; refusalCount == maxTokenRefusals {
+				return fmt.Errorf("%w; set another token with \"nimbara-node configure --token\"", err)
+			}
+		}
+		// The jitter separates nodes that started together.
+		delay := current.heartbeatInterval - rand.N(current.heartbeatInterval/10) - time.Since(startedAt)
+		if err == nil {
+			retryDelay = minRetryDelay
+		} else {
+			delay = retryDelay/2 + rand.N(retryDelay/2)
+			retryDelay = min(2*retryDelay, current.heartbeatInterval)
+		}
+		if poll.SleepFor(ctx, delay) != nil {
+			return nil
+		}
+	}
+}
+
+func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
+	n := loop.node
+	usage, current := n.store.GetUsage(), n.session.Load()
+	request := &nodepb.HeartbeatRequest{
+		Address: n.config.Address, InstanceId: loop.instanceID, Version: n.options.Version,
+		FreeBytes: uint64(usage.FreeBytes), UsedBytes: uint64(usage.DiskBytes), PieceCount: uint64(usage.PieceCount),
+	}
+	// One interval and two unresponsive coordinators stay within the offline timeout.
+	return loop.client.callAny(ctx, current, current.OfflineTimeout/4, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+		reply, err := service.Heartbeat(ctx, request)
+		if err != nil {
+			return err
+		}
+		next, err := current.applyReply(reply)
+		if err != nil {
+			return err
+		}
+		n.session.Store(next)
+		if next.filterGeneration != current.filterGeneration || next.filterPollInterval != current.filterPollInterval {
+			signalChannel(n.filtersChanged)
+		}
+		loop.addressError = reply.GetAddressError()
+		if state := fleet.Facts(reply.GetFacts()).Summarize(); state != loop.state {
+			loop.state = state
+			n.logger.Info("network state", "state", state)
+		}
+		return nil
+	})
+}
+
+func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
+	n := loop.node
+	request := &nodepb.JoinRequest{TokenSecret: n.token.Secret, Address: n.config.Address, FreeBytes: uint64(n.store.GetUsage().FreeBytes), Version: n.options.Version}
+	err := loop.client.callAny(ctx, n.session.Load(), joinTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+		reply, err := service.Join(ctx, request)
+		if err == nil {
+			n.logger.Info("joined the network", "region", reply.GetRegion())
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("join with address %s: %w", n.config.Address, err)
+	}
+	return nil
+}
+
+// publishResult makes the outcome of a heartbeat visible in the log and the status.
+func (loop *heartbeatLoop) publishResult(err error) {
+	n := loop.node
+	if err == nil && loop.addressError != "" {
+		err = errors.New(loop.addressError)
+	}
+	var problem string
+	switch {
+	case err != nil:
+		problem = err.Error()
+		// A refusal is logged at once, also after a warning about a transient error.
+		if time.Since(loop.loggedAt) >= problemLogInterval || (isRefusal(err) && problem != *n.heartbeatProblem.Load()) {
+			loop.loggedAt, loop.hasWarned = time.Now(), true
+			n.logger.Warn("heartbeat not accepted", "error", err)
+		}
+	case loop.hasWarned:
+		loop.hasWarned = false
+		n.logger.Info("heartbeat accepted")
+	}
+	n.heartbeatProblem.Store(&problem)
+	signalChannel(n.heartbeatDone)
+}

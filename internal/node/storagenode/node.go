@@ -1,0 +1,148 @@
+// Package storagenode is the storage node: it verifies, stores and serves pieces,
+// and keeps its membership in the network. It links no Raft, Pebble or S3 code.
+package storagenode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+// Options configures Run beyond the data directory. The zero value is valid.
+type Options struct {
+	Logger *slog.Logger
+	// Version is reported to the coordinators.
+	Version string
+	// ScrubInterval is the time between two steps of the scrub. 0 selects the
+	// default, and a negative value disables the scrub and its reports.
+	ScrubInterval time.Duration
+	// WrapHandler, if set, decorates the handler of piece requests.
+	WrapHandler func(piecerpc.Handler) piecerpc.Handler
+	// WrapFile, if set, decorates every file of the piece store.
+	WrapFile func(name string, opened piecestore.File) piecestore.File
+	// TuneRuntime lets the node set the Go runtime's parameters. It suits only a
+	// process that runs nothing else.
+	TuneRuntime bool
+}
+
+// node is a running storage node.
+type node struct {
+	*member
+	options Options
+	logger  *slog.Logger
+	store   *piecestore.Store
+	handler *handler
+
+	session atomic.Pointer[session]
+	// heartbeatProblem is empty if the last heartbeat was accepted.
+	heartbeatProblem atomic.Pointer[string]
+	heartbeatDone    chan struct{}
+	filtersChanged   chan struct{}
+}
+
+// Run runs the node in dataDirectory. When ctx ends it finishes the writes in
+// progress and returns nil.
+func Run(ctx context.Context, dataDirectory string, options Options) (err error) {
+	if options.TuneRuntime {
+		limitProcessors()
+	}
+	n := &node{
+		options:        options,
+		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		heartbeatDone:  make(chan struct{}, 1),
+		filtersChanged: make(chan struct{}, 1),
+	}
+	if n.member, err = loadMember(dataDirectory); err != nil {
+		return err
+	}
+	if n.store, err = openStore(dataDirectory, piecestore.Options{Logger: n.logger, WrapFile: options.WrapFile}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	saved, err := loadSession(n.getPath(sessionFileName))
+	if err != nil {
+		n.logger.Warn("serving no piece until the first heartbeat reply", "error", err)
+	}
+	n.session.Store(saved)
+	n.heartbeatProblem.Store(new("no coordinator has answered yet"))
+	n.handler = &handler{nodeID: n.id, store: n.store, session: &n.session, logger: n.logger, storeErrorLog: rate.Sometimes{Interval: storeErrorLogInterval}}
+	return n.serveRequests(ctx)
+}
+
+// OpenStore opens the piece store of the node in dataDirectory, which must be stopped.
+func OpenStore(dataDirectory string, logger *slog.Logger) (*piecestore.Store, error) {
+	return openStore(dataDirectory, piecestore.Options{Logger: logger})
+}
+
+// openStore takes options.Allocation from the node's configuration.
+func openStore(dataDirectory string, options piecestore.Options) (*piecestore.Store, error) {
+	config, err := LoadConfig(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if options.Allocation, err = config.parseAllocation(); err != nil {
+		return nil, err
+	}
+	return piecestore.Open(GetPieceDirectory(dataDirectory), options)
+}
+
+func (n *node) serveRequests(ctx context.Context) error {
+	// The listener precedes the first heartbeat, because coordinators dial back.
+	// The piece server closes idle connections itself, so it needs no TCP keep-alive.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.WithoutCancel(ctx), "tcp", n.config.getListenAddress())
+	if err != nil {
+		return fmt.Errorf("listen for piece requests: %w", err)
+	}
+	defer listener.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	if n.config.StatusAddress != "" {
+		statusListener, err := net.Listen("tcp", n.config.StatusAddress)
+		if err != nil {
+			return fmt.Errorf("listen for the status page: %w", err)
+		}
+		group.Go(func() error { return n.serveStatusPage(ctx, statusListener) })
+	}
+	n.logger.Info("node started", "node_id", n.id, "address", n.config.Address, "listen_address", listener.Addr(), "piece_count", n.store.GetUsage().PieceCount)
+
+	var pieceHandler piecerpc.Handler = n.handler
+	if n.options.WrapHandler != nil {
+		pieceHandler = n.options.WrapHandler(pieceHandler)
+	}
+	server := piecerpc.NewServer(piecerpc.ServerConfig{TLS: pki.NewNodeServerTLS(n.certificate), Handler: pieceHandler, IsOrderValid: n.handler.isOrderValid, Logger: n.logger})
+	recorder := newStateRecorder(n)
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error { return n.runHeartbeats(ctx) })
+	loops := []func(context.Context){n.store.RunMaintenance, n.runFilterFetches, recorder.runUpdates}
+	if n.options.ScrubInterval >= 0 {
+		loops = append(loops, n.runScrub)
+	}
+	if n.options.TuneRuntime {
+		loops = append(loops, n.runTuning)
+	}
+	for _, runLoop := range loops {
+		group.Go(func() error { runLoop(ctx); return nil })
+	}
+	err = group.Wait()
+	recorder.saveState(true)
+	return err
+}
+
+// signalChannel sends to a channel of capacity 1 unless a signal is pending.
+func signalChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,188 @@
+package storagenode_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/bloom"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func waitForOwnerStatus(t *testing.T, node *nodetest.Node, description string, isSatisfied func(storagenode.Status) bool) {
+	t.Helper()
+	nodetest.WaitUntil(t, description, func() bool {
+		actual, err := storagenode.GetStatus(t.Context(), node.DataDirectory)
+		testcheck.RequireNoError(t, err)
+		return actual.Space != nil && isSatisfied(actual)
+	})
+}
+
+func TestRestartedNodeServesWithoutCoordinators(t *testing.T) {
+	t.Parallel()
+	node, stop := startJoinedNode(t, 1)
+	put := node.NewPut(t, 30_000)
+	node.StorePieces(t, put)
+	stop()
+	node.Network.Coordinators[0].Stop()
+	stop = node.Start(t, storagenode.Options{})
+	testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
+	stop()
+
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "session.json"), []byte(`{"order_k`), 0o600))
+	node.Start(t, storagenode.Options{})
+	requireGetStatus(t, node, node.NewGet(put), piecerpc.StatusUnavailable)
+	requireGetStatus(t, node, node.NewGet(node.NewPut(t, 1)), piecerpc.StatusUnavailable)
+}
+
+func TestHeartbeatsMoveToAnotherCoordinator(t *testing.T) {
+	t.Parallel()
+	node, stop := startJoinedNode(t, 2)
+	first, second := node.Network.Coordinators[0], node.Network.Coordinators[1]
+	first.IsFrozen.Store(true)
+	nodetest.WaitUntil(t, "a heartbeat at the second coordinator", func() bool { return second.HeartbeatCount.Load() > 0 })
+	stop()
+
+	// The token names only the first coordinator, so the node must have saved the second.
+	first.Stop()
+	var firstInstanceID uint64
+	node.Network.AccessState(func(state *nodetest.State) { firstInstanceID = state.LastHeartbeat.GetInstanceId() })
+	node.Start(t, storagenode.Options{})
+	node.Network.WaitForState(t, "a heartbeat with a new instance ID", func(state *nodetest.State) bool {
+		return state.LastHeartbeat.GetInstanceId() != firstInstanceID
+	})
+}
+
+func TestFailedDialBackIsShownAndRetried(t *testing.T) {
+	t.Parallel()
+	const reason = "dial-back timed out"
+	node := nodetest.NewNetwork(t, 1).InitNode(t)
+	node.Network.AccessState(func(state *nodetest.State) { state.JoinError = status.Error(codes.FailedPrecondition, reason) })
+	node.Start(t, storagenode.Options{})
+	waitForOwnerStatus(t, node, "the reason is shown", func(actual storagenode.Status) bool { return strings.Contains(actual.String(), reason) })
+	node.Network.AccessState(func(state *nodetest.State) { state.JoinError = nil })
+	waitForOwnerStatus(t, node, "the problem is cleared", func(actual storagenode.Status) bool { return actual.HeartbeatProblem == "" })
+}
+
+func TestRefusedTokenEndsRun(t *testing.T) {
+	t.Parallel()
+	node := nodetest.NewNetwork(t, 1).InitNode(t)
+	node.Network.AccessState(func(state *nodetest.State) { state.JoinSecret = []byte("another secret") })
+	if err := storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{}); err == nil || !strings.Contains(err.Error(), "unknown join token") {
+		t.Fatalf("Run returned %v, expected the coordinator's refusal", err)
+	}
+}
+
+func TestRunRefusesUnusableDirectories(t *testing.T) {
+	t.Parallel()
+	mountPoint := t.TempDir()
+	if err := storagenode.Run(t.Context(), mountPoint, storagenode.Options{}); !errors.Is(err, storagenode.ErrNotInitialized) {
+		t.Fatalf("Run in an empty directory returned %v, expected %v", err, storagenode.ErrNotInitialized)
+	}
+	if entries, _ := os.ReadDir(mountPoint); len(entries) != 0 {
+		t.Fatalf("Run created %v in an empty directory", entries)
+	}
+	node, _ := startJoinedNode(t, 1)
+	if err := storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{}); !errors.Is(err, piecestore.ErrLocked) {
+		t.Fatalf("second Run returned %v, expected %v", err, piecestore.ErrLocked)
+	}
+}
+
+func TestFiltersFromAnyCoordinatorTrashAndThenPurge(t *testing.T) {
+	t.Parallel()
+	const retention = 500
+	node, _ := startJoinedNode(t, 3)
+	node.Network.Coordinators[1].Stop()
+	live, garbage := node.NewPut(t, 1000), node.NewPut(t, 1000)
+	node.StorePieces(t, live, garbage)
+	publishFilter := func(shardTime int64) {
+		filter := bloom.New(uint64(shardTime), 1, 1e-9)
+		filter.Add(live.Order.Piece)
+		message := &nodepb.Filter{ShardTime: shardTime, TrashRetentionNanos: retention}
+		message.Seed, message.HashCount, message.Bits = filter.Encode()
+		node.Network.AccessState(func(state *nodetest.State) {
+			// A filter without bits is malformed; it must not be read as an empty set.
+			malformed := &nodepb.Filter{ShardTime: shardTime + 1, HashCount: 1}
+			state.Filters = map[*nodetest.Coordinator][]*nodepb.Filter{node.Network.Coordinators[0]: {malformed}, node.Network.Coordinators[2]: {message}}
+			state.FilterGeneration++
+		})
+	}
+	publishFilter(int64(nodetest.CommitDeadline) + 1)
+	waitForOwnerStatus(t, node, "one piece is in the trash", func(actual storagenode.Status) bool { return actual.Space.TrashCount == 1 })
+	testcheck.RequireNoError(t, node.VerifyStripes(t, garbage, merkle.StripeRange{}))
+	publishFilter(int64(nodetest.CommitDeadline) + 1 + retention)
+	waitForOwnerStatus(t, node, "compaction has returned the space", func(actual storagenode.Status) bool {
+		logs, _ := filepath.Glob(filepath.Join(storagenode.GetPieceDirectory(node.DataDirectory), "0000000001-*.log"))
+		return actual.Space.PieceCount == 1 && len(logs) == 0
+	})
+	requireGetStatus(t, node, node.NewGet(garbage), piecerpc.StatusNotFound)
+	testcheck.RequireNoError(t, node.VerifyStripes(t, live, merkle.StripeRange{}))
+}
+
+func TestScrubReportsDamageUntilAccepted(t *testing.T) {
+	t.Parallel()
+	node, stop := startJoinedNode(t, 1)
+	damaged := node.NewPut(t, 30_000)
+	node.StorePieces(t, damaged, node.NewPut(t, 30_000))
+	stop()
+	logs, err := filepath.Glob(filepath.Join(storagenode.GetPieceDirectory(node.DataDirectory), "*.log"))
+	testcheck.RequireNoError(t, err)
+	content, err := os.ReadFile(logs[0])
+	testcheck.RequireNoError(t, err)
+	content[bytes.Index(content, damaged.Data)]++
+	testcheck.RequireNoError(t, os.WriteFile(logs[0], content, 0o600))
+
+	node.Network.AccessState(func(state *nodetest.State) { state.ReportError = status.Error(codes.ResourceExhausted, "deferred") })
+	node.Start(t, storagenode.Options{ScrubInterval: 10 * time.Millisecond})
+	node.Network.WaitForState(t, "a refused report", func(state *nodetest.State) bool { return state.ReportCount > 0 })
+	node.Network.AccessState(func(state *nodetest.State) { state.ReportError = nil })
+	expected := append(damaged.Order.Piece.Segment[:], byte(damaged.Order.Piece.Number))
+	node.Network.WaitForState(t, "a report of only the damaged piece", func(state *nodetest.State) bool { return bytes.Equal(state.DamagedPieceIDs, expected) })
+}
+
+func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {
+	t.Parallel()
+	node := nodetest.NewNetwork(t, 1).InitNode(t)
+	node.Network.AccessState(func(state *nodetest.State) {
+		state.Status = &nodepb.GetStatusResponse{State: "exiting", Exit: &nodepb.ExitProgress{Blocker: "<b>no eligible node</b>"}}
+	})
+	config, err := storagenode.LoadConfig(node.DataDirectory)
+	testcheck.RequireNoError(t, err)
+	config.StatusAddress = nodetest.FindFreeAddress(t)
+	testcheck.RequireNoError(t, storagenode.SaveConfig(node.DataDirectory, config))
+	node.Start(t, storagenode.Options{})
+	for _, testCase := range []struct{ path, host, expected string }{
+		{"/", config.StatusAddress, "&lt;b&gt;no eligible node&lt;/b&gt;"},
+		{"/status.json", "localhost", `"state":"exiting"`},
+		{"/", "example.test", "the Host header is not localhost"},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+config.StatusAddress+testCase.path, nil)
+		testcheck.RequireNoError(t, err)
+		request.Host, request.Close = testCase.host, true
+		response, err := new(http.Transport).RoundTrip(request)
+		testcheck.RequireNoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		testcheck.RequireNoError(t, errors.Join(err, response.Body.Close()))
+		if !strings.Contains(string(body), testCase.expected) {
+			t.Errorf("GET %s with host %s returned %q, expected it to contain %q", testCase.path, testCase.host, body, testCase.expected)
+		}
+	}
+}

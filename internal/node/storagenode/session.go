@@ -1,0 +1,160 @@
+package storagenode
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/atomicfile"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+const (
+	// defaultOfflineTimeout applies until a coordinator has replied.
+	defaultOfflineTimeout     = 30 * time.Second
+	defaultFilterPollInterval = time.Hour
+	// minInterval keeps a wrong reply from causing a busy loop.
+	minInterval = 50 * time.Millisecond
+)
+
+type orderKey struct {
+	Version uint16    `json:"version"`
+	Key     order.Key `json:"key"`
+}
+
+// session is the last heartbeat reply. It is immutable. Its exported fields are
+// saved, so that a node that restarts while no coordinator is reachable still serves.
+type session struct {
+	// OrderKeys starts with the current key. It is empty until the first reply.
+	OrderKeys            []orderKey    `json:"order_keys"`
+	CoordinatorAddresses []string      `json:"coordinator_addresses"`
+	OfflineTimeout       time.Duration `json:"offline_timeout_nanos"`
+	// ControlTime is the control group's time at receivedAt. A saved value is too
+	// early, which accepts some expired orders but refuses no valid one.
+	ControlTime clustertime.Time `json:"control_time"`
+
+	// receivedAt is used only for its monotonic reading.
+	receivedAt         time.Time
+	heartbeatInterval  time.Duration
+	filterGeneration   uint64
+	filterPollInterval time.Duration
+}
+
+// loadSession returns the saved session. Without a usable file it returns a session
+// without keys, and an error unless the file is merely absent.
+func loadSession(path string) (*session, error) {
+	var saved session
+	err := readJSONFile(path, &saved)
+	if err != nil || saved.OfflineTimeout < minInterval {
+		saved = session{OfflineTimeout: defaultOfflineTimeout}
+	}
+	saved.receivedAt = time.Now()
+	saved.heartbeatInterval, saved.filterPollInterval = saved.OfflineTimeout/3, defaultFilterPollInterval
+	return &saved, err
+}
+
+// applyReply returns the session that follows from reply.
+func (current *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) {
+	next := &session{
+		CoordinatorAddresses: current.CoordinatorAddresses,
+		OfflineTimeout:       selectInterval(reply.GetOfflineTimeoutNanos(), defaultOfflineTimeout),
+		ControlTime:          clustertime.Time(reply.GetControlTime()),
+		receivedAt:           time.Now(),
+		filterGeneration:     reply.GetFilterGeneration(),
+		filterPollInterval:   selectInterval(reply.GetFilterPollIntervalNanos(), defaultFilterPollInterval),
+	}
+	next.heartbeatInterval = selectInterval(reply.GetHeartbeatIntervalNanos(), next.OfflineTimeout/3)
+	if addresses := reply.GetCoordinatorAddresses(); len(addresses) > 0 {
+		next.CoordinatorAddresses = slices.Sorted(slices.Values(addresses))
+	}
+	for _, key := range reply.GetOrderKeys() {
+		if len(key.GetKey()) != len(order.Key{}) || key.GetVersion() > math.MaxUint16 {
+			return nil, fmt.Errorf("order key version %d has %d bytes, expected a 16-bit version and %d bytes", key.GetVersion(), len(key.GetKey()), len(order.Key{}))
+		}
+		next.OrderKeys = append(next.OrderKeys, orderKey{Version: uint16(key.GetVersion()), Key: order.Key(key.GetKey())})
+	}
+	if len(next.OrderKeys) == 0 {
+		return nil, errors.New("heartbeat reply has no order key")
+	}
+	return next, nil
+}
+
+func selectInterval(nanos int64, defaultInterval time.Duration) time.Duration {
+	if nanos <= 0 {
+		return defaultInterval
+	}
+	return max(time.Duration(nanos), minInterval)
+}
+
+// hasSameSettings compares the saved fields other than ControlTime.
+func (current *session) hasSameSettings(other *session) bool {
+	return slices.Equal(current.OrderKeys, other.OrderKeys) && current.OfflineTimeout == other.OfflineTimeout &&
+		slices.Equal(current.CoordinatorAddresses, other.CoordinatorAddresses)
+}
+
+// checkOrder returns StatusOK for a valid order.
+func (current *session) checkOrder(request *order.Order, action order.Action) piecerpc.Status {
+	key, status := current.findKey(request.KeyVersion)
+	if key == nil {
+		return status
+	}
+	return classifyOrderError(key.CheckOrder(request, action, current.getControlTime()))
+}
+
+// findKey returns the key of version, or nil and the status of an order that names it.
+func (current *session) findKey(version uint16) (*order.Key, piecerpc.Status) {
+	if index := slices.IndexFunc(current.OrderKeys, func(key orderKey) bool { return key.Version == version }); index >= 0 {
+		return &current.OrderKeys[index].Key, piecerpc.StatusOK
+	}
+	// The next heartbeat may bring the key, so the order is not known to be invalid.
+	if len(current.OrderKeys) == 0 || int16(version-current.OrderKeys[0].Version) > 0 {
+		return nil, piecerpc.StatusUnavailable
+	}
+	return nil, piecerpc.StatusInvalidOrder
+}
+
+func (current *session) getControlTime() clustertime.Time {
+	return current.ControlTime.Add(time.Since(current.receivedAt))
+}
+
+func classifyOrderError(err error) piecerpc.Status {
+	switch {
+	case err == nil:
+		return piecerpc.StatusOK
+	case errors.Is(err, order.ErrExpired):
+		return piecerpc.StatusExpiredOrder
+	default:
+		return piecerpc.StatusInvalidOrder
+	}
+}
+
+// readJSONFile leaves target unchanged if the file does not exist.
+func readJSONFile(path string, target any) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(content, target)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSONFile(path string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return atomicfile.Write(path, content)
+}

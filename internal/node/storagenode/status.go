@@ -1,0 +1,164 @@
+package storagenode
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+const (
+	statusTimeout = 5 * time.Second
+	exitTimeout   = 20 * time.Second
+)
+
+// Status is what a node's owner sees.
+type Status struct {
+	NodeID          ids.NodeID `json:"node_id"`
+	Running         bool       `json:"running"`
+	Address         string     `json:"address"`
+	AllocationBytes int64      `json:"allocation_bytes"`
+	// Space is the node's own account at SpaceUpdatedAt. It is nil before the first run.
+	Space          *piecestore.Usage `json:"space"`
+	SpaceUpdatedAt time.Time         `json:"space_updated_at,omitzero"`
+	// HeartbeatProblem says why the node's last heartbeat was not accepted.
+	HeartbeatProblem string `json:"heartbeat_problem,omitempty"`
+	// NetworkStatus is nil, and NetworkError says why, if no coordinator answered.
+	*NetworkStatus
+	NetworkError string `json:"network_error,omitempty"`
+}
+
+// NetworkStatus is the coordinators' record of a node.
+type NetworkStatus struct {
+	State                   string        `json:"state"`
+	Region                  string        `json:"region"`
+	Vetted                  bool          `json:"vetted"`
+	VettingRequiredPasses   uint64        `json:"vetting_required_passes"`
+	VettingRemainingSeconds int64         `json:"vetting_remaining_seconds"`
+	AuditsPassed            uint64        `json:"audits_passed"`
+	AuditsFailed            uint64        `json:"audits_failed"`
+	OwedAudits              []AuditRecord `json:"owed_audits"`
+	FailedAudits            []AuditRecord `json:"failed_audits"`
+	PaidPieceCount          uint64        `json:"paid_piece_count"`
+	PaidBytes               uint64        `json:"paid_bytes"`
+	Earnings                Earnings      `json:"earnings"`
+	// Exit is nil unless the node has requested an exit.
+	Exit *ExitProgress `json:"exit"`
+}
+
+// AuditRecord is an owed or a failed challenge.
+type AuditRecord struct {
+	SegmentID   string    `json:"segment_id"`
+	PieceNumber uint32    `json:"piece_number"`
+	StripeIndex uint32    `json:"stripe_index"`
+	Time        time.Time `json:"time"`
+	Cause       string    `json:"cause"`
+}
+
+// Earnings has amounts in millionths of Currency.
+type Earnings struct {
+	PeriodByteHours  float64 `json:"period_byte_hours"`
+	PeriodMicrounits int64   `json:"period_microunits"`
+	ClosedMicrounits int64   `json:"closed_microunits"`
+	Currency         string  `json:"currency"`
+}
+
+// ExitProgress describes a graceful exit.
+type ExitProgress struct {
+	RequestedAt         time.Time `json:"requested_at"`
+	InitialPieceCount   uint64    `json:"initial_piece_count"`
+	RemainingPieceCount uint64    `json:"remaining_piece_count"`
+	Blocker             string    `json:"blocker"`
+}
+
+// GetStatus describes the running or stopped node in dataDirectory. It succeeds also
+// when no coordinator is reachable.
+func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
+	loaded, err := loadMember(dataDirectory)
+	if err != nil {
+		return Status{}, err
+	}
+	// Both files may be damaged after a power loss; their figures are then absent.
+	saved, _ := loadSession(loaded.getPath(sessionFileName))
+	var local snapshot
+	_ = readJSONFile(loaded.getPath(snapshotFileName), &local)
+	isRunning, err := piecestore.IsLocked(GetPieceDirectory(dataDirectory))
+	if err != nil {
+		return Status{}, err
+	}
+	return loaded.buildStatus(ctx, saved, local, isRunning), nil
+}
+
+func (m *member) buildStatus(ctx context.Context, current *session, local snapshot, isRunning bool) Status {
+	result := Status{NodeID: m.id, Running: isRunning, Address: m.config.Address, SpaceUpdatedAt: local.UpdatedAt, HeartbeatProblem: local.HeartbeatProblem}
+	result.AllocationBytes, _ = m.config.parseAllocation() // loadMember has validated it.
+	if !local.UpdatedAt.IsZero() {
+		result.Space = &local.Usage
+	}
+	err := m.callOnce(ctx, current, statusTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+		reply, err := service.GetStatus(ctx, &nodepb.GetStatusRequest{})
+		if err == nil {
+			result.NetworkStatus = convertNetworkStatus(reply)
+		}
+		return err
+	})
+	if err != nil {
+		result.NetworkError = err.Error()
+	}
+	return result
+}
+
+func convertNetworkStatus(reply *nodepb.GetStatusResponse) *NetworkStatus {
+	vetting, earnings := reply.GetVetting(), reply.GetEarnings()
+	result := &NetworkStatus{
+		State: reply.GetState(), Region: reply.GetRegion(),
+		Vetted: vetting.GetVetted(), VettingRequiredPasses: vetting.GetRequiredPasses(),
+		VettingRemainingSeconds: vetting.GetRemainingNanos() / int64(time.Second),
+		AuditsPassed:            reply.GetAuditsPassed(), AuditsFailed: reply.GetAuditsFailed(),
+		OwedAudits: convertAuditRecords(reply.GetOwedAudits()), FailedAudits: convertAuditRecords(reply.GetFailedAudits()),
+		PaidPieceCount: reply.GetPaidPieceCount(), PaidBytes: reply.GetPaidBytes(),
+		Earnings: Earnings{
+			PeriodByteHours: earnings.GetPeriodByteHours(), PeriodMicrounits: earnings.GetPeriodMicrounits(),
+			ClosedMicrounits: earnings.GetClosedMicrounits(), Currency: earnings.GetCurrency(),
+		},
+	}
+	if exit := reply.GetExit(); exit != nil {
+		result.Exit = &ExitProgress{
+			RequestedAt: clustertime.Time(exit.GetRequestedAt()).ToUTC(), Blocker: exit.GetBlocker(),
+			InitialPieceCount: exit.GetInitialPieceCount(), RemainingPieceCount: exit.GetRemainingPieceCount(),
+		}
+	}
+	return result
+}
+
+func convertAuditRecords(records []*nodepb.AuditRecord) []AuditRecord {
+	converted := make([]AuditRecord, len(records))
+	for index, record := range records {
+		converted[index] = AuditRecord{
+			SegmentID: fmt.Sprintf("%x", record.GetSegmentId()), PieceNumber: record.GetPieceNumber(), StripeIndex: record.GetStripeIndex(),
+			Time: clustertime.Time(record.GetTime()).ToUTC(), Cause: record.GetCause(),
+		}
+	}
+	return converted
+}
+
+// RequestExit starts the irrevocable graceful exit of the node in dataDirectory.
+func RequestExit(ctx context.Context, dataDirectory string) error {
+	loaded, err := loadMember(dataDirectory)
+	if err != nil {
+		return err
+	}
+	saved, _ := loadSession(loaded.getPath(sessionFileName)) // The token has addresses too.
+	err = loaded.callOnce(ctx, saved, exitTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+		_, err := service.RequestExit(ctx, &nodepb.RequestExitRequest{})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("request exit of node %s: %w", loaded.id, err)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package storagenode
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+)
+
+// statusRow is one line of the text form, and one row of the status page.
+type statusRow struct{ label, value string }
+
+type statusRows []statusRow
+
+func (rows *statusRows) addRow(label, format string, arguments ...any) {
+	*rows = append(*rows, statusRow{label: label, value: fmt.Sprintf(format, arguments...)})
+}
+
+// String returns the status as a table for a terminal.
+func (status Status) String() string {
+	var text strings.Builder
+	for _, row := range status.listRows() {
+		fmt.Fprintf(&text, "%-14s %s\n", row.label, row.value)
+	}
+	return text.String()
+}
+
+func formatBytes[Count int64 | uint64](count Count) string { return humanize.Bytes(uint64(count)) }
+
+func (status Status) listRows() statusRows {
+	var rows statusRows
+	process := "stopped"
+	if status.Running {
+		process = "running"
+	}
+	rows.addRow("Node", "%s", status.NodeID)
+	rows.addRow("Process", "%s", process)
+	rows.addRow("Address", "%s", status.Address)
+	if status.HeartbeatProblem != "" {
+		rows.addRow("Problem", "%s", status.HeartbeatProblem)
+	}
+	rows.addRow("Allocation", "%s", formatBytes(status.AllocationBytes))
+	if space := status.Space; space != nil {
+		rows.addRow("Disk", "%s used, %s free (at %s)", formatBytes(space.DiskBytes), formatBytes(space.FreeBytes), status.SpaceUpdatedAt.Format(time.RFC3339))
+		rows.addRow("Stored", "%s in %d pieces", formatBytes(space.PieceBytes-space.TrashBytes), space.PieceCount-space.TrashCount)
+		rows.addRow("Trash", "%s in %d pieces", formatBytes(space.TrashBytes), space.TrashCount)
+	}
+	if status.NetworkStatus == nil {
+		rows.addRow("State", "unknown: %s", status.NetworkError)
+	} else {
+		status.addNetworkRows(&rows)
+	}
+	return rows
+}
+
+func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
+	rows.addRow("State", "%s", network.State)
+	rows.addRow("Region", "%s", network.Region)
+	rows.addRow("Paid", "%s in %d pieces", formatBytes(network.PaidBytes), network.PaidPieceCount)
+	earnings := network.Earnings
+	rows.addRow("Earnings", "%s this period (%.3f GB-hours), %s in closed periods",
+		earnings.formatAmount(earnings.PeriodMicrounits), earnings.PeriodByteHours/1e9, earnings.formatAmount(earnings.ClosedMicrounits))
+	if network.Vetted {
+		rows.addRow("Vetting", "complete")
+	} else {
+		rows.addRow("Vetting", "%d of %d audits passed, at least %s remaining",
+			network.AuditsPassed, network.VettingRequiredPasses, time.Duration(network.VettingRemainingSeconds)*time.Second)
+	}
+	rows.addRow("Audits", "%d passed, %d failed, %d owed", network.AuditsPassed, network.AuditsFailed, len(network.OwedAudits))
+	for _, record := range network.OwedAudits {
+		rows.addRow("Owed audit", "%s", record)
+	}
+	for _, record := range network.FailedAudits {
+		rows.addRow("Failed audit", "%s", record)
+	}
+	if network.State == string(fleet.StateExited) {
+		rows.addRow("Exit", "complete; the node can be stopped and its data deleted")
+	} else if exit := network.Exit; exit != nil {
+		remaining := fmt.Sprint(exit.RemainingPieceCount)
+		if exit.InitialPieceCount > 0 {
+			remaining += fmt.Sprintf(" of %d", exit.InitialPieceCount)
+		}
+		rows.addRow("Exit", "%s pieces remain (requested at %s)", remaining, exit.RequestedAt.Format(time.RFC3339))
+		if exit.Blocker != "" {
+			rows.addRow("Exit blocker", "%s", exit.Blocker)
+		}
+	}
+}
+
+func (earnings Earnings) formatAmount(microunits int64) string {
+	return strings.TrimSpace(fmt.Sprintf("%.4f %s", float64(microunits)/1e6, earnings.Currency))
+}
+
+func (record AuditRecord) String() string {
+	return fmt.Sprintf("%s piece %s/%d stripe %d: %s", record.Time.Format(time.RFC3339), record.SegmentID, record.PieceNumber, record.StripeIndex, record.Cause)
+}

@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+// NodeAudit is the audit record of one node.
+type NodeAudit struct {
+	NodeID        ids.NodeID    `json:"node_id"`
+	Alias         ids.NodeAlias `json:"alias"`
+	State         fleet.State   `json:"state"`
+	Region        string        `json:"region"`
+	Address       string        `json:"address"`
+	Vetted        bool          `json:"vetted"`
+	Paid          bool          `json:"paid"`
+	PieceCount    int64         `json:"piece_count"`
+	AuditsPassed  uint64        `json:"audits_passed"`
+	AuditsFailed  uint64        `json:"audits_failed"`
+	AuditsPending int           `json:"audits_pending"`
+	Score         float64       `json:"score"`
+	ScoreLimit    float64       `json:"score_limit"`
+	// Verdict is nil if the node was never suspended or disqualified.
+	Verdict  *AuditVerdict  `json:"verdict"`
+	Owed     []AuditDebt    `json:"owed"`
+	Failures []AuditFailure `json:"failures"`
+}
+
+// AuditVerdict is the last suspension, reinstatement or disqualification.
+type AuditVerdict struct {
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason"`
+}
+
+// ChallengedShare identifies what a challenge asked for, and when it became owed or failed.
+type ChallengedShare struct {
+	Time        time.Time       `json:"time"`
+	SegmentID   ids.SegmentID   `json:"segment_id"`
+	PieceNumber ids.PieceNumber `json:"piece_number"`
+	StripeIndex uint32          `json:"stripe_index"`
+}
+
+// AuditDebt is an owed challenge.
+type AuditDebt struct {
+	ChallengedShare
+	// OnlineSeconds is the time that has counted toward containment.deadline.
+	OnlineSeconds float64 `json:"online_seconds"`
+	Overdue       bool    `json:"overdue"`
+}
+
+// AuditFailure is a failed challenge.
+type AuditFailure struct {
+	ChallengedShare
+	Cause   string `json:"cause"`
+	Cleared bool   `json:"cleared"`
+}
+
+func newChallengedShare(challenge reputation.Challenge, at time.Time) ChallengedShare {
+	return ChallengedShare{Time: at, SegmentID: challenge.Piece.Segment, PieceNumber: challenge.Piece.Number, StripeIndex: challenge.StripeIndex}
+}
+
+func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
+	id, err := ids.NodeIDFromBytes(node.NodeId)
+	var standing reputation.Standing
+	node.Counters.CopyTo(&standing)
+	node.History.CopyTo(&standing)
+	facts := fleet.Facts(node.Facts)
+	report := NodeAudit{
+		NodeID: id, Alias: ids.NodeAlias(node.Alias), State: facts.Summarize(), Region: node.Region, Address: node.Address,
+		Vetted: standing.Vetted, Paid: facts.IsPaid(), PieceCount: node.PieceCount,
+		AuditsPassed: standing.Passed, AuditsFailed: standing.Failed, AuditsPending: len(standing.Debts),
+		Score: standing.Score.ToFloat(), ScoreLimit: reputation.ScoreLimit.ToFloat(), Owed: []AuditDebt{}, Failures: []AuditFailure{},
+	}
+	if standing.StatusChangedAt != 0 {
+		report.Verdict = &AuditVerdict{Time: standing.StatusChangedAt.ToUTC(), Reason: standing.StatusReason}
+	}
+	for _, debt := range standing.Debts {
+		report.Owed = append(report.Owed, AuditDebt{newChallengedShare(debt.Challenge, debt.OpenedAt.ToUTC()), debt.OnlineAge.Seconds(), debt.Overdue})
+	}
+	for _, failure := range standing.Failures {
+		report.Failures = append(report.Failures, AuditFailure{newChallengedShare(failure.Challenge, failure.Time.ToUTC()), failure.Cause.String(), failure.Cleared})
+	}
+	return report, err
+}
+
+// GetNodeAudit returns the audit record of the node whose ID starts with idPrefix.
+func (client *Client) GetNodeAudit(ctx context.Context, idPrefix string) (NodeAudit, error) {
+	node, err := router.CallMethod(ctx, client.router, ids.ControlGroup,
+		auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.GetNodeAudit, &auditpb.GetNodeAuditRequest{Node: idPrefix})
+	if err != nil {
+		return NodeAudit{}, err
+	}
+	return convertNodeAudit(node)
+}
+
+// SetNodeSuspension suspends or reinstates a node, and returns its new audit record.
+func (client *Client) SetNodeSuspension(ctx context.Context, alias ids.NodeAlias, suspend bool, reason string) (NodeAudit, error) {
+	request := &auditpb.ChangeSuspension{Alias: uint32(alias), Suspend: suspend, Reason: reason}
+	node, err := router.CallMethod(ctx, client.router, ids.ControlGroup, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.SetSuspension, request)
+	if err != nil {
+		return NodeAudit{}, err
+	}
+	return convertNodeAudit(node)
+}

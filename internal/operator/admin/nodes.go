@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// maxReportAge is the age beyond which a small shard is scanned again for a report.
+const maxReportAge = time.Second
+
+// Member is the control group's record of a storage node.
+type Member struct {
+	NodeID  ids.NodeID    `json:"node_id"`
+	Alias   ids.NodeAlias `json:"alias"`
+	State   fleet.State   `json:"state"`
+	Facts   fleet.Facts   `json:"-"`
+	Region  string        `json:"region"`
+	Vetted  bool          `json:"vetted"`
+	Full    bool          `json:"full"`
+	Address string        `json:"address"`
+	// Heartbeat is nil if the current control leader has received none.
+	Heartbeat *Heartbeat `json:"heartbeat"`
+	JoinedAt  time.Time  `json:"joined_at"`
+}
+
+// Heartbeat is a node's last report of itself.
+type Heartbeat struct {
+	AgeSeconds float64 `json:"age_seconds"`
+	FreeBytes  int64   `json:"free_bytes"`
+	UsedBytes  int64   `json:"used_bytes"`
+	// DuplicateInstance holds while two processes run the node's identity.
+	DuplicateInstance bool `json:"duplicate_instance"`
+}
+
+// Node is a Member with the figures from metadata and audits.
+type Node struct {
+	Member
+	PieceCount    uint64 `json:"piece_count"`
+	PieceBytes    uint64 `json:"piece_bytes"`
+	AuditsPassed  uint64 `json:"audits_passed"`
+	AuditsFailed  uint64 `json:"audits_failed"`
+	AuditsPending uint32 `json:"audits_pending"`
+}
+
+// ListMembers returns every node in order of joining. It needs only the control group,
+// and causes no scan, so it suits polling.
+func (client *Client) ListMembers(ctx context.Context) ([]Member, error) {
+	response, err := client.fetchNodes(ctx)
+	return convertMembers(response), err
+}
+
+func (client *Client) fetchNodes(ctx context.Context) (*adminpb.ListNodesResponse, error) {
+	return callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListNodes, &adminpb.ListNodesRequest{})
+}
+
+func convertMembers(response *adminpb.ListNodesResponse) []Member {
+	regionNames := map[uint32]string{}
+	for _, region := range response.GetRegions() {
+		regionNames[region.Id] = region.Name
+	}
+	members := make([]Member, len(response.GetNodes()))
+	for index, status := range response.GetNodes() {
+		node := status.Record.ToFleetNode()
+		members[index] = Member{
+			NodeID: node.ID, Alias: node.Alias, State: node.Facts.Summarize(), Facts: node.Facts, Region: regionNames[status.Record.Region],
+			Vetted: !node.Facts.HasAny(fleet.Unvetted), Full: node.Facts.HasAny(fleet.Full),
+			Address: node.Address, JoinedAt: convertTime(status.Record.JoinedAt),
+		}
+		if status.HasHeartbeat {
+			members[index].Heartbeat = &Heartbeat{
+				AgeSeconds: time.Duration(status.HeartbeatAge).Seconds(),
+				FreeBytes:  status.FreeBytes, UsedBytes: status.UsedBytes, DuplicateInstance: status.DuplicateInstance,
+			}
+		}
+	}
+	return members
+}
+
+// fetchReports accepts the last scan of each shard if maxAge is 0.
+func (client *Client) fetchReports(ctx context.Context, maxAge time.Duration, includeNodes bool) ([]*repairpb.ShardReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
+	defer cancel()
+	return checker.FetchReports(ctx, client.router, &repairpb.GetShardReportRequest{
+		MaxAgeMs: uint32(maxAge.Milliseconds()), IncludeNodes: includeNodes,
+	})
+}
+
+// ListNodes returns every node in order of joining. It fails unless every shard reports,
+// because a partial piece count would be wrong.
+func (client *Client) ListNodes(ctx context.Context) ([]Node, error) {
+	var (
+		calls                sync.WaitGroup
+		reports              []*repairpb.ShardReport
+		audits               *auditpb.ListNodeAuditsResponse
+		reportsErr, auditErr error
+	)
+	calls.Go(func() { reports, reportsErr = client.fetchReports(ctx, maxReportAge, true) })
+	calls.Go(func() {
+		audits, auditErr = callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.ListNodeAudits, &auditpb.ListNodeAuditsRequest{})
+	})
+	members, err := client.ListMembers(ctx)
+	calls.Wait()
+	if err = cmp.Or(err, auditErr, reportsErr); err != nil {
+		return nil, fmt.Errorf("list nodes: %w", err)
+	}
+	return composeNodes(members, reports, audits), nil
+}
+
+func composeNodes(members []Member, reports []*repairpb.ShardReport, audits *auditpb.ListNodeAuditsResponse) []Node {
+	auditsByAlias := map[ids.NodeAlias]*auditpb.ListNodeAuditsResponse_Node{}
+	for _, audit := range audits.GetNodes() {
+		auditsByAlias[ids.NodeAlias(audit.Alias)] = audit
+	}
+	nodes := make([]Node, len(members))
+	for index, member := range members {
+		audit := auditsByAlias[member.Alias]
+		node := Node{Member: member, AuditsPassed: audit.GetPassed(), AuditsFailed: audit.GetFailed(), AuditsPending: audit.GetPending()}
+		for _, report := range reports {
+			if usage := report.GetNodes(); int(member.Alias) < min(len(usage.GetPieceCounts()), len(usage.GetPieceBytes())) {
+				node.PieceCount += usage.PieceCounts[member.Alias]
+				node.PieceBytes += usage.PieceBytes[member.Alias]
+			}
+		}
+		nodes[index] = node
+	}
+	return nodes
+}

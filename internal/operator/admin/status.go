@@ -1,0 +1,209 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// statusTimeout is the time after which GetStatus reports a part as unavailable. It
+// covers an election and the first scan of a small shard.
+const statusTimeout = 15 * time.Second
+
+// Status summarizes a cluster. A part that could not be read completely is nil, which
+// is null in JSON, and an alert gives the cause.
+type Status struct {
+	Segments     *SegmentStatus       `json:"segments"`
+	Nodes        map[fleet.State]int  `json:"nodes"`
+	Repair       *RepairStatus        `json:"repair"`
+	Coordinators []router.Coordinator `json:"coordinators"`
+	Alerts       []Alert              `json:"alerts"`
+}
+
+// SegmentStatus sums the last scan of every shard.
+type SegmentStatus struct {
+	Total          uint64 `json:"total"`
+	BelowThreshold uint64 `json:"below_threshold"`
+	Unrecoverable  uint64 `json:"unrecoverable"`
+	Inconsistent   uint64 `json:"inconsistent"`
+	// MinHealth is ids.TotalPieces if there are no segments.
+	MinHealth int `json:"min_health"`
+	// HealthHistogram has segment counts indexed by health, 0 to ids.TotalPieces.
+	HealthHistogram []uint64 `json:"health_histogram"`
+	// ScanAgeSeconds is the age of the oldest scan.
+	ScanAgeSeconds float64 `json:"scan_age_seconds"`
+}
+
+// RepairStatus sums the repair queues. Its last three fields are totals since the
+// cluster was created.
+type RepairStatus struct {
+	Queued      uint64 `json:"queued"`
+	QueuedBytes uint64 `json:"queued_bytes"`
+	// Deferred segments need work that is not possible now, and are not part of Queued.
+	Deferred         uint64 `json:"deferred"`
+	SegmentsRepaired uint64 `json:"segments_repaired"`
+	BytesRead        uint64 `json:"bytes_read"`
+	BytesWritten     uint64 `json:"bytes_written"`
+}
+
+// Alert is a condition that needs the operator's attention.
+type Alert struct {
+	Name    string `json:"name"`
+	Message string `json:"message"`
+}
+
+// statusSources holds the answers that a Status is composed of.
+type statusSources struct {
+	topology   router.Topology
+	nodes      *adminpb.ListNodesResponse
+	nodesErr   error
+	reports    []*repairpb.ShardReport
+	reportsErr error
+	audit      *auditpb.AuditStatus
+	auditErr   error
+	// settings is nil if they could not be read.
+	settings *settings.Values
+}
+
+// GetStatus fails only if no coordinator answers. Check IsComplete before reading
+// Segments or Repair.
+func (client *Client) GetStatus(ctx context.Context) (Status, error) {
+	sources, err := client.fetchStatusSources(ctx, maxReportAge)
+	if err != nil {
+		return Status{}, err
+	}
+	return composeStatus(sources), nil
+}
+
+func (client *Client) fetchStatusSources(ctx context.Context, maxAge time.Duration) (statusSources, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var (
+		calls   sync.WaitGroup
+		sources statusSources
+		err     error
+	)
+	calls.Go(func() { sources.topology, err = client.router.GetTopology(ctx) })
+	calls.Go(func() { sources.nodes, sources.nodesErr = client.fetchNodes(ctx) })
+	calls.Go(func() { sources.reports, sources.reportsErr = client.fetchReports(ctx, maxAge, false) })
+	calls.Go(func() {
+		sources.audit, sources.auditErr = callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.GetAuditStatus, &auditpb.GetAuditStatusRequest{})
+	})
+	calls.Go(func() {
+		response, callErr := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetSettings, &adminpb.GetSettingsRequest{})
+		if values, parseErr := (settings.Values{}).WithOverrides(response.GetOverrides()); callErr == nil && parseErr == nil {
+			sources.settings = &values
+		}
+	})
+	calls.Wait()
+	if err != nil {
+		return statusSources{}, fmt.Errorf("get status: %w", err)
+	}
+	return sources, nil
+}
+
+// IsComplete reports whether Segments, Nodes and Repair are all present.
+func (status *Status) IsComplete() bool { return status.Segments != nil && status.Nodes != nil }
+
+func (status *Status) addAlert(name, format string, arguments ...any) {
+	status.Alerts = append(status.Alerts, Alert{Name: name, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func composeStatus(sources statusSources) Status {
+	status := Status{Coordinators: sources.topology.Coordinators, Alerts: []Alert{}}
+	if sources.reportsErr != nil || len(sources.reports) == 0 || slices.Contains(sources.reports, nil) {
+		status.addAlert("shard_report_missing", "segment health is unknown, because not every shard has reported: %v", sources.reportsErr)
+	} else {
+		status.addReports(sources.reports)
+	}
+	if sources.nodesErr != nil {
+		status.addAlert("control_unavailable", "node states are unknown: %v", sources.nodesErr)
+	} else {
+		status.addNodes(sources.nodes, sources.settings != nil && settings.PlacementDistinctSubnets.Get(*sources.settings))
+	}
+	if sources.auditErr != nil {
+		status.addAlert("audit_status_missing", "the state of audits is unknown: %v", sources.auditErr)
+	}
+	for _, message := range sources.audit.GetAlerts() {
+		status.addAlert("audit", "%s", message)
+	}
+	for _, coordinator := range status.Coordinators {
+		if coordinator.State != router.StateOnline {
+			status.addAlert("coordinator_down", "coordinator %s is %s", coordinator.Name, coordinator.State)
+		}
+	}
+	return status
+}
+
+func (status *Status) addReports(reports []*repairpb.ShardReport) {
+	segments := &SegmentStatus{MinHealth: ids.TotalPieces, HealthHistogram: make([]uint64, ids.TotalPieces+1)}
+	repair := &RepairStatus{}
+	for _, report := range reports {
+		segments.Total += report.SegmentCount
+		segments.BelowThreshold += report.BelowThreshold
+		segments.Unrecoverable += report.Unrecoverable
+		segments.Inconsistent += report.Inconsistent
+		segments.ScanAgeSeconds = max(segments.ScanAgeSeconds, float64(report.ScanAgeMs)/1000)
+		for health, count := range report.HealthHistogram {
+			if count > 0 {
+				segments.HealthHistogram[min(health, ids.TotalPieces)] += count
+				segments.MinHealth = min(segments.MinHealth, health)
+			}
+		}
+		repair.Queued += report.Repair.GetQueued()
+		repair.QueuedBytes += report.Repair.GetQueuedBytes()
+		repair.Deferred += report.Repair.GetDeferred()
+		repair.SegmentsRepaired += report.Repair.GetSegmentsRepaired()
+		repair.BytesRead += report.Repair.GetBytesRead()
+		repair.BytesWritten += report.Repair.GetBytesWritten()
+	}
+	status.Segments, status.Repair = segments, repair
+	if segments.Unrecoverable > 0 {
+		status.addAlert("segments_unrecoverable", "%d segments have fewer than %d retrievable pieces", segments.Unrecoverable, ids.RequiredPieces)
+	}
+	if segments.MinHealth < ids.MinimumCommitPieces {
+		status.addAlert("segments_at_risk", "the lowest segment health is %d, expected at least %d", segments.MinHealth, ids.MinimumCommitPieces)
+	}
+	if segments.Inconsistent > 0 {
+		status.addAlert("segments_inconsistent", "%d segments were coded inconsistently by their uploader and cannot be repaired", segments.Inconsistent)
+	}
+	if repair.Deferred > 0 {
+		status.addAlert("repair_deferred", "%d segments cannot be repaired now, for lack of sources or of eligible nodes", repair.Deferred)
+	}
+}
+
+func (status *Status) addNodes(response *adminpb.ListNodesResponse, distinctSubnets bool) {
+	status.Nodes = map[fleet.State]int{}
+	for _, state := range fleet.States {
+		status.Nodes[state] = 0
+	}
+	duplicateCount := 0
+	for _, node := range response.Nodes {
+		status.Nodes[fleet.Facts(node.Record.GetFacts()).Summarize()]++
+		if node.DuplicateInstance {
+			duplicateCount++
+		}
+	}
+	if selectableCount := adminpb.CountUploadTargets(response.Nodes, false); selectableCount < ids.MinimumCommitPieces {
+		status.addAlert("uploads_refused", "%d nodes accept new pieces, and an upload needs %d", selectableCount, ids.MinimumCommitPieces)
+	} else if subnetCount := adminpb.CountUploadTargets(response.Nodes, distinctSubnets); subnetCount < ids.MinimumCommitPieces {
+		status.addAlert("uploads_refused", "the %d nodes that accept new pieces connect from %d subnets, and an upload needs %d while %s is true",
+			selectableCount, subnetCount, ids.MinimumCommitPieces, settings.PlacementDistinctSubnets.GetName())
+	}
+	if response.MassSilence {
+		status.addAlert("mass_silence", "over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")
+	}
+	if duplicateCount > 0 {
+		status.addAlert("duplicate_nodes", "%d node identities each run in two processes", duplicateCount)
+	}
+}

@@ -1,0 +1,123 @@
+// Package backup copies the metadata of a running cluster to a directory, founds a new
+// cluster from that copy, and reconciles it with the pieces that the nodes still hold.
+// docs/backup.md describes the procedure.
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/base/atomicfile"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+)
+
+const (
+	manifestFileName = "manifest.json"
+	formatVersion    = 1
+)
+
+// Manifest describes a backup. It is written last, so a directory without it is incomplete.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	// CreatedAt is the wall clock time before the first dump.
+	CreatedAt time.Time `json:"created_at"`
+	// AuthorityDigest identifies the cluster's secrets by the SHA-256 of its CA certificate.
+	AuthorityDigest string `json:"authority_digest"`
+	// Dumps is indexed by group.
+	Dumps []replication.DumpInfo `json:"dumps"`
+}
+
+func digestAuthority(authorityPEM []byte) string {
+	digest := sha256.Sum256(authorityPEM)
+	return hex.EncodeToString(digest[:])
+}
+
+func getDumpPath(directory string, group ids.GroupID) string {
+	return filepath.Join(directory, group.String()+".dump")
+}
+
+// Create writes a backup to directory, which must be empty or new. The router needs role admin.
+func Create(ctx context.Context, coordinators *router.Router, authorityPEM []byte, directory string) (Manifest, error) {
+	shardCount, err := coordinators.GetShardCount(ctx)
+	if err != nil {
+		return Manifest{}, err
+	}
+	if err := clustersetup.CreateEmptyDirectory(directory); err != nil {
+		return Manifest{}, err
+	}
+	manifest := Manifest{
+		FormatVersion: formatVersion, CreatedAt: time.Now().UTC(), AuthorityDigest: digestAuthority(authorityPEM),
+		Dumps: make([]replication.DumpInfo, shardCount+1),
+	}
+	// The control group is last, so that it has every node, account and bucket that a shard names.
+	for index := shardCount; index >= 0; index-- {
+		group := ids.GroupID(index)
+		manifest.Dumps[group], err = router.Call(ctx, coordinators, group, func(ctx context.Context, connection grpc.ClientConnInterface) (replication.DumpInfo, error) {
+			return downloadDump(ctx, connection, group, getDumpPath(directory, group))
+		})
+		if err != nil {
+			return Manifest{}, fmt.Errorf("dump group %s: %w", group, err)
+		}
+	}
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return Manifest{}, err
+	}
+	return manifest, atomicfile.Write(filepath.Join(directory, manifestFileName), append(content, '\n'))
+}
+
+func downloadDump(ctx context.Context, connection grpc.ClientConnInterface, group ids.GroupID, path string) (replication.DumpInfo, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return replication.DumpInfo{}, err
+	}
+	defer file.Close()
+	info, err := replication.DownloadDump(ctx, connection, group, file)
+	if err != nil {
+		return info, err
+	}
+	return info, file.Sync()
+}
+
+// Verify reads the whole backup in directory, and returns its manifest if every dump
+// has a valid checksum and is the one that the manifest lists.
+func Verify(directory string) (Manifest, error) {
+	var manifest Manifest
+	content, err := os.ReadFile(filepath.Join(directory, manifestFileName))
+	if err == nil {
+		err = json.Unmarshal(content, &manifest)
+	}
+	if err != nil {
+		return manifest, fmt.Errorf("%s is not a complete backup: %w", directory, err)
+	}
+	if manifest.FormatVersion != formatVersion || len(manifest.Dumps) < 2 {
+		return manifest, fmt.Errorf("backup %s has format %d and %d dumps, expected format %d and at least 2", directory, manifest.FormatVersion, len(manifest.Dumps), formatVersion)
+	}
+	for index, expected := range manifest.Dumps {
+		path := getDumpPath(directory, ids.GroupID(index))
+		file, err := os.Open(path)
+		if err != nil {
+			return manifest, err
+		}
+		actual, err := replication.ReadDump(file, nil)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return manifest, fmt.Errorf("%s: %w", path, err)
+		}
+		if actual != expected {
+			return manifest, fmt.Errorf("%s is the dump %+v, expected %+v", path, actual, expected)
+		}
+	}
+	return manifest, nil
+}

@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/internal/replication/storage"
+	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// writeEmptyBackup returns the directory of a backup of a control group and one shard.
+func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt time.Time) string {
+	directory := t.TempDir()
+	manifest := Manifest{FormatVersion: formatVersion, CreatedAt: createdAt, AuthorityDigest: digestAuthority([]byte(authority.CertificatePEM))}
+	for group := range ids.GroupID(2) {
+		var dump bytes.Buffer
+		header := &replicationpb.SnapshotHeader{Group: uint32(group), State: &replicationpb.AppliedState{Time: int64(replicationtest.StartTime)}}
+		testcheck.RequireNoError(t, storage.WriteDump(&dump, header, kv.NewMemory()))
+		testcheck.RequireNoError(t, os.WriteFile(getDumpPath(directory, group), dump.Bytes(), 0o600))
+		manifest.Dumps = append(manifest.Dumps, replication.DumpInfo{Group: group, Time: replicationtest.StartTime})
+	}
+	content, err := json.Marshal(manifest)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), content, 0o600))
+	return directory
+}
+
+func TestNewRestorerChecksTheBackup(t *testing.T) {
+	createdAt := time.Unix(1_900_000_000, 0)
+	authority := &clustersetup.Authority{CertificatePEM: "first"}
+	_, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), authority, 0, createdAt.Add(time.Hour))
+	if advance := authority.StartTime.Sub(replicationtest.StartTime); err != nil || advance != time.Hour+startTimeMargin {
+		t.Fatalf("a backup of age 1h advanced the time by %s with error %v, expected its age and the margin", advance, err)
+	}
+	for expected, damage := range map[string]func(directory string) error{
+		"not a complete backup": func(directory string) error { return os.Remove(filepath.Join(directory, manifestFileName)) },
+		"dump is corrupt":       func(directory string) error { return os.Truncate(getDumpPath(directory, 1), 20) },
+		"is the dump":           func(directory string) error { return os.Rename(getDumpPath(directory, 1), getDumpPath(directory, 0)) },
+		"correct it first":      func(string) error { return nil },
+	} {
+		directory := writeEmptyBackup(t, authority, createdAt)
+		testcheck.RequireNoError(t, damage(directory))
+		if _, err := NewRestorer(directory, authority, 0, createdAt.Add(-time.Second)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("NewRestorer returned %v, expected an error with %q", err, expected)
+		}
+	}
+	if _, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), &clustersetup.Authority{CertificatePEM: "second"}, 0, createdAt); err == nil {
+		t.Error("NewRestorer accepted the secrets of another cluster")
+	}
+}
+
+func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
+	core := control.NewState()
+	auditstate.Register(core)
+	group := replicationtest.NewGroup(ids.ControlGroup, core)
+	digest, id := control.DigestJoinSecret(nil), ids.NodeID{1}
+	for _, command := range []*controlpb.Command{
+		{Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{
+			Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}},
+		}}},
+		{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{NodeId: id[:], TokenDigest: digest, Address: "127.0.0.1:1", ObservedIp: "127.0.0.1"}}},
+	} {
+		_, err := control.ProposeCore(t.Context(), group, command)
+		testcheck.RequireNoError(t, err)
+	}
+	// The second challenge stays issued, and the first becomes a debt.
+	proposer := auditstate.Proposer{Group: group}
+	var rounds []*auditstate.Round
+	for range 2 {
+		round, err := proposer.IssueRound(t.Context(), []*auditpb.Stripe{{
+			SegmentId: make([]byte, len(ids.SegmentID{})), Root: make([]byte, len(ids.Hash{})), Aliases: []uint32{1}, PieceNumbers: []uint32{0}, Generations: []uint32{0},
+		}})
+		testcheck.RequireNoError(t, err)
+		rounds = append(rounds, round)
+	}
+	_, err := proposer.RecordAttempts(t.Context(), &auditpb.RecordAttempts{
+		RoundId: uint64(rounds[0].ID), Aliases: []uint32{1}, ChallengeIds: []uint64{uint64(rounds[0].ID.GetChallengeID(0))},
+		Outcomes: []uint32{uint32(reputation.OutcomeUnanswered)}, Online: []bool{true}, Attributable: []bool{true}, PieceCounts: []int64{1},
+	})
+	testcheck.RequireNoError(t, err)
+	before, _ := core.GetView()
+
+	store := group.CloneStore()
+	testcheck.RequireNoError(t, amendControl(control.NewState(), store, group.GetTime().Add(time.Hour), DefaultAliasGap))
+	restored := control.NewState()
+	audits := auditstate.Register(restored)
+	testcheck.RequireNoError(t, restored.Load(store))
+	after, _ := restored.GetView()
+	if !before.Nodes.GetFacts(1).HasAny(fleet.Contained) || after.Nodes.GetFacts(1).HasAny(fleet.Contained) || !audits.AllowsGarbageCollection(1) {
+		t.Errorf("the facts went from %b to %b with standing %+v, expected the debt and the issued challenge to be void", before.Nodes.GetFacts(1), after.Nodes.GetFacts(1), audits.GetStanding(1))
+	}
+	if changes := after.Nodes.ListChanges(before.Nodes.GetEpoch() + 1<<31); len(changes) != 1 {
+		t.Errorf("a shard that is far ahead of the backup would receive %v, expected every node", changes)
+	}
+	for _, setting := range control.FrozenSettings {
+		if !setting.Get(after.Settings) {
+			t.Errorf("%s is false after a restore, expected true", setting.GetName())
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package admincmd
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/cli"
+	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
+)
+
+func newAccountCommand() *cobra.Command {
+	list := adminaction.Bind(&cobra.Command{Use: "list", Short: "List the accounts", Args: cobra.NoArgs},
+		func(ctx context.Context, run adminaction.Invocation) ([]admin.Account, error) {
+			return run.Client.ListAccounts(ctx)
+		}, writeAccounts)
+	show := adminaction.Bind(&cobra.Command{Use: "show NAME", Short: "Show an account with its keys and buckets", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) (admin.AccountDetails, error) {
+			return run.Client.GetAccount(ctx, run.Arguments[0])
+		}, writeAccountDetails)
+	return cli.NewGroup("account", "Manage customer accounts", newAccountCreateCommand(), newAccountLimitCommand(), list, show,
+		newSuspensionCommand("suspend NAME", "Refuse every request of an account, and keep its data", true),
+		newSuspensionCommand("resume NAME", "End the suspension of an account", false))
+}
+
+// addLimitFlags returns a function that reads the limits whose flags were given.
+func addLimitFlags(command *cobra.Command) func() (admin.AccountChanges, error) {
+	flags := command.Flags()
+	quota := flags.String("quota", "0", "refuse uploads above this stored size, such as 500GB; 0 is unlimited")
+	rate := flags.Uint32("rate", 0, "requests per second at each coordinator; 0 is unlimited")
+	return func() (changes admin.AccountChanges, err error) {
+		if flags.Changed("rate") {
+			changes.RequestsPerSecond = rate
+		}
+		if flags.Changed("quota") {
+			changes.QuotaBytes = new(int64)
+			*changes.QuotaBytes, err = settings.ParseBytes(*quota)
+		}
+		return changes, err
+	}
+}
+
+func newAccountCreateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "create NAME", Short: "Create an account", Args: cobra.ExactArgs(1)}
+	readLimits := addLimitFlags(command)
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
+		limits, err := readLimits()
+		if err != nil {
+			return admin.Account{}, err
+		}
+		return run.Client.CreateAccount(ctx, run.Arguments[0], admin.AccountLimits{
+			QuotaBytes: *cmp.Or(limits.QuotaBytes, new(int64)), RequestsPerSecond: *cmp.Or(limits.RequestsPerSecond, new(uint32)),
+		})
+	}, writeAccount)
+}
+
+func newAccountLimitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "limit NAME", Short: "Change an account's quota or rate limit", Args: cobra.ExactArgs(1)}
+	readLimits := addLimitFlags(command)
+	command.MarkFlagsOneRequired("quota", "rate")
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
+		limits, err := readLimits()
+		if err != nil {
+			return admin.Account{}, err
+		}
+		return run.Client.UpdateAccount(ctx, run.Arguments[0], limits)
+	}, writeAccount)
+}
+
+func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
+	return adminaction.Bind(&cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
+			return run.Client.UpdateAccount(ctx, run.Arguments[0], admin.AccountChanges{Suspended: &isSuspended})
+		}, writeAccount)
+}
+
+func writeAccount(output io.Writer, account admin.Account) {
+	writeAccounts(output, []admin.Account{account})
+}
+
+func writeAccounts(output io.Writer, accounts []admin.Account) {
+	cli.WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S")
+	for _, account := range accounts {
+		quota := "unlimited"
+		if account.QuotaBytes != 0 {
+			quota = humanize.Bytes(uint64(account.QuotaBytes))
+		}
+		cli.WriteRow(output, account.Name, account.ID, formatBool(account.Suspended),
+			humanize.Bytes(uint64(account.UsedBytes)), quota, formatLimit(account.RequestsPerSecond))
+	}
+}
+
+func writeAccountDetails(output io.Writer, details admin.AccountDetails) {
+	writeAccount(output, details.Account)
+	cli.WriteRow(output)
+	writeKeys(output, details.Keys)
+	cli.WriteRow(output, "\nBuckets: "+cmp.Or(strings.Join(details.Buckets, ", "), "none"))
+}
+
+func newKeyCommand() *cobra.Command {
+	create := &cobra.Command{Use: "create ACCOUNT", Short: "Create an access key and print its secret", Args: cobra.ExactArgs(1)}
+	var scope admin.KeyScope
+	create.Flags().BoolVar(&scope.ReadOnly, "read-only", false, "refuse writes and deletes")
+	create.Flags().StringArrayVar(&scope.Buckets, "bucket", nil, "allow only this bucket; may be repeated")
+	adminaction.Bind(create, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
+		return run.Client.CreateKey(ctx, run.Arguments[0], scope)
+	}, writeNewKey)
+
+	rotate := &cobra.Command{Use: "rotate ACCESS_KEY", Short: "Create a key with the same scope, and let the old one expire", Args: cobra.ExactArgs(1)}
+	grace := rotate.Flags().String("grace", "24h", "time for which the old key remains valid, such as 0s, 24h or 7d")
+	adminaction.Bind(rotate, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
+		duration, err := settings.ParseDuration(*grace)
+		if err != nil {
+			return admin.Key{}, err
+		}
+		return run.Client.RotateKey(ctx, run.Arguments[0], duration)
+	}, writeNewKey)
+
+	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) (string, error) {
+			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
+		})
+	list := adminaction.Bind(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, run adminaction.Invocation) ([]admin.Key, error) {
+			details, err := run.Client.GetAccount(ctx, run.Arguments[0])
+			return details.Keys, err
+		}, writeKeys)
+	return cli.NewGroup("key", "Manage access keys", create, rotate, revoke, list)
+}
+
+func writeNewKey(output io.Writer, key admin.Key) {
+	cli.WriteRow(output, "Access key:", key.AccessKey)
+	cli.WriteRow(output, "Secret key:", key.SecretKey)
+	cli.WriteRow(output, "\nStore the secret key now. No command prints it again.")
+}
+
+func writeKeys(output io.Writer, keys []admin.Key) {
+	cli.WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES")
+	for _, key := range keys {
+		cli.WriteRow(output, key.AccessKey, key.State, formatBool(key.ReadOnly), cmp.Or(strings.Join(key.Buckets, ","), "all"), formatExpiry(key.ExpiresAt))
+	}
+}

@@ -1,0 +1,83 @@
+package clustercmd
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/operator/backup"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/replication"
+)
+
+const restoreInstructions = `Garbage collection, audits and accounting are paused. Once the coordinators run and the nodes are online:
+  nimbara admin reconcile
+  nimbara admin at-risk --below 29
+  nimbara admin set audit.paused=false accounting.paused=false gc.paused=false
+`
+
+type restoreOptions struct {
+	backupDirectory, outputDirectory string
+	members                          map[string]string
+	aliasGap                         uint32
+}
+
+func newRestoreCommand(directory *string) *cobra.Command {
+	var options restoreOptions
+	command := &cobra.Command{
+		Use:   "restore --backup BACKUP --output OUTPUT",
+		Short: "Write a new bundle for each coordinator, with the metadata of a backup",
+		Long: "Write a new bundle for each coordinator, with the metadata of a backup and the secrets in --dir.\n\n" +
+			"Stop every coordinator of the old cluster first. Changes after the backup are lost. --dir and the backup are not modified.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.restoreCluster(command, *directory) },
+	}
+	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
+	command.Flags().StringVar(&options.outputDirectory, "output", "", "empty or new directory for the secrets and the bundles; it replaces --dir in later commands")
+	command.Flags().StringToStringVar(&options.members, "coordinator", nil, "NAME=HOST:PORT of a coordinator (repeat; default: those in --dir)")
+	command.Flags().Uint32Var(&options.aliasGap, "alias-gap", backup.DefaultAliasGap, "node aliases to skip; at least the number of nodes that joined after the backup")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("backup"), command.MarkFlagRequired("output")))
+	return command
+}
+
+func (options *restoreOptions) restoreCluster(command *cobra.Command, directory string) error {
+	authority, err := clustersetup.LoadAuthority(directory)
+	if err != nil {
+		return err
+	}
+	if len(options.members) > 0 {
+		authority.Members = map[string]string{}
+		for name, address := range options.members {
+			if err := authority.SetMember(name, address); err != nil {
+				return fmt.Errorf("--coordinator: %w", err)
+			}
+		}
+	}
+	restorer, err := backup.NewRestorer(options.backupDirectory, authority, options.aliasGap, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := clustersetup.CreateEmptyDirectory(options.outputDirectory); err != nil {
+		return err
+	}
+	adminName := string(pki.RoleAdmin)
+	if err := authority.WriteBundle(filepath.Join(options.outputDirectory, adminName), newBundle(authority, pki.RoleAdmin, adminName)); err != nil {
+		return err
+	}
+	for _, member := range replication.ListMembers(authority.Members) {
+		bundleDirectory := filepath.Join(options.outputDirectory, member.Name)
+		if err := authority.WriteBundle(bundleDirectory, newBundle(authority, pki.RoleCoordinator, member.Name)); err != nil {
+			return err
+		}
+		if err := restorer.RestoreCoordinator(command.Context(), filepath.Join(bundleDirectory, clustersetup.DataDirectoryName), member.Name); err != nil {
+			return fmt.Errorf("restore coordinator %s: %w", member.Name, err)
+		}
+		command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
+	}
+	command.Print(restoreInstructions)
+	return authority.Save(options.outputDirectory)
+}

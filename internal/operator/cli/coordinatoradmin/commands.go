@@ -1,0 +1,95 @@
+// Package coordinatoradmin defines "nimbara admin coordinator".
+package coordinatoradmin
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/cli"
+	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// NewCommand returns the command to mount under "admin".
+func NewCommand() *cobra.Command {
+	return cli.NewGroup("coordinator", "List, add, remove and recover coordinators",
+		newListCommand(), newAddCommand(), newRemoveCommand(), newReplaceCommand(), newReplicasCommand(),
+		newWaitCommand(), newSafeToStopCommand(), newOverrideCommand())
+}
+
+func changeMembership(ctx context.Context, coordinators *router.Router, request *pb.ChangeMembershipRequest) (string, error) {
+	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup, pb.NewCoordinatorAdminClient, pb.CoordinatorAdminClient.ChangeMembership, request)
+	return `The change is committed. Replicas move in the background; "nimbara admin coordinator wait" returns when they have.`, err
+}
+
+func newAddCommand() *cobra.Command {
+	command := &cobra.Command{Use: "add NAME HOST:PORT", Short: "Add a coordinator with an empty data directory, and spread replicas onto it", Args: cobra.ExactArgs(2)}
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Add_{
+			Add: &pb.ChangeMembershipRequest_Add{Name: run.Arguments[0], Address: run.Arguments[1]},
+		}})
+	})
+}
+
+func newRemoveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "remove NAME", Short: "Move a coordinator's replicas to the others, then drop it", Args: cobra.ExactArgs(1)}
+	allowFewerReplicas := command.Flags().Bool("allow-fewer-replicas", false, "proceed even if fewer coordinators than replicas remain")
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Remove_{
+			Remove: &pb.ChangeMembershipRequest_Remove{Name: run.Arguments[0], AllowFewerReplicas: *allowFewerReplicas},
+		}})
+	})
+}
+
+func newReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "replace OLD NEW HOST:PORT", Short: "Give the replicas of OLD to NEW; with equal names, change the address", Args: cobra.ExactArgs(3),
+	}
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Replace_{
+			Replace: &pb.ChangeMembershipRequest_Replace{OldName: run.Arguments[0], NewName: run.Arguments[1], Address: run.Arguments[2]},
+		}})
+	})
+}
+
+func newReplicasCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set-replicas COUNT", Short: "Change the number of voting replicas per group", Args: cobra.ExactArgs(1)}
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		count, err := strconv.ParseUint(run.Arguments[0], 10, 32)
+		if err != nil {
+			return "", fmt.Errorf("COUNT is %q, expected a positive integer", run.Arguments[0])
+		}
+		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: uint32(count)}})
+	})
+}
+
+func newWaitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "wait", Short: "Wait until every coordinator runs and has its intended replicas, all recovered", Args: cobra.NoArgs}
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		return "Every group has a leader and all of its replicas.", waitUntil(ctx, run.Router, clusterReport.checkSettled)
+	})
+}
+
+func newSafeToStopCommand() *cobra.Command {
+	command := &cobra.Command{Use: "safe-to-stop NAME...", Short: "Succeed only if every group keeps a quorum without these coordinators", Args: cobra.MinimumNArgs(1)}
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		current, err := fetchClusterReport(ctx, run.Router)
+		if err != nil {
+			return "", err
+		}
+		if err := current.checkMembers(run.Arguments); err != nil {
+			return "", err
+		}
+		names := strings.Join(run.Arguments, ", ")
+		if err := current.checkSafeToStop(run.Arguments); err != nil {
+			return "", fmt.Errorf("it is not safe to stop %s: %w", names, err)
+		}
+		return "It is safe to stop " + names + ".", nil
+	})
+}

@@ -1,0 +1,83 @@
+package coordinatoradmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const overrideConfirmation = `Every group has a leader again. Restart, replace or remove the excluded coordinators.
+Audits, garbage collection and accounting are paused. When the nodes are online, run "nimbara admin reconcile",
+and then "nimbara admin set audit.paused=false accounting.paused=false gc.paused=false".`
+
+func newOverrideCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "override-recovery [NAME...]",
+		Short: "Make the groups without a leader recover without the named coordinators; can lose writes",
+		Long: `Make the groups without a leader recover without the named coordinators.
+
+Writes that only those coordinators hold are lost, so prefer restarting them. They
+must be stopped, not merely cut off from the network. Every other member must run.
+Give no name if all members run but most of them have lost their disks.
+
+Like a restore, it pauses audits, garbage collection and accounting.`,
+	}
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		if !*acceptsDataLoss {
+			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
+		}
+		return overrideRecovery(ctx, run)
+	})
+}
+
+// overrideRecovery recovers the control group and commits the pause before any shard is
+// overridden, so an interrupted command leaves no revived segment open to audits.
+func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, error) {
+	current, err := fetchClusterReport(ctx, run.Router)
+	if err != nil {
+		return "", err
+	}
+	if err := current.checkOverride(run.Arguments); err != nil {
+		return "", err
+	}
+	if current.checkLeaders() == nil {
+		return "Every group has a leader; nothing was overridden.", nil
+	}
+	if current.groups[ids.ControlGroup].Leader == "" {
+		if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, IsControlOnly: true}); err != nil {
+			return "", err
+		}
+	}
+	// The call waits for the control group's leader.
+	if err := run.Client.SetSettings(ctx, control.NewFreezeOverrides()); err != nil {
+		return "", fmt.Errorf("no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err)
+	}
+	if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments}); err != nil {
+		return "", err
+	}
+	return overrideConfirmation, waitUntil(ctx, run.Router, clusterReport.checkLeaders)
+}
+
+// sendOverride sends request to every coordinator that has a report.
+func (cluster clusterReport) sendOverride(ctx context.Context, coordinators *router.Router, request *pb.OverrideRecoveryRequest) error {
+	for name := range cluster.reports {
+		connection, err := coordinators.GetConnection(ctx, name)
+		if err == nil {
+			_, err = pb.NewCoordinatorAdminClient(connection).OverrideRecovery(ctx, request)
+		}
+		if err != nil {
+			return fmt.Errorf("override on coordinator %s: %w", name, rpcerror.FromStatus(err))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/operator/verify"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+type objectReport struct {
+	Size     uint64          `json:"size"`
+	Segments []segmentReport `json:"segments"`
+}
+
+type segmentReport struct {
+	ID           ids.SegmentID `json:"id"`
+	Size         uint32        `json:"size"`
+	Health       int           `json:"health"`
+	Retrievable  int           `json:"retrievable"`
+	Inconsistent bool          `json:"inconsistent"`
+	// Pieces omits empty slots.
+	Pieces []pieceReport `json:"pieces"`
+}
+
+type pieceReport struct {
+	Number ids.PieceNumber `json:"number"`
+	NodeID ids.NodeID      `json:"node_id"`
+	Lost   bool            `json:"lost"`
+	State  fleet.State     `json:"state"`
+	Region string          `json:"region"`
+}
+
+func newObjectCommand() *cobra.Command {
+	return bindAction(&cobra.Command{
+		Use:   "object BUCKET/KEY",
+		Short: "Show the segments of an object and the node of each piece",
+		Args:  cobra.ExactArgs(1),
+	}, inspectObject, formatObject)
+}
+
+func inspectObject(ctx context.Context, cluster cluster, arguments []string) (objectReport, error) {
+	bucketName, key, _ := strings.Cut(strings.TrimPrefix(arguments[0], "nimbara://"), "/")
+	if bucketName == "" || key == "" {
+		return objectReport{}, fmt.Errorf("object is %q, expected BUCKET/KEY", arguments[0])
+	}
+	bucket, err := cluster.resolveBucket(ctx, bucketName)
+	if err != nil {
+		return objectReport{}, err
+	}
+	group := ids.LocateShard(bucket, key, cluster.shardCount).Group()
+	report := objectReport{Segments: []segmentReport{}}
+	var page *shardpb.GetObjectSegmentsResponse
+	for page == nil || page.GetNextOffset() < page.GetSize() {
+		page, err = verify.CallInspection(ctx, cluster.coordinators, group, shardpb.InspectionClient.GetObjectSegments, &shardpb.GetObjectSegmentsRequest{
+			BucketId: uint64(bucket), Key: key, Offset: page.GetNextOffset(), Version: page.GetVersion(),
+		})
+		if err != nil {
+			return objectReport{}, err
+		}
+		records, err := verify.ParseRecords(page.GetSegments())
+		if err != nil {
+			return objectReport{}, err
+		}
+		view, _ := cluster.fleet.GetView()
+		for _, segment := range records {
+			report.Segments = append(report.Segments, newSegmentReport(segment.ToSegment(), view.Nodes, cluster.fleet.GetRegionName))
+		}
+		report.Size = page.GetSize()
+	}
+	return report, nil
+}
+
+func newSegmentReport(segment *record.Segment, nodes *fleet.Table, getRegionName func(fleet.RegionID) string) segmentReport {
+	counts := segment.CountSlots(nodes)
+	report := segmentReport{
+		ID:           segment.ID,
+		Size:         segment.PlaintextSize,
+		Health:       counts.Healthy,
+		Retrievable:  counts.Retrievable,
+		Inconsistent: segment.Flags&record.InconsistentCoding != 0,
+	}
+	for number, slot := range segment.Slots {
+		if node := nodes.GetNode(slot.Alias); node != nil {
+			report.Pieces = append(report.Pieces, pieceReport{
+				Number: ids.PieceNumber(number), NodeID: node.ID, Lost: slot.Lost, State: node.Facts.Summarize(), Region: getRegionName(node.Region),
+			})
+		}
+	}
+	return report
+}
+
+func formatObject(report objectReport) []string {
+	lines := []string{fmt.Sprintf("%d bytes in %d segments", report.Size, len(report.Segments))}
+	for _, segment := range report.Segments {
+		summary := fmt.Sprintf("segment %s: %d bytes, health %d, retrievable %d", segment.ID, segment.Size, segment.Health, segment.Retrievable)
+		if segment.Inconsistent {
+			summary += ", inconsistently coded by its uploader"
+		}
+		lines = append(lines, "", summary, "PIECE\tNODE\tREGION\tSTATE\tLOST")
+		for _, piece := range segment.Pieces {
+			lines = append(lines, fmt.Sprintf("%d\t%s\t%s\t%s\t%t", piece.Number, piece.NodeID, piece.Region, piece.State, piece.Lost))
+		}
+	}
+	return lines
+}

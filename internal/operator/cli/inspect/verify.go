@@ -1,0 +1,106 @@
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/operator/verify"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+// maxListedNodes bounds the text report. The JSON report lists every node.
+const maxListedNodes = 20
+
+type verifyOptions struct {
+	bucketName     string
+	sampleFraction float64
+	nodeTimeout    time.Duration
+}
+
+func newVerifyCommand() *cobra.Command {
+	var options verifyOptions
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Read every listed piece from its node and check it against the segment root",
+		Long: "Read every listed piece from its node and check it against the segment root.\n\n" +
+			"It penalises no node and changes no record. The exit status is 0 whenever the report is complete.",
+		Args: cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error {
+			if isInRange := options.sampleFraction > 0 && options.sampleFraction <= 1; !isInRange {
+				return fmt.Errorf("--sample is %v, expected above 0 and at most 1", options.sampleFraction)
+			}
+			if options.nodeTimeout <= 0 {
+				return fmt.Errorf("--node-timeout is %s, expected a positive duration", options.nodeTimeout)
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&options.bucketName, "bucket", "", "verify only this bucket")
+	command.Flags().Float64Var(&options.sampleFraction, "sample", 1, "verify this random fraction of the segments")
+	command.Flags().DurationVar(&options.nodeTimeout, "node-timeout", verify.DefaultNodeTimeout, "timeout of one read from a node")
+	return bindAction(command, options.verifyCluster, formatVerification)
+}
+
+func (options *verifyOptions) verifyCluster(ctx context.Context, cluster cluster, _ []string) (report verify.Report, err error) {
+	scope := verify.Scope{SampleFraction: options.sampleFraction}
+	if options.bucketName != "" {
+		if scope.Bucket, err = cluster.resolveBucket(ctx, options.bucketName); err != nil {
+			return report, err
+		}
+	}
+	config, stop := cluster.startVerifier(ctx, options.nodeTimeout)
+	defer stop()
+	return verify.VerifySegments(ctx, config, verify.NewClusterSource(cluster.coordinators, scope))
+}
+
+// startVerifier returns the dependencies of a verification, which are valid until stop.
+func (cluster cluster) startVerifier(ctx context.Context, nodeTimeout time.Duration) (config verify.Config, stop func()) {
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	// A long run must learn of the nodes that join or move meanwhile.
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher errgroup.Group
+	watcher.Go(func() error { return cluster.fleet.Run(ctx) })
+	return verify.Config{Cluster: cluster.fleet, Pool: pool, NodeTimeout: nodeTimeout}, func() {
+		cancel()
+		_ = watcher.Wait() // Run ends only because it was canceled.
+		pool.Close()
+	}
+}
+
+func formatVerification(report verify.Report) []string {
+	if report.Segments == 0 {
+		return []string{"No segment is in the scope and sample, so nothing was verified."}
+	}
+	lines := []string{
+		fmt.Sprintf("segments\t%d", report.Segments),
+		fmt.Sprintf("below threshold\t%d (%d await repair, %d by unread pieces, %d by missing or corrupt pieces)",
+			report.BelowThreshold, report.Causes.AwaitingRepair, report.Causes.Unread, report.Causes.Invalid),
+		fmt.Sprintf("unrecoverable\t%d", report.Unrecoverable),
+		fmt.Sprintf("fewest verified pieces\t%d", report.MinVerifiedPieces),
+		fmt.Sprintf("pieces\t%d verified, %s", report.VerifiedPieces, formatDefects(report.DefectCounts)),
+		"counted as healthy\t" + formatDefects(report.Unexpected),
+		fmt.Sprintf("unreachable nodes\t%d", report.UnreachableNodes),
+	}
+	for _, id := range report.UnrecoverableSegments {
+		lines = append(lines, fmt.Sprintf("unrecoverable segment\t%s", id))
+	}
+	for _, node := range report.Nodes[:min(len(report.Nodes), maxListedNodes)] {
+		line := fmt.Sprintf("node\t%s at %q, %s: %s", node.ID, node.Address, node.State, formatDefects(node.DefectCounts))
+		if node.LastError != "" {
+			line += fmt.Sprintf(" (%q)", node.LastError)
+		}
+		lines = append(lines, line)
+	}
+	if omittedCount := len(report.Nodes) - maxListedNodes; omittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("more nodes\t%d, listed by --json", omittedCount))
+	}
+	return lines
+}
+
+func formatDefects(counts verify.DefectCounts) string {
+	return fmt.Sprintf("%d missing, %d corrupt, %d unread", counts.MissingPieces, counts.CorruptPieces, counts.UnreadPieces)
+}

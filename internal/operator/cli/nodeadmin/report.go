@@ -1,0 +1,39 @@
+package nodeadmin
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/cli"
+)
+
+func writeReport(output io.Writer, report admin.NodeAudit) {
+	cli.WriteRow(output, "Node", report.NodeID)
+	cli.WriteRow(output, "Location", report.Address+" in "+report.Region)
+	cli.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)", report.State, report.Vetted, report.Paid))
+	if verdict := report.Verdict; verdict != nil {
+		// Quoting keeps control characters in an operator's text from reaching the terminal.
+		cli.WriteRow(output, "Last verdict", verdict.Time.Format(time.RFC3339)+" "+strconv.Quote(verdict.Reason))
+	}
+	cli.WriteRow(output, "Pieces", report.PieceCount)
+	cli.WriteRow(output, "Audits", fmt.Sprintf("%d passed, %d failed, %d owed", report.AuditsPassed, report.AuditsFailed, report.AuditsPending))
+	cli.WriteRow(output, "Score", fmt.Sprintf("%.1f (suspension at %.0f)", report.Score, report.ScoreLimit))
+	if len(report.Owed)+len(report.Failures) > 0 {
+		cli.WriteRow(output, "\nTIME", "SEGMENT", "PIECE", "STRIPE", "RESULT")
+	}
+	writeShare := func(share admin.ChallengedShare, result string) {
+		cli.WriteRow(output, share.Time.Format(time.RFC3339), share.SegmentID, share.PieceNumber, share.StripeIndex, result)
+	}
+	for _, failure := range report.Failures {
+		if failure.Cleared {
+			failure.Cause += " (cleared)"
+		}
+		writeShare(failure.ChallengedShare, failure.Cause)
+	}
+	for _, debt := range report.Owed {
+		writeShare(debt.ChallengedShare, fmt.Sprintf("owed (%.0f s online)", debt.OnlineSeconds))
+	}
+}

@@ -1,0 +1,156 @@
+// Package objects defines the customer's commands: mb, rb, ls, cp, cat and rm.
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/model/config"
+)
+
+// NewCommands returns the object commands.
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newMakeBucketCommand(), newRemoveBucketCommand(), newListCommand(), newCopyCommand(), newCatCommand(), newRemoveCommand(),
+	}
+}
+
+// withClient runs operation with the client that $NIMBARA_CONFIG describes.
+func withClient(operation func(*client.Client) error) error {
+	options, err := client.LoadOptions()
+	if err != nil {
+		return err
+	}
+	if options.Credentials.AccessKey == "" || options.Credentials.SecretKey == "" {
+		return fmt.Errorf("%s (from %s) has no access_key or no secret_key; \"nimbara admin key create\" issues them",
+			os.Getenv(config.ClientVariable), config.ClientVariable)
+	}
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), options.GetRuntimeMemoryLimit()))
+	cluster, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(operation(cluster), cluster.Close())
+}
+
+func newBucketCommand(name, description string, operation func(context.Context, *client.Client, string) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   name + " nimbara://BUCKET",
+		Short: description,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			bucket, err := parseBucketName(arguments[0])
+			if err != nil {
+				return err
+			}
+			return withClient(func(cluster *client.Client) error { return operation(command.Context(), cluster, bucket) })
+		},
+	}
+}
+
+func newMakeBucketCommand() *cobra.Command {
+	return newBucketCommand("mb", "Create a bucket", func(ctx context.Context, cluster *client.Client, bucket string) error {
+		_, err := cluster.CreateBucket(ctx, bucket)
+		return err
+	})
+}
+
+func newRemoveBucketCommand() *cobra.Command {
+	return newBucketCommand("rb", "Delete an empty bucket", func(ctx context.Context, cluster *client.Client, bucket string) error {
+		return cluster.DeleteBucket(ctx, bucket)
+	})
+}
+
+func newCatCommand() *cobra.Command {
+	var byteRange client.Range
+	command := &cobra.Command{
+		Use:   "cat nimbara://BUCKET/KEY",
+		Short: "Write an object to standard output",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path, err := parseObjectPath(arguments[0])
+			if err != nil {
+				return err
+			}
+			var options client.GetOptions
+			if byteRange != (client.Range{}) {
+				options.Range = &byteRange
+			}
+			return withClient(func(cluster *client.Client) error {
+				return writeObject(command.Context(), cluster, path, options, command.OutOrStdout())
+			})
+		},
+	}
+	command.Flags().Int64Var(&byteRange.Offset, "offset", 0, "first byte; a negative value counts from the end")
+	command.Flags().Int64Var(&byteRange.Length, "length", 0, "number of bytes (default: up to the end)")
+	return command
+}
+
+func writeObject(ctx context.Context, cluster *client.Client, path remotePath, options client.GetOptions, output io.Writer) error {
+	reader, err := cluster.Get(ctx, path.bucket, path.key, options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, err = io.Copy(output, reader)
+	return err
+}
+
+func newRemoveCommand() *cobra.Command {
+	var isRecursive bool
+	command := &cobra.Command{
+		Use:   "rm [-r] nimbara://BUCKET/KEY",
+		Short: "Delete an object, or with -r all objects under KEY/",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path, err := parseRemotePath(arguments[0])
+			if err != nil {
+				return err
+			}
+			if !isRecursive && path.key == "" {
+				return fmt.Errorf("%s has no key; use -r to delete all objects in the bucket, or rb to delete the bucket", path)
+			}
+			return withClient(func(cluster *client.Client) error {
+				if !isRecursive {
+					return cluster.Delete(command.Context(), path.bucket, path.key, client.Conditions{})
+				}
+				deletedCount, err := removePrefix(command.Context(), cluster, path.toDirectory())
+				fmt.Fprintf(command.ErrOrStderr(), "Deleted objects: %d\n", deletedCount)
+				return err
+			})
+		},
+	}
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "delete all objects under KEY/, or in the bucket if KEY is empty")
+	return command
+}
+
+func removePrefix(ctx context.Context, cluster *client.Client, prefix remotePath) (deletedCount int, err error) {
+	for page, err := range cluster.ListPages(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}) {
+		if err != nil {
+			return deletedCount, err
+		}
+		deletions := make([]client.Deletion, len(page.Objects))
+		for index, object := range page.Objects {
+			deletions[index].Key = object.Key
+		}
+		results, err := cluster.DeleteMany(ctx, prefix.bucket, deletions)
+		for _, result := range results {
+			if result == nil {
+				deletedCount++
+			} else if !errors.Is(result, client.ErrObjectNotFound) {
+				err = result
+			}
+		}
+		if err != nil {
+			return deletedCount, err
+		}
+	}
+	return deletedCount, nil
+}

@@ -1,0 +1,123 @@
+package objects
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"mime"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/asynchash"
+)
+
+func (copier *copier) uploadFile(ctx context.Context, source string, destination remotePath) error {
+	file, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	size := info.Size()
+	if !info.Mode().IsRegular() {
+		size = client.UnknownSize
+	}
+	return copier.uploadStream(ctx, file, size, destination)
+}
+
+func (copier *copier) uploadStream(ctx context.Context, body io.Reader, size int64, destination remotePath) error {
+	var attributes client.Attributes
+	if contentType := mime.TypeByExtension(path.Ext(destination.key)); contentType != "" {
+		attributes.ContentHeaders = map[string]string{"Content-Type": contentType}
+	}
+	return copier.putObject(ctx, body, size, destination, attributes)
+}
+
+func (copier *copier) copyObject(ctx context.Context, source, destination remotePath) error {
+	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, client.GetOptions{})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return copier.putObject(ctx, reader, reader.Length, destination, reader.Object.Attributes)
+}
+
+// putObject sets the ETag to the MD5 of body, which S3 tools compare with local files.
+func (copier *copier) putObject(ctx context.Context, body io.Reader, size int64, destination remotePath, attributes client.Attributes) error {
+	copier.setSingleFileSize(size)
+	digest := asynchash.NewWriter(md5.New())
+	_, err := copier.cluster.Put(ctx, destination.bucket, destination.key, io.TeeReader(body, io.MultiWriter(digest, copier.progress)), size, client.PutOptions{
+		Attributes: attributes,
+		Finalize: func(options *client.PutOptions) error {
+			options.ETag = hex.EncodeToString(digest.GetDigest())
+			return nil
+		},
+	})
+	if err == nil {
+		copier.progress.fileCount.Add(1)
+	}
+	return err
+}
+
+// downloadToPath writes to a path that the user chose, so it follows symbolic
+// links, and writes to a device or a pipe directly.
+func (copier *copier) downloadToPath(ctx context.Context, source remotePath, destination string) error {
+	if destination == standardStream {
+		return writeObject(ctx, copier.cluster, source, client.GetOptions{}, copier.command.OutOrStdout())
+	}
+	info, err := os.Stat(destination)
+	directory, name := destination, source.getBaseName()
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case err != nil && strings.HasSuffix(filepath.ToSlash(destination), "/"), err == nil && info.IsDir():
+	case err != nil:
+		directory, name = filepath.Dir(destination), filepath.Base(destination)
+	case info.Mode().IsRegular():
+		if destination, err = filepath.EvalSymlinks(destination); err != nil {
+			return err
+		}
+		directory, name = filepath.Dir(destination), filepath.Base(destination)
+	default:
+		device, err := os.OpenFile(destination, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(writeObject(ctx, copier.cluster, source, client.GetOptions{}, device), device.Close())
+	}
+	return copier.downloadObject(ctx, source, directory, name)
+}
+
+func (copier *copier) downloadPrefix(ctx context.Context, source remotePath, directory string) error {
+	return copier.transferObjects(ctx, source, func(name string, object client.Object) error {
+		if object.Size == 0 && (name == "" || strings.HasSuffix(name, "/")) {
+			copier.progress.fileCount.Add(1)
+			return createDirectory(directory, strings.TrimSuffix(name, "/"))
+		}
+		return copier.downloadObject(ctx, source.appendName(name), directory, name)
+	})
+}
+
+func (copier *copier) downloadObject(ctx context.Context, source remotePath, directory, name string) error {
+	reader, err := copier.cluster.Get(ctx, source.bucket, source.key, client.GetOptions{})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	copier.setSingleFileSize(reader.Length)
+	if err := writeFile(directory, name, io.TeeReader(reader, copier.progress)); err != nil {
+		return fmt.Errorf("download %s to %s: %w", source, directory, err)
+	}
+	copier.progress.fileCount.Add(1)
+	return nil
+}

@@ -1,0 +1,200 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+const (
+	// batchBytes is the size at which a call takes no further piece.
+	batchBytes = 1 << 20
+	// orderLifetime only has to cover one call and the error of the time estimate.
+	orderLifetime = time.Hour
+	// offlineTimeoutDivisor shortens the handshake timeout for a node that is already offline.
+	offlineTimeoutDivisor = 5
+	// maxAttempts calls that time out last longer than the cluster takes to mark a
+	// frozen node offline.
+	maxAttempts = 5
+	// An online node that failed all attempts is skipped for skipFactor retry delays.
+	skipFactor = 60
+)
+
+// errRefused reports a call in which the node answered that it cannot serve some pieces.
+var errRefused = errors.New("node did not serve a piece")
+
+// nodeState serializes the calls to one node, so that a frozen node costs its
+// timeouts once and holds the memory of at most one call.
+type nodeState struct {
+	mutex sync.Mutex
+	// isFailing is set while the last batch failed. The next then gets one attempt.
+	isFailing bool
+	// skipUntil is set while the last batch had no answer.
+	skipUntil time.Time
+	// lastError is the last failure that left a piece unread.
+	lastError      error
+	wasUnreachable bool
+}
+
+func (state *nodeState) isSkipped(facts fleet.Facts) bool {
+	return !state.skipUntil.IsZero() && (!facts.IsReachable() || time.Now().Before(state.skipUntil))
+}
+
+func (run *verifier) getNode(alias ids.NodeAlias) *fleet.Node {
+	view, _ := run.config.Cluster.GetView()
+	return view.Nodes.GetNode(alias)
+}
+
+func (run *verifier) getNodeState(alias ids.NodeAlias) *nodeState {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	if run.nodes[alias] == nil {
+		run.nodes[alias] = &nodeState{}
+	}
+	return run.nodes[alias]
+}
+
+// readNode sets the outcomes of reads. It fails only for a fault of this process.
+func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []pieceRead) error {
+	state := run.getNodeState(alias)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	for len(reads) > 0 {
+		node := run.getNode(alias)
+		if node == nil || state.isSkipped(node.Facts) {
+			return nil
+		}
+		attemptLimit := maxAttempts
+		if state.isFailing {
+			attemptLimit = 1
+		}
+		count, byteCount := run.measureBatch(reads)
+		err := run.readWithRetries(ctx, node, reads[:count], byteCount, attemptLimit)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if errors.Is(err, piecerpc.ErrLocal) {
+			return fmt.Errorf("read from node %s: %w", node.ID, err)
+		}
+		state.isFailing, state.skipUntil, state.lastError = err != nil, time.Time{}, cmp.Or(err, state.lastError)
+		if err != nil && !errors.Is(err, errRefused) {
+			state.skipUntil, state.wasUnreachable = time.Now().Add(skipFactor*run.config.RetryDelay), true
+		}
+		reads = reads[count:]
+	}
+	return nil
+}
+
+// readWithRetries repeats the unread part of reads, and returns the last failure. It
+// reorders reads.
+func (run *verifier) readWithRetries(ctx context.Context, node *fleet.Node, reads []pieceRead, byteCount int64, attemptLimit int) error {
+	for attempt := 1; ; attempt++ {
+		err := run.readBatch(ctx, node, reads, byteCount)
+		if err == nil || attempt == attemptLimit || errors.Is(err, piecerpc.ErrLocal) || !run.getNode(node.Alias).Facts.IsReachable() {
+			return err
+		}
+		if err := poll.SleepFor(ctx, run.config.RetryDelay<<(attempt-1)); err != nil {
+			return err
+		}
+		// The node may have moved or rotated its key.
+		node = run.getNode(node.Alias)
+		run.config.Pool.ExpireDialFailure(node.ID)
+		reads = slices.DeleteFunc(reads, func(read pieceRead) bool { return *read.outcome != pieceUnread })
+	}
+}
+
+// measureBatch returns the number of reads in the next call, and their size.
+func (run *verifier) measureBatch(reads []pieceRead) (count int, byteCount int64) {
+	for count < min(len(reads), piecerpc.MaxItems) && byteCount < batchBytes {
+		size := reads[count].segment.GetPieceSize()
+		if run.config.FirstShareOnly {
+			size = min(size, reads[count].segment.GetShareSize()+merkle.MaxProofSize)
+		}
+		byteCount += int64(size) + merkle.PathSize
+		count++
+	}
+	return count, byteCount
+}
+
+func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pieceRead, byteCount int64) error {
+	call := &piecerpc.Call{Node: piecerpc.Node{ID: node.ID, Address: node.Address}, Priority: piecerpc.Background}
+	// Connecting first keeps the nodes that never answer from occupying the memory limit.
+	if err := run.connectNode(ctx, call.Node, node.Facts); err != nil {
+		return err
+	}
+	if err := run.memory.Acquire(ctx, byteCount); err != nil {
+		return err
+	}
+	defer run.memory.Release(byteCount)
+
+	keys, expiry := run.config.Cluster.GetKeyring(), run.config.Cluster.GetControlTime().Add(orderLifetime)
+	call.Gets = make([]piecerpc.GetItem, len(reads))
+	for index, read := range reads {
+		call.Gets[index].Order = order.Order{
+			Action:     order.ActionGet,
+			Piece:      ids.PieceID{Segment: read.segment.GetID(), Number: read.number},
+			SizeLimit:  read.segment.GetPieceSize(),
+			Expiry:     expiry,
+			KeyVersion: node.KeyVersion,
+		}
+		if run.config.FirstShareOnly {
+			call.Gets[index].StripeCount = 1
+		}
+		keys.SignOrder(node.ID, &call.Gets[index].Order)
+	}
+	callContext, cancel := context.WithTimeout(ctx, run.config.NodeTimeout)
+	defer cancel()
+	if err := run.config.Pool.Do(callContext, call); err != nil {
+		return err
+	}
+	defer call.Release()
+	var refusal error
+	for index, read := range reads {
+		if *read.outcome = run.classifyResult(read, call.GetResults[index]); *read.outcome == pieceUnread {
+			refusal = fmt.Errorf("%w: status is %q", errRefused, call.GetResults[index].Status)
+		}
+	}
+	return refusal
+}
+
+func (run *verifier) connectNode(ctx context.Context, node piecerpc.Node, facts fleet.Facts) error {
+	timeout := run.config.NodeTimeout
+	if !facts.IsReachable() {
+		timeout /= offlineTimeoutDivisor
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return run.config.Pool.Connect(ctx, node)
+}
+
+func (run *verifier) classifyResult(read pieceRead, result piecerpc.GetResult) pieceOutcome {
+	switch result.Status {
+	case piecerpc.StatusOK:
+		geometry := merkle.Geometry{PieceLength: int(read.segment.GetPieceSize()), ShareSize: int(read.segment.GetShareSize())}
+		stripes := geometry.GetFullRange()
+		if run.config.FirstShareOnly {
+			stripes.Count = 1
+		}
+		if merkle.VerifyRange(read.segment.GetRoot(), geometry, read.number, stripes, result.Data, result.Proof) != nil {
+			return pieceCorrupt
+		}
+		return pieceVerified
+	case piecerpc.StatusNotFound:
+		return pieceMissing
+	case piecerpc.StatusCorrupt:
+		return pieceCorrupt
+	default:
+		return pieceUnread
+	}
+}

@@ -1,0 +1,91 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// pageTimeout bounds one call to a coordinator, with its retries across a failover.
+const pageTimeout = time.Minute
+
+// Scope restricts a verification. The zero value selects every segment.
+type Scope struct {
+	// Bucket is 0 for all buckets.
+	Bucket ids.BucketID
+	// SampleFraction is the probability that a segment is selected; 0 means 1.
+	SampleFraction float64
+}
+
+// CallInspection calls a method of the Inspection service at the leader of group.
+// The router needs role admin.
+func CallInspection[Request, Response any](ctx context.Context, coordinators *router.Router, group ids.GroupID,
+	method func(shardpb.InspectionClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	return router.CallMethod(ctx, coordinators, group, shardpb.NewInspectionClient, method, request)
+}
+
+// ParseRecords converts the records of an Inspection response.
+func ParseRecords(records []*shardpb.SegmentRecord) ([]record.View, error) {
+	views := make([]record.View, len(records))
+	for index, received := range records {
+		id, err := ids.SegmentIDFromBytes(received.GetSegmentId())
+		if err != nil {
+			return nil, err
+		}
+		if views[index], err = record.NewView(id, received.GetRecord()); err != nil {
+			return nil, err
+		}
+	}
+	return views, nil
+}
+
+// NewClusterSource returns the records in scope, pending segments included, from the
+// leaders of all shards. The router needs role admin.
+func NewClusterSource(coordinators *router.Router, scope Scope) PageSource {
+	return func(ctx context.Context, visit func([]record.View) error) error {
+		countContext, cancel := context.WithTimeout(ctx, pageTimeout)
+		defer cancel()
+		shardCount, err := coordinators.GetShardCount(countContext)
+		if err != nil {
+			return err
+		}
+		for shard := range ids.ShardID(shardCount) {
+			if err := ScanShard(ctx, coordinators, shard, scope, visit); err != nil {
+				return fmt.Errorf("scan shard %d: %w", shard, err)
+			}
+		}
+		return nil
+	}
+}
+
+// ScanShard calls visit with each page of the records of shard that are in scope.
+func ScanShard(ctx context.Context, coordinators *router.Router, shard ids.ShardID, scope Scope, visit func([]record.View) error) error {
+	var cursor []byte
+	for {
+		response, err := CallInspection(ctx, coordinators, shard.Group(), shardpb.InspectionClient.ScanSegments, &shardpb.ScanSegmentsRequest{
+			Shard: uint32(shard), Cursor: cursor, BucketId: uint64(scope.Bucket), SampleFraction: cmp.Or(scope.SampleFraction, 1),
+		})
+		if err != nil {
+			return err
+		}
+		page, err := ParseRecords(response.GetSegments())
+		if err != nil {
+			return err
+		}
+		cursor = response.GetNextCursor()
+		if err := visit(page); err != nil || len(cursor) == 0 {
+			return err
+		}
+	}
+}

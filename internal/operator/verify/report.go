@@ -1,0 +1,173 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+)
+
+// maxListedSegments bounds Report.UnrecoverableSegments.
+const maxListedSegments = 100
+
+// Report is the result of a verification. Every count is of verified pieces: a piece
+// that is marked lost counts if it verifies, and one on an unreachable node does not.
+type Report struct {
+	Segments int `json:"segments"`
+	// BelowThreshold counts the segments below repair.threshold. It is the sum of Causes.
+	BelowThreshold int    `json:"below_threshold"`
+	Causes         Causes `json:"below_threshold_causes"`
+	// Unrecoverable counts the segments below ids.RequiredPieces.
+	Unrecoverable int `json:"unrecoverable"`
+	// MinVerifiedPieces is ids.TotalPieces if there is no segment.
+	MinVerifiedPieces int `json:"min_verified_pieces"`
+
+	VerifiedPieces int64 `json:"verified_pieces"`
+	DefectCounts
+	// Unexpected counts only the slots that the coordinators count as healthy.
+	Unexpected DefectCounts `json:"unexpected"`
+	// UnreachableNodes counts the nodes that left a call unanswered after all attempts.
+	UnreachableNodes int `json:"unreachable_nodes"`
+	// UnrecoverableSegments lists at most maxListedSegments.
+	UnrecoverableSegments []ids.SegmentID `json:"unrecoverable_segments"`
+	// Nodes lists every node with a piece that did not verify. Unexpected defects come
+	// first, and missing or corrupt pieces before unread ones.
+	Nodes []NodeReport `json:"defective_nodes"`
+}
+
+// Causes divides the segments below the threshold.
+type Causes struct {
+	// AwaitingRepair segments were below the threshold in the metadata too.
+	AwaitingRepair int `json:"awaiting_repair"`
+	// Unread segments reach the threshold if their unread healthy pieces exist.
+	Unread int `json:"unread"`
+	// Invalid segments do not, because healthy nodes lack pieces or hold corrupt ones.
+	Invalid int `json:"missing_or_corrupt"`
+}
+
+// DefectCounts counts pieces that did not verify.
+type DefectCounts struct {
+	// MissingPieces were answered with "not found".
+	MissingPieces int64 `json:"missing_pieces"`
+	CorruptPieces int64 `json:"corrupt_pieces"`
+	// UnreadPieces may exist: their node was unreachable, or refused to serve them.
+	UnreadPieces int64 `json:"unread_pieces"`
+}
+
+// NodeReport describes one node with a piece that did not verify.
+type NodeReport struct {
+	ID      ids.NodeID `json:"node_id"`
+	Address string     `json:"address"`
+	// State is that at the node's last defect.
+	State fleet.State `json:"state"`
+	DefectCounts
+	// Unexpected is as in Report.
+	Unexpected DefectCounts `json:"unexpected"`
+	// LastError says why pieces are unread.
+	LastError string `json:"last_error,omitempty"`
+}
+
+// CountInvalid returns the number of missing or corrupt pieces.
+func (counts DefectCounts) CountInvalid() int64 { return counts.MissingPieces + counts.CorruptPieces }
+
+func (counts *DefectCounts) addOutcome(outcome pieceOutcome) {
+	switch outcome {
+	case pieceMissing:
+		counts.MissingPieces++
+	case pieceCorrupt:
+		counts.CorruptPieces++
+	case pieceUnread:
+		counts.UnreadPieces++
+	case slotEmpty, pieceVerified:
+	}
+}
+
+// addSegment is called with mutex held.
+func (run *verifier) addSegment(segment record.View, outcomes *[ids.TotalPieces]pieceOutcome, nodes *fleet.Table, threshold int) {
+	report := &run.report
+	var verifiedCount, health, unreadHealthyCount int
+	for number, outcome := range outcomes {
+		if outcome == slotEmpty {
+			continue
+		}
+		slot := segment.GetSlot(ids.PieceNumber(number))
+		node := nodes.GetNode(slot.Alias)
+		isHealthy := node != nil && !slot.Lost && node.Facts.IsHealthy()
+		if isHealthy {
+			health++
+		}
+		if outcome == pieceVerified {
+			verifiedCount++
+			continue
+		}
+		if isHealthy && outcome == pieceUnread {
+			unreadHealthyCount++
+		}
+		run.addDefect(node, outcome, isHealthy)
+	}
+	report.Segments++
+	report.VerifiedPieces += int64(verifiedCount)
+	report.MinVerifiedPieces = min(report.MinVerifiedPieces, verifiedCount)
+	if verifiedCount < threshold {
+		report.BelowThreshold++
+		switch {
+		case health < threshold:
+			report.Causes.AwaitingRepair++
+		case verifiedCount+unreadHealthyCount >= threshold:
+			report.Causes.Unread++
+		default:
+			report.Causes.Invalid++
+		}
+	}
+	if verifiedCount < ids.RequiredPieces {
+		report.Unrecoverable++
+		if len(report.UnrecoverableSegments) < maxListedSegments {
+			report.UnrecoverableSegments = append(report.UnrecoverableSegments, segment.GetID())
+		}
+	}
+}
+
+// addDefect is called with mutex held. node is nil if it joined after the last view.
+func (run *verifier) addDefect(node *fleet.Node, outcome pieceOutcome, isUnexpected bool) {
+	run.report.addOutcome(outcome)
+	if node == nil {
+		return
+	}
+	nodeReport := run.nodeReports[node.Alias]
+	if nodeReport == nil {
+		nodeReport = &NodeReport{ID: node.ID}
+		run.nodeReports[node.Alias] = nodeReport
+	}
+	nodeReport.Address, nodeReport.State = node.Address, node.Facts.Summarize()
+	nodeReport.addOutcome(outcome)
+	if isUnexpected {
+		run.report.Unexpected.addOutcome(outcome)
+		nodeReport.Unexpected.addOutcome(outcome)
+	}
+}
+
+// completeReport is called after the last page.
+func (run *verifier) completeReport() Report {
+	report := run.report
+	for alias, nodeReport := range run.nodeReports {
+		if state := run.nodes[alias]; state != nil && state.lastError != nil {
+			nodeReport.LastError = state.lastError.Error()
+			if state.wasUnreachable {
+				report.UnreachableNodes++
+			}
+		}
+		report.Nodes = append(report.Nodes, *nodeReport)
+	}
+	slices.SortFunc(report.Nodes, func(left, right NodeReport) int {
+		return cmp.Or(
+			cmp.Compare(right.Unexpected.CountInvalid(), left.Unexpected.CountInvalid()),
+			cmp.Compare(right.Unexpected.UnreadPieces, left.Unexpected.UnreadPieces),
+			cmp.Compare(right.CountInvalid(), left.CountInvalid()),
+			cmp.Compare(right.UnreadPieces, left.UnreadPieces),
+			cmp.Compare(left.Address, right.Address),
+		)
+	})
+	return report
+}

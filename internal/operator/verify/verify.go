@@ -1,0 +1,179 @@
+// Package verify measures durability from the pieces on the nodes instead of from
+// metadata: it reads every piece that a segment record lists and checks it against
+// the root. It reports nothing to the cluster, so it penalises no node.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+const (
+	// concurrentPages overlaps the slowest node of one page with the next pages.
+	concurrentPages = 8
+	// concurrentNodes limits the nodes that one page reads from at once.
+	concurrentNodes = 1024
+	// memoryLimit bounds the piece bytes of all calls in flight.
+	memoryLimit = 512 << 20
+	// DefaultNodeTimeout is the default of Config.NodeTimeout.
+	DefaultNodeTimeout = 10 * time.Second
+	// defaultRetryDelay spreads maxAttempts refused calls over 7.5 s.
+	defaultRetryDelay = 500 * time.Millisecond
+)
+
+// Cluster provides the fleet and the authority to read from it.
+// fleetwatch.Watcher implements it.
+type Cluster interface {
+	fleet.Source
+	GetKeyring() *order.Keyring
+	GetControlTime() clustertime.Time
+}
+
+// PageSource calls visit with successive pages of records, which visit may retain.
+type PageSource func(ctx context.Context, visit func([]record.View) error) error
+
+// Config holds the dependencies of VerifySegments.
+type Config struct {
+	Cluster Cluster
+	Pool    *piecerpc.Pool
+	// NodeTimeout limits one call to a node. A failed call is repeated while the cluster
+	// considers the node online, for at most maxAttempts in all.
+	NodeTimeout time.Duration
+	// RetryDelay precedes the second attempt, and doubles for each further one.
+	RetryDelay time.Duration
+	// FirstShareOnly reads one share of each piece, which shows that the node holds it.
+	// It is off by default because it does not detect damage to the other shares.
+	FirstShareOnly bool
+	// ReportDefects, if set, is called concurrently, once per page, with the segments
+	// that have a listed piece that did not verify. Its error ends the run.
+	ReportDefects func(ctx context.Context, defects []Defects) error
+}
+
+// Defects lists the pieces of one segment that did not verify.
+type Defects struct {
+	Segment record.View
+	// Invalid pieces are missing or corrupt.
+	Invalid, Unread []ids.PieceNumber
+}
+
+// pieceOutcome is the result of reading one slot.
+type pieceOutcome uint8
+
+const (
+	slotEmpty pieceOutcome = iota
+	pieceUnread
+	pieceVerified
+	pieceMissing
+	pieceCorrupt
+)
+
+// pieceRead is one piece to read, and the destination of its outcome.
+type pieceRead struct {
+	segment *record.View
+	number  ids.PieceNumber
+	outcome *pieceOutcome
+}
+
+type verifier struct {
+	config Config
+	memory *semaphore.Weighted
+
+	// mutex guards the following fields.
+	mutex       sync.Mutex
+	nodes       map[ids.NodeAlias]*nodeState
+	nodeReports map[ids.NodeAlias]*NodeReport
+	report      Report
+}
+
+// VerifySegments verifies every record of source, in memory that does not depend on
+// their number. A segment that is repaired meanwhile may be reported with its
+// earlier pieces.
+func VerifySegments(ctx context.Context, config Config, source PageSource) (Report, error) {
+	config.NodeTimeout, config.RetryDelay = cmp.Or(config.NodeTimeout, DefaultNodeTimeout), cmp.Or(config.RetryDelay, defaultRetryDelay)
+	run := &verifier{
+		config:      config,
+		memory:      semaphore.NewWeighted(memoryLimit),
+		nodes:       map[ids.NodeAlias]*nodeState{},
+		nodeReports: map[ids.NodeAlias]*NodeReport{},
+		report:      Report{MinVerifiedPieces: ids.TotalPieces, UnrecoverableSegments: []ids.SegmentID{}, Nodes: []NodeReport{}},
+	}
+	pages, pagesContext := errgroup.WithContext(ctx)
+	pages.SetLimit(concurrentPages)
+	sourceError := source(pagesContext, func(page []record.View) error {
+		pages.Go(func() error { return run.verifyPage(pagesContext, page) })
+		return pagesContext.Err()
+	})
+	if err := pages.Wait(); err != nil {
+		return Report{}, err
+	}
+	if sourceError != nil {
+		return Report{}, sourceError
+	}
+	return run.completeReport(), nil
+}
+
+func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
+	outcomes := make([][ids.TotalPieces]pieceOutcome, len(page))
+	readsByNode := map[ids.NodeAlias][]pieceRead{}
+	for index := range page {
+		for number := range ids.PieceNumber(ids.TotalPieces) {
+			if slot := page[index].GetSlot(number); !slot.IsEmpty() {
+				outcomes[index][number] = pieceUnread
+				readsByNode[slot.Alias] = append(readsByNode[slot.Alias], pieceRead{&page[index], number, &outcomes[index][number]})
+			}
+		}
+	}
+	nodes, nodesContext := errgroup.WithContext(ctx)
+	nodes.SetLimit(concurrentNodes)
+	for alias, reads := range readsByNode {
+		nodes.Go(func() error { return run.readNode(nodesContext, alias, reads) })
+	}
+	if err := nodes.Wait(); err != nil {
+		return err
+	}
+	if reportDefects := run.config.ReportDefects; reportDefects != nil {
+		if err := reportDefects(ctx, listDefects(page, outcomes)); err != nil {
+			return err
+		}
+	}
+	view, _ := run.config.Cluster.GetView()
+	threshold := settings.RepairThreshold.Get(view.Settings)
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	for index := range page {
+		run.addSegment(page[index], &outcomes[index], view.Nodes, threshold)
+	}
+	return nil
+}
+
+func listDefects(page []record.View, outcomes [][ids.TotalPieces]pieceOutcome) (list []Defects) {
+	for index, segment := range page {
+		defects := Defects{Segment: segment}
+		for number, outcome := range outcomes[index] {
+			switch outcome {
+			case pieceMissing, pieceCorrupt:
+				defects.Invalid = append(defects.Invalid, ids.PieceNumber(number))
+			case pieceUnread:
+				defects.Unread = append(defects.Unread, ids.PieceNumber(number))
+			case slotEmpty, pieceVerified:
+			}
+		}
+		if len(defects.Invalid)+len(defects.Unread) > 0 {
+			list = append(list, defects)
+		}
+	}
+	return list
+}

@@ -1,0 +1,158 @@
+// Package fleetwatch follows the control group's fleet and settings from a worker or
+// an operator's command.
+package fleetwatch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const (
+	// pollWait is the longest time between two readings of the control time.
+	pollWait = time.Second
+	// callTimeout allows for the transfer of a table of 100,000 nodes.
+	callTimeout   = 20 * time.Second
+	retryInterval = 500 * time.Millisecond
+)
+
+// Watcher implements fleet.Source. It is safe for concurrent use.
+type Watcher struct {
+	router  *router.Router
+	logger  *slog.Logger
+	keyring *order.Keyring
+
+	mutex       sync.RWMutex
+	view        fleet.View
+	changed     chan struct{}
+	regionNames map[fleet.RegionID]string
+	// controlTime was received at receivedAt.
+	controlTime clustertime.Time
+	receivedAt  time.Time
+}
+
+// New returns a watcher with the current fleet. It retries until ctx ends. The router
+// needs role worker or admin. The view advances only during Run and Refresh.
+func New(ctx context.Context, coordinators *router.Router, logger *slog.Logger) (*Watcher, error) {
+	if logger == nil {
+		logger = slog.Default()
+	}
+	watcher := &Watcher{router: coordinators, logger: logger, view: fleet.View{Nodes: &fleet.Table{}}, changed: make(chan struct{})}
+	response, err := watcher.fetchChanges(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	var rootKey order.RootKey
+	if len(response.OrderRootKey) != len(rootKey) {
+		return nil, fmt.Errorf("order root key has %d bytes, expected %d", len(response.OrderRootKey), len(rootKey))
+	}
+	watcher.keyring = order.NewKeyring(order.RootKey(response.OrderRootKey))
+	return watcher, nil
+}
+
+// GetView implements fleet.Source.
+func (watcher *Watcher) GetView() (fleet.View, <-chan struct{}) {
+	watcher.mutex.RLock()
+	defer watcher.mutex.RUnlock()
+	return watcher.view, watcher.changed
+}
+
+// GetKeyring returns the keys for signing orders and verifying receipts.
+func (watcher *Watcher) GetKeyring() *order.Keyring { return watcher.keyring }
+
+// GetControlTime estimates the control group's time as the last reading plus the
+// monotonic time since. It may step back, because control time stops without a leader.
+func (watcher *Watcher) GetControlTime() clustertime.Time {
+	watcher.mutex.RLock()
+	defer watcher.mutex.RUnlock()
+	return watcher.controlTime.Add(time.Since(watcher.receivedAt))
+}
+
+// GetRegionName returns the name of region, or "".
+func (watcher *Watcher) GetRegionName(region fleet.RegionID) string {
+	watcher.mutex.RLock()
+	defer watcher.mutex.RUnlock()
+	return watcher.regionNames[region]
+}
+
+// Refresh returns once the view has every change that was acknowledged before the call.
+func (watcher *Watcher) Refresh(ctx context.Context) error {
+	_, err := watcher.fetchChanges(ctx, 0)
+	return err
+}
+
+// Run keeps the view current until ctx is canceled.
+func (watcher *Watcher) Run(ctx context.Context) error {
+	repeatCall(ctx, watcher.logger, "watch the fleet", func(ctx context.Context) error {
+		_, err := watcher.fetchChanges(ctx, pollWait)
+		return err
+	})
+	return nil
+}
+
+// repeatCall runs call with callTimeout until ctx is canceled.
+func repeatCall(ctx context.Context, logger *slog.Logger, operation string, call func(context.Context) error) {
+	for ctx.Err() == nil {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err := call(callContext)
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			logger.Warn("call to the coordinators failed", "operation", operation, "error", err)
+			_ = poll.SleepFor(ctx, retryInterval)
+		}
+	}
+}
+
+func (watcher *Watcher) fetchChanges(ctx context.Context, maxWait time.Duration) (*controlpb.WatchFleetResponse, error) {
+	view, _ := watcher.GetView()
+	request := &controlpb.WatchFleetRequest{SinceEpoch: uint64(view.Nodes.GetEpoch()), MaxWait: int64(maxWait)}
+	response, err := router.CallAny(ctx, watcher.router, func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.WatchFleetResponse, error) {
+		return controlpb.NewFleetClient(connection).WatchFleet(ctx, request)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetch the fleet after epoch %d: %w", request.SinceEpoch, err)
+	}
+	return response, watcher.applyChanges(response)
+}
+
+// applyChanges never moves the view back, so concurrent fetches and lagging
+// coordinators are harmless.
+func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse) error {
+	watcher.mutex.Lock()
+	defer watcher.mutex.Unlock()
+	epoch, currentEpoch := fleet.Epoch(response.Epoch), watcher.view.Nodes.GetEpoch()
+	if epoch >= currentEpoch {
+		watcher.controlTime, watcher.receivedAt = clustertime.Time(response.ControlTime), time.Now()
+	}
+	if epoch <= currentEpoch {
+		return nil
+	}
+	values, err := settings.Values{}.WithOverrides(response.Settings)
+	if err != nil {
+		return fmt.Errorf("settings of fleet epoch %d: %w", epoch, err)
+	}
+	nodes := make([]fleet.Node, len(response.Nodes))
+	for index, record := range response.Nodes {
+		nodes[index] = record.ToFleetNode()
+	}
+	watcher.regionNames = make(map[fleet.RegionID]string, len(response.Regions))
+	for _, region := range response.Regions {
+		watcher.regionNames[fleet.RegionID(region.Id)] = region.Name
+	}
+	watcher.view = fleet.View{Nodes: watcher.view.Nodes.WithChanges(epoch, nodes), Settings: values}
+	close(watcher.changed)
+	watcher.changed = make(chan struct{})
+	return nil
+}

@@ -1,0 +1,63 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+var testLimits = Limits{PermitCount: 10, BurstTimeout: 2 * time.Second, OverloadTimeout: 100 * time.Millisecond}
+
+// newFullGate returns a gate whose permits are taken and have no lease.
+func newFullGate() *Gate {
+	gate := NewGate(testLimits)
+	for range testLimits.PermitCount {
+		gate.permits <- struct{}{}
+	}
+	return gate
+}
+
+func expectRefusal(t *testing.T, gate *Gate, expectedWait time.Duration) {
+	t.Helper()
+	start := time.Now()
+	if _, err := gate.AcquirePermit(t.Context(), true); !errors.Is(err, ErrRefused) || time.Since(start) != expectedWait {
+		t.Errorf("AcquirePermit returned %v after %s, expected %v after %s", err, time.Since(start), ErrRefused, expectedWait)
+	}
+}
+
+func TestGateWaitsBrieflyUntilAnOverloadHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newFullGate()
+		expectRefusal(t, gate, testLimits.BurstTimeout)
+		expectRefusal(t, gate, testLimits.OverloadTimeout)
+		time.Sleep(recoveryDuration)
+		expectRefusal(t, gate, testLimits.BurstTimeout)
+	})
+}
+
+func TestGateNeverRefusesAContinuation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newFullGate()
+		expectRefusal(t, gate, testLimits.BurstTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := gate.AcquirePermit(ctx, false); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("AcquirePermit returned %v, expected %v", err, context.DeadlineExceeded)
+		}
+		time.AfterFunc(time.Minute, gate.releasePermit)
+		_, err := gate.AcquirePermit(t.Context(), false)
+		testcheck.RequireNoError(t, err)
+	})
+}
+
+func TestGateRefusesAtOnceBeyondTheWaitingLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newFullGate()
+		gate.waitingCount.Store(maxWaitingRequests)
+		expectRefusal(t, gate, 0)
+	})
+}

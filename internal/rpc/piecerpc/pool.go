@@ -1,0 +1,339 @@
+package piecerpc
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+const (
+	// clientIdleTimeout is below serverIdleTimeout, so that the client closes first.
+	clientIdleTimeout = 5 * time.Minute
+	// peerRetention is how long the TLS session of an unused node is kept.
+	peerRetention = 6 * time.Hour
+	// addressChangeDelay is how long a connection must be stalled before a call
+	// that names another address replaces it. A responsive connection is kept,
+	// since either address may be the outdated one.
+	addressChangeDelay = time.Second
+	// defaultIdleReaders is above the size of a fleet whose connections are all busy.
+	defaultIdleReaders = 512
+)
+
+var (
+	errPoolClosed = fmt.Errorf("pool is closed: %w", ErrLocal)
+	errReplaced   = fmt.Errorf("closed by the pool: %w", ErrConnectionLost)
+)
+
+// PoolConfig configures a Pool. A zero field selects its default.
+type PoolConfig struct {
+	// MaxConnections includes dials. The default is three quarters of the
+	// process's descriptor limit. At the limit, an idle connection that has not
+	// been used recently is closed.
+	MaxConnections int
+	// MaxIdleReaders connections have a goroutine while no call is unanswered, and
+	// further ones start it for each call. It defaults to 512. The stacks of 15,000
+	// take 100 MB, which every garbage collection scans.
+	MaxIdleReaders int
+	// MaxConcurrentDials defaults to 256. See dialPermitLease.
+	MaxConcurrentDials int
+	// DialTimeout includes the handshake, and defaults to 5 s.
+	DialTimeout time.Duration
+	// DialFailureTTL is how long calls repeat the error of a failed dial instead
+	// of dialing. It defaults to 500 ms.
+	DialFailureTTL time.Duration
+	// StallTimeout closes a connection that has unanswered requests and makes no
+	// progress. It defaults to 30 s; callers set shorter limits with a context.
+	StallTimeout time.Duration
+	// Dial defaults to net.Dialer.DialContext.
+	Dial DialFunc
+}
+
+// Pool sends calls over at most one connection per node. It is safe for
+// concurrent use.
+type Pool struct {
+	config     PoolConfig
+	dialer     dialer
+	stopped    chan struct{}
+	goroutines sync.WaitGroup
+	flushes    flushQueue
+
+	mutex    sync.RWMutex
+	isClosed bool
+	peers    map[ids.NodeID]*peer
+	// connections lists each *clientConnection. Eviction examines the back.
+	connections list.List
+	// retention numbers the current list of WarmConnections.
+	retention uint64
+}
+
+// peer is the state of a node that outlives its connections.
+type peer struct {
+	connection *clientConnection
+	sessions   sessionCache
+	lastDial   time.Duration
+	// retention is the last value of Pool.retention at which the node was retained.
+	retention uint64
+
+	dialError       error
+	dialErrorExpiry time.Duration
+	failedAddress   string
+}
+
+// NewPool returns an empty pool. The caller must Close it.
+func NewPool(config PoolConfig) *Pool {
+	config.MaxConnections = cmp.Or(config.MaxConnections, processlimit.GetDescriptorLimit()*3/4)
+	config.MaxIdleReaders = cmp.Or(config.MaxIdleReaders, defaultIdleReaders)
+	config.MaxConcurrentDials = cmp.Or(config.MaxConcurrentDials, 256)
+	config.DialTimeout = cmp.Or(config.DialTimeout, 5*time.Second)
+	config.DialFailureTTL = cmp.Or(config.DialFailureTTL, 500*time.Millisecond)
+	config.StallTimeout = cmp.Or(config.StallTimeout, 30*time.Second)
+	if config.Dial == nil {
+		// StallTimeout and the idle timeouts replace TCP keep-alive probes.
+		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	pool := &Pool{
+		config:    config,
+		dialer:    dialer{dialTCP: config.Dial, timeout: config.DialTimeout, permits: make(chan struct{}, config.MaxConcurrentDials)},
+		stopped:   make(chan struct{}),
+		peers:     make(map[ids.NodeID]*peer),
+		retention: 1,
+	}
+	pool.flushes.goroutines = &pool.goroutines
+	pool.goroutines.Go(pool.runMaintenance)
+	return pool
+}
+
+// Close fails the outstanding calls with ErrLocal and waits for the pool's goroutines.
+func (pool *Pool) Close() {
+	pool.mutex.Lock()
+	if !pool.isClosed {
+		pool.isClosed = true
+		close(pool.stopped)
+	}
+	pool.mutex.Unlock()
+	for _, connection := range pool.listConnections() {
+		connection.close(errPoolClosed)
+	}
+	pool.flushes.close()
+	pool.goroutines.Wait()
+}
+
+// Start begins call without blocking on the network, and sends it to done exactly
+// once, when it has completed. done should have capacity for all of its
+// outstanding calls. The end of ctx cancels the call.
+//
+// A call whose connection breaks is repeated once on a new connection; gets and
+// puts are idempotent.
+func (pool *Pool) Start(ctx context.Context, call *Call, done chan<- *Call) {
+	call.mutex.Lock()
+	call.done = done
+	if call.isComplete { // Cancel preceded Start.
+		call.deliver()
+		call.mutex.Unlock()
+		return
+	}
+	err := getContextError(ctx)
+	if err == nil {
+		err = call.encodeRequest()
+	}
+	if err != nil {
+		call.complete(err)
+		call.mutex.Unlock()
+		return
+	}
+	if ctx.Done() != nil {
+		call.stopContext = context.AfterFunc(ctx, func() { call.fail(getContextError(ctx)) })
+	}
+	pool.submitAndUnlock(call)
+}
+
+// Do runs call to completion and returns call.Err.
+func (pool *Pool) Do(ctx context.Context, call *Call) error {
+	done := make(chan *Call, 1)
+	pool.Start(ctx, call, done)
+	return (<-done).Err
+}
+
+// ConnectionState says what a call to a node costs.
+type ConnectionState uint8
+
+const (
+	// Connected means that the call needs no handshake.
+	Connected ConnectionState = iota
+	// Expected means that it waits for a handshake that is in progress, or that
+	// WarmConnections would start anyway.
+	Expected
+	// Disconnected means that it causes an additional handshake.
+	Disconnected
+)
+
+// GetConnectionState returns the state of the connection to node.
+func (pool *Pool) GetConnectionState(node ids.NodeID) ConnectionState {
+	pool.mutex.RLock()
+	defer pool.mutex.RUnlock()
+	switch known := pool.peers[node]; {
+	case known == nil || known.connection == nil && !pool.isRetained(known):
+		return Disconnected
+	case known.connection != nil && known.connection.isEstablished.Load():
+		return Connected
+	default:
+		return Expected
+	}
+}
+
+// GetConnectionCount returns the number of connections, including dials.
+func (pool *Pool) GetConnectionCount() int {
+	pool.mutex.RLock()
+	defer pool.mutex.RUnlock()
+	return pool.connections.Len()
+}
+
+// GetMaxConnections returns the effective PoolConfig.MaxConnections.
+func (pool *Pool) GetMaxConnections() int { return pool.config.MaxConnections }
+
+// Connect returns once the pool has a connection to node. An existing connection
+// does not show that the node is responsive.
+func (pool *Pool) Connect(ctx context.Context, node Node) error {
+	connection, err := pool.acquire(node)
+	if err == nil {
+		select {
+		case <-connection.dialed:
+			connection.mutex.Lock()
+			err = connection.closeError
+			connection.mutex.Unlock()
+		case <-ctx.Done():
+			err = getContextError(ctx)
+		}
+	}
+	if err != nil {
+		return &callError{address: node.Address, cause: err}
+	}
+	return nil
+}
+
+// submitAndUnlock queues call, releases its mutex and writes the request.
+func (pool *Pool) submitAndUnlock(call *Call) {
+	var connection *clientConnection
+	callCount, err := 0, errConnectionClosed
+	for errors.Is(err, errConnectionClosed) {
+		if connection, err = pool.acquire(call.Node); err == nil {
+			callCount, err = connection.enqueue(call)
+		}
+	}
+	if err != nil {
+		call.complete(err)
+	}
+	call.mutex.Unlock()
+	if callCount >= minBackloggedCalls {
+		pool.flushes.addConnection(connection)
+	} else if connection != nil {
+		connection.sender.flush()
+	}
+}
+
+// retryOrFail handles a call whose connection was closed with err.
+func (pool *Pool) retryOrFail(call *Call, err error) {
+	call.mutex.Lock()
+	if !call.isComplete && !call.isRetried && errors.Is(err, ErrConnectionLost) {
+		call.isRetried, call.connection = true, nil
+		pool.submitAndUnlock(call)
+		return
+	}
+	call.mutex.Unlock()
+	call.fail(err)
+}
+
+// ExpireDialFailure makes the next call to the node id dial, even within
+// DialFailureTTL of a failed dial.
+func (pool *Pool) ExpireDialFailure(id ids.NodeID) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if known := pool.peers[id]; known != nil {
+		known.dialErrorExpiry = 0
+	}
+}
+
+// acquire returns the connection to node, which may still be dialing.
+func (pool *Pool) acquire(node Node) (*clientConnection, error) {
+	if connection := pool.findConnection(node); connection != nil {
+		return connection, nil
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.isClosed {
+		return nil, errPoolClosed
+	}
+	known := pool.ensurePeer(node.ID)
+	if connection := known.connection; connection != nil {
+		if connection.node.Address == node.Address || !connection.isStalledFor(addressChangeDelay) {
+			connection.isRecentlyUsed.Store(true)
+			return connection, nil
+		}
+		pool.evict(connection)
+	}
+	now := getMonotonicTime()
+	if known.failedAddress == node.Address && now < known.dialErrorExpiry {
+		return nil, known.dialError
+	}
+	if pool.connections.Len() >= pool.config.MaxConnections && !pool.evictIdleConnection() {
+		return nil, fmt.Errorf("all %d connections have active calls: %w", pool.config.MaxConnections, ErrLocal)
+	}
+	known.lastDial, known.connection = now, pool.startConnection(node, known)
+	return known.connection, nil
+}
+
+// findConnection is the part of acquire that needs no exclusive lock.
+func (pool *Pool) findConnection(node Node) *clientConnection {
+	pool.mutex.RLock()
+	defer pool.mutex.RUnlock()
+	known := pool.peers[node.ID]
+	if pool.isClosed || known == nil || known.connection == nil || known.connection.node.Address != node.Address {
+		return nil
+	}
+	if !known.connection.isRecentlyUsed.Load() {
+		known.connection.isRecentlyUsed.Store(true)
+	}
+	return known.connection
+}
+
+// ensurePeer is called with mutex held.
+func (pool *Pool) ensurePeer(id ids.NodeID) *peer {
+	known := pool.peers[id]
+	if known == nil {
+		known = &peer{}
+		pool.peers[id] = known
+	}
+	return known
+}
+
+func (pool *Pool) startConnection(node Node, known *peer) *clientConnection {
+	ctx, cancel := context.WithCancel(context.Background())
+	connection := &clientConnection{
+		pool: pool, node: node, peer: known, cancelDial: cancel, dialed: make(chan struct{}), calls: make(map[uint32]*Call),
+		pausesReader: pool.connections.Len() >= pool.config.MaxIdleReaders,
+	}
+	connection.recordProgress(getMonotonicTime())
+	connection.sender.goroutines = &pool.goroutines
+	connection.sender.onError = connection.closeAfterIOError
+	connection.sender.onProgress = func() { connection.recordProgress(getMonotonicTime()) }
+	connection.element = pool.connections.PushFront(connection)
+	pool.goroutines.Go(func() { connection.dial(ctx, &known.sessions) })
+	return connection
+}
+
+func (pool *Pool) recordDialFailure(node Node, err error) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if known := pool.peers[node.ID]; known != nil {
+		known.dialError, known.failedAddress = err, node.Address
+		known.dialErrorExpiry = getMonotonicTime() + pool.config.DialFailureTTL
+	}
+}

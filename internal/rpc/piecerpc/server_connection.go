@@ -1,0 +1,169 @@
+package piecerpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+)
+
+// serverConnection is one accepted connection. Canceling ctx closes it.
+type serverConnection struct {
+	server     *Server
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines *sync.WaitGroup
+	handlers   *handlerPool
+	socket     *socket
+	sender     sender
+	// responseBudgets keeps a client that stops reading from holding all memory.
+	responseBudgets budgets
+	// firstOrder is the start of the request that is being admitted.
+	firstOrder [order.OrderSize]byte
+	// lastFrame is a monotonic time.
+	lastFrame atomic.Int64
+	// hasUnflushedResponse belongs to the reading goroutine. Inline responses are
+	// flushed before it next waits, so pipelined requests share one write.
+	hasUnflushedResponse bool
+
+	// mutex guards calls, which has each request from its first frame until its
+	// response is written. It is acquired after the sender's mutex.
+	mutex sync.Mutex
+	calls map[uint32]*serverCall
+}
+
+func newServerConnection(ctx context.Context, server *Server, accepted net.Conn, handlers *handlerPool) *serverConnection {
+	connection := &serverConnection{
+		server: server, goroutines: handlers.goroutines, handlers: handlers, socket: newSocket(accepted), calls: make(map[uint32]*serverCall),
+		responseBudgets: budgets{semaphore.NewWeighted(server.config.MemoryLimit / 4), server.responseBudget},
+	}
+	connection.ctx, connection.cancel = context.WithCancel(ctx)
+	connection.sender.goroutines = handlers.goroutines
+	connection.sender.onError = func(error) { connection.cancel() }
+	connection.recordFrame(getMonotonicTime())
+	context.AfterFunc(connection.ctx, func() { _ = accepted.Close() })
+	return connection
+}
+
+func (connection *serverConnection) recordFrame(now time.Duration) {
+	connection.lastFrame.Store(int64(now))
+}
+
+func (connection *serverConnection) isIdle() bool {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return len(connection.calls) == 0
+}
+
+func (connection *serverConnection) start() {
+	stream := tls.Server(connection.socket, connection.server.config.TLS)
+	ctx, cancel := context.WithTimeout(connection.ctx, handshakeTimeout)
+	defer cancel()
+	if err := stream.HandshakeContext(ctx); err != nil {
+		connection.close(err)
+		return
+	}
+	connection.sender.start(connection.socket, stream)
+	// A new goroutine does not keep the stack that the handshake has grown.
+	connection.goroutines.Go(func() { connection.close(connection.readRequests(stream)) })
+}
+
+func (connection *serverConnection) close(cause error) {
+	if errors.Is(cause, ErrProtocol) {
+		connection.server.config.Logger.Debug("closing piece connection", "peer", connection.socket.RemoteAddr(), "error", cause)
+	}
+	connection.cancel()
+	_ = connection.socket.Close()
+	connection.sender.close()
+	connection.server.remove(connection)
+}
+
+func (connection *serverConnection) flushInlineResponses() {
+	if connection.hasUnflushedResponse {
+		connection.hasUnflushedResponse = false
+		connection.sender.flush()
+	}
+}
+
+func (connection *serverConnection) readRequests(stream *tls.Conn) error {
+	connection.socket.beforeRead = connection.flushInlineResponses
+	receiver := receiver{
+		stream: stream, admit: connection.admitRequest, prefix: connection.firstOrder[:], onFrame: connection.recordFrame,
+		deadline: &connection.socket.readDeadline, idleTimeout: serverIdleTimeout,
+	}
+	defer receiver.close()
+	for {
+		message, err := receiver.readMessage()
+		if err != nil {
+			return err
+		}
+		connection.mutex.Lock()
+		call := connection.calls[message.header.callID]
+		connection.mutex.Unlock()
+		if message.header.kind == frameCancel {
+			if call != nil {
+				call.interrupt()
+			}
+			continue
+		}
+		if err := call.dispatch(message); err != nil {
+			call.releaseMessage()
+			return err
+		}
+	}
+}
+
+func (connection *serverConnection) admitRequest(header frameHeader) (*buffer, error) {
+	if header.kind == frameCancel {
+		return nil, nil
+	}
+	if header.kind != frameGet && header.kind != framePut {
+		return nil, fmt.Errorf("unexpected frame of kind %d for call %d: %w", header.kind, header.callID, ErrProtocol)
+	}
+	if err := connection.addCall(header.callID); err != nil {
+		return nil, err
+	}
+	limits := budgets{connection.server.smallRequestBudget}
+	if header.size > maxFramePayload {
+		limits = budgets{connection.server.largeRequestBudget}
+	}
+	if !connection.hasValidFirstOrder(header) {
+		limits = budgets{connection.server.unauthorizedBudget, limits[0]}
+	}
+	if payload := limits.tryAllocate(header.size, callOverhead); payload != nil {
+		return payload, nil
+	}
+	connection.flushInlineResponses()
+	return limits.allocate(connection.ctx, header.size, callOverhead), nil
+}
+
+func (connection *serverConnection) hasValidFirstOrder(header frameHeader) bool {
+	isOrderValid := connection.server.config.IsOrderValid
+	if isOrderValid == nil {
+		return true
+	}
+	first, err := order.ParseOrder(connection.firstOrder[:min(header.size, order.OrderSize)])
+	action := order.ActionGet
+	if header.kind == framePut {
+		action = order.ActionPut
+	}
+	return err == nil && isOrderValid(first, action)
+}
+
+func (connection *serverConnection) addCall(callID uint32) error {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.calls[callID] != nil || len(connection.calls) >= MaxCallsPerConnection {
+		return fmt.Errorf("call %d is a duplicate or exceeds %d unanswered calls: %w", callID, MaxCallsPerConnection, ErrProtocol)
+	}
+	connection.calls[callID] = &serverCall{connection: connection, id: callID}
+	return nil
+}

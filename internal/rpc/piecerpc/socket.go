@@ -1,0 +1,132 @@
+package piecerpc
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+)
+
+const (
+	// frameTimeout bounds the transfer of one frame, and of one batch of frames.
+	frameTimeout = 15 * time.Second
+	// maxPendingBytes holds one encrypted batch plus the records that TLS sends
+	// by itself.
+	maxPendingBytes = maxBatchSize + 4<<10
+)
+
+var processStart = time.Now()
+
+// getMonotonicTime returns the time since processStart.
+func getMonotonicTime() time.Duration { return time.Since(processStart) }
+
+// socket lies under the TLS connection. After startBuffering, Write only collects
+// records, so a batch of frames costs one system call instead of one per 16 KiB
+// record, and a TLS write never blocks.
+type socket struct {
+	net.Conn
+	direct directIO
+
+	// These fields belong to the reading goroutine.
+	readDeadline    time.Duration // in monotonic time; 0 is none
+	appliedDeadline time.Duration
+	beforeRead      func()
+
+	mutex       sync.Mutex
+	isBuffering bool
+	pending     *bufferpool.Buffer
+
+	// unsent is the remainder of the batch in flushing. Both belong to the
+	// goroutine that drains the sender.
+	flushing *bufferpool.Buffer
+	unsent   []byte
+}
+
+func newSocket(connection net.Conn) *socket {
+	created := &socket{Conn: connection}
+	created.direct.initialize(connection)
+	return created
+}
+
+func (socket *socket) startBuffering() {
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	socket.isBuffering = true
+}
+
+// Read applies readDeadline lazily and with a tolerance of an eighth, because
+// moving a runtime timer can wake a thread.
+func (socket *socket) Read(destination []byte) (int, error) {
+	if socket.beforeRead != nil {
+		socket.beforeRead()
+	}
+	if deadline := socket.readDeadline; deadline != socket.appliedDeadline &&
+		(deadline == 0 || (deadline-socket.appliedDeadline).Abs() > (deadline-getMonotonicTime())/8) {
+		var expiry time.Time
+		if deadline != 0 {
+			expiry = processStart.Add(deadline)
+		}
+		if err := socket.SetReadDeadline(expiry); err != nil {
+			return 0, err
+		}
+		socket.appliedDeadline = deadline
+	}
+	return socket.direct.read(destination)
+}
+
+func (socket *socket) Write(record []byte) (int, error) {
+	socket.mutex.Lock()
+	if !socket.isBuffering {
+		socket.mutex.Unlock()
+		return socket.Conn.Write(record)
+	}
+	defer socket.mutex.Unlock()
+	if socket.pending == nil {
+		socket.pending = bufferpool.Get(maxPendingBytes)
+		socket.pending.Bytes = socket.pending.Bytes[:0]
+	}
+	if len(socket.pending.Bytes)+len(record) > maxPendingBytes {
+		return 0, fmt.Errorf("unsent TLS records exceed %d bytes: %w", maxPendingBytes, ErrProtocol)
+	}
+	socket.pending.Bytes = append(socket.pending.Bytes, record...)
+	return len(record), nil
+}
+
+// tryFlush writes as much of the collected records as the kernel accepts without
+// blocking. If it returns false, the next call must be finishFlush.
+func (socket *socket) tryFlush() bool {
+	socket.mutex.Lock()
+	socket.flushing, socket.pending = socket.pending, nil
+	socket.mutex.Unlock()
+	if socket.flushing == nil {
+		return true
+	}
+	socket.unsent = socket.flushing.Bytes[socket.direct.tryWrite(socket.flushing.Bytes):]
+	if len(socket.unsent) > 0 {
+		return false
+	}
+	socket.releaseFlushing()
+	return true
+}
+
+// finishFlush writes what tryFlush left, blocking for at most frameTimeout.
+func (socket *socket) finishFlush() error {
+	if socket.flushing == nil {
+		return nil
+	}
+	defer socket.releaseFlushing()
+	if err := socket.SetWriteDeadline(time.Now().Add(frameTimeout)); err != nil {
+		return err
+	}
+	if _, err := socket.Conn.Write(socket.unsent); err != nil {
+		return err
+	}
+	return socket.SetWriteDeadline(time.Time{})
+}
+
+func (socket *socket) releaseFlushing() {
+	socket.flushing.Release()
+	socket.flushing, socket.unsent = nil, nil
+}

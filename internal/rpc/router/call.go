@@ -1,0 +1,147 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+)
+
+const (
+	// stallInterval is how often a call without an answer asks for a topology poll.
+	// It adds at most this much to the failover from a frozen leader.
+	stallInterval = 200 * time.Millisecond
+	// The delay between attempts doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+)
+
+// ErrClosed is returned after Close.
+var ErrClosed = errors.New("the router is closed")
+
+// Call runs call against the leader of group until it succeeds, fails with an
+// error other than rpcerror.ErrUnavailable, or ctx ends. call must be idempotent.
+// ErrOverloaded is retried a limited number of times.
+// The error after ctx ends wraps both rpcerror.ErrUnavailable and ctx.Err.
+func Call[R any](ctx context.Context, router *Router, group ids.GroupID,
+	call func(ctx context.Context, connection grpc.ClientConnInterface) (R, error),
+) (R, error) {
+	return callWithRetry(ctx, router, call, func() (*route, error) {
+		if int(group) >= len(router.leaders) || router.leaders[group] == nil {
+			return nil, fmt.Errorf("no leader of group %s is known", group)
+		}
+		return router.leaders[group], nil
+	})
+}
+
+// CallMethod is Call for one unary method, such as gcpb.GarbageAdminClient.GetStatus,
+// of the stub that newStub creates.
+func CallMethod[Stub, Request, Response any](ctx context.Context, router *Router, group ids.GroupID,
+	newStub func(grpc.ClientConnInterface) Stub,
+	method func(Stub, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	return Call(ctx, router, group, func(ctx context.Context, connection grpc.ClientConnInterface) (Response, error) {
+		return method(newStub(connection), ctx, request)
+	})
+}
+
+// CallAny is Call for a request that every current coordinator can answer.
+func CallAny[R any](ctx context.Context, router *Router,
+	call func(ctx context.Context, connection grpc.ClientConnInterface) (R, error),
+) (R, error) {
+	return callWithRetry(ctx, router, call, func() (*route, error) {
+		if router.anyRoute == nil {
+			return nil, errors.New("no coordinator is reachable and current")
+		}
+		return router.anyRoute, nil
+	})
+}
+
+// callWithRetry calls selectRoute with the router's mutex held.
+func callWithRetry[R any](ctx context.Context, router *Router,
+	call func(context.Context, grpc.ClientConnInterface) (R, error), selectRoute func() (*route, error),
+) (R, error) {
+	var zero R
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		router.mutex.RLock()
+		selected, err := selectRoute()
+		if err != nil && router.pollError != nil {
+			err = fmt.Errorf("%w (%s)", err, router.pollError.Error())
+		}
+		var replaced <-chan struct{}
+		if len(router.leaders) == 0 && router.pollError == nil {
+			replaced = router.updated // The first call of a process waits only for the first poll.
+		}
+		router.mutex.RUnlock()
+
+		if err == nil {
+			replaced = selected.ctx.Done()
+			var result R
+			if result, err = callOnce(ctx, router, selected, call); err == nil {
+				router.overloadRetries.recordSuccess()
+				return result, nil
+			}
+			if err = rpcerror.FromStatus(err); errors.Is(err, ErrOverloaded) {
+				if err := router.overloadRetries.waitForRetry(ctx, err); err != nil {
+					return zero, err
+				}
+				continue
+			}
+			if !isTransient(err) {
+				return zero, err
+			}
+		}
+		router.requestRefresh()
+		select {
+		case <-time.After(delay):
+		case <-replaced:
+			if router.ctx.Err() != nil {
+				return zero, ErrClosed
+			}
+			delay = minRetryDelay // A new leader refuses requests until it has applied an entry.
+		case <-router.ctx.Done():
+			return zero, ErrClosed
+		case <-ctx.Done():
+			return zero, fmt.Errorf("%w: %w; last attempt: %s", rpcerror.ErrUnavailable, ctx.Err(), err.Error())
+		}
+	}
+}
+
+// isTransient includes cancellation, which is the result of a replaced route, of
+// a leader loop that ended on the server, and of the caller's context ending.
+func isTransient(err error) bool {
+	code := status.Code(rpcerror.ToStatus(err))
+	return errors.Is(err, rpcerror.ErrUnavailable) || code == codes.Canceled || code == codes.DeadlineExceeded
+}
+
+func callOnce[R any](ctx context.Context, router *Router, selected *route,
+	call func(context.Context, grpc.ClientConnInterface) (R, error),
+) (R, error) {
+	attemptContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A call that is answered within stallInterval costs only this timer.
+	watchdog := time.AfterFunc(stallInterval, func() {
+		ticker := time.NewTicker(stallInterval)
+		defer ticker.Stop()
+		for {
+			router.requestRefresh()
+			select {
+			case <-ticker.C:
+			case <-selected.ctx.Done():
+				cancel()
+				return
+			case <-attemptContext.Done():
+				return
+			}
+		}
+	})
+	defer watchdog.Stop()
+	return call(attemptContext, selected.endpoint.connection)
+}

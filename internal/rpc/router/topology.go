@@ -1,0 +1,258 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+const (
+	// The time between consecutive topology polls of a coordinator grows by a quarter
+	// from minRefreshInterval, so that a quick election is seen soon, to refreshInterval.
+	minRefreshInterval = 8 * time.Millisecond
+	refreshInterval    = 50 * time.Millisecond
+	// pollTimeout is the silence after which a coordinator counts as unreachable.
+	pollTimeout = 2 * time.Second
+)
+
+// CoordinatorState is the result of polling one coordinator.
+type CoordinatorState string
+
+// The coordinator states.
+const (
+	// StateOnline means that the coordinator has recovered and follows a leader.
+	StateOnline CoordinatorState = "online"
+	// StatePassive means that it answers polls but is recovering or has no leader.
+	StatePassive CoordinatorState = "passive"
+	// StateUnreachable means that it did not answer within pollTimeout.
+	StateUnreachable CoordinatorState = "unreachable"
+)
+
+// Coordinator is one row of Topology.
+type Coordinator struct {
+	Name         string           `json:"name"`
+	Address      string           `json:"address"`
+	State        CoordinatorState `json:"state"`
+	LeadsControl bool             `json:"leads_control"`
+	ShardsLed    int              `json:"shards_led"`
+}
+
+// Topology is the state of the coordinators as they report it.
+type Topology struct {
+	// Coordinators is ordered by name.
+	Coordinators []Coordinator
+	// Leaders is indexed by group ID, and has "" for a group without a reachable leader.
+	Leaders []string
+}
+
+// GetShardCount returns the number of shards, which never changes.
+func (router *Router) GetShardCount(ctx context.Context) (int, error) {
+	for {
+		router.mutex.RLock()
+		groupCount, updated, pollError := len(router.leaders), router.updated, router.pollError
+		router.mutex.RUnlock()
+		if groupCount > 0 {
+			return groupCount - 1, nil
+		}
+		router.requestRefresh()
+		select {
+		case <-updated:
+		case <-time.After(refreshInterval): // runRefreshLoop skips a coordinator whose last poll is still returning.
+		case <-router.ctx.Done():
+			return 0, ErrClosed
+		case <-ctx.Done():
+			return 0, fmt.Errorf("no coordinator answered (%v): %w: %w", pollError, rpcerror.ErrUnavailable, ctx.Err()) //nolint:errorlint // pollError may be nil.
+		}
+	}
+}
+
+// GetTopology polls every coordinator. It takes at most pollTimeout once one has answered.
+func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
+	shardCount, err := router.GetShardCount(ctx)
+	if err != nil {
+		return Topology{}, err
+	}
+	var topology Topology
+	var answers []*clusterpb.GetTopologyResponse
+	var polls sync.WaitGroup
+	router.mutex.RLock()
+	answers = make([]*clusterpb.GetTopologyResponse, len(router.members))
+	for index, name := range slices.Sorted(maps.Keys(router.members)) {
+		address := router.members[name]
+		topology.Coordinators = append(topology.Coordinators, Coordinator{Name: name, Address: address, State: StateUnreachable})
+		if target, found := router.endpoints[address]; found {
+			polls.Go(func() { answers[index] = router.pollEndpoint(ctx, target) })
+		}
+	}
+	router.mutex.RUnlock()
+	polls.Wait()
+
+	topology.Leaders = make([]string, shardCount+1)
+	terms := make([]uint64, shardCount+1)
+	for _, answer := range answers {
+		for group, leadership := range answer.GetGroups() {
+			if group < len(terms) && leadership.GetLeader() == answer.GetName() && leadership.GetTerm() >= terms[group] {
+				topology.Leaders[group], terms[group] = leadership.GetLeader(), leadership.GetTerm()
+			}
+		}
+	}
+	for index, answer := range answers {
+		coordinator := &topology.Coordinators[index]
+		if answer.GetCurrent() {
+			coordinator.State = StateOnline
+		} else if answer != nil {
+			coordinator.State = StatePassive
+		}
+		coordinator.LeadsControl = topology.Leaders[ids.ControlGroup] == coordinator.Name
+		for _, leader := range topology.Leaders[1:] {
+			if leader == coordinator.Name {
+				coordinator.ShardsLed++
+			}
+		}
+	}
+	return topology, nil
+}
+
+// GetConnection returns the connection to the coordinator name, for a request that
+// concerns that process itself. Calls on it are not retried.
+func (router *Router) GetConnection(ctx context.Context, name string) (grpc.ClientConnInterface, error) {
+	if _, err := router.GetShardCount(ctx); err != nil {
+		return nil, err
+	}
+	router.mutex.RLock()
+	defer router.mutex.RUnlock()
+	target, found := router.endpoints[router.members[name]]
+	if !found {
+		return nil, fmt.Errorf("unknown coordinator %q, expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(router.members)), ", "))
+	}
+	return target.connection, nil
+}
+
+func (router *Router) requestRefresh() {
+	select {
+	case router.refreshRequests <- struct{}{}:
+	default:
+	}
+}
+
+// runRefreshLoop polls the coordinators independently, so that a frozen one does
+// not delay the answers of the others.
+func (router *Router) runRefreshLoop() {
+	for interval := minRefreshInterval; ; interval = min(interval+interval/4, refreshInterval) {
+		idleSince := time.Now()
+		select {
+		case <-router.refreshRequests:
+		case <-router.ctx.Done():
+			return
+		}
+		if time.Since(idleSince) > maxRetryDelay {
+			interval = minRefreshInterval
+		}
+		router.mutex.Lock()
+		for _, target := range router.endpoints {
+			if !target.isPolling {
+				target.isPolling = true
+				router.goroutines.Go(func() {
+					router.pollEndpoint(router.ctx, target)
+					router.mutex.Lock()
+					target.isPolling = false
+					router.mutex.Unlock()
+				})
+			}
+		}
+		router.mutex.Unlock()
+		select {
+		case <-time.After(interval):
+		case <-router.ctx.Done():
+			return
+		}
+	}
+}
+
+// pollEndpoint updates the routes from the answer of target, which is nil after a failure.
+func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clusterpb.GetTopologyResponse {
+	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	answer, err := clusterpb.NewTopologyClient(target.connection).GetTopology(pollContext, &clusterpb.GetTopologyRequest{})
+
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	if ctx.Err() != nil || router.ctx.Err() != nil {
+		return nil
+	}
+	target.isCurrent = answer.GetCurrent()
+	if err != nil {
+		router.pollError = fmt.Errorf("coordinator %s: %s", target.address, status.Convert(err).Message())
+	} else {
+		router.updateMembers(answer)
+		router.updateLeaders(target, answer)
+	}
+	router.updateAnyRoute()
+	close(router.updated)
+	router.updated = make(chan struct{})
+	return answer
+}
+
+// updateMembers requires mutex. Only a current coordinator may replace a known member list.
+func (router *Router) updateMembers(answer *clusterpb.GetTopologyResponse) {
+	if len(answer.GetMembers()) == 0 || (router.members != nil && !answer.GetCurrent()) {
+		return
+	}
+	router.members = map[string]string{}
+	addresses := slices.Clone(router.seedAddresses)
+	for _, member := range answer.GetMembers() {
+		if err := router.openEndpoint(member.GetAddress()); err != nil {
+			router.pollError = err
+			continue
+		}
+		router.members[member.GetName()] = member.GetAddress()
+		addresses = append(addresses, member.GetAddress())
+	}
+	for address, target := range router.endpoints {
+		if !slices.Contains(addresses, address) {
+			delete(router.endpoints, address)
+			_ = target.connection.Close() // Calls in progress are canceled and retried.
+		}
+	}
+}
+
+// updateLeaders requires mutex. A claim replaces a route if its term is at least as
+// high, or if the routed coordinator is not current: terms start again in a
+// restored cluster.
+func (router *Router) updateLeaders(source *endpoint, answer *clusterpb.GetTopologyResponse) {
+	if len(router.leaders) == 0 && len(answer.GetGroups()) > 1 {
+		router.leaders = make([]*route, len(answer.GetGroups()))
+	}
+	for group, leadership := range answer.GetGroups()[:min(len(answer.GetGroups()), len(router.leaders))] {
+		leader := router.endpoints[router.members[leadership.GetLeader()]]
+		if leader == nil {
+			continue
+		}
+		previous := router.leaders[group]
+		if previous == nil || leadership.GetTerm() >= previous.term || previous.endpoint == source || !previous.endpoint.isCurrent {
+			router.replaceRoute(&router.leaders[group], leader, leadership.GetTerm())
+		}
+	}
+}
+
+// updateAnyRoute requires mutex.
+func (router *Router) updateAnyRoute() {
+	var best *endpoint
+	for _, candidate := range router.endpoints {
+		if candidate.isCurrent && (best == nil || candidate.rank < best.rank) {
+			best = candidate
+		}
+	}
+	router.replaceRoute(&router.anyRoute, best, 0)
+}
