@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/monitoring"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
@@ -47,6 +48,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	host, err := replication.Open(replication.Config{
 		Directory: settings.DataDirectory, Name: settings.Name, Members: replication.ListMembers(settings.Members),
 		ShardCount: settings.ShardCount, TLS: routerConfig.TLS, NewStateMachine: machines.getStateMachine, Logger: logger,
+		FeatureVersion: feature.Latest,
 	})
 	if err != nil {
 		return err

@@ -179,6 +179,10 @@ func (g *hostedGroup) OpenSnapshot(ctx context.Context) (Snapshot, error) {
 	return view, nil
 }
 
+func (g *hostedGroup) GetFeatureVersion() uint32 {
+	return g.appliedState.Load().GetFeatureVersion()
+}
+
 func (g *hostedGroup) GetTime() clustertime.Time {
 	return clustertime.Time(g.appliedState.Load().GetTime())
 }
@@ -204,5 +208,5 @@ func (g *hostedGroup) RunWhileLeader(ctx context.Context, task func(context.Cont
 // GetFeatureVersion returns the feature version that the local replica of group id
 // has applied. A command that needs a higher version must not be proposed.
 func (h *Host) GetFeatureVersion(id ids.GroupID) uint32 {
-	return h.groups[id].appliedState.Load().GetFeatureVersion()
+	return h.groups[id].GetFeatureVersion()
 }

@@ -68,6 +68,9 @@ type Group interface {
 	OpenSnapshot(ctx context.Context) (Snapshot, error)
 	// GetTime returns the time of the last applied entry, without a quorum round.
 	GetTime() clustertime.Time
+	// GetFeatureVersion returns the feature version of the last applied entry. A command
+	// that needs a higher version must not be proposed.
+	GetFeatureVersion() uint32
 	// CheckLeader returns nil if this replica believes that it leads and has
 	// applied an entry of its own term, and *NotLeaderError otherwise.
 	CheckLeader() error

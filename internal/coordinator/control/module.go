@@ -107,6 +107,8 @@ type Change struct {
 	Time clustertime.Time
 	// Index is the log index of the entry.
 	Index uint64
+	// FeatureVersion is the group's feature version at the entry.
+	FeatureVersion uint32
 
 	state    *State
 	settings settings.Values

@@ -127,6 +127,7 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 	}
 	view, _ := state.GetView()
 	change := state.newChange(transaction, entry.Time, entry.Index)
+	change.FeatureVersion = entry.FeatureVersion
 	result, err := module.Apply(change, entry.Command[1:])
 	if err == nil && (len(change.factsBefore) > 0 || change.settingsChanged) {
 		err = state.advanceEpoch(change, view.Nodes)

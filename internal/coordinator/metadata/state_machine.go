@@ -66,13 +66,21 @@ type applier struct {
 	*StateMachine
 	store kv.Transaction
 	now   clustertime.Time
+	// featureVersion is the group's feature version at the entry.
+	featureVersion uint32
 	// deleteBudget is the number of unreferenced rows that the entry may still delete.
 	deleteBudget int
 }
 
 // Apply implements replication.StateMachine. The result is a *shardpb.Result.
 func (machine *StateMachine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
-	apply := &applier{StateMachine: machine, store: transaction, now: entry.Time, deleteBudget: inlineDeleteRows}
+	apply := &applier{
+		StateMachine:   machine,
+		store:          transaction,
+		now:            entry.Time,
+		featureVersion: entry.FeatureVersion,
+		deleteBudget:   inlineDeleteRows,
+	}
 	result, err := convertRejection(apply.applyCommand(entry.Command))
 	if err != nil {
 		return nil, fmt.Errorf("apply shard entry %d: %w", entry.Index, err)

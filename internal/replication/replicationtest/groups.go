@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -126,7 +127,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	g.index++
 	transaction := g.openView()
 	result, err := g.stateMachine.Apply(transaction.Memory,
-		replication.Entry{Index: g.index, Time: transaction.now, FeatureVersion: 1, Command: bytes.Clone(command)})
+		replication.Entry{Index: g.index, Time: transaction.now, FeatureVersion: feature.Latest, Command: bytes.Clone(command)})
 	if err != nil {
 		panic(fmt.Sprintf("apply entry %d of group %s: %v", g.index, g.id, err))
 	}
@@ -201,3 +202,6 @@ func (v view) Close() error           { return nil }
 func (v view) Scan(prefix []byte, visit func(key, value []byte) error) error {
 	return kv.ScanPrefix(v, prefix, visit)
 }
+
+// GetFeatureVersion implements replication.Group.
+func (g *Group) GetFeatureVersion() uint32 { return feature.Latest }

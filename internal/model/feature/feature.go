@@ -1,0 +1,12 @@
+// Package feature numbers the sets of replicated commands and their effects. A group
+// moves to a version once every coordinator supports it, and never moves back.
+package feature
+
+const (
+	// Version1 is the version of the release at commit a299222.
+	Version1 uint32 = 1
+	// Version2 has the changes that CHANGELOG.md lists since that release.
+	Version2 uint32 = 2
+	// Latest is the highest version that this program can apply.
+	Latest = Version2
+)
