@@ -56,8 +56,6 @@ type fakeCluster struct {
 	afterDelete func() error
 	// onListRing runs at the start of ListRingNodes.
 	onListRing func()
-	// onGetObject runs at the start of GetObject.
-	onGetObject func(ctx context.Context)
 	// admitRequest, if set, runs before each call, and its error is the reply.
 	admitRequest func(request any) error
 }
@@ -216,9 +214,6 @@ func describeSegment(stored *pb.UploadedSegment) *pb.Segment {
 }
 
 func (cluster *fakeCluster) GetObject(ctx context.Context, request *pb.GetObjectRequest) (*pb.GetObjectResponse, error) {
-	if cluster.onGetObject != nil {
-		cluster.onGetObject(ctx)
-	}
 	stored, exists := cluster.objects[request.Key]
 	if request.Version != nil && !slices.Equal(request.Version, stored.object.GetVersion()) {
 		return nil, ErrObjectChanged

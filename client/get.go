@@ -63,12 +63,10 @@ func (client *Client) openReader(ctx context.Context, bucket, key string, versio
 	if options.Range != nil {
 		request.Offset = options.Range.Offset
 	}
-	prefetch := &prefetch{client: client, options: options}
-	defer prefetch.discardWindow()
 	var target location
 	response, err := withKey(ctx, client, bucket, key, func(resolved location) (*metadatapb.GetObjectResponse, error) {
 		target, request.BucketId = resolved, resolved.bucketID
-		return prefetch.getObject(ctx, target, request)
+		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.GetObject, request)
 	})
 	if err != nil {
 		return nil, err
@@ -82,8 +80,7 @@ func (client *Client) openReader(ctx context.Context, bucket, key string, versio
 	if reader.Offset, reader.Length, err = options.selectBytes(reader.Object.Size, reader.Part); err != nil {
 		return nil, err
 	}
-	first := prefetch.takeWindow(response, reader.Offset, reader.Offset+reader.Length)
-	if err := reader.open(ctx, client, bucket, target, response, first); err != nil {
+	if err := reader.open(ctx, client, bucket, target, response); err != nil {
 		return nil, err
 	}
 	return reader, nil

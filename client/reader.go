@@ -58,9 +58,8 @@ type Reader struct {
 	err error
 }
 
-// open reads the first window, unless prefetched is that window. On error
-// the reader holds no resources.
-func (reader *Reader) open(ctx context.Context, client *Client, bucket string, target location, response *metadatapb.GetObjectResponse, prefetched *window) (err error) {
+// open reads the first window. On error the reader holds no resources.
+func (reader *Reader) open(ctx context.Context, client *Client, bucket string, target location, response *metadatapb.GetObjectResponse) (err error) {
 	// The reader outlives the call, and an HTTP server may reuse the strings' memory.
 	reader.bucket, target.key = strings.Clone(bucket), strings.Clone(target.key)
 	reader.client, reader.target, reader.version = client, target, response.GetObject().GetVersion()
@@ -69,9 +68,7 @@ func (reader *Reader) open(ctx context.Context, client *Client, bucket string, t
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	reader.timer = time.AfterFunc(maxConsumeTime, reader.evictIfSlow)
-	if prefetched != nil {
-		reader.segment, reader.windows = prefetched.segment, []*window{prefetched}
-	} else if reader.Length > 0 {
+	if reader.Length > 0 {
 		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, response, reader.position)
 	}
 	if err == nil && reader.Length > 0 {

@@ -275,6 +275,11 @@ cluster, and 128 under 1% more. That change is later than the table above.
 
 ## The preview
 
+**Decision: removed.** Commit a299222 has the code. A deposed leader could send the key and the get orders of a deleted object,
+whose pieces stay on the nodes until they are collected. The gain needed both an idle client and an idle leader, and was 0.5 ms,
+which disappears beside the round trip to a home link. Field 6 of `GetObjectRequest` is reserved. A client that still sets it gets no
+header, as it did from a busy leader.
+
 Median times in µs from the start of a lone client's 29 KiB download. The variants took turns at random within one run, with about
 700 downloads each. The second is not linearizable and was only measured.
 

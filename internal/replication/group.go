@@ -139,10 +139,6 @@ func (g *hostedGroup) openView(ctx context.Context) (*storage.View, error) {
 	if _, err := g.awaitFuture(ctx, g.joinRead(), consensus.ErrNotLeader); err != nil {
 		return nil, err
 	}
-	return g.openLocalView()
-}
-
-func (g *hostedGroup) openLocalView() (*storage.View, error) {
 	view := g.store.OpenView()
 	if view.Record.State == nil { // The replica was removed after the read was confirmed.
 		return nil, errors.Join(g.newNotLeaderError(), view.Close())
@@ -157,18 +153,6 @@ func (g *hostedGroup) Read(ctx context.Context, visit func(kv.Reader, clustertim
 	}
 	defer view.Close()
 	return visit(view, view.Time())
-}
-
-func (g *hostedGroup) ReadUnconfirmed(visit func(kv.Reader) error) error {
-	if err := g.CheckLeader(); err != nil {
-		return err
-	}
-	view, err := g.openLocalView()
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-	return visit(view)
 }
 
 func (g *hostedGroup) OpenSnapshot(ctx context.Context) (Snapshot, error) {

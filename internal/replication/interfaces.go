@@ -61,9 +61,6 @@ type Group interface {
 	// Read calls visit with a linearizable, consistent view and its time. The
 	// in-memory state of the StateMachine is at least as new as the view.
 	Read(ctx context.Context, visit func(store kv.Reader, now clustertime.Time) error) error
-	// ReadUnconfirmed calls visit with the leader's local state, without a quorum
-	// round. The state can lack acknowledged writes, so it may only guide prefetching.
-	ReadUnconfirmed(visit func(store kv.Reader) error) error
 	// OpenSnapshot returns a linearizable view for a long scan.
 	OpenSnapshot(ctx context.Context) (Snapshot, error)
 	// GetTime returns the time of the last applied entry, without a quorum round.

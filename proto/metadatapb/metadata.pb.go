@@ -1420,12 +1420,9 @@ type GetObjectRequest struct {
 	// is the whole object.
 	PartNumber uint32 `protobuf:"varint,4,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
 	// If set, any other version, or none, gives OBJECT_CHANGED.
-	Version []byte `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	// If set, the response header "nimbara-preview-bin" may hold a GetObjectResponse
-	// that the leader read before its quorum round. It can be outdated.
-	AcceptsPreview bool `protobuf:"varint,6,opt,name=accepts_preview,json=acceptsPreview,proto3" json:"accepts_preview,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Version       []byte `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetObjectRequest) Reset() {
@@ -1491,13 +1488,6 @@ func (x *GetObjectRequest) GetVersion() []byte {
 		return x.Version
 	}
 	return nil
-}
-
-func (x *GetObjectRequest) GetAcceptsPreview() bool {
-	if x != nil {
-		return x.AcceptsPreview
-	}
-	return false
 }
 
 type GetObjectResponse struct {
@@ -3411,15 +3401,14 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\vsegment_key\x18\x06 \x01(\fR\n" +
 	"segmentKey\x123\n" +
 	"\x06orders\x18\a \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\x12'\n" +
-	"\x0fholder_statuses\x18\b \x01(\fR\x0eholderStatuses\"\xbd\x01\n" +
+	"\x0fholder_statuses\x18\b \x01(\fR\x0eholderStatuses\"\x9a\x01\n" +
 	"\x10GetObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1f\n" +
 	"\vpart_number\x18\x04 \x01(\rR\n" +
 	"partNumber\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\fR\aversion\x12'\n" +
-	"\x0faccepts_preview\x18\x06 \x01(\bR\x0eacceptsPreview\"\xd6\x01\n" +
+	"\aversion\x18\x05 \x01(\fR\aversionJ\x04\b\x06\x10\a\"\xd6\x01\n" +
 	"\x11GetObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\asegment\x18\x02 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\x12%\n" +

@@ -5,25 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-
-	"google.golang.org/grpc"
-	grpcmetadata "google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
-	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
-
-// maxPreviewedObjectSize bounds the bytes of a prefetch that is discarded. The transfer
-// of a larger object takes much longer than a quorum round.
-const maxPreviewedObjectSize = 256 << 10
 
 // readObjectVersion reads an object that must have version, unless that is empty.
 func readObjectVersion(store kv.Reader, bucket ids.BucketID, key string, version []byte) (metadata.Object, error) {
@@ -50,35 +40,12 @@ func (server *Server) GetObject(ctx context.Context, request *metadatapb.GetObje
 	if err != nil {
 		return nil, err
 	}
-	isAlone := server.objectReadCount.Add(1) == 1
-	defer server.objectReadCount.Add(-1)
-	if isAlone && request.GetAcceptsPreview() {
-		server.sendPreview(ctx, scope, request)
-	}
 	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.GetObjectResponse, error) {
-		return server.readObject(store, scope.bucket, request, math.MaxUint64)
+		return server.readObject(store, scope.bucket, request)
 	})
 }
 
-// sendPreview lets the client read a small segment during the quorum round of request
-// (journal/data-path-speed.md). After a failure the client only waits for the response.
-func (server *Server) sendPreview(ctx context.Context, scope scope, request *metadatapb.GetObjectRequest) {
-	_ = scope.group.ReadUnconfirmed(func(store kv.Reader) error {
-		preview, err := server.readObject(store, scope.bucket, request, maxPreviewedObjectSize)
-		if preview.GetSegment() == nil {
-			return err
-		}
-		preview.Object = &metadatapb.Object{Size: preview.GetObject().GetSize()}
-		encoded, err := proto.Marshal(preview)
-		if err != nil {
-			return err
-		}
-		return grpc.SendHeader(ctx, grpcmetadata.Pairs(objectlimit.PreviewHeader, string(encoded)))
-	})
-}
-
-// readObject describes no segment of an object that has more than maxSize bytes.
-func (server *Server) readObject(store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest, maxSize uint64) (*metadatapb.GetObjectResponse, error) {
+func (server *Server) readObject(store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest) (*metadatapb.GetObjectResponse, error) {
 	object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
 	if err != nil {
 		return nil, err
@@ -92,7 +59,7 @@ func (server *Server) readObject(store kv.Reader, bucket ids.BucketID, request *
 		size = response.GetPart().GetSize()
 	}
 	offset := resolveOffset(request.GetOffset(), size)
-	if offset >= size || object.Info.GetSize() > maxSize {
+	if offset >= size {
 		return response, nil
 	}
 	var view record.View

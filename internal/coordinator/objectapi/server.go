@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -66,8 +65,6 @@ type Server struct {
 	tickets      ticketSigner
 	selectors    *selectorCache
 	reportLimits *reportLimiter
-	// objectReadCount counts the GetObject calls in progress. A busy server sends no previews.
-	objectReadCount atomic.Int32
 }
 
 // NewServer returns the server of one coordinator.

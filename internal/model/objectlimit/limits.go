@@ -41,6 +41,3 @@ const (
 	// MaxExcludedAliases is the limit of failed nodes in one SelectMoreNodes call.
 	MaxExcludedAliases = 1024
 )
-
-// PreviewHeader is the response header that GetObjectRequest.accepts_preview permits.
-const PreviewHeader = "nimbara-preview-bin"

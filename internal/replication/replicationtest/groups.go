@@ -146,11 +146,6 @@ func (g *Group) Read(ctx context.Context, visit func(kv.Reader, clustertime.Time
 	return visit(snapshot, snapshot.Time())
 }
 
-// ReadUnconfirmed implements replication.Group.
-func (g *Group) ReadUnconfirmed(visit func(kv.Reader) error) error {
-	return g.Read(context.Background(), func(store kv.Reader, _ clustertime.Time) error { return visit(store) })
-}
-
 // OpenSnapshot implements replication.Group.
 func (g *Group) OpenSnapshot(ctx context.Context) (replication.Snapshot, error) {
 	if err := g.checkRequest(ctx); err != nil {

@@ -60,9 +60,6 @@ func NewEngine(pool *piecerpc.Pool) *Engine {
 	return &Engine{pool: pool, createdAt: time.Now(), nodes: make(map[uint32]*node)}
 }
 
-// IsIdle reports whether no transfer is in progress.
-func (engine *Engine) IsIdle() bool { return engine.transferCount.Load() == 0 }
-
 func (engine *Engine) getMonotonicTime() time.Duration { return time.Since(engine.createdAt) }
 
 // parseOrders expands orders, resolving the aliases whose address is unknown or outdated.
