@@ -79,8 +79,13 @@ type Filter struct {
 	Bits []byte `protobuf:"bytes,5,opt,name=bits,proto3" json:"bits,omitempty"`
 	// gc.trash_retention.
 	TrashRetentionNanos int64 `protobuf:"varint,6,opt,name=trash_retention_nanos,json=trashRetentionNanos,proto3" json:"trash_retention_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The pki.ClusterID of the sender. It is empty if the sender's program has none.
+	ClusterId string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Changes with each restore or recovery override, after which the metadata may list
+	// pieces that earlier filters lacked. 0 means unknown.
+	HistoryId     uint64 `protobuf:"varint,8,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Filter) Reset() {
@@ -155,6 +160,20 @@ func (x *Filter) GetTrashRetentionNanos() int64 {
 	return 0
 }
 
+func (x *Filter) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Filter) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 var File_nodepb_filter_proto protoreflect.FileDescriptor
 
 const file_nodepb_filter_proto_rawDesc = "" +
@@ -164,7 +183,7 @@ const file_nodepb_filter_proto_rawDesc = "" +
 	"\x13applied_shard_times\x18\x01 \x03(\v2;.nimbara.node.v1.FetchFiltersRequest.AppliedShardTimesEntryR\x11appliedShardTimes\x1aD\n" +
 	"\x16AppliedShardTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x01\n" +
 	"\x06Filter\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -173,7 +192,11 @@ const file_nodepb_filter_proto_rawDesc = "" +
 	"\n" +
 	"hash_count\x18\x04 \x01(\rR\thashCount\x12\x12\n" +
 	"\x04bits\x18\x05 \x01(\fR\x04bits\x122\n" +
-	"\x15trash_retention_nanos\x18\x06 \x01(\x03R\x13trashRetentionNanos2`\n" +
+	"\x15trash_retention_nanos\x18\x06 \x01(\x03R\x13trashRetentionNanos\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\b \x01(\x04R\thistoryId2`\n" +
 	"\rFilterService\x12O\n" +
 	"\fFetchFilters\x12$.nimbara.node.v1.FetchFiltersRequest\x1a\x17.nimbara.node.v1.Filter0\x01B)Z'github.com/nimbara/nimbara/proto/nodepbb\x06proto3"
 

@@ -153,8 +153,12 @@ type HeartbeatRequest struct {
 	InstanceId uint64 `protobuf:"fixed64,3,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	Version    string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The node's own figures, for display only.
-	UsedBytes     uint64 `protobuf:"varint,5,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	PieceCount    uint64 `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	UsedBytes  uint64 `protobuf:"varint,5,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	PieceCount uint64 `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	// The part of used_bytes that garbage collection has trashed and not yet purged.
+	TrashBytes uint64 `protobuf:"varint,20,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	// Absent if the node's program keeps no store counter.
+	StoreCounter  *StoreCounter `protobuf:"bytes,21,opt,name=store_counter,json=storeCounter,proto3" json:"store_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +235,76 @@ func (x *HeartbeatRequest) GetPieceCount() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetTrashBytes() uint64 {
+	if x != nil {
+		return x.TrashBytes
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetStoreCounter() *StoreCounter {
+	if x != nil {
+		return x.StoreCounter
+	}
+	return nil
+}
+
+// StoreCounter tells a node's piece store from an outdated copy of it. The
+// coordinators remember the highest value, and refuse a lower one.
+type StoreCounter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The value that is durable in the store's manifest.
+	Value int64 `protobuf:"varint,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Set once the store has pieces that it lacked when it saved value.
+	RequestsAdvance bool `protobuf:"varint,2,opt,name=requests_advance,json=requestsAdvance,proto3" json:"requests_advance,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoreCounter) Reset() {
+	*x = StoreCounter{}
+	mi := &file_nodepb_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreCounter) ProtoMessage() {}
+
+func (x *StoreCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreCounter.ProtoReflect.Descriptor instead.
+func (*StoreCounter) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreCounter) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *StoreCounter) GetRequestsAdvance() bool {
+	if x != nil {
+		return x.RequestsAdvance
+	}
+	return false
+}
+
 type OrderKey struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -242,7 +316,7 @@ type OrderKey struct {
 
 func (x *OrderKey) Reset() {
 	*x = OrderKey{}
-	mi := &file_nodepb_node_proto_msgTypes[3]
+	mi := &file_nodepb_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +328,7 @@ func (x *OrderKey) String() string {
 func (*OrderKey) ProtoMessage() {}
 
 func (x *OrderKey) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[3]
+	mi := &file_nodepb_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +341,7 @@ func (x *OrderKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderKey.ProtoReflect.Descriptor instead.
 func (*OrderKey) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{3}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OrderKey) GetVersion() uint32 {
@@ -301,14 +375,16 @@ type HeartbeatResponse struct {
 	// Why the address in the request has not been accepted; empty if it has.
 	AddressError string `protobuf:"bytes,8,opt,name=address_error,json=addressError,proto3" json:"address_error,omitempty"`
 	// fleet.Facts.
-	Facts         uint32 `protobuf:"varint,9,opt,name=facts,proto3" json:"facts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Facts uint32 `protobuf:"varint,9,opt,name=facts,proto3" json:"facts,omitempty"`
+	// If not 0, the node saves this as its store counter, and reports it afterwards.
+	NextStoreCounter int64 `protobuf:"varint,20,opt,name=next_store_counter,json=nextStoreCounter,proto3" json:"next_store_counter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_nodepb_node_proto_msgTypes[4]
+	mi := &file_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +396,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[4]
+	mi := &file_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +409,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeartbeatResponse) GetControlTime() int64 {
@@ -399,6 +475,13 @@ func (x *HeartbeatResponse) GetFacts() uint32 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetNextStoreCounter() int64 {
+	if x != nil {
+		return x.NextStoreCounter
+	}
+	return 0
+}
+
 type RequestExitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -407,7 +490,7 @@ type RequestExitRequest struct {
 
 func (x *RequestExitRequest) Reset() {
 	*x = RequestExitRequest{}
-	mi := &file_nodepb_node_proto_msgTypes[5]
+	mi := &file_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +502,7 @@ func (x *RequestExitRequest) String() string {
 func (*RequestExitRequest) ProtoMessage() {}
 
 func (x *RequestExitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[5]
+	mi := &file_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +515,7 @@ func (x *RequestExitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExitRequest.ProtoReflect.Descriptor instead.
 func (*RequestExitRequest) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 type RequestExitResponse struct {
@@ -443,7 +526,7 @@ type RequestExitResponse struct {
 
 func (x *RequestExitResponse) Reset() {
 	*x = RequestExitResponse{}
-	mi := &file_nodepb_node_proto_msgTypes[6]
+	mi := &file_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +538,7 @@ func (x *RequestExitResponse) String() string {
 func (*RequestExitResponse) ProtoMessage() {}
 
 func (x *RequestExitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[6]
+	mi := &file_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +551,7 @@ func (x *RequestExitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExitResponse.ProtoReflect.Descriptor instead.
 func (*RequestExitResponse) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 type GetStatusRequest struct {
@@ -479,7 +562,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_nodepb_node_proto_msgTypes[7]
+	mi := &file_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +574,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[7]
+	mi := &file_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +587,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 // AuditRecord is an owed or a failed challenge.
@@ -522,7 +605,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_nodepb_node_proto_msgTypes[8]
+	mi := &file_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +617,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[8]
+	mi := &file_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +630,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditRecord) GetSegmentId() []byte {
@@ -597,7 +680,7 @@ type Vetting struct {
 
 func (x *Vetting) Reset() {
 	*x = Vetting{}
-	mi := &file_nodepb_node_proto_msgTypes[9]
+	mi := &file_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +692,7 @@ func (x *Vetting) String() string {
 func (*Vetting) ProtoMessage() {}
 
 func (x *Vetting) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[9]
+	mi := &file_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +705,7 @@ func (x *Vetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vetting.ProtoReflect.Descriptor instead.
 func (*Vetting) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vetting) GetVetted() bool {
@@ -659,7 +742,7 @@ type Earnings struct {
 
 func (x *Earnings) Reset() {
 	*x = Earnings{}
-	mi := &file_nodepb_node_proto_msgTypes[10]
+	mi := &file_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +754,7 @@ func (x *Earnings) String() string {
 func (*Earnings) ProtoMessage() {}
 
 func (x *Earnings) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[10]
+	mi := &file_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +767,7 @@ func (x *Earnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earnings.ProtoReflect.Descriptor instead.
 func (*Earnings) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Earnings) GetPeriodByteHours() float64 {
@@ -728,7 +811,7 @@ type ExitProgress struct {
 
 func (x *ExitProgress) Reset() {
 	*x = ExitProgress{}
-	mi := &file_nodepb_node_proto_msgTypes[11]
+	mi := &file_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +823,7 @@ func (x *ExitProgress) String() string {
 func (*ExitProgress) ProtoMessage() {}
 
 func (x *ExitProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[11]
+	mi := &file_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +836,7 @@ func (x *ExitProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitProgress.ProtoReflect.Descriptor instead.
 func (*ExitProgress) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{11}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExitProgress) GetRequestedAt() int64 {
@@ -804,14 +887,16 @@ type GetStatusResponse struct {
 	PaidBytes      uint64    `protobuf:"varint,12,opt,name=paid_bytes,json=paidBytes,proto3" json:"paid_bytes,omitempty"`
 	Earnings       *Earnings `protobuf:"bytes,13,opt,name=earnings,proto3" json:"earnings,omitempty"`
 	// Absent unless the node has requested an exit.
-	Exit          *ExitProgress `protobuf:"bytes,14,opt,name=exit,proto3" json:"exit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exit *ExitProgress `protobuf:"bytes,14,opt,name=exit,proto3" json:"exit,omitempty"`
+	// A store counter above the remembered one, with which the owner adopts a store.
+	NextStoreCounter int64 `protobuf:"varint,20,opt,name=next_store_counter,json=nextStoreCounter,proto3" json:"next_store_counter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_nodepb_node_proto_msgTypes[12]
+	mi := &file_nodepb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +908,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[12]
+	mi := &file_nodepb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +921,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{12}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusResponse) GetState() string {
@@ -937,6 +1022,13 @@ func (x *GetStatusResponse) GetExit() *ExitProgress {
 	return nil
 }
 
+func (x *GetStatusResponse) GetNextStoreCounter() int64 {
+	if x != nil {
+		return x.NextStoreCounter
+	}
+	return 0
+}
+
 type ReportDamagedPiecesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024 concatenated entries of 17 bytes: segment ID, piece number.
@@ -947,7 +1039,7 @@ type ReportDamagedPiecesRequest struct {
 
 func (x *ReportDamagedPiecesRequest) Reset() {
 	*x = ReportDamagedPiecesRequest{}
-	mi := &file_nodepb_node_proto_msgTypes[13]
+	mi := &file_nodepb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1051,7 @@ func (x *ReportDamagedPiecesRequest) String() string {
 func (*ReportDamagedPiecesRequest) ProtoMessage() {}
 
 func (x *ReportDamagedPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[13]
+	mi := &file_nodepb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1064,7 @@ func (x *ReportDamagedPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedPiecesRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamagedPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{13}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportDamagedPiecesRequest) GetPieceIds() []byte {
@@ -990,7 +1082,7 @@ type ReportDamagedPiecesResponse struct {
 
 func (x *ReportDamagedPiecesResponse) Reset() {
 	*x = ReportDamagedPiecesResponse{}
-	mi := &file_nodepb_node_proto_msgTypes[14]
+	mi := &file_nodepb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1094,7 @@ func (x *ReportDamagedPiecesResponse) String() string {
 func (*ReportDamagedPiecesResponse) ProtoMessage() {}
 
 func (x *ReportDamagedPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[14]
+	mi := &file_nodepb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1107,7 @@ func (x *ReportDamagedPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedPiecesResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamagedPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{14}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{15}
 }
 
 var File_nodepb_node_proto protoreflect.FileDescriptor
@@ -1031,7 +1123,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xc6\x01\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xab\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1042,10 +1134,16 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x05 \x01(\x04R\tusedBytes\x12\x1f\n" +
 	"\vpiece_count\x18\x06 \x01(\x04R\n" +
-	"pieceCount\"6\n" +
+	"pieceCount\x12\x1f\n" +
+	"\vtrash_bytes\x18\x14 \x01(\x04R\n" +
+	"trashBytes\x12B\n" +
+	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\"O\n" +
+	"\fStoreCounter\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x03R\x05value\x12)\n" +
+	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xb8\x03\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xe6\x03\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1056,7 +1154,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x11filter_generation\x18\x06 \x01(\x04R\x10filterGeneration\x12;\n" +
 	"\x1afilter_poll_interval_nanos\x18\a \x01(\x03R\x17filterPollIntervalNanos\x12#\n" +
 	"\raddress_error\x18\b \x01(\tR\faddressError\x12\x14\n" +
-	"\x05facts\x18\t \x01(\rR\x05facts\"\x14\n" +
+	"\x05facts\x18\t \x01(\rR\x05facts\x12,\n" +
+	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +
@@ -1080,7 +1179,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\frequested_at\x18\x01 \x01(\x03R\vrequestedAt\x12.\n" +
 	"\x13initial_piece_count\x18\x02 \x01(\x04R\x11initialPieceCount\x122\n" +
 	"\x15remaining_piece_count\x18\x03 \x01(\x04R\x13remainingPieceCount\x12\x18\n" +
-	"\ablocker\x18\x04 \x01(\tR\ablocker\"\xc1\x04\n" +
+	"\ablocker\x18\x04 \x01(\tR\ablocker\"\xef\x04\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
 	"\x05facts\x18\x02 \x01(\rR\x05facts\x12\x16\n" +
@@ -1098,7 +1197,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"paid_bytes\x18\f \x01(\x04R\tpaidBytes\x125\n" +
 	"\bearnings\x18\r \x01(\v2\x19.nimbara.node.v1.EarningsR\bearnings\x121\n" +
-	"\x04exit\x18\x0e \x01(\v2\x1d.nimbara.node.v1.ExitProgressR\x04exit\"9\n" +
+	"\x04exit\x18\x0e \x01(\v2\x1d.nimbara.node.v1.ExitProgressR\x04exit\x12,\n" +
+	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\"9\n" +
 	"\x1aReportDamagedPiecesRequest\x12\x1b\n" +
 	"\tpiece_ids\x18\x01 \x01(\fR\bpieceIds\"\x1d\n" +
 	"\x1bReportDamagedPiecesResponse2\xc6\x03\n" +
@@ -1121,46 +1221,48 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_nodepb_node_proto_goTypes = []any{
 	(*JoinRequest)(nil),                 // 0: nimbara.node.v1.JoinRequest
 	(*JoinResponse)(nil),                // 1: nimbara.node.v1.JoinResponse
 	(*HeartbeatRequest)(nil),            // 2: nimbara.node.v1.HeartbeatRequest
-	(*OrderKey)(nil),                    // 3: nimbara.node.v1.OrderKey
-	(*HeartbeatResponse)(nil),           // 4: nimbara.node.v1.HeartbeatResponse
-	(*RequestExitRequest)(nil),          // 5: nimbara.node.v1.RequestExitRequest
-	(*RequestExitResponse)(nil),         // 6: nimbara.node.v1.RequestExitResponse
-	(*GetStatusRequest)(nil),            // 7: nimbara.node.v1.GetStatusRequest
-	(*AuditRecord)(nil),                 // 8: nimbara.node.v1.AuditRecord
-	(*Vetting)(nil),                     // 9: nimbara.node.v1.Vetting
-	(*Earnings)(nil),                    // 10: nimbara.node.v1.Earnings
-	(*ExitProgress)(nil),                // 11: nimbara.node.v1.ExitProgress
-	(*GetStatusResponse)(nil),           // 12: nimbara.node.v1.GetStatusResponse
-	(*ReportDamagedPiecesRequest)(nil),  // 13: nimbara.node.v1.ReportDamagedPiecesRequest
-	(*ReportDamagedPiecesResponse)(nil), // 14: nimbara.node.v1.ReportDamagedPiecesResponse
+	(*StoreCounter)(nil),                // 3: nimbara.node.v1.StoreCounter
+	(*OrderKey)(nil),                    // 4: nimbara.node.v1.OrderKey
+	(*HeartbeatResponse)(nil),           // 5: nimbara.node.v1.HeartbeatResponse
+	(*RequestExitRequest)(nil),          // 6: nimbara.node.v1.RequestExitRequest
+	(*RequestExitResponse)(nil),         // 7: nimbara.node.v1.RequestExitResponse
+	(*GetStatusRequest)(nil),            // 8: nimbara.node.v1.GetStatusRequest
+	(*AuditRecord)(nil),                 // 9: nimbara.node.v1.AuditRecord
+	(*Vetting)(nil),                     // 10: nimbara.node.v1.Vetting
+	(*Earnings)(nil),                    // 11: nimbara.node.v1.Earnings
+	(*ExitProgress)(nil),                // 12: nimbara.node.v1.ExitProgress
+	(*GetStatusResponse)(nil),           // 13: nimbara.node.v1.GetStatusResponse
+	(*ReportDamagedPiecesRequest)(nil),  // 14: nimbara.node.v1.ReportDamagedPiecesRequest
+	(*ReportDamagedPiecesResponse)(nil), // 15: nimbara.node.v1.ReportDamagedPiecesResponse
 }
 var file_nodepb_node_proto_depIdxs = []int32{
-	3,  // 0: nimbara.node.v1.HeartbeatResponse.order_keys:type_name -> nimbara.node.v1.OrderKey
-	9,  // 1: nimbara.node.v1.GetStatusResponse.vetting:type_name -> nimbara.node.v1.Vetting
-	8,  // 2: nimbara.node.v1.GetStatusResponse.owed_audits:type_name -> nimbara.node.v1.AuditRecord
-	8,  // 3: nimbara.node.v1.GetStatusResponse.failed_audits:type_name -> nimbara.node.v1.AuditRecord
-	10, // 4: nimbara.node.v1.GetStatusResponse.earnings:type_name -> nimbara.node.v1.Earnings
-	11, // 5: nimbara.node.v1.GetStatusResponse.exit:type_name -> nimbara.node.v1.ExitProgress
-	0,  // 6: nimbara.node.v1.NodeService.Join:input_type -> nimbara.node.v1.JoinRequest
-	2,  // 7: nimbara.node.v1.NodeService.Heartbeat:input_type -> nimbara.node.v1.HeartbeatRequest
-	5,  // 8: nimbara.node.v1.NodeService.RequestExit:input_type -> nimbara.node.v1.RequestExitRequest
-	7,  // 9: nimbara.node.v1.NodeService.GetStatus:input_type -> nimbara.node.v1.GetStatusRequest
-	13, // 10: nimbara.node.v1.NodeService.ReportDamagedPieces:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
-	1,  // 11: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
-	4,  // 12: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
-	6,  // 13: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
-	12, // 14: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
-	14, // 15: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 0: nimbara.node.v1.HeartbeatRequest.store_counter:type_name -> nimbara.node.v1.StoreCounter
+	4,  // 1: nimbara.node.v1.HeartbeatResponse.order_keys:type_name -> nimbara.node.v1.OrderKey
+	10, // 2: nimbara.node.v1.GetStatusResponse.vetting:type_name -> nimbara.node.v1.Vetting
+	9,  // 3: nimbara.node.v1.GetStatusResponse.owed_audits:type_name -> nimbara.node.v1.AuditRecord
+	9,  // 4: nimbara.node.v1.GetStatusResponse.failed_audits:type_name -> nimbara.node.v1.AuditRecord
+	11, // 5: nimbara.node.v1.GetStatusResponse.earnings:type_name -> nimbara.node.v1.Earnings
+	12, // 6: nimbara.node.v1.GetStatusResponse.exit:type_name -> nimbara.node.v1.ExitProgress
+	0,  // 7: nimbara.node.v1.NodeService.Join:input_type -> nimbara.node.v1.JoinRequest
+	2,  // 8: nimbara.node.v1.NodeService.Heartbeat:input_type -> nimbara.node.v1.HeartbeatRequest
+	6,  // 9: nimbara.node.v1.NodeService.RequestExit:input_type -> nimbara.node.v1.RequestExitRequest
+	8,  // 10: nimbara.node.v1.NodeService.GetStatus:input_type -> nimbara.node.v1.GetStatusRequest
+	14, // 11: nimbara.node.v1.NodeService.ReportDamagedPieces:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
+	1,  // 12: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
+	5,  // 13: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
+	7,  // 14: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
+	13, // 15: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
+	15, // 16: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_nodepb_node_proto_init() }
@@ -1174,7 +1276,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,7 @@ const (
 //	ALREADY_EXISTS       another running process uses this identity.
 //	FAILED_PRECONDITION  the address was refused or the dial-back failed.
 //	PERMISSION_DENIED    the join token is invalid, expired or used up.
+//	OUT_OF_RANGE         the piece store is an outdated copy; the node stops.
 //
 // The status message is shown to the node's owner. After any other error the
 // node tries another coordinator.
@@ -130,6 +131,7 @@ func (c *nodeServiceClient) ReportDamagedPieces(ctx context.Context, in *ReportD
 //	ALREADY_EXISTS       another running process uses this identity.
 //	FAILED_PRECONDITION  the address was refused or the dial-back failed.
 //	PERMISSION_DENIED    the join token is invalid, expired or used up.
+//	OUT_OF_RANGE         the piece store is an outdated copy; the node stops.
 //
 // The status message is shown to the node's owner. After any other error the
 // node tries another coordinator.
