@@ -1,0 +1,118 @@
+// Package servicereport counts, in a gateway or a worker, how each storage node serves
+// reads, and reports the counts to the control leader. docs/audits.md describes their use.
+package servicereport
+
+import (
+	"sync"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+// Result is how one read ended.
+type Result uint8
+
+const (
+	// Served means that every requested byte arrived and was verified.
+	Served Result = iota + 1
+	// Unserved covers a timeout, a failed connection, an error status and an invalid proof.
+	Unserved
+	// Busy means that the node declined the read because of its load.
+	Busy
+	// Abandoned means that the read says nothing about the node: the reader canceled it
+	// or could not send it, its order had expired, or its slot was already marked lost.
+	// Only its verified bytes are counted.
+	Abandoned
+)
+
+// Read is one request for a range of one piece.
+type Read struct {
+	Result Result
+	// IsRetry is set if the same operation has asked the node for the range before. Only
+	// the verified bytes of a retry are counted, so it does not cancel an unserved read.
+	IsRetry bool
+	// IsCustomer is set for a customer's download.
+	IsCustomer bool
+	// RequestedBytes and VerifiedBytes count whole shares, without proofs.
+	RequestedBytes int
+	VerifiedBytes  int
+}
+
+// partitionCount keeps the reads of different nodes from contending for one mutex.
+const partitionCount = 64
+
+// Recorder sums reads by node. It is safe for concurrent use. The zero value is ready for
+// use, and a nil Recorder discards every read.
+type Recorder struct {
+	partitions [partitionCount]partition
+}
+
+type partition struct {
+	mutex sync.Mutex
+	nodes map[ids.NodeAlias]*auditpb.NodeReads
+}
+
+// RecordRead adds a read of the node alias that has ended. It performs no I/O.
+func (recorder *Recorder) RecordRead(alias ids.NodeAlias, read Read) {
+	if recorder == nil {
+		return
+	}
+	isScored := !read.IsRetry && read.Result != Abandoned
+	if !isScored && read.VerifiedBytes == 0 {
+		return
+	}
+	partition := &recorder.partitions[alias%partitionCount]
+	partition.mutex.Lock()
+	defer partition.mutex.Unlock()
+	sums := partition.getSums(alias)
+	if read.IsCustomer {
+		sums.CustomerBytes += uint64(read.VerifiedBytes)
+	} else {
+		sums.OtherBytes += uint64(read.VerifiedBytes)
+	}
+	if isScored {
+		addFirstAttempt(sums, read)
+	}
+}
+
+func (partition *partition) getSums(alias ids.NodeAlias) *auditpb.NodeReads {
+	if partition.nodes == nil {
+		partition.nodes = map[ids.NodeAlias]*auditpb.NodeReads{}
+	}
+	sums := partition.nodes[alias]
+	if sums == nil {
+		sums = &auditpb.NodeReads{Alias: uint32(alias)}
+		partition.nodes[alias] = sums
+	}
+	return sums
+}
+
+func addFirstAttempt(sums *auditpb.NodeReads, read Read) {
+	switch read.Result {
+	case Served:
+		sums.ServedCount++
+		sums.ServedBytes += uint64(read.RequestedBytes)
+	case Unserved:
+		sums.UnservedCount++
+		sums.UnservedBytes += uint64(read.RequestedBytes)
+	case Busy:
+		sums.BusyCount++
+		sums.UnservedBytes += uint64(read.RequestedBytes)
+	case Abandoned:
+	}
+}
+
+// TakeSums returns the sums of the reads since the previous call, in no particular order.
+func (recorder *Recorder) TakeSums() []*auditpb.NodeReads {
+	var taken []*auditpb.NodeReads
+	for index := range recorder.partitions {
+		partition := &recorder.partitions[index]
+		partition.mutex.Lock()
+		for _, sums := range partition.nodes {
+			taken = append(taken, sums)
+		}
+		clear(partition.nodes)
+		partition.mutex.Unlock()
+	}
+	return taken
+}
