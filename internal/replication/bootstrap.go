@@ -48,7 +48,8 @@ func foundCluster(directory, name string, config BootstrapConfig, install func(*
 	}
 	membership := consensus.NewMembership(members, config.ShardCount+1, config.ReplicaCount)
 	// Founders with different configurations get different IDs and refuse each other.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %d", config.Members, config.ShardCount, config.ReplicaCount, config.StartTime))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %d %d %d",
+		config.Members, config.ShardCount, config.ReplicaCount, config.StartTime, config.FeatureVersion))
 	clusterID := binary.BigEndian.Uint64(digest[:]) | 1
 	var replicas []storage.Replacement
 	for id := range ids.GroupID(config.ShardCount + 1) {
@@ -56,6 +57,7 @@ func foundCluster(directory, name string, config BootstrapConfig, install func(*
 			return fmt.Errorf("directory %s already holds a replica of group %s", directory, id)
 		}
 		if initial := consensus.NewInitialReplica(membership, id, name, clusterID, config.StartTime); initial.State != nil {
+			initial.State.FeatureVersion = max(initial.State.FeatureVersion, config.FeatureVersion)
 			replicas = append(replicas, storage.Replacement{Group: id, ReplicaID: initial.ReplicaID, State: initial.State})
 		}
 	}

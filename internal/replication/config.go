@@ -57,6 +57,8 @@ type BootstrapConfig struct {
 	ReplicaCount int
 	// StartTime is the initial replicated time of every group.
 	StartTime clustertime.Time
+	// FeatureVersion is the initial feature version of every group. Zero means 1.
+	FeatureVersion uint32
 }
 
 // Config configures a Host.

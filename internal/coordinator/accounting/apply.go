@@ -23,9 +23,8 @@ var ErrPaused = rpcerror.Define(codes.FailedPrecondition, "ACCOUNTING_PAUSED", "
 // Apply implements control.Module. The command is a ledgerpb.RecordInterval. Each
 // interval starts where the previous one ended, so no time is recorded twice or
 // omitted, whichever leader proposes and however often.
-func (state *State) Apply(change *control.Change, encoded []byte) (any, error) {
-	command := &ledgerpb.RecordInterval{}
-	if rejection := state.parseCommand(change, encoded, command); rejection != nil {
+func (state *State) Apply(change *control.Change, command *ledgerpb.RecordInterval) (any, error) {
+	if rejection := state.checkCommand(change, command); rejection != nil {
 		return rejection, nil
 	}
 	state.mutex.Lock()
@@ -47,10 +46,7 @@ func (state *State) Apply(change *control.Change, encoded []byte) (any, error) {
 	return nil, nil
 }
 
-func (state *State) parseCommand(change *control.Change, encoded []byte, command *ledgerpb.RecordInterval) error {
-	if err := proto.Unmarshal(encoded, command); err != nil {
-		return fmt.Errorf("decode interval: %w: %w", err, rpcerror.ErrInvalidArgument)
-	}
+func (state *State) checkCommand(change *control.Change, command *ledgerpb.RecordInterval) error {
 	for _, holdings := range []*ledgerpb.Holdings{command.Nodes, command.Accounts} {
 		if count := len(holdings.GetIds()); len(holdings.GetItemCounts()) != count || len(holdings.GetByteCounts()) != count {
 			return fmt.Errorf("the lists of an interval differ in length: %w", rpcerror.ErrInvalidArgument)

@@ -54,7 +54,7 @@ type State struct {
 // Register adds the module to core, before core is loaded, and returns it.
 func Register(core *control.State) *State {
 	state := &State{core: core, entries: map[party]*ledgerpb.Entry{}, meters: map[ids.NodeAlias]*ledgerpb.NodeMeter{}}
-	core.AddModule(control.TagAccounting, state)
+	control.AddModule(core, control.TagAccounting, state)
 	return state
 }
 

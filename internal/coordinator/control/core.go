@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -24,12 +24,24 @@ const RequestRetention = time.Hour
 // ProposeCore replicates a command of the core module. The result is the alias,
 // account ID or bucket ID that the command concerned, or 0.
 func ProposeCore(ctx context.Context, group replication.Group, command *controlpb.Command) (uint64, error) {
+	if err := checkSettings(command, group.GetFeatureVersion()); err != nil {
+		return 0, cmp.Or(group.CheckLeader(), err)
+	}
 	result, err := Propose(ctx, group, TagCore, command)
 	id, _ := result.(uint64)
 	return id, err
 }
 
-// coreModule decodes controlpb.Command and deduplicates it by request ID.
+// checkSettings returns an error if command sets a name or a value that featureVersion lacks.
+func checkSettings(command *controlpb.Command, featureVersion uint32) error {
+	overrides := command.GetOperator().GetSetSettings().GetOverrides()
+	if err := settings.CheckOverrides(overrides, featureVersion); err != nil {
+		return newInvalidArgument("%v", err)
+	}
+	return nil
+}
+
+// coreModule executes controlpb.Command and deduplicates it by request ID.
 type coreModule struct {
 	state   *State
 	results recordTable[string, *controlpb.RequestResult]
@@ -49,25 +61,30 @@ func (core *coreModule) Load(store kv.Reader) error {
 	return core.state.loadRecords(store)
 }
 
-func (core *coreModule) Apply(change *Change, encoded []byte) (any, error) {
+func (core *coreModule) Apply(change *Change, command *controlpb.Command) (any, error) {
+	// A Version1 program proposes any setting, and executeOnce rejects an invalid one.
+	if change.FeatureVersion > feature.Version1 {
+		if err := checkSettings(command, change.FeatureVersion); err != nil {
+			return nil, err
+		}
+	}
 	for len(core.expiryQueue) > 0 && change.Time.Sub(clustertime.Time(core.expiryQueue[0].AppliedAt)) > RequestRetention {
 		core.results.remove(change.Store, core.expiryQueue[0])
 		core.expiryQueue = core.expiryQueue[1:]
 	}
-	value, rejection := core.executeOnce(change, encoded)
+	value, rejection := core.executeOnce(change, command)
 	if rejection != nil {
 		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
 	}
 	return value, nil
 }
 
-func (core *coreModule) executeOnce(change *Change, encoded []byte) (uint64, error) {
-	command := &controlpb.Command{}
-	if err := proto.Unmarshal(encoded, command); err != nil {
-		return 0, newInvalidArgument("decode control command: %v", err)
-	}
+func (core *coreModule) executeOnce(change *Change, command *controlpb.Command) (uint64, error) {
 	if earlier := core.results.get(command.RequestId); earlier != nil {
 		return earlier.Value, nil
+	}
+	if err := checkSettings(command, change.FeatureVersion); err != nil {
+		return 0, err
 	}
 	value, err := change.executeCommand(command)
 	if err == nil && command.RequestId != "" {

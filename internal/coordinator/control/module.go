@@ -1,12 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -30,14 +32,14 @@ const (
 // Module is a deterministic part of the control state machine. Load and Apply are
 // never called concurrently, and no lock is held during them; a module guards the
 // memory that it shares with request handlers itself.
-type Module interface {
+type Module[Command proto.Message] interface {
 	// Load replaces the module's memory with the keys under its tag. The core
 	// state has been loaded before.
 	Load(store kv.Reader) error
-	// Apply executes a command, given without its tag. It rejects a command by
+	// Apply executes a command that change.FeatureVersion supports. It rejects it by
 	// returning an error as result, before changing anything. A non-nil err means
 	// a corrupt store and stops the process.
-	Apply(change *Change, command []byte) (result any, err error)
+	Apply(change *Change, command Command) (result any, err error)
 }
 
 // FactObserver is an optional interface of a Module. ObserveFacts is called at the
@@ -55,22 +57,33 @@ type LossObserver interface {
 
 // AddModule registers module. It must be called before Load, in the same order on
 // every coordinator.
-func (state *State) AddModule(tag Tag, module Module) {
+func AddModule[Command proto.Message](state *State, tag Tag, module Module[Command]) {
 	if state.findModule(tag) != nil {
 		panic(fmt.Sprintf("control module tag %q is registered twice", tag))
 	}
-	state.modules = append(state.modules, taggedModule{tag, module})
+	var nilCommand Command
+	commandType := nilCommand.ProtoReflect().Type()
+	apply := func(change *Change, encoded []byte) (any, error) {
+		command, _ := commandType.New().Interface().(Command)
+		if err := feature.DecodeCommand(encoded, command, change.FeatureVersion); err != nil {
+			return nil, err
+		}
+		return module.Apply(change, command)
+	}
+	state.modules = append(state.modules, &taggedModule{tag: tag, module: module, apply: apply})
 }
 
 type taggedModule struct {
 	tag    Tag
-	module Module
+	module interface{ Load(store kv.Reader) error }
+	// apply decodes a command, given without its tag, and passes it to the module.
+	apply func(change *Change, encoded []byte) (result any, err error)
 }
 
-func (state *State) findModule(tag Tag) Module {
+func (state *State) findModule(tag Tag) *taggedModule {
 	for _, registered := range state.modules {
 		if registered.tag == tag {
-			return registered.module
+			return registered
 		}
 	}
 	return nil
@@ -86,8 +99,12 @@ func EncodeCommand(tag Tag, command proto.Message) ([]byte, error) {
 }
 
 // Propose replicates command in the control group and returns the result of the
-// module tag. A result that is an error is returned as the error.
+// module tag. A result that is an error is returned as the error. A command that the
+// group's feature version lacks is refused with feature.ErrUnsupported.
 func Propose(ctx context.Context, group replication.Group, tag Tag, command proto.Message) (any, error) {
+	if err := feature.CheckCommand(command, group.GetFeatureVersion()); err != nil {
+		return nil, cmp.Or(group.CheckLeader(), err) // The feature version of a follower may lag.
+	}
 	entry, err := EncodeCommand(tag, command)
 	if err != nil {
 		return nil, err
@@ -110,7 +127,8 @@ type Change struct {
 	// FeatureVersion is the group's feature version at the entry.
 	FeatureVersion uint32
 
-	state    *State
+	state *State
+	// settings has the defaults of FeatureVersion.
 	settings settings.Values
 	// factsBefore has an element for each node that the entry has changed.
 	factsBefore     map[ids.NodeAlias]fleet.Facts

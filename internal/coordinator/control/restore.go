@@ -61,10 +61,13 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 		bucket.Phase = controlpb.BucketPhase_BUCKET_PHASE_ACTIVE
 		state.buckets.put(store, bucket)
 	}
-	change := state.newChange(store, restoration.Time, 0)
+	change, err := state.newChange(store, replication.Entry{Time: restoration.Time})
+	if err != nil {
+		return err
+	}
 	restoration.AmendModules(change)
 	state.counters.RecoveryEpoch = 0
-	err := state.amendAfterLoss(change, restoration.AliasGap)
+	err = state.amendAfterLoss(change, restoration.AliasGap)
 	store.Set(countersKey, encodeRecord(state.counters))
 	return err
 }
@@ -73,7 +76,11 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 func (state *State) amendAfterOverride(store kv.Transaction, entry replication.Entry) error {
 	state.counters.RecoveryEpoch = entry.RecoveryEpoch
 	unusedAliasCount := uint32(record.MaxAlias) - min(state.counters.LastAlias, uint32(record.MaxAlias))
-	return state.amendAfterLoss(state.newChange(store, entry.Time, entry.Index), min(DefaultAliasGap, unusedAliasCount/2))
+	change, err := state.newChange(store, entry)
+	if err != nil {
+		return err
+	}
+	return state.amendAfterLoss(change, min(DefaultAliasGap, unusedAliasCount/2))
 }
 
 // amendAfterLoss completes change as one fleet epoch. Shards and nodes may still use the

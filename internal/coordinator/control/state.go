@@ -12,10 +12,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -28,7 +27,7 @@ var countersKey = []byte{byte(TagCore), '#'}
 // List methods are safe for concurrent use and read the local replica, which may
 // lag. They return nil for an unknown key; callers must not modify a record.
 type State struct {
-	modules []taggedModule
+	modules []*taggedModule
 	// counters is accessed only by Load and Apply.
 	counters *controlpb.Counters
 
@@ -63,7 +62,7 @@ func NewState() *State {
 	state.overrides.keyType, state.overrides.getKey = 's', (*controlpb.SettingOverride).GetName
 	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
 	state.appliedIndex.publish(0)
-	state.AddModule(TagCore, &coreModule{state: state})
+	AddModule(state, TagCore, &coreModule{state: state})
 	return state
 }
 
@@ -113,12 +112,12 @@ func (state *State) loadRecords(store kv.Reader) error {
 
 // Apply implements replication.StateMachine.
 func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
-	var module Module
+	var module *taggedModule
 	if len(entry.Command) > 0 {
 		module = state.findModule(Tag(entry.Command[0]))
 	}
 	if module == nil {
-		return fmt.Errorf("control entry %d has no registered module tag: %w", entry.Index, rpcerror.ErrInvalidArgument), nil
+		return nil, fmt.Errorf("control entry %d has an unknown module tag: %w", entry.Index, feature.ErrUnsupported)
 	}
 	if entry.RecoveryEpoch != state.counters.RecoveryEpoch {
 		if err := state.amendAfterOverride(transaction, entry); err != nil {
@@ -126,9 +125,11 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 		}
 	}
 	view, _ := state.GetView()
-	change := state.newChange(transaction, entry.Time, entry.Index)
-	change.FeatureVersion = entry.FeatureVersion
-	result, err := module.Apply(change, entry.Command[1:])
+	change, err := state.newChange(transaction, entry)
+	if err != nil {
+		return nil, err
+	}
+	result, err := module.apply(change, entry.Command[1:])
 	if err == nil && (len(change.factsBefore) > 0 || change.settingsChanged) {
 		err = state.advanceEpoch(change, view.Nodes)
 	}
@@ -141,9 +142,21 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 	return result, nil
 }
 
-func (state *State) newChange(store kv.Transaction, now clustertime.Time, index uint64) *Change {
+func (state *State) newChange(store kv.Transaction, entry replication.Entry) (*Change, error) {
 	view, _ := state.GetView()
-	return &Change{Store: store, Time: now, Index: index, state: state, settings: view.Settings, factsBefore: map[ids.NodeAlias]fleet.Facts{}}
+	values, err := view.Settings.WithDefaultsOf(entry.FeatureVersion)
+	if err != nil {
+		return nil, err
+	}
+	return &Change{
+		Store:          store,
+		Time:           entry.Time,
+		Index:          entry.Index,
+		FeatureVersion: entry.FeatureVersion,
+		state:          state,
+		settings:       values,
+		factsBefore:    map[ids.NodeAlias]fleet.Facts{},
+	}, nil
 }
 
 // advanceEpoch notifies the fact observers and publishes the view after change.
@@ -160,8 +173,13 @@ func (state *State) advanceEpoch(change *Change, previous *fleet.Table) error {
 			}
 		}
 	}
+	// Unlike change.settings, the view has the defaults of this program.
+	values, err := settings.Values{}.WithOverrides(change.settings.GetOverrides())
+	if err != nil {
+		return err
+	}
 	state.counters.Epoch++
-	state.view.publish(fleet.View{Nodes: previous.WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: change.settings})
+	state.view.publish(fleet.View{Nodes: previous.WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: values})
 	return nil
 }
 

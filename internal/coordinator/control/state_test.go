@@ -10,8 +10,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -22,12 +24,12 @@ import (
 	pb "github.com/nimbara/nimbara/proto/controlpb"
 )
 
-// factModule replaces the facts of an alias, and records what it observes.
+// factModule replaces the facts of alias 1, and records what it observes.
 type factModule struct{ observed []fleet.Facts }
 
 func (*factModule) Load(kv.Reader) error { return nil }
-func (*factModule) Apply(change *Change, command []byte) (any, error) {
-	return change.UpdateFacts(ids.NodeAlias(command[0]), fleet.Facts(command[1]), ^fleet.Facts(0)), nil
+func (*factModule) Apply(change *Change, command *wrapperspb.UInt32Value) (any, error) {
+	return change.UpdateFacts(1, fleet.Facts(command.Value), ^fleet.Facts(0)), nil
 }
 
 func (module *factModule) ObserveFacts(_ *Change, _ ids.NodeAlias, _, after fleet.Facts) error {
@@ -47,7 +49,7 @@ var testDigest = DigestJoinSecret([]byte("secret"))
 // newFixture has one reusable join token and nodeCount nodes in 10.0.ALIAS.0/24.
 func newFixture(t testing.TB, nodeCount int) *fixture {
 	f := &fixture{t: t, state: NewState()}
-	f.state.AddModule(TagAudit, &f.module)
+	AddModule(f.state, TagAudit, &f.module)
 	f.group = replicationtest.NewGroup(ids.ControlGroup, f.state)
 	f.expectResult(nil, &pb.CreateJoinToken{Digest: testDigest})
 	for index := range nodeCount {
@@ -99,7 +101,7 @@ func (f *fixture) expectRequestResult(expected error, requestID string, operatio
 
 // replaceFacts changes alias 1 through factModule.
 func (f *fixture) replaceFacts(facts fleet.Facts) {
-	if _, err := f.group.Propose(f.t.Context(), []byte{byte(TagAudit), 1, byte(facts)}); err != nil {
+	if _, err := Propose(f.t.Context(), f.group, TagAudit, wrapperspb.UInt32(uint32(facts))); err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -118,7 +120,7 @@ func (f *fixture) expectFacts(alias ids.NodeAlias, expected fleet.Facts) {
 
 func (f *fixture) reloadState() {
 	f.state = NewState()
-	f.state.AddModule(TagAudit, &f.module)
+	AddModule(f.state, TagAudit, &f.module)
 	f.group.Reload(f.state)
 }
 
@@ -292,10 +294,15 @@ func FuzzApply(f *testing.F) {
 		f.Add(encodeRecord(wrapOperation(operation)))
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
+		if feature.DecodeCommand(command, &pb.Command{}, feature.Latest) != nil {
+			return // No leader proposes it.
+		}
 		f := newFixture(t, 1)
 		f.expectResult(nil, &pb.CreateAccount{Name: "acme"})
 		store, before := f.group.CloneStore(), f.state
-		if _, err := before.Apply(store, replication.Entry{Time: f.group.GetTime(), Command: append([]byte{byte(TagCore)}, command...)}); err != nil {
+		command = append([]byte{byte(TagCore)}, command...)
+		entry := replication.Entry{Time: f.group.GetTime(), FeatureVersion: feature.Latest, Command: command}
+		if _, err := before.Apply(store, entry); err != nil {
 			t.Fatal(err)
 		}
 		after := NewState()

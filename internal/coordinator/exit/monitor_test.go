@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -28,19 +29,19 @@ const (
 	auditFacts   = fleet.Contained | fleet.Suspended
 )
 
-// factModule replaces the audit facts of the exiting node with its one-byte command.
+// factModule replaces the audit facts of the exiting node with its command.
 type factModule struct{}
 
 func (factModule) Load(kv.Reader) error { return nil }
 
-func (factModule) Apply(change *control.Change, command []byte) (any, error) {
-	return change.UpdateFacts(exitingAlias, fleet.Facts(command[0]), auditFacts), nil
+func (factModule) Apply(change *control.Change, command *wrapperspb.UInt32Value) (any, error) {
+	return change.UpdateFacts(exitingAlias, fleet.Facts(command.Value), auditFacts), nil
 }
 
 func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		state := control.NewState()
-		state.AddModule(control.TagAudit, factModule{})
+		control.AddModule(state, control.TagAudit, factModule{})
 		groups := replicationtest.NewGroups(0, func(ids.GroupID) replication.StateMachine { return state })
 		group, digest := groups.GetGroup(ids.ControlGroup), control.DigestJoinSecret([]byte("secret"))
 		for _, command := range []*controlpb.Command{
@@ -101,7 +102,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			{name: "nothing blocks", report: clean, isExited: true},
 		} {
 			hasOpenChallenge.Store(step.hasOpenChallenge)
-			if _, err := group.Propose(t.Context(), []byte{byte(control.TagAudit), byte(step.facts)}); err != nil {
+			if _, err := control.Propose(t.Context(), group, control.TagAudit, wrapperspb.UInt32(uint32(step.facts))); err != nil {
 				t.Fatal(err)
 			}
 			mutex.Lock()

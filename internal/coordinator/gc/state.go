@@ -8,7 +8,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/gcpb"
 )
@@ -24,7 +23,7 @@ type State struct {
 // Register adds the module to core, before core is loaded, and returns it.
 func Register(core *control.State) *State {
 	state := &State{}
-	core.AddModule(control.TagGC, state)
+	control.AddModule(core, control.TagGC, state)
 	return state
 }
 
@@ -43,11 +42,7 @@ func (state *State) Load(store kv.Reader) error {
 }
 
 // Apply implements control.Module. The command is a gcpb.Cycle.
-func (state *State) Apply(change *control.Change, command []byte) (any, error) {
-	cycle := &gcpb.Cycle{}
-	if err := proto.Unmarshal(command, cycle); err != nil {
-		return fmt.Errorf("decode cycle: %w: %w", err, rpcerror.ErrInvalidArgument), nil
-	}
+func (state *State) Apply(change *control.Change, cycle *gcpb.Cycle) (any, error) {
 	cycle.Generation, cycle.CompletedAt = state.lastCycle.Load().GetGeneration()+1, int64(change.Time)
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(cycle)
 	if err != nil {

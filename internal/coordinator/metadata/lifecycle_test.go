@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -135,11 +136,15 @@ func FuzzApply(f *testing.F) {
 	shard.expectError(err, nil)
 	f.Add(change)
 	f.Fuzz(func(t *testing.T, command []byte) {
+		if feature.DecodeCommand(command, &shardpb.Command{}, feature.Latest) != nil {
+			return // No leader proposes it.
+		}
 		store, machine := shard.CloneStore(), NewStateMachine(StateMachineConfig{})
 		if err := machine.Load(store); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := machine.Apply(store, replication.Entry{Time: shard.GetTime(), Command: command}); err != nil {
+		entry := replication.Entry{Time: shard.GetTime(), FeatureVersion: feature.Latest, Command: command}
+		if _, err := machine.Apply(store, entry); err != nil {
 			t.Fatal(err)
 		}
 	})

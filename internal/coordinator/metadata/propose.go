@@ -1,11 +1,13 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -32,7 +34,11 @@ var rejectionErrors = map[shardpb.Rejection]error{
 
 // Propose replicates command in a shard's group. It returns a rejection as the
 // corresponding error of package objecterror, and the group's errors unchanged.
+// A command that the group's feature version lacks is refused with feature.ErrUnsupported.
 func Propose(ctx context.Context, group replication.Group, command *shardpb.Command) (*shardpb.Result, error) {
+	if err := feature.CheckCommand(command, group.GetFeatureVersion()); err != nil {
+		return nil, cmp.Or(group.CheckLeader(), err) // The feature version of a follower may lag.
+	}
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return nil, fmt.Errorf("encode shard command: %w", err)

@@ -8,9 +8,8 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -90,8 +89,8 @@ func (machine *StateMachine) Apply(transaction kv.Transaction, entry replication
 
 func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 	var envelope shardpb.Command
-	if err := proto.Unmarshal(encoded, &envelope); err != nil {
-		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "command of %d bytes does not decode", len(encoded))
+	if err := feature.DecodeCommand(encoded, &envelope, apply.featureVersion); err != nil {
+		return nil, err
 	}
 	switch command := envelope.GetCommand().(type) {
 	case *shardpb.Command_Mutation:
@@ -107,7 +106,7 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 	case *shardpb.Command_Sweep:
 		return apply.sweepTimers(int(command.Sweep.GetRowLimit()))
 	default:
-		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "unknown command")
+		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "the command is empty")
 	}
 }
 

@@ -85,13 +85,9 @@ func (values Values) WithOverrides(overrides map[string]string) (Values, error) 
 	maps.Copy(result.texts, values.texts)
 	maps.Copy(result.parsed, values.parsed)
 	for _, name := range slices.Sorted(maps.Keys(overrides)) {
-		definition, found := definitions[name]
-		if !found {
-			return Values{}, fmt.Errorf("unknown setting %q: \"nimbara admin settings\" lists the names", name)
-		}
-		value, err := definition.parse(overrides[name])
+		value, err := parseOverride(name, overrides[name])
 		if err != nil {
-			return Values{}, fmt.Errorf("setting %s=%q: %w", name, overrides[name], err)
+			return Values{}, err
 		}
 		result.texts[name], result.parsed[name] = overrides[name], value
 	}
@@ -100,6 +96,18 @@ func (values Values) WithOverrides(overrides map[string]string) (Values, error) 
 			RepairUrgentThreshold.name, urgent, RepairThreshold.name, threshold)
 	}
 	return result, nil
+}
+
+func parseOverride(name, text string) (any, error) {
+	definition, found := definitions[name]
+	if !found {
+		return nil, fmt.Errorf("unknown setting %q: \"nimbara admin settings\" lists the names", name)
+	}
+	value, err := definition.parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("setting %s=%q: %w", name, text, err)
+	}
+	return value, nil
 }
 
 // ParseAssignments converts KEY=VALUE arguments to overrides.

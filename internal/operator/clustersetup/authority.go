@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
@@ -109,7 +110,8 @@ func (authority *Authority) SetMember(name, address string) error {
 // GetBootstrapConfig returns the description of the founding cluster.
 func (authority *Authority) GetBootstrapConfig() replication.BootstrapConfig {
 	return replication.BootstrapConfig{
-		Members: replication.ListMembers(authority.Members), ShardCount: authority.ShardCount,
+		FeatureVersion: feature.Latest,
+		Members:        replication.ListMembers(authority.Members), ShardCount: authority.ShardCount,
 		ReplicaCount: authority.ReplicaCount, StartTime: authority.StartTime,
 	}
 }

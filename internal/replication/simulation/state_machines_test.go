@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -288,3 +289,5 @@ func TestProductionStateMachinesAgreeUnderFaults(t *testing.T) {
 	expectCoverage(t, total, "snapshots_installed", "accepted_commit_object", "accepted_delete_objects", "accepted_commit_part",
 		"accepted_change_segments", "accepted_sweep", "accepted_join_node", "accepted_create_bucket", "accepted_update_liveness", "accepted_issue_round")
 }
+
+func (*capturingGroup) GetFeatureVersion() uint32 { return feature.Version1 }

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/nimbara/nimbara/internal/model/feature"
 )
 
 const (
@@ -110,6 +112,7 @@ func NewDialOptions(config *tls.Config) []grpc.DialOption {
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
 		grpc.WithAuthority(config.ServerName),
 		grpc.WithNoProxy(),
+		grpc.WithUserAgent(feature.GetUserAgent()),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: 5 * time.Second,

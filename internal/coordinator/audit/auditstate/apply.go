@@ -77,9 +77,9 @@ func (state *State) newUpdate(change *control.Change) *update {
 }
 
 // Apply implements control.Module.
-func (state *State) Apply(change *control.Change, encoded []byte) (any, error) {
+func (state *State) Apply(change *control.Change, command *auditpb.Command) (any, error) {
 	update := state.newUpdate(change)
-	result, rejection := update.executeCommand(encoded)
+	result, rejection := update.executeCommand(command)
 	if rejection != nil {
 		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
 	}
@@ -105,11 +105,7 @@ func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, _,
 	return update.commit()
 }
 
-func (update *update) executeCommand(encoded []byte) (any, error) {
-	command := &auditpb.Command{}
-	if err := proto.Unmarshal(encoded, command); err != nil {
-		return nil, fmt.Errorf("decode audit command: %w: %w", err, rpcerror.ErrInvalidArgument)
-	}
+func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 	switch operation := command.Operation.(type) {
 	case *auditpb.Command_IssueRound:
 		return update.issueRound(operation.IssueRound)

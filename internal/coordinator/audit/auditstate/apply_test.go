@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
@@ -69,6 +70,9 @@ func FuzzApply(f *testing.F) {
 		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
+		if feature.DecodeCommand(command, &auditpb.Command{}, feature.Latest) != nil {
+			return // No leader proposes it.
+		}
 		group, state := newTestGroup(t)
 		if round, err := (Proposer{group}).IssueRound(t.Context(), newStripes(testAlias, 2)); err != nil || round.ID != roundID {
 			t.Fatalf("IssueRound returned %v and %v, expected round %d", round, err, roundID)

@@ -48,7 +48,7 @@ func Register(core *control.State) *State {
 	state := &State{
 		standings: map[ids.NodeAlias]*reputation.Standing{}, rounds: map[RoundID]*Round{}, issuedCounts: map[ids.NodeAlias]int{},
 	}
-	core.AddModule(control.TagAudit, state)
+	control.AddModule(core, control.TagAudit, state)
 	return state
 }
 

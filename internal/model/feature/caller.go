@@ -1,0 +1,27 @@
+package feature
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/metadata"
+)
+
+const userAgentFormat = "nimbara/%d"
+
+// GetUserAgent returns the gRPC user agent by which this program states its version.
+func GetUserAgent() string { return fmt.Sprintf(userAgentFormat, Latest) }
+
+// GetCallerVersion returns the highest version that the sender of the gRPC request in ctx
+// supports. A coordinator leases to a worker only the work that this version can do.
+func GetCallerVersion(ctx context.Context) uint32 {
+	userAgents := metadata.ValueFromIncomingContext(ctx, "user-agent")
+	if len(userAgents) == 0 {
+		return Latest // The caller is in this process.
+	}
+	var version uint32
+	if _, err := fmt.Sscanf(userAgents[0], userAgentFormat, &version); err != nil {
+		return Version1 // That release sends only the user agent of the gRPC library.
+	}
+	return version
+}
