@@ -168,7 +168,7 @@ func (reader *Reader) startReadAhead() {
 			reader.windowStripes = 1
 			return
 		}
-		if next.reservation = reader.client.shared.downloadMemory.TryReserve(next.getPeakMemory()); next.reservation == nil {
+		if next.reservation = reader.client.shared.downloadMemory.TryReserve(reader.ctx, next.getPeakMemory()); next.reservation == nil {
 			return
 		}
 		next.startLoad(reader.ctx)

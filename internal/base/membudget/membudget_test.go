@@ -8,7 +8,7 @@ import (
 
 func TestWaiterSignalsContentionOnlyInItsOwnQueue(t *testing.T) {
 	budget := New(MaxSmallSize, 4*MaxSmallSize)
-	large := budget.TryReserve(100 * MaxSmallSize)
+	large := budget.TryReserve(t.Context(), 100*MaxSmallSize)
 	if large == nil || large.IsContended() || budget.GetReservedSize() != 4*MaxSmallSize {
 		t.Fatalf("oversized reservation holds %d bytes, expected the uncontended large capacity", budget.GetReservedSize())
 	}
@@ -18,7 +18,7 @@ func TestWaiterSignalsContentionOnlyInItsOwnQueue(t *testing.T) {
 		granted <- reservation
 	}()
 	<-large.WatchContention()
-	if small := budget.TryReserve(1); small == nil || small.IsContended() {
+	if small := budget.TryReserve(t.Context(), 1); small == nil || small.IsContended() {
 		t.Fatal("a small reservation is affected by a large waiter")
 	}
 	large.Shrink(2 * MaxSmallSize)
@@ -29,7 +29,7 @@ func TestWaiterSignalsContentionOnlyInItsOwnQueue(t *testing.T) {
 
 func TestCanceledWaiterReservesNothing(t *testing.T) {
 	budget := New(10, 10)
-	held := budget.TryReserve(10)
+	held := budget.TryReserve(t.Context(), 10)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	if _, err := budget.Reserve(ctx, 1); !errors.Is(err, context.Canceled) {

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 const (
@@ -32,11 +34,11 @@ type Limits struct {
 	OverloadTimeout time.Duration
 }
 
-// Gate lets a burst wait in arrival order, and refuses a lasting overload after a short
-// wait. It is safe for concurrent use.
+// Gate lets a burst wait, and refuses a lasting overload after a short wait. It divides its
+// permits between the accounts that fairshare.WithAccount names. It is safe for concurrent use.
 type Gate struct {
 	limits       Limits
-	permits      chan struct{}
+	permits      *fairshare.Semaphore
 	waitingCount atomic.Int64
 	// lastRefusal is nil before the first one.
 	lastRefusal atomic.Pointer[time.Time]
@@ -44,54 +46,47 @@ type Gate struct {
 
 // NewGate returns a gate whose permits are all free.
 func NewGate(limits Limits) *Gate {
-	return &Gate{limits: limits, permits: make(chan struct{}, limits.PermitCount)}
+	return &Gate{limits: limits, permits: fairshare.NewSemaphore(int64(limits.PermitCount))}
 }
 
 // AcquirePermit waits for a permit, and returns the function that releases it. The error
 // is that of ctx or, only if isRefusable, one that wraps ErrRefused.
 func (gate *Gate) AcquirePermit(ctx context.Context, isRefusable bool) (release func(), err error) {
-	select {
-	case gate.permits <- struct{}{}:
-	default:
-		if err := gate.waitForPermit(ctx, isRefusable); err != nil {
+	permit := gate.permits.TryAcquire(ctx, 1)
+	if permit == nil {
+		if permit, err = gate.waitForPermit(ctx, isRefusable); err != nil {
 			return nil, err
 		}
 	}
-	lease := time.AfterFunc(permitLease, gate.releasePermit)
+	lease := time.AfterFunc(permitLease, permit.Release)
 	return func() {
 		if lease.Stop() {
-			gate.releasePermit()
+			permit.Release()
 		}
 	}, nil
 }
 
-func (gate *Gate) waitForPermit(ctx context.Context, isRefusable bool) error {
+func (gate *Gate) waitForPermit(ctx context.Context, isRefusable bool) (*fairshare.Grant, error) {
 	waitingCount := gate.waitingCount.Add(1)
 	defer gate.waitingCount.Add(-1)
-	var expired <-chan time.Time
-	if isRefusable {
-		if waitingCount > maxWaitingRequests {
-			return gate.refuseRequest()
-		}
-		timeout := gate.limits.BurstTimeout
-		if last := gate.lastRefusal.Load(); last != nil && time.Since(*last) < recoveryDuration {
-			timeout = gate.limits.OverloadTimeout
-		}
-		timer := time.NewTimer(timeout)
-		defer timer.Stop()
-		expired = timer.C
+	if !isRefusable {
+		return gate.permits.Acquire(ctx, 1)
 	}
-	select {
-	case gate.permits <- struct{}{}:
-		return nil
-	case <-expired:
-		return gate.refuseRequest()
-	case <-ctx.Done():
-		return ctx.Err()
+	if waitingCount > maxWaitingRequests {
+		return nil, gate.refuseRequest()
 	}
+	timeout := gate.limits.BurstTimeout
+	if last := gate.lastRefusal.Load(); last != nil && time.Since(*last) < recoveryDuration {
+		timeout = gate.limits.OverloadTimeout
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	permit, err := gate.permits.Acquire(waitContext, 1)
+	if err != nil && ctx.Err() == nil {
+		return nil, gate.refuseRequest()
+	}
+	return permit, err
 }
-
-func (gate *Gate) releasePermit() { <-gate.permits }
 
 func (gate *Gate) refuseRequest() error {
 	gate.lastRefusal.Store(new(time.Now()))

@@ -13,12 +13,9 @@ import (
 var testLimits = Limits{PermitCount: 10, BurstTimeout: 2 * time.Second, OverloadTimeout: 100 * time.Millisecond}
 
 // newFullGate returns a gate whose permits are taken and have no lease.
-func newFullGate() *Gate {
-	gate := NewGate(testLimits)
-	for range testLimits.PermitCount {
-		gate.permits <- struct{}{}
-	}
-	return gate
+func newFullGate(t *testing.T) (gate *Gate, releasePermits func()) {
+	gate = NewGate(testLimits)
+	return gate, gate.permits.TryAcquire(t.Context(), int64(testLimits.PermitCount)).Release
 }
 
 func expectRefusal(t *testing.T, gate *Gate, expectedWait time.Duration) {
@@ -31,7 +28,7 @@ func expectRefusal(t *testing.T, gate *Gate, expectedWait time.Duration) {
 
 func TestGateWaitsBrieflyUntilAnOverloadHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := newFullGate()
+		gate, _ := newFullGate(t)
 		expectRefusal(t, gate, testLimits.BurstTimeout)
 		expectRefusal(t, gate, testLimits.OverloadTimeout)
 		time.Sleep(recoveryDuration)
@@ -41,14 +38,14 @@ func TestGateWaitsBrieflyUntilAnOverloadHasEnded(t *testing.T) {
 
 func TestGateNeverRefusesAContinuation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := newFullGate()
+		gate, releasePermits := newFullGate(t)
 		expectRefusal(t, gate, testLimits.BurstTimeout)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		if _, err := gate.AcquirePermit(ctx, false); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("AcquirePermit returned %v, expected %v", err, context.DeadlineExceeded)
 		}
-		time.AfterFunc(time.Minute, gate.releasePermit)
+		time.AfterFunc(time.Minute, releasePermits)
 		_, err := gate.AcquirePermit(t.Context(), false)
 		testcheck.RequireNoError(t, err)
 	})
@@ -56,7 +53,7 @@ func TestGateNeverRefusesAContinuation(t *testing.T) {
 
 func TestGateRefusesAtOnceBeyondTheWaitingLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := newFullGate()
+		gate, _ := newFullGate(t)
 		gate.waitingCount.Store(maxWaitingRequests)
 		expectRefusal(t, gate, 0)
 	})

@@ -78,7 +78,7 @@ func TestBurstsAndSlowTransfersAreNotRefused(t *testing.T) {
 				load := &gateLoad{gate: NewGate(testLimits)}
 				offer(t, load)
 				load.requests.Wait()
-				if load.refusedCount > 0 || len(load.gate.permits) > 0 {
+				if load.refusedCount > 0 || load.gate.permits.GetHeldSize() > 0 {
 					t.Errorf("%d requests were refused, expected none and all permits to be free", load.refusedCount)
 				}
 			})

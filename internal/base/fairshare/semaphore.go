@@ -1,0 +1,220 @@
+// Package fairshare divides a limited resource, such as memory or permits, between accounts.
+package fairshare
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"fmt"
+	"sync"
+)
+
+const (
+	noAccountID = 0
+	// maxHeldPerFreeUnit lets one account take about three quarters of what the others leave.
+	maxHeldPerFreeUnit = 3
+)
+
+// Semaphore is a weighted semaphore that isolates accounts. A grant cannot be revoked and
+// may last for minutes, so the order of the queue is not enough (journal/gateway-fairness.md):
+//
+//   - An account gets more only while it holds at most maxHeldPerFreeUnit times what would
+//     stay free. So capacity remains for an account that arrives later.
+//   - Of the accounts that wait, the one that holds least is served first.
+//   - The requests of one account are served in order of arrival.
+//
+// It is safe for concurrent use.
+type Semaphore struct {
+	capacity int64
+
+	// mutex guards the following fields, and those of every account and waiter.
+	mutex    sync.Mutex
+	freeSize int64
+	// accounts has those that hold or wait, and waitingAccounts those that wait.
+	accounts        map[uint64]*account
+	waitingAccounts map[uint64]*account
+	// watchers has an open channel for each uncontended account whose contention is watched.
+	watchers     map[*account]chan struct{}
+	arrivalCount uint64
+}
+
+type account struct {
+	id       uint64
+	heldSize int64
+	// waiters has elements of type *waiter.
+	waiters list.List
+}
+
+func (account *account) getFirstWaiter() *waiter { return account.waiters.Front().Value.(*waiter) }
+
+type waiter struct {
+	size         int64
+	arrivalIndex uint64
+	// granted has a capacity of 1.
+	granted chan *Grant
+}
+
+// NewSemaphore returns a semaphore whose capacity is free.
+func NewSemaphore(capacity int64) *Semaphore {
+	return &Semaphore{
+		capacity:        capacity,
+		freeSize:        capacity,
+		accounts:        make(map[uint64]*account),
+		waitingAccounts: make(map[uint64]*account),
+		watchers:        make(map[*account]chan struct{}),
+	}
+}
+
+// GetHeldSize returns the total size of all grants.
+func (semaphore *Semaphore) GetHeldSize() int64 {
+	semaphore.mutex.Lock()
+	defer semaphore.mutex.Unlock()
+	return semaphore.capacity - semaphore.freeSize
+}
+
+// TryAcquire is Acquire that returns nil instead of waiting.
+func (semaphore *Semaphore) TryAcquire(ctx context.Context, size int64) *Grant {
+	request := findRequest(ctx)
+	size = min(size, semaphore.capacity)
+	semaphore.mutex.Lock()
+	defer semaphore.mutex.Unlock()
+	holder := semaphore.openAccount(request.getAccountID())
+	defer semaphore.removeIfIdle(holder)
+	if !semaphore.isWithinShare(holder, size) || semaphore.isContended(holder) {
+		return nil
+	}
+	request.markAdmitted()
+	return semaphore.newGrant(holder, size)
+}
+
+// Acquire waits for size units for the account of ctx. A size above the capacity waits for
+// the whole capacity. The error is that of ctx, or wraps ErrTimeout.
+func (semaphore *Semaphore) Acquire(ctx context.Context, size int64) (*Grant, error) {
+	if grant := semaphore.TryAcquire(ctx, size); grant != nil {
+		return grant, nil
+	}
+	request := findRequest(ctx)
+	queued := &waiter{size: min(size, semaphore.capacity), granted: make(chan *Grant, 1)}
+	holder, element := semaphore.addWaiter(request.getAccountID(), queued)
+	select {
+	case grant := <-queued.granted:
+		request.markAdmitted()
+		return grant, nil
+	case <-request.startTimer():
+		semaphore.cancelWaiter(holder, element)
+		return nil, fmt.Errorf("acquire %d of %d units: %w", size, semaphore.capacity, ErrTimeout)
+	case <-ctx.Done():
+		semaphore.cancelWaiter(holder, element)
+		return nil, ctx.Err()
+	}
+}
+
+func (semaphore *Semaphore) addWaiter(accountID uint64, queued *waiter) (*account, *list.Element) {
+	semaphore.mutex.Lock()
+	defer semaphore.mutex.Unlock()
+	semaphore.arrivalCount++
+	queued.arrivalIndex = semaphore.arrivalCount
+	holder := semaphore.openAccount(accountID)
+	element := holder.waiters.PushBack(queued)
+	semaphore.waitingAccounts[accountID] = holder
+	semaphore.serveWaiters()
+	return holder, element
+}
+
+func (semaphore *Semaphore) cancelWaiter(holder *account, element *list.Element) {
+	semaphore.mutex.Lock()
+	defer semaphore.mutex.Unlock()
+	select {
+	case grant := <-element.Value.(*waiter).granted:
+		semaphore.releaseUnits(holder, grant.size)
+	default:
+		holder.waiters.Remove(element)
+		semaphore.releaseUnits(holder, 0)
+	}
+}
+
+// The remaining methods of Semaphore are called with mutex held.
+
+func (semaphore *Semaphore) openAccount(id uint64) *account {
+	holder := semaphore.accounts[id]
+	if holder == nil {
+		holder = &account{id: id}
+		semaphore.accounts[id] = holder
+	}
+	return holder
+}
+
+func (semaphore *Semaphore) removeIfIdle(holder *account) {
+	if holder.waiters.Len() > 0 || semaphore.accounts[holder.id] != holder {
+		return
+	}
+	delete(semaphore.waitingAccounts, holder.id)
+	if holder.heldSize == 0 {
+		delete(semaphore.accounts, holder.id)
+		delete(semaphore.watchers, holder)
+	}
+}
+
+func (semaphore *Semaphore) isWithinShare(holder *account, size int64) bool {
+	if holder.id == noAccountID {
+		return size <= semaphore.freeSize
+	}
+	return holder.heldSize <= maxHeldPerFreeUnit*(semaphore.freeSize-size)
+}
+
+func (semaphore *Semaphore) newGrant(holder *account, size int64) *Grant {
+	semaphore.freeSize -= size
+	holder.heldSize += size
+	return &Grant{semaphore: semaphore, holder: holder, size: size}
+}
+
+func (semaphore *Semaphore) releaseUnits(holder *account, size int64) {
+	semaphore.freeSize += size
+	holder.heldSize -= size
+	semaphore.removeIfIdle(holder)
+	semaphore.serveWaiters()
+}
+
+// selectAccount returns the waiting account to serve next, or nil if none waits.
+func (semaphore *Semaphore) selectAccount() (selected *account) {
+	for _, candidate := range semaphore.waitingAccounts {
+		if selected == nil || compareAccounts(candidate, selected) < 0 {
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+func compareAccounts(left, right *account) int {
+	return cmp.Or(
+		cmp.Compare(left.heldSize, right.heldSize),
+		cmp.Compare(left.getFirstWaiter().arrivalIndex, right.getFirstWaiter().arrivalIndex),
+	)
+}
+
+func (semaphore *Semaphore) serveWaiters() {
+	for holder := semaphore.selectAccount(); holder != nil; holder = semaphore.selectAccount() {
+		first := holder.getFirstWaiter()
+		if !semaphore.isWithinShare(holder, first.size) {
+			semaphore.notifyWatchers(holder.heldSize)
+			return
+		}
+		holder.waiters.Remove(holder.waiters.Front())
+		first.granted <- semaphore.newGrant(holder, first.size)
+		semaphore.removeIfIdle(holder)
+	}
+}
+
+func (semaphore *Semaphore) notifyWatchers(minHeldSize int64) {
+	for holder, contended := range semaphore.watchers {
+		if holder.heldSize >= minHeldSize {
+			close(contended)
+			delete(semaphore.watchers, holder)
+		}
+	}
+}
+
+func (semaphore *Semaphore) isContended(holder *account) bool {
+	first := semaphore.selectAccount()
+	return first != nil && first.heldSize <= holder.heldSize
+}

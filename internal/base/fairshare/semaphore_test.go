@@ -1,0 +1,122 @@
+package fairshare
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// acquireShare takes single units for accountID until it is refused.
+func acquireShare(t *testing.T, semaphore *Semaphore, accountID uint64) (grants []*Grant) {
+	for {
+		grant := semaphore.TryAcquire(WithAccount(t.Context(), accountID), 1)
+		if grant == nil {
+			return grants
+		}
+		grants = append(grants, grant)
+	}
+}
+
+func startWaiter(t *testing.T, semaphore *Semaphore, accountID uint64, size int64) chan *Grant {
+	granted := make(chan *Grant, 1)
+	go func() {
+		grant, _ := semaphore.Acquire(WithAccount(t.Context(), accountID), size)
+		granted <- grant
+	}()
+	synctest.Wait()
+	return granted
+}
+
+func TestEachAccountLeavesCapacityForTheNext(t *testing.T) {
+	semaphore := NewSemaphore(256)
+	for index, expectedCount := range []int{192, 48, 12, 3, 1, 0} {
+		if count := len(acquireShare(t, semaphore, uint64(index+1))); count != expectedCount {
+			t.Errorf("account %d acquired %d units, expected %d", index+1, count, expectedCount)
+		}
+	}
+}
+
+func TestWaiterContendsOnlyWithAccountsThatHoldAsMuch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := NewSemaphore(16)
+		large := acquireShare(t, semaphore, 1)[0]
+		contended := large.WatchContention()
+		startWaiter(t, semaphore, 1, 1)
+		<-contended
+		small := semaphore.TryAcquire(WithAccount(t.Context(), 2), 1)
+		if small == nil || small.IsContended() || !large.IsContended() {
+			t.Error("account 2 was refused or is contended, expected the waiter to affect only account 1")
+		}
+	})
+}
+
+func TestAccountThatHoldsLeastIsServedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := NewSemaphore(16)
+		grants := acquireShare(t, semaphore, 1)
+		earlier := startWaiter(t, semaphore, 1, 1)
+		later := startWaiter(t, semaphore, 2, 8)
+		for _, grant := range grants[:4] {
+			grant.Release()
+		}
+		synctest.Wait()
+		if len(earlier) != 0 || len(later) != 1 {
+			t.Errorf("accounts 1 and 2 received %d and %d grants, expected 0 and 1", len(earlier), len(later))
+		}
+	})
+}
+
+func TestEveryWaitOfAnAccountTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := NewSemaphore(2)
+		semaphore.TryAcquire(t.Context(), 1)
+		ctx := WithAccount(t.Context(), 1)
+		for _, expectedWait := range []time.Duration{admissionTimeout, continuationTimeout} {
+			start := time.Now()
+			if _, err := semaphore.Acquire(ctx, 2); !errors.Is(err, ErrTimeout) || time.Since(start) != expectedWait {
+				t.Errorf("Acquire returned %v after %s, expected a timeout after %s", err, time.Since(start), expectedWait)
+			}
+			semaphore.TryAcquire(ctx, 1).Release()
+		}
+	})
+}
+
+func TestRandomUseKeepsTheCapacityAndLeaksNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 100
+		semaphore := NewSemaphore(capacity)
+		var heldSize atomic.Int64
+		var users sync.WaitGroup
+		for seed := range uint64(40) {
+			users.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for range 200 {
+					timeout := time.Duration(random.IntN(20)) * time.Millisecond
+					ctx, cancel := context.WithTimeout(WithAccount(t.Context(), 1+seed%7), timeout)
+					size := random.Int64N(40)
+					grant, err := semaphore.Acquire(ctx, size)
+					cancel()
+					if err != nil {
+						continue
+					}
+					if total := heldSize.Add(size); total > capacity {
+						t.Errorf("seed %d: %d units are held, expected at most %d", seed, total, capacity)
+					}
+					time.Sleep(time.Duration(random.IntN(5)) * time.Millisecond)
+					heldSize.Add(-size)
+					grant.Release()
+				}
+			})
+		}
+		users.Wait()
+		accountCount := len(semaphore.accounts) + len(semaphore.waitingAccounts)
+		if semaphore.GetHeldSize() != 0 || accountCount != 0 {
+			t.Errorf("%d units and %d accounts remain, expected none", semaphore.GetHeldSize(), accountCount)
+		}
+	})
+}
