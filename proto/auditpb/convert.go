@@ -33,10 +33,17 @@ func (stripe *Stripe) Validate() error {
 // GetChallenge returns the challenge of the holder at index in a valid stripe.
 func (stripe *Stripe) GetChallenge(index int, id reputation.ChallengeID) reputation.Challenge {
 	return reputation.Challenge{
-		ID:         id,
-		Piece:      ids.PieceID{Segment: ids.SegmentID(stripe.SegmentId), Number: ids.PieceNumber(stripe.PieceNumbers[index])},
-		Generation: stripe.Generations[index], Root: ids.Hash(stripe.Root),
-		PieceSize: stripe.PieceSize, ShareSize: stripe.ShareSize, StripeIndex: stripe.StripeIndex, Directed: stripe.Directed,
+		ID: id,
+		Piece: ids.PieceID{
+			Segment: ids.SegmentID(stripe.SegmentId),
+			Number:  ids.PieceNumber(stripe.PieceNumbers[index]),
+		},
+		Generation:  stripe.Generations[index],
+		Root:        ids.Hash(stripe.Root),
+		PieceSize:   stripe.PieceSize,
+		ShareSize:   stripe.ShareSize,
+		StripeIndex: stripe.StripeIndex,
+		Directed:    stripe.Directed,
 	}
 }
 
@@ -89,35 +96,48 @@ func (piece *Piece) ParseID() (ids.PieceID, error) {
 	return ids.PieceID{Segment: segment, Number: ids.PieceNumber(piece.GetNumber())}, err
 }
 
-// NewCounters returns the stored form of the counters of standing.
-func NewCounters(standing *reputation.Standing) *Counters {
+// NewCounters returns the stored form of the counters of reputation.
+func NewCounters(record *reputation.Record) *Counters {
 	return &Counters{
-		Score: int64(standing.Score), Passed: standing.Passed, RandomPassed: standing.RandomPassed,
-		FirstPassAt: int64(standing.FirstPassAt), Vetted: standing.Vetted,
+		Score: int64(record.Score), Passed: record.Passed, RandomPassed: record.RandomPassed,
+		FirstPassAt: int64(record.FirstPassAt), Vetted: record.Vetted,
 	}
 }
 
-// CopyTo sets the corresponding fields of standing.
-func (counters *Counters) CopyTo(standing *reputation.Standing) {
-	standing.Score, standing.Passed = reputation.Score(counters.GetScore()), counters.GetPassed()
-	standing.RandomPassed, standing.Vetted = counters.GetRandomPassed(), counters.GetVetted()
-	standing.FirstPassAt = clustertime.Time(counters.GetFirstPassAt())
+// CopyTo sets the corresponding fields of reputation.
+func (counters *Counters) CopyTo(record *reputation.Record) {
+	record.Score, record.Passed = reputation.Score(counters.GetScore()), counters.GetPassed()
+	record.RandomPassed, record.Vetted = counters.GetRandomPassed(), counters.GetVetted()
+	record.FirstPassAt = clustertime.Time(counters.GetFirstPassAt())
 }
 
-// NewHistory returns the stored form of everything in standing but its counters.
-func NewHistory(standing *reputation.Standing) *History {
+// NewHistory returns the stored form of everything in reputation but its counters.
+func NewHistory(record *reputation.Record) *History {
 	history := &History{
-		Failed: standing.Failed, Status: uint32(standing.Status), StatusChangedAt: int64(standing.StatusChangedAt),
-		StatusReason: standing.StatusReason, ScrubReportCount: standing.ScrubReportCount, ScrubWindowStart: int64(standing.ScrubWindowStart),
+		Failed:           record.Failed,
+		Status:           uint32(record.Status),
+		StatusChangedAt:  int64(record.StatusChangedAt),
+		StatusReason:     record.StatusReason,
+		ScrubReportCount: record.ScrubReportCount,
+		ScrubWindowStart: int64(record.ScrubWindowStart),
 	}
-	for _, debt := range standing.Debts {
+	for _, pending := range record.Pending {
 		history.Debts = append(history.Debts, &Debt{
-			Challenge: newChallenge(debt.Challenge), OpenedAt: int64(debt.OpenedAt), LastAttemptAt: int64(debt.LastAttemptAt),
-			Age: int64(debt.Age), OnlineAge: int64(debt.OnlineAge), SelectiveAttempts: debt.SelectiveAttempts,
-			PassedAtLastAttempt: debt.PassedAtLastAttempt, Attributed: debt.Attributed, Overdue: debt.Overdue, MarkedLost: debt.MarkedLost,
+			Challenge: newChallenge(
+				pending.Challenge,
+			),
+			OpenedAt:            int64(pending.OpenedAt),
+			LastAttemptAt:       int64(pending.LastAttemptAt),
+			Age:                 int64(pending.Age),
+			OnlineAge:           int64(pending.OnlineAge),
+			SelectiveAttempts:   pending.SelectiveAttempts,
+			PassedAtLastAttempt: pending.PassedAtLastAttempt,
+			Attributed:          pending.Attributed,
+			Overdue:             pending.Overdue,
+			MarkedLost:          pending.MarkedLost,
 		})
 	}
-	for _, failure := range standing.Failures {
+	for _, failure := range record.Failures {
 		history.Failures = append(history.Failures, &Failure{
 			Challenge: newChallenge(failure.Challenge), Time: int64(failure.Time), Cause: uint32(failure.Cause),
 			PieceCount: failure.PieceCount, Cleared: failure.Cleared, RecheckAttempts: failure.RecheckAttempts,
@@ -126,23 +146,38 @@ func NewHistory(standing *reputation.Standing) *History {
 	return history
 }
 
-// CopyTo sets the corresponding fields of standing.
-func (history *History) CopyTo(standing *reputation.Standing) {
-	standing.Failed, standing.Status = history.GetFailed(), reputation.Status(history.GetStatus())
-	standing.StatusChangedAt, standing.StatusReason = clustertime.Time(history.GetStatusChangedAt()), history.GetStatusReason()
-	standing.ScrubReportCount, standing.ScrubWindowStart = history.GetScrubReportCount(), clustertime.Time(history.GetScrubWindowStart())
-	standing.Debts, standing.Failures = nil, nil
-	for _, debt := range history.GetDebts() {
-		standing.Debts = append(standing.Debts, reputation.Debt{
-			Challenge: debt.Challenge.toChallenge(), OpenedAt: clustertime.Time(debt.OpenedAt), LastAttemptAt: clustertime.Time(debt.LastAttemptAt),
-			Age: time.Duration(debt.Age), OnlineAge: time.Duration(debt.OnlineAge), SelectiveAttempts: debt.SelectiveAttempts,
-			PassedAtLastAttempt: debt.PassedAtLastAttempt, Attributed: debt.Attributed, Overdue: debt.Overdue, MarkedLost: debt.MarkedLost,
+// CopyTo sets the corresponding fields of reputation.
+func (history *History) CopyTo(record *reputation.Record) {
+	record.Failed, record.Status = history.GetFailed(), reputation.Status(history.GetStatus())
+	record.StatusChangedAt, record.StatusReason = clustertime.Time(history.GetStatusChangedAt()), history.GetStatusReason()
+	record.ScrubReportCount, record.ScrubWindowStart = history.GetScrubReportCount(), clustertime.Time(
+		history.GetScrubWindowStart(),
+	)
+	record.Pending, record.Failures = nil, nil
+	for _, pending := range history.GetDebts() {
+		record.Pending = append(record.Pending, reputation.PendingChallenge{
+			Challenge:     pending.Challenge.toChallenge(),
+			OpenedAt:      clustertime.Time(pending.OpenedAt),
+			LastAttemptAt: clustertime.Time(pending.LastAttemptAt),
+			Age: time.Duration(
+				pending.Age,
+			),
+			OnlineAge:           time.Duration(pending.OnlineAge),
+			SelectiveAttempts:   pending.SelectiveAttempts,
+			PassedAtLastAttempt: pending.PassedAtLastAttempt,
+			Attributed:          pending.Attributed,
+			Overdue:             pending.Overdue,
+			MarkedLost:          pending.MarkedLost,
 		})
 	}
 	for _, failure := range history.GetFailures() {
-		standing.Failures = append(standing.Failures, reputation.Failure{
-			Challenge: failure.Challenge.toChallenge(), Time: clustertime.Time(failure.Time), Cause: reputation.Outcome(failure.Cause),
-			PieceCount: failure.PieceCount, Cleared: failure.Cleared, RecheckAttempts: failure.RecheckAttempts,
+		record.Failures = append(record.Failures, reputation.Failure{
+			Challenge:       failure.Challenge.toChallenge(),
+			Time:            clustertime.Time(failure.Time),
+			Cause:           reputation.Outcome(failure.Cause),
+			PieceCount:      failure.PieceCount,
+			Cleared:         failure.Cleared,
+			RecheckAttempts: failure.RecheckAttempts,
 		})
 	}
 }
@@ -157,9 +192,15 @@ func newChallenge(challenge reputation.Challenge) *Challenge {
 
 func (challenge *Challenge) toChallenge() reputation.Challenge {
 	result := reputation.Challenge{
-		ID: reputation.ChallengeID(challenge.GetId()), Piece: ids.PieceID{Number: ids.PieceNumber(challenge.GetPieceNumber())},
-		Generation: challenge.GetGeneration(), PieceSize: challenge.GetPieceSize(), ShareSize: challenge.GetShareSize(),
-		StripeIndex: challenge.GetStripeIndex(), Directed: challenge.GetDirected(),
+		ID: reputation.ChallengeID(
+			challenge.GetId(),
+		),
+		Piece:       ids.PieceID{Number: ids.PieceNumber(challenge.GetPieceNumber())},
+		Generation:  challenge.GetGeneration(),
+		PieceSize:   challenge.GetPieceSize(),
+		ShareSize:   challenge.GetShareSize(),
+		StripeIndex: challenge.GetStripeIndex(),
+		Directed:    challenge.GetDirected(),
 	}
 	copy(result.Piece.Segment[:], challenge.GetSegmentId())
 	copy(result.Root[:], challenge.GetRoot())

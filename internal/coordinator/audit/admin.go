@@ -30,7 +30,10 @@ func (service *Service) getCurrentTerm(ctx context.Context) (*term, error) {
 }
 
 // GetAuditStatus implements auditpb.AuditAdminServer.
-func (service *Service) GetAuditStatus(ctx context.Context, _ *auditpb.GetAuditStatusRequest) (*auditpb.AuditStatus, error) {
+func (service *Service) GetAuditStatus(
+	ctx context.Context,
+	_ *auditpb.GetAuditStatusRequest,
+) (*auditpb.AuditStatus, error) {
 	current, err := service.getCurrentTerm(ctx)
 	if err != nil {
 		return nil, err
@@ -39,16 +42,27 @@ func (service *Service) GetAuditStatus(ctx context.Context, _ *auditpb.GetAuditS
 }
 
 // ListNodeAudits implements auditpb.AuditAdminServer.
-func (service *Service) ListNodeAudits(ctx context.Context, _ *auditpb.ListNodeAuditsRequest) (*auditpb.ListNodeAuditsResponse, error) {
+func (service *Service) ListNodeAudits(
+	ctx context.Context,
+	_ *auditpb.ListNodeAuditsRequest,
+) (*auditpb.ListNodeAuditsResponse, error) {
 	if _, err := service.getCurrentTerm(ctx); err != nil {
 		return nil, err
 	}
 	response := &auditpb.ListNodeAuditsResponse{}
 	view, _ := service.config.Control.GetView()
 	for node := range view.Nodes.AllNodes() {
-		if standing := service.config.State.GetStanding(node.Alias); standing.Passed+standing.Failed > 0 || len(standing.Debts) > 0 {
+		if nodeReputation := service.config.State.GetReputation(
+			node.Alias,
+		); nodeReputation.Passed+nodeReputation.Failed > 0 ||
+			len(nodeReputation.Pending) > 0 {
 			response.Nodes = append(response.Nodes, &auditpb.ListNodeAuditsResponse_Node{
-				Alias: uint32(node.Alias), Passed: standing.Passed, Failed: standing.Failed, Pending: uint32(len(standing.Debts)),
+				Alias: uint32(
+					node.Alias,
+				),
+				Passed:  nodeReputation.Passed,
+				Failed:  nodeReputation.Failed,
+				Pending: uint32(len(nodeReputation.Pending)),
 			})
 		}
 	}
@@ -56,13 +70,17 @@ func (service *Service) ListNodeAudits(ctx context.Context, _ *auditpb.ListNodeA
 }
 
 // GetNodeAudit implements auditpb.AuditAdminServer.
-func (service *Service) GetNodeAudit(ctx context.Context, request *auditpb.GetNodeAuditRequest) (*auditpb.NodeAudit, error) {
+func (service *Service) GetNodeAudit(
+	ctx context.Context,
+	request *auditpb.GetNodeAuditRequest,
+) (*auditpb.NodeAudit, error) {
 	current, err := service.getCurrentTerm(ctx)
 	if err != nil {
 		return nil, err
 	}
 	prefix := strings.ToLower(request.Node)
-	if len(prefix) < minNodePrefixLength || len(prefix) > 2*len(ids.NodeID{}) || strings.Trim(prefix, "0123456789abcdef") != "" {
+	if len(prefix) < minNodePrefixLength || len(prefix) > 2*len(ids.NodeID{}) ||
+		strings.Trim(prefix, "0123456789abcdef") != "" {
 		return nil, fmt.Errorf("node is %.80q, expected a node ID or at least its first %d hexadecimal digits: %w",
 			request.Node, minNodePrefixLength, rpcerror.ErrInvalidArgument)
 	}
@@ -84,28 +102,49 @@ func (service *Service) GetNodeAudit(ctx context.Context, request *auditpb.GetNo
 }
 
 // SetSuspension implements auditpb.AuditAdminServer.
-func (service *Service) SetSuspension(ctx context.Context, request *auditpb.ChangeSuspension) (*auditpb.NodeAudit, error) {
+func (service *Service) SetSuspension(
+	ctx context.Context,
+	request *auditpb.ChangeSuspension,
+) (*auditpb.NodeAudit, error) {
 	current, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
 	if len(request.Reason) > maxReasonSize {
-		return nil, fmt.Errorf("reason has %d bytes, expected at most %d: %w", len(request.Reason), maxReasonSize, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf(
+			"reason has %d bytes, expected at most %d: %w",
+			len(request.Reason),
+			maxReasonSize,
+			rpcerror.ErrInvalidArgument,
+		)
 	}
 	if err := service.proposer.ChangeSuspension(ctx, request); err != nil {
 		return nil, err
 	}
 	view, _ := service.config.Control.GetView()
 	node := view.Nodes.GetNode(ids.NodeAlias(request.Alias))
-	service.config.Logger.Info("an operator changed a suspension", "node", node.ID, "suspend", request.Suspend, "reason", request.Reason)
+	service.config.Logger.Info(
+		"an operator changed a suspension",
+		"node",
+		node.ID,
+		"suspend",
+		request.Suspend,
+		"reason",
+		request.Reason,
+	)
 	return service.describeNode(current, node), nil
 }
 
 func (service *Service) describeNode(current *term, node *fleet.Node) *auditpb.NodeAudit {
-	standing := service.config.State.GetStanding(node.Alias)
+	nodeReputation := service.config.State.GetReputation(node.Alias)
 	return &auditpb.NodeAudit{
-		NodeId: node.ID[:], Alias: uint32(node.Alias), Address: node.Address, Region: service.config.Control.GetRegionName(node.Region),
-		Facts: uint32(node.Facts), PieceCount: current.usage.Load().getPieceCount(node.Alias),
-		Counters: auditpb.NewCounters(standing), History: auditpb.NewHistory(standing),
+		NodeId:     node.ID[:],
+		Alias:      uint32(node.Alias),
+		Address:    node.Address,
+		Region:     service.config.Control.GetRegionName(node.Region),
+		Facts:      uint32(node.Facts),
+		PieceCount: current.usage.Load().getPieceCount(node.Alias),
+		Counters:   auditpb.NewCounters(nodeReputation),
+		History:    auditpb.NewHistory(nodeReputation),
 	}
 }

@@ -27,18 +27,21 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 			h.setOffline(isOfflineAtFirst)
 			h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
 			h.runUntil("contained", 2*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Contained) })
-			owed := h.getStanding().Debts[0].Challenge
+			owed := h.getReputation().Pending[0].Challenge
 
 			h.setOffline(true)
 			h.runFor(30 * time.Minute)
-			before := h.getStanding()
+			before := h.getReputation()
 			h.failOver()
-			if after := h.getStanding(); !reflect.DeepEqual(after, before) {
-				t.Fatalf("standing after the failover is %+v, expected %+v", after, before)
+			if after := h.getReputation(); !reflect.DeepEqual(after, before) {
+				t.Fatalf("reputation after the failover is %+v, expected %+v", after, before)
 			}
 			h.deleteSegment(owed.Piece.Segment)
 			h.runFor(30 * time.Minute)
-			if count := len(h.getStanding().Debts); count != reputation.MaxOpenChallenges || h.state.AllowsGarbageCollection(subject) {
+			if count := len(
+				h.getReputation().Pending,
+			); count != reputation.MaxOpenChallenges ||
+				h.state.AllowsGarbageCollection(subject) {
 				t.Fatalf("node owes %d challenges, expected %d and no garbage collection", count, reputation.MaxOpenChallenges)
 			}
 
@@ -50,15 +53,16 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 			}
 			h.setOffline(false)
 			h.runFor(stepDuration)
-			if standing := h.getStanding(); standing.Failed != 1 || standing.Failures[0].Challenge != owed || len(standing.Debts) != 0 {
-				t.Fatalf("standing is %+v, expected no debt and one failure of %+v", standing, owed)
+			if nodeReputation := h.getReputation(); nodeReputation.Failed != 1 || nodeReputation.Failures[0].Challenge != owed ||
+				len(nodeReputation.Pending) != 0 {
+				t.Fatalf("reputation is %+v, expected no pending challenge and one failure of %+v", nodeReputation, owed)
 			}
 			h.requireNoPenalty(subject)
 		})
 	}
 }
 
-func TestNodeThatNeverAnswersADebtIsDisqualified(t *testing.T) {
+func TestNodeThatNeverAnswersAPendingChallengeIsDisqualified(t *testing.T) {
 	h := newHarness(t, 50)
 	h.setSetting("node.offline_disqualify_after", "2h")
 	h.setOffline(true)
@@ -68,27 +72,33 @@ func TestNodeThatNeverAnswersADebtIsDisqualified(t *testing.T) {
 }
 
 // Challenges for a held piece and for a lost piece both time out, in either order.
-func TestAnsweringOneDebtDoesNotExcuseAnother(t *testing.T) {
+func TestAnsweringOnePendingChallengeDoesNotExcuseAnother(t *testing.T) {
 	for name, lostIndex := range map[string]int{"lost piece first": 0, "held piece first": 1} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 200)
 			h.runFor(2 * time.Minute)
 			h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-			h.runUntil("two debts", 5*time.Minute, func() bool { return len(h.getStanding().Debts) >= 2 })
-			lost := h.getStanding().Debts[lostIndex].Challenge
+			h.runUntil("two pending challenges", 5*time.Minute, func() bool { return len(h.getReputation().Pending) >= 2 })
+			lost := h.getReputation().Pending[lostIndex].Challenge
 			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
 				if challenge.ID == lost.ID {
 					return reputation.OutcomeUnanswered
 				}
 				return reputation.OutcomePassed
 			}
-			h.runUntil("one debt", time.Minute, func() bool { return len(h.getStanding().Debts) == 1 })
-			if !h.getFacts(subject).HasAny(fleet.Contained) || h.getStanding().Debts[0].ID != lost.ID {
-				t.Fatalf("facts are %b and debts %+v, expected containment for %+v", h.getFacts(subject), h.getStanding().Debts, lost)
+			h.runUntil("one pending challenge", time.Minute, func() bool { return len(h.getReputation().Pending) == 1 })
+			if !h.getFacts(subject).HasAny(fleet.Contained) || h.getReputation().Pending[0].ID != lost.ID {
+				t.Fatalf(
+					"facts are %b and pending challenges %+v, expected containment for %+v",
+					h.getFacts(subject),
+					h.getReputation().Pending,
+					lost,
+				)
 			}
-			h.runUntil("a failure", 12*time.Minute, func() bool { return h.getStanding().Failed == 1 })
+			h.runUntil("a failure", 12*time.Minute, func() bool { return h.getReputation().Failed == 1 })
 			lostPieces, _ := h.listPieces(subject)
-			if failure := h.getStanding().Failures[0]; failure.Cause != reputation.OutcomeWithheld || !slices.Equal(lostPieces, []ids.PieceID{lost.Piece}) {
+			if failure := h.getReputation().Failures[0]; failure.Cause != reputation.OutcomeWithheld ||
+				!slices.Equal(lostPieces, []ids.PieceID{lost.Piece}) {
 				t.Fatalf("failure is %+v and lost pieces are %v, expected %v withheld", failure, lostPieces, lost.Piece)
 			}
 		})
@@ -96,23 +106,29 @@ func TestAnsweringOneDebtDoesNotExcuseAnother(t *testing.T) {
 }
 
 // A wiped node requests an exit and answers everything with a generic error.
-func TestExitDoesNotEndDebts(t *testing.T) {
+func TestExitDoesNotEndPendingChallenges(t *testing.T) {
 	h := newHarness(t, 200)
 	h.setSetting("containment.deadline", "30m")
 	h.setSetting("reputation.disqualify_delay", "10m")
-	h.proposeCore(&controlpb.Command{Operation: &controlpb.Command_RequestExit{RequestExit: &controlpb.RequestExit{Alias: uint32(subject)}}})
+	h.proposeCore(
+		&controlpb.Command{
+			Operation: &controlpb.Command_RequestExit{RequestExit: &controlpb.RequestExit{Alias: uint32(subject)}},
+		},
+	)
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("a debt", 2*time.Minute, func() bool { return h.hasDebt() })
+	h.runUntil("a pending challenge", 2*time.Minute, func() bool { return h.hasPending() })
 	h.runUntil("disqualified", time.Hour, func() bool {
 		_, err := control.ProposeCore(t.Context(), h.groups.GetGroup(ids.ControlGroup), &controlpb.Command{
-			Operation: &controlpb.Command_MarkExited{MarkExited: &controlpb.MarkExited{Alias: uint32(subject), MinScanEpoch: 1 << 40}},
+			Operation: &controlpb.Command_MarkExited{
+				MarkExited: &controlpb.MarkExited{Alias: uint32(subject), MinScanEpoch: 1 << 40},
+			},
 		})
 		if !errors.Is(err, controlerror.ErrExitBlocked) {
 			t.Fatalf("MarkExited returned %v, expected %v", err, controlerror.ErrExitBlocked)
 		}
 		return h.getFacts(subject).HasAny(fleet.Disqualified)
 	})
-	if cause := h.getStanding().Failures[0].Cause; cause != reputation.OutcomeDeadlineExceeded {
+	if cause := h.getReputation().Failures[0].Cause; cause != reputation.OutcomeDeadlineExceeded {
 		t.Fatalf("cause is %s, expected %s", cause, reputation.OutcomeDeadlineExceeded)
 	}
 }
@@ -143,18 +159,19 @@ func TestDisconnectedWorkerPenalizesNobody(t *testing.T) {
 	h.failOver()
 	h.runFor(15 * time.Minute)
 	h.requireNoPenalty()
-	if status := h.getStatus(); !status.BrakeEngaged || len(status.Alerts) == 0 || status.OwedChallenges == 0 || h.service.AllowsDisqualification() {
-		t.Fatalf("status is %v, expected the brake, an alert and debts", status)
+	if status := h.getStatus(); !status.BrakeEngaged || len(status.Alerts) == 0 || status.OwedChallenges == 0 ||
+		h.service.AllowsDisqualification() {
+		t.Fatalf("status is %v, expected the circuit breaker, an alert and pending challenges", status)
 	}
 	clear(h.behaviors)
 	h.runFor(3 * time.Minute)
 	h.requireNoPenalty()
 	if status := h.getStatus(); status.BrakeEngaged || status.OwedChallenges != 0 || !h.service.AllowsDisqualification() {
-		t.Fatalf("status is %v, expected no brake and no debts", status)
+		t.Fatalf("status is %v, expected no circuit breaker and no pending challenges", status)
 	}
 }
 
-func TestFailoverDuringAMinorityOutageDoesNotEngageTheBrake(t *testing.T) {
+func TestFailoverDuringAMinorityOutageDoesNotOpenTheCircuitBreaker(t *testing.T) {
 	h := newHarness(t, 50)
 	h.runFor(2 * time.Minute)
 	for alias := ids.NodeAlias(1); alias <= testNodeCount*4/10; alias++ {
@@ -165,12 +182,12 @@ func TestFailoverDuringAMinorityOutageDoesNotEngageTheBrake(t *testing.T) {
 	for range 3 * time.Minute / stepDuration {
 		h.runFor(stepDuration)
 		if status := h.getStatus(); status.BrakeEngaged {
-			t.Fatalf("status is %v with 40%% of the nodes unreachable, expected no brake", status)
+			t.Fatalf("status is %v with 40%% of the nodes unreachable, expected no circuit breaker", status)
 		}
 	}
 }
 
-func TestProbesOfALostRegionDoNotEngageTheBrake(t *testing.T) {
+func TestProbesOfALostRegionDoNotOpenTheCircuitBreaker(t *testing.T) {
 	h := newHarness(t, 50)
 	h.runFor(2 * time.Minute)
 	// A new leader's window of recent results is as small, against 32 probes, as that of
@@ -187,17 +204,17 @@ func TestProbesOfALostRegionDoNotEngageTheBrake(t *testing.T) {
 	for range 6 {
 		h.runFor(stepDuration)
 		if status := h.getStatus(); status.BrakeEngaged {
-			t.Fatalf("status is %v with 40%% of the nodes reported and unreachable, expected no brake", status)
+			t.Fatalf("status is %v with 40%% of the nodes reported and unreachable, expected no circuit breaker", status)
 		}
 	}
 }
 
 // All workers are down for longer than the deadline while a node owes a challenge.
-func TestDebtsDoNotAgeWithoutWorkers(t *testing.T) {
+func TestPendingChallengesDoNotAgeWithoutWorkers(t *testing.T) {
 	h := newHarness(t, 50)
 	h.runFor(2 * time.Minute)
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("a debt", 2*time.Minute, func() bool { return h.hasDebt() })
+	h.runUntil("a pending challenge", 2*time.Minute, func() bool { return h.hasPending() })
 	h.groups.AdvanceTime(48 * time.Hour)
 	if status := h.getStatus(); !status.WorkersAbsent || len(status.Alerts) != 1 {
 		t.Fatalf("status is %v, expected an alert about workers", status)
@@ -205,11 +222,11 @@ func TestDebtsDoNotAgeWithoutWorkers(t *testing.T) {
 	h.runFor(2 * time.Minute)
 	h.requireNoPenalty()
 	delete(h.behaviors, subject)
-	h.runUntil("no debt", time.Minute, func() bool { return !h.hasDebt() })
+	h.runUntil("no pending challenge", time.Minute, func() bool { return !h.hasPending() })
 }
 
 // A faulty worker rejects the proofs of every node until it is replaced.
-func TestFailuresUnderTheBrakeAreReversible(t *testing.T) {
+func TestFailuresUnderTheCircuitBreakerAreReversible(t *testing.T) {
 	h := newHarness(t, 50)
 	h.setSetting("audit.stripes_per_minute", "6")
 	for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
@@ -217,7 +234,7 @@ func TestFailuresUnderTheBrakeAreReversible(t *testing.T) {
 	}
 	h.runFor(2 * time.Minute)
 	if lost, _ := h.listPieces(subject); len(lost) == 0 {
-		t.Fatal("no piece is marked lost, expected repair to be informed under the brake")
+		t.Fatal("no piece is marked lost, expected repair to be informed under an open circuit breaker")
 	}
 	clear(h.behaviors)
 	h.runFor(2 * time.Minute)
@@ -239,7 +256,10 @@ func TestUnreportedRoundIsLeasedAgain(t *testing.T) {
 		next := h.leaseRound()
 		h.reportRound(h.answerRound(next))
 		if next.RoundId == lease.RoundId {
-			if !slices.ContainsFunc(next.Tasks, func(task *auditpb.Task) bool { return task.ChallengeIds[0] == uint64(challenge.ID) }) {
+			if !slices.ContainsFunc(
+				next.Tasks,
+				func(task *auditpb.Task) bool { return task.ChallengeIds[0] == uint64(challenge.ID) },
+			) {
 				t.Fatalf("the new lease lacks challenge %d", challenge.ID)
 			}
 			return
@@ -249,7 +269,7 @@ func TestUnreportedRoundIsLeasedAgain(t *testing.T) {
 }
 
 // The worker has no route to one region, whose nodes still send heartbeats. They are too
-// few to engage the brake.
+// few to open the circuit breaker.
 func TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit(t *testing.T) {
 	const regionSize = 25
 	for name, isRouteRestored := range map[string]bool{"the route returns": true, "the nodes never answer": false} {
@@ -261,13 +281,23 @@ func TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit(t *testing.T) {
 			h.runFor(3 * time.Minute)
 			for alias := subject; alias < subject+regionSize; alias++ {
 				h.proposeOperator(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetRegionRule{
-					SetRegionRule: &controlpb.RegionRule{Cidr: h.service.config.Control.GetNode(alias).ObservedIp + "/32", Region: "unreachable"},
+					SetRegionRule: &controlpb.RegionRule{
+						Cidr:   h.service.config.Control.GetNode(alias).ObservedIp + "/32",
+						Region: "unreachable",
+					},
 				}})
 				h.behaviors[alias] = answerAlways(reputation.OutcomeUnanswered)
 			}
 			h.runFor(20 * time.Minute)
-			if standing, facts := h.getStanding(), h.getFacts(subject); standing.Failed != 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified) || facts.IsHealthy() {
-				t.Fatalf("facts are %b after %d failures, expected no failure, no verdict and unhealthy pieces", facts, standing.Failed)
+			if nodeReputation, facts := h.getReputation(), h.getFacts(
+				subject,
+			); nodeReputation.Failed != 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified) ||
+				facts.IsHealthy() {
+				t.Fatalf(
+					"facts are %b after %d failures, expected no failure, no verdict and unhealthy pieces",
+					facts,
+					nodeReputation.Failed,
+				)
 			}
 			if alerts := h.getStatus().Alerts; len(alerts) != 1 || !strings.Contains(alerts[0], `"unreachable"`) {
 				t.Fatalf("alerts are %q, expected one that names the region", alerts)

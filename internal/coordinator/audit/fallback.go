@@ -13,7 +13,7 @@ import (
 // node has a route to a coordinator, because its heartbeats arrive. So silence counts as a
 // failure only after the coordinators have attempted the same challenge.
 //
-// A proof to a coordinator stops the clocks of the debt and does not close it. A node
+// A proof to a coordinator stops the clocks of the pending challenge and does not close it. A node
 // that refuses only the workers therefore stays unpaid, and its pieces are repaired.
 const (
 	// fallbackAttemptLimit is the number of unanswered attempts, one per retry interval,
@@ -46,7 +46,7 @@ type fallbackResult struct {
 	// isPending is set while an attempt is queued or in progress.
 	isPending    bool
 	hasAttempted bool
-	// silentCount counts the unanswered attempts that began after the debt had expired.
+	// silentCount counts the unanswered attempts that began after the pending challenge had expired.
 	silentCount int
 }
 
@@ -59,11 +59,15 @@ type fallbackAttempt struct {
 // consultFallback sets the outcome of an attributable attempt that an online node left
 // unanswered, and returns the fallback attempt to start, if any. expired is the outcome
 // of a confirmed silence. It requires current.mutex.
-func (current *term) consultFallback(attempt *reportedAttempt, expired reputation.Outcome, isDue bool) *fallbackAttempt {
+func (current *term) consultFallback(
+	attempt *reportedAttempt,
+	expired reputation.Outcome,
+	isDue bool,
+) *fallbackAttempt {
 	key := fallbackKey{attempt.alias, attempt.challenge.ID, attempt.kind}
 	result := current.fallbackResults[key]
 	switch {
-	case result.answer == reputation.OutcomePassed && attempt.kind == kindDebt:
+	case result.answer == reputation.OutcomePassed && attempt.kind == kindPending:
 		attempt.Attributable = false
 		return nil
 	case result.answer != reputation.OutcomeVoid:
@@ -73,8 +77,8 @@ func (current *term) consultFallback(attempt *reportedAttempt, expired reputatio
 		attempt.Outcome = expired
 		return nil
 	}
-	attempt.Attributable = attempt.kind == kindDebt
-	// The attempt before the debt is due shows the operator a broken route early.
+	attempt.Attributable = attempt.kind == kindPending
+	// The attempt before the pending challenge is due shows the operator a broken route early.
 	if result.isPending || result.hasAttempted && !isDue {
 		return nil
 	}
@@ -133,11 +137,11 @@ func (service *Service) countUnroutedNodes(current *term, policy *reputation.Pol
 	defer current.mutex.Unlock()
 	unrouted := map[ids.NodeAlias]bool{}
 	maps.DeleteFunc(current.fallbackResults, func(key fallbackKey, result fallbackResult) bool {
-		standing := service.config.State.GetStanding(key.alias)
+		nodeReputation := service.config.State.GetReputation(key.alias)
 		if key.kind == kindRecheck {
-			return len(standing.ListDueRechecks(policy, now)) == 0
+			return len(nodeReputation.ListDueRechecks(policy, now)) == 0
 		}
-		isOwed := standing.FindDebt(key.id) != nil
+		isOwed := nodeReputation.FindPending(key.id) != nil
 		if isOwed && result.answer == reputation.OutcomePassed {
 			unrouted[key.alias] = true
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // newUnroutedHarness returns a harness whose workers cannot reach subject, and in which a
-// debt that fails leads to disqualification within 45 minutes.
+// pending challenge that fails leads to disqualification within 45 minutes.
 func newUnroutedHarness(t *testing.T, answerCoordinators behavior) *harness {
 	h := newHarness(t, 50)
 	h.setSetting("containment.deadline", "15m")
@@ -32,8 +32,15 @@ func TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails(t *testing.T) {
 		h.failOver()
 		for range 12 * time.Minute / stepDuration {
 			h.runFor(stepDuration)
-			if facts, standing := h.getFacts(subject), h.getStanding(); standing.Failed > 0 || standing.Status != reputation.StatusGood || !facts.HasAny(fleet.ContainmentOverdue) {
-				t.Fatalf("facts are %b and the standing is %+v, expected an overdue debt and no failure", facts, standing)
+			if facts, nodeReputation := h.getFacts(
+				subject,
+			), h.getReputation(); nodeReputation.Failed > 0 || nodeReputation.Status != reputation.StatusGood ||
+				!facts.HasAny(fleet.ContainmentOverdue) {
+				t.Fatalf(
+					"facts are %b and the reputation is %+v, expected an overdue pending challenge and no failure",
+					facts,
+					nodeReputation,
+				)
 			}
 		}
 	}
@@ -54,22 +61,22 @@ func TestRefusingWorkersDoesNotEscapeAnAudit(t *testing.T) {
 			h := newUnroutedHarness(t, answer)
 			h.setSetting("node.offline_disqualify_after", "24h")
 			h.runUntil("disqualified", 45*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
-			if actual := h.getStanding().Failures[0].Cause; actual != cause {
+			if actual := h.getReputation().Failures[0].Cause; actual != cause {
 				t.Errorf("the first failure is %s, expected %s", actual, cause)
 			}
 		})
 	}
 }
 
-func TestProofToCoordinatorExcusesNoOtherDebt(t *testing.T) {
+func TestProofToCoordinatorExcusesNoOtherPendingChallenge(t *testing.T) {
 	h := newUnroutedHarness(t, func(challenge reputation.Challenge) reputation.Outcome {
 		if getSegmentIndex(challenge)%2 == 0 {
 			return reputation.OutcomePassed
 		}
 		return reputation.OutcomeUnanswered
 	})
-	h.runUntil("suspended", 35*time.Minute, func() bool { return h.getStanding().Status != reputation.StatusGood })
-	for _, failure := range h.getStanding().Failures {
+	h.runUntil("suspended", 35*time.Minute, func() bool { return h.getReputation().Status != reputation.StatusGood })
+	for _, failure := range h.getReputation().Failures {
 		if getSegmentIndex(failure.Challenge)%2 == 0 {
 			t.Errorf("%+v failed, although the node proved it to a coordinator", failure)
 		}
@@ -90,8 +97,8 @@ func TestSilenceIsNotConfirmedByOneAttemptOrByNone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newUnroutedHarness(t, answer)
 			h.runFor(25 * time.Minute)
-			if standing := h.getStanding(); standing.Failed > 0 || standing.Status != reputation.StatusGood {
-				t.Errorf("the standing is %+v, expected no failure", standing)
+			if nodeReputation := h.getReputation(); nodeReputation.Failed > 0 || nodeReputation.Status != reputation.StatusGood {
+				t.Errorf("the reputation is %+v, expected no failure", nodeReputation)
 			}
 		})
 	}
@@ -100,10 +107,10 @@ func TestSilenceIsNotConfirmedByOneAttemptOrByNone(t *testing.T) {
 func TestRecheckIsPassedThroughCoordinators(t *testing.T) {
 	h := newUnroutedHarness(t, answerAlways(reputation.OutcomePassed))
 	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
-	h.runUntil("suspended", 10*time.Minute, func() bool { return h.getStanding().IsSuspended() })
+	h.runUntil("suspended", 10*time.Minute, func() bool { return h.getReputation().IsSuspended() })
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("a verdict", 10*time.Minute, func() bool { return !h.getStanding().IsSuspended() })
-	if standing := h.getStanding(); standing.Status != reputation.StatusGood {
-		t.Errorf("the standing is %+v, expected the node to be reinstated", standing)
+	h.runUntil("a verdict", 10*time.Minute, func() bool { return !h.getReputation().IsSuspended() })
+	if nodeReputation := h.getReputation(); nodeReputation.Status != reputation.StatusGood {
+		t.Errorf("the reputation is %+v, expected the node to be reinstated", nodeReputation)
 	}
 }

@@ -40,7 +40,10 @@ type localShards struct {
 	afterMark func() error
 }
 
-func (shards *localShards) DrawStripes(ctx context.Context, request *auditpb.DrawStripesRequest) (*auditpb.DrawStripesResponse, error) {
+func (shards *localShards) DrawStripes(
+	ctx context.Context,
+	request *auditpb.DrawStripesRequest,
+) (*auditpb.DrawStripesResponse, error) {
 	response, err := shards.Server.DrawStripes(ctx, request)
 	if shards.afterDraw != nil {
 		shards.afterDraw(response)
@@ -48,7 +51,10 @@ func (shards *localShards) DrawStripes(ctx context.Context, request *auditpb.Dra
 	return response, err
 }
 
-func (shards *localShards) MarkPieces(ctx context.Context, request *auditpb.MarkPiecesRequest) (*auditpb.MarkPiecesResponse, error) {
+func (shards *localShards) MarkPieces(
+	ctx context.Context,
+	request *auditpb.MarkPiecesRequest,
+) (*auditpb.MarkPiecesResponse, error) {
 	response, err := shards.Server.MarkPieces(ctx, request)
 	if shards.afterMark != nil {
 		err = errors.Join(err, shards.afterMark())
@@ -61,7 +67,10 @@ func (shards *localShards) FetchUsage(context.Context) ([]*repairpb.NodeUsage, e
 	var usages []*repairpb.NodeUsage
 	for shard := range ids.ShardID(testShardCount) {
 		group := shards.harness.groups.GetTestGroup(shard.Group())
-		usage := &repairpb.NodeUsage{PieceCounts: make([]uint64, testNodeCount+1), PieceBytes: make([]uint64, testNodeCount+1)}
+		usage := &repairpb.NodeUsage{
+			PieceCounts: make([]uint64, testNodeCount+1),
+			PieceBytes:  make([]uint64, testNodeCount+1),
+		}
 		view, _ := shards.harness.core.GetView()
 		pass := shards.BeginScan(checker.Scan{Shard: shard, Time: group.GetTime(), Fleet: view})
 		var holders record.Holders

@@ -64,7 +64,10 @@ type harness struct {
 }
 
 // AttemptTasks implements Fallback. reportRound waits for it.
-func (h *harness) AttemptTasks(_ context.Context, request *auditpb.AttemptTasksRequest) (outcomes []reputation.Outcome) {
+func (h *harness) AttemptTasks(
+	_ context.Context,
+	request *auditpb.AttemptTasksRequest,
+) (outcomes []reputation.Outcome) {
 	for _, task := range request.Tasks {
 		alias, outcome := ids.NodeAlias(task.Stripe.Aliases[0]), reputation.OutcomePassed
 		for _, answer := range []behavior{h.fallbackBehaviors[alias], h.behaviors[alias]} {
@@ -94,7 +97,12 @@ func (h *harness) waitForFallbackAttempts() {
 
 func newHarness(t *testing.T, segmentCount int) *harness {
 	t.Parallel()
-	h := &harness{t: t, core: control.NewState(), behaviors: map[ids.NodeAlias]behavior{}, fallbackBehaviors: map[ids.NodeAlias]behavior{}}
+	h := &harness{
+		t:                 t,
+		core:              control.NewState(),
+		behaviors:         map[ids.NodeAlias]behavior{},
+		fallbackBehaviors: map[ids.NodeAlias]behavior{},
+	}
 	h.state = auditstate.Register(h.core)
 	h.groups = replicationtest.NewGroups(testShardCount, func(id ids.GroupID) replication.StateMachine {
 		if id == ids.ControlGroup {
@@ -135,7 +143,16 @@ func getSegmentIndex(challenge reputation.Challenge) int {
 }
 
 func (h *harness) startService() {
-	h.service = NewService(Config{Groups: h.groups, Control: h.core, State: h.state, Shards: h.shards, Fallback: h, Logger: slog.New(slog.DiscardHandler)})
+	h.service = NewService(
+		Config{
+			Groups:   h.groups,
+			Control:  h.core,
+			State:    h.state,
+			Shards:   h.shards,
+			Fallback: h,
+			Logger:   slog.New(slog.DiscardHandler),
+		},
+	)
 	ctx, cancel := context.WithTimeout(h.t.Context(), 10*time.Minute)
 	done := make(chan error, 1)
 	go func() { done <- h.service.Run(ctx) }()
@@ -187,7 +204,12 @@ func (h *harness) setOffline(isOffline bool) {
 }
 
 func (h *harness) writeRow(id ids.SegmentID, row []byte) {
-	if _, err := h.groups.GetGroup(id.Shard().Group()).Propose(h.t.Context(), slices.Concat([]byte{recordCommand}, id[:], row)); err != nil {
+	if _, err := h.groups.GetGroup(
+		id.Shard().Group(),
+	).Propose(
+		h.t.Context(),
+		slices.Concat([]byte{recordCommand}, id[:], row),
+	); err != nil {
 		h.t.Error(err)
 	}
 }
@@ -234,10 +256,10 @@ func (h *harness) getFacts(alias ids.NodeAlias) fleet.Facts {
 	return view.Nodes.GetFacts(alias)
 }
 
-func (h *harness) getStanding() *reputation.Standing { return h.state.GetStanding(subject) }
+func (h *harness) getReputation() *reputation.Record { return h.state.GetReputation(subject) }
 
-// hasDebt includes a debt that arose while the brake was engaged, unlike fleet.Contained.
-func (h *harness) hasDebt() bool { return len(h.getStanding().Debts) > 0 }
+// hasPending includes a pending challenge that arose while the circuit breaker was open, unlike fleet.Contained.
+func (h *harness) hasPending() bool { return len(h.getReputation().Pending) > 0 }
 
 func (h *harness) leaseRound() *auditpb.LeaseRoundResponse {
 	h.groups.AdvanceTime(stepDuration)
@@ -283,7 +305,13 @@ func (h *harness) runUntil(description string, limit time.Duration, condition fu
 	h.t.Helper()
 	for elapsed := time.Duration(0); !condition(); elapsed += stepDuration {
 		if elapsed > limit {
-			h.t.Fatalf("%s: not reached within %s; facts %b, standing %+v", description, limit, h.getFacts(subject), h.getStanding())
+			h.t.Fatalf(
+				"%s: not reached within %s; facts %b, reputation %+v",
+				description,
+				limit,
+				h.getFacts(subject),
+				h.getReputation(),
+			)
 		}
 		h.runFor(stepDuration)
 	}
@@ -306,13 +334,14 @@ func (h *harness) leaseChallenge() (*auditpb.LeaseRoundResponse, reputation.Chal
 }
 
 // requireNoPenalty checks that no node but those excepted has a failure, a verdict or
-// an overdue debt.
+// an overdue pending challenge.
 func (h *harness) requireNoPenalty(excepted ...ids.NodeAlias) {
 	h.t.Helper()
 	for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
-		standing, facts := h.state.GetStanding(alias), h.getFacts(alias)
-		if !slices.Contains(excepted, alias) && (standing.Failed > 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified|fleet.ContainmentOverdue)) {
-			h.t.Fatalf("node %d has facts %b and standing %+v, expected no penalty", alias, facts, standing)
+		nodeReputation, facts := h.state.GetReputation(alias), h.getFacts(alias)
+		if !slices.Contains(excepted, alias) &&
+			(nodeReputation.Failed > 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified|fleet.ContainmentOverdue)) {
+			h.t.Fatalf("node %d has facts %b and reputation %+v, expected no penalty", alias, facts, nodeReputation)
 		}
 	}
 }

@@ -31,8 +31,11 @@ func getLeaseExpiry(policy *reputation.Policy, now clustertime.Time) clustertime
 }
 
 // LeaseRound implements auditpb.AuditWorkServer. Rounds are planned only on request,
-// so nothing is issued and no debt ages while the workers are down.
-func (service *Service) LeaseRound(ctx context.Context, _ *auditpb.LeaseRoundRequest) (*auditpb.LeaseRoundResponse, error) {
+// so nothing is issued and no pending challenge ages while the workers are down.
+func (service *Service) LeaseRound(
+	ctx context.Context,
+	_ *auditpb.LeaseRoundRequest,
+) (*auditpb.LeaseRoundResponse, error) {
 	current, err := service.getTerm()
 	if err != nil {
 		return nil, err
@@ -84,7 +87,11 @@ func (service *Service) LeaseRound(ctx context.Context, _ *auditpb.LeaseRoundReq
 
 // claimExpiredRound renews and returns a round whose lease has expired, or nil. A
 // round of an earlier term gets a full lease, in which its worker can still report.
-func (service *Service) claimExpiredRound(current *term, policy *reputation.Policy, now clustertime.Time) *auditstate.Round {
+func (service *Service) claimExpiredRound(
+	current *term,
+	policy *reputation.Policy,
+	now clustertime.Time,
+) *auditstate.Round {
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	maps.DeleteFunc(current.roundExpiries, func(id auditstate.RoundID, _ clustertime.Time) bool {
@@ -113,7 +120,11 @@ func (requests drawRequests) getRequest(shard ids.ShardID) *auditpb.DrawStripesR
 	return requests[shard]
 }
 
-func (service *Service) planRound(current *term, policy *reputation.Policy, now clustertime.Time) (schedule.Round, drawRequests) {
+func (service *Service) planRound(
+	current *term,
+	policy *reputation.Policy,
+	now clustertime.Time,
+) (schedule.Round, drawRequests) {
 	view, _ := service.config.Control.GetView()
 	usage := current.usage.Load()
 	requests := drawRequests{}
@@ -129,7 +140,7 @@ func (service *Service) planRound(current *term, policy *reputation.Policy, now 
 			continue
 		}
 		node := schedule.Node{Alias: member.Alias, Facts: member.Facts, PieceCount: usage.getPieceCount(member.Alias)}
-		node.Standing, node.IssuedCount = service.config.State.GetNode(member.Alias)
+		node.Reputation, node.IssuedCount = service.config.State.GetNode(member.Alias)
 		_, node.IsRepeating = current.repeatExpiries[member.Alias]
 		nodes = append(nodes, node)
 	}
@@ -144,7 +155,7 @@ func (service *Service) planRound(current *term, policy *reputation.Policy, now 
 		}
 		request := requests.getRequest(shard)
 		request.Draws = append(request.Draws, &auditpb.Draw{Alias: uint32(alias), Weighting: uint32(weighting)})
-		if standing := service.config.State.GetStanding(alias); standing.Score > 0 {
+		if nodeReputation := service.config.State.GetReputation(alias); nodeReputation.Score > 0 {
 			request.EscalatedAliases = append(request.EscalatedAliases, uint32(alias))
 		}
 	}

@@ -20,21 +20,24 @@ type challengeKind int
 
 const (
 	kindIssued challengeKind = iota
-	kindDebt
+	kindPending
 	kindRecheck
 )
 
 // reportedAttempt is an attempt at a challenge that is still open.
 type reportedAttempt struct {
 	reputation.Attempt
-	alias     ids.NodeAlias
-	kind      challengeKind
-	challenge reputation.Challenge
-	standing  *reputation.Standing
+	alias          ids.NodeAlias
+	kind           challengeKind
+	challenge      reputation.Challenge
+	nodeReputation *reputation.Record
 }
 
 // ReportRound implements auditpb.AuditWorkServer.
-func (service *Service) ReportRound(ctx context.Context, request *auditpb.ReportRoundRequest) (*auditpb.ReportRoundResponse, error) {
+func (service *Service) ReportRound(
+	ctx context.Context,
+	request *auditpb.ReportRoundRequest,
+) (*auditpb.ReportRoundResponse, error) {
 	current, err := service.getTerm()
 	if err != nil {
 		return nil, err
@@ -51,7 +54,10 @@ func (service *Service) ReportRound(ctx context.Context, request *auditpb.Report
 	if !isPaused {
 		attempts = service.resolveAttempts(request, policy, current)
 	}
-	command := &auditpb.RecordAttempts{RoundId: request.RoundId, Braked: service.attributeAttempts(current, policy, attempts)}
+	command := &auditpb.RecordAttempts{
+		RoundId: request.RoundId,
+		Braked:  service.attributeAttempts(current, policy, attempts),
+	}
 	// A crash after this step leaves the challenge open and the slot lost. The next
 	// attempt fails again, and closes the challenge.
 	if err := service.markPieces(ctx, attempts, request.InconsistentSegments, command.Braked); err != nil {
@@ -85,7 +91,10 @@ func (service *Service) ReportRound(ctx context.Context, request *auditpb.Report
 }
 
 func (service *Service) validateReport(request *auditpb.ReportRoundRequest) error {
-	if count := len(request.Aliases); len(request.ChallengeIds) != count || len(request.Outcomes) != count || len(request.Offline) != count {
+	if count := len(
+		request.Aliases,
+	); len(request.ChallengeIds) != count || len(request.Outcomes) != count ||
+		len(request.Offline) != count {
 		return fmt.Errorf("lists have lengths %d, %d, %d and %d, expected equal ones",
 			count, len(request.ChallengeIds), len(request.Outcomes), len(request.Offline))
 	}
@@ -103,25 +112,33 @@ func (service *Service) validateReport(request *auditpb.ReportRoundRequest) erro
 }
 
 // resolveAttempts returns the attempts of request at challenges that are still open.
-func (service *Service) resolveAttempts(request *auditpb.ReportRoundRequest, policy *reputation.Policy, current *term) []reportedAttempt {
+func (service *Service) resolveAttempts(
+	request *auditpb.ReportRoundRequest,
+	policy *reputation.Policy,
+	current *term,
+) []reportedAttempt {
 	view, _ := service.config.Control.GetView()
 	now := service.getTime(current)
 	round := service.config.State.GetRound(auditstate.RoundID(request.RoundId))
 	attempts := make([]reportedAttempt, 0, len(request.Aliases))
 	for index, reportedID := range request.ChallengeIds {
 		alias, id := ids.NodeAlias(request.Aliases[index]), reputation.ChallengeID(reportedID)
-		attempt := reportedAttempt{alias: alias, standing: service.config.State.GetStanding(alias), Attempt: reputation.Attempt{
-			Outcome: reputation.Outcome(request.Outcomes[index]), Time: now,
-			// The node must have been online at both ends of the attempt.
-			NodeOnline: !request.Offline[index] && !view.Nodes.GetFacts(alias).HasAny(fleet.Offline),
-		}}
+		attempt := reportedAttempt{
+			alias:          alias,
+			nodeReputation: service.config.State.GetReputation(alias),
+			Attempt: reputation.Attempt{
+				Outcome: reputation.Outcome(request.Outcomes[index]), Time: now,
+				// The node must have been online at both ends of the attempt.
+				NodeOnline: !request.Offline[index] && !view.Nodes.GetFacts(alias).HasAny(fleet.Offline),
+			},
+		}
 		found := false
 		if uint64(auditstate.GetRoundID(id)) == request.RoundId {
 			attempt.challenge, found = round.FindChallenge(alias, id)
-		} else if debt := attempt.standing.FindDebt(id); debt != nil {
-			attempt.kind, attempt.challenge, found = kindDebt, debt.Challenge, true
+		} else if pending := attempt.nodeReputation.FindPending(id); pending != nil {
+			attempt.kind, attempt.challenge, found = kindPending, pending.Challenge, true
 		} else {
-			for _, challenge := range attempt.standing.ListDueRechecks(policy, now) {
+			for _, challenge := range attempt.nodeReputation.ListDueRechecks(policy, now) {
 				if challenge.ID == id {
 					attempt.kind, attempt.challenge, found = kindRecheck, challenge, true
 				}
@@ -134,40 +151,43 @@ func (service *Service) resolveAttempts(request *auditpb.ReportRoundRequest, pol
 	return attempts
 }
 
-// attributeAttempts feeds the brake, decides which silences are the nodes' fault and
-// which debts have expired, and returns whether the brake is engaged.
+// attributeAttempts feeds the circuit breaker, decides which silences are the nodes' fault and
+// which pending challenges have expired, and returns whether the circuit breaker is open.
 func (service *Service) attributeAttempts(current *term, policy *reputation.Policy, attempts []reportedAttempt) bool {
 	reachedAliases := map[ids.NodeAlias]bool{}
 	current.mutex.Lock()
 	for _, attempt := range attempts {
-		wasSuspect := attempt.kind != kindIssued || attempt.challenge.Directed || attempt.standing.Score > 0 || len(attempt.standing.Debts) > 0
+		wasSuspect := attempt.kind != kindIssued || attempt.challenge.Directed || attempt.nodeReputation.Score > 0 ||
+			len(attempt.nodeReputation.Pending) > 0
 		// Repair reports many nodes of a lost region at once, and their probes time out together.
-		isExpectedSilence := attempt.Outcome == reputation.OutcomeUnanswered && (!attempt.NodeOnline || current.planner.WasReported(attempt.alias, attempt.Time))
-		current.brake.RecordOutcome(attempt.alias, attempt.Outcome, wasSuspect || isExpectedSilence, attempt.Time)
+		isExpectedSilence := attempt.Outcome == reputation.OutcomeUnanswered &&
+			(!attempt.NodeOnline || current.planner.WasReported(attempt.alias, attempt.Time))
+		current.breaker.RecordOutcome(attempt.alias, attempt.Outcome, wasSuspect || isExpectedSilence, attempt.Time)
 		if attempt.Outcome == reputation.OutcomePassed {
 			reachedAliases[attempt.alias] = true
 		}
 	}
-	brake := current.brake.GetState(policy, service.getTime(current))
+	breaker := current.breaker.GetState(policy, service.getTime(current))
 	current.mutex.Unlock()
 	view, _ := service.config.Control.GetView()
-	silentRegions := schedule.ListSilentRegions(view.Nodes)
+	silentRegions := schedule.ListUnreachableRegions(view.Nodes)
 	fallbacks := map[ids.NodeAlias][]fallbackAttempt{}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	for index := range attempts {
 		attempt := &attempts[index]
 		reachedOther := len(reachedAliases) > 1 || len(reachedAliases) == 1 && !reachedAliases[attempt.alias]
-		attempt.Attributable = reachedOther && brake.AllowsDeadlines()
-		if attempt.Outcome != reputation.OutcomeUnanswered || attempt.kind == kindIssued || !attempt.Attributable || !attempt.NodeOnline {
+		attempt.Attributable = reachedOther && breaker.AllowsDeadlines()
+		if attempt.Outcome != reputation.OutcomeUnanswered || attempt.kind == kindIssued || !attempt.Attributable ||
+			!attempt.NodeOnline {
 			continue
 		}
-		// In a silent region no silence is due. The debt still ages, so the pieces are
+		// In a silent region no silence is due. The pending challenge still ages, so the pieces are
 		// repaired and the absence limit applies.
-		expired := attempt.standing.ClassifyRetry(policy, attempt.challenge.ID, attempt.Attempt)
+		expired := attempt.nodeReputation.ClassifyRetry(policy, attempt.challenge.ID, attempt.Attempt)
 		isExpired := expired.IsFailure() || attempt.kind == kindRecheck
 		isDue := isExpired && !slices.Contains(silentRegions, view.Nodes.GetNode(attempt.alias).Region)
-		if isExpired || attempt.standing.FindDebt(attempt.challenge.ID).Overdue {
+		if isExpired || attempt.nodeReputation.FindPending(attempt.challenge.ID).Overdue {
 			if next := current.consultFallback(attempt, expired, isDue); next != nil {
 				fallbacks[attempt.alias] = append(fallbacks[attempt.alias], *next)
 			}
@@ -176,7 +196,7 @@ func (service *Service) attributeAttempts(current *term, policy *reputation.Poli
 	for _, nodeAttempts := range fallbacks {
 		current.queueFallback(nodeAttempts)
 	}
-	return brake.Engaged
+	return breaker.Open
 }
 
 type markRequests map[ids.ShardID]*auditpb.MarkPiecesRequest
@@ -191,16 +211,25 @@ func (requests markRequests) getRequest(segment ids.SegmentID) *auditpb.MarkPiec
 
 // markPieces sets the lost flag for failures and clears it for later valid proofs. It
 // voids a failed first attempt whose segment has been deleted since it was checked.
-func (service *Service) markPieces(ctx context.Context, attempts []reportedAttempt, inconsistentSegments [][]byte, isBraked bool) error {
+func (service *Service) markPieces(
+	ctx context.Context,
+	attempts []reportedAttempt,
+	inconsistentSegments [][]byte,
+	isBraked bool,
+) error {
 	requests := markRequests{}
 	for _, segment := range inconsistentSegments {
 		request := requests.getRequest(ids.SegmentID(segment))
 		request.InconsistentSegments = append(request.InconsistentSegments, segment)
-		service.config.Logger.Warn("the uploader of a segment stored pieces that are not one codeword", "segment", ids.SegmentID(segment))
+		service.config.Logger.Warn(
+			"the uploader of a segment stored pieces that are not one codeword",
+			"segment",
+			ids.SegmentID(segment),
+		)
 	}
 	for _, attempt := range attempts {
 		isLost, isRestored := attempt.Outcome.IsFailure() && attempt.kind != kindRecheck, attempt.restoresPiece()
-		// A second mark would keep the proof that closes the debt from clearing the slot.
+		// A second mark would keep the proof that closes the pending challenge from clearing the slot.
 		isRepeated := isLost && isBraked && attempt.hasMarkedLost()
 		if !isLost && !isRestored || isRepeated {
 			continue
@@ -215,7 +244,8 @@ func (service *Service) markPieces(ctx context.Context, attempts []reportedAttem
 	}
 	deletedSegments, err := service.sendMarks(ctx, requests)
 	for index := range attempts {
-		if attempt := &attempts[index]; attempt.kind == kindIssued && attempt.Outcome.IsFailure() && deletedSegments[attempt.challenge.Piece.Segment] {
+		if attempt := &attempts[index]; attempt.kind == kindIssued && attempt.Outcome.IsFailure() &&
+			deletedSegments[attempt.challenge.Piece.Segment] {
 			attempt.Outcome = reputation.OutcomeVoid
 		}
 	}
@@ -228,12 +258,15 @@ func (attempt *reportedAttempt) restoresPiece() bool {
 	return attempt.Outcome == reputation.OutcomePassed && (attempt.kind == kindRecheck || attempt.hasMarkedLost())
 }
 
-// hasMarkedLost reports whether an earlier attempt at the same debt failed under the brake.
+// hasMarkedLost reports whether an earlier attempt at the same pending challenge failed under an open circuit breaker.
 func (attempt *reportedAttempt) hasMarkedLost() bool {
-	return attempt.kind == kindDebt && attempt.standing.FindDebt(attempt.challenge.ID).MarkedLost
+	return attempt.kind == kindPending && attempt.nodeReputation.FindPending(attempt.challenge.ID).MarkedLost
 }
 
-func (service *Service) sendMarks(ctx context.Context, requests markRequests) (deletedSegments map[ids.SegmentID]bool, err error) {
+func (service *Service) sendMarks(
+	ctx context.Context,
+	requests markRequests,
+) (deletedSegments map[ids.SegmentID]bool, err error) {
 	var mutex sync.Mutex
 	deletedSegments = map[ids.SegmentID]bool{}
 	failures := callShards(requests, func(request *auditpb.MarkPiecesRequest) error {
@@ -260,6 +293,6 @@ func (service *Service) logOutcomes(attempts []reportedAttempt, changedAliases [
 	for _, alias := range changedAliases {
 		node := view.Nodes.GetNode(alias)
 		service.config.Logger.Warn("audit verdict", "node", node.ID, "state", node.Facts.Summarize(),
-			"reason", service.config.State.GetStanding(alias).StatusReason)
+			"reason", service.config.State.GetReputation(alias).StatusReason)
 	}
 }

@@ -9,7 +9,7 @@
 //  3. The record is read linearizably; an unlisted piece makes the challenge void.
 //  4. A worker asks the node (package auditor).
 //  5. On a failure the slot is marked lost.
-//  6. One entry closes the challenge or turns it into a debt.
+//  6. One entry closes the challenge or turns it into a pending challenge.
 //
 // A round that does not reach step 6 is leased again from step 3.
 package audit
@@ -88,7 +88,7 @@ type term struct {
 	mutex   sync.Mutex
 	planner *schedule.Planner
 	drawer  shardDrawer
-	brake   schedule.Brake
+	breaker schedule.CircuitBreaker
 	// roundExpiries has the time at which each issued round is leased again.
 	roundExpiries map[auditstate.RoundID]clustertime.Time
 	// repeatExpiries has the nodes whose retries or rechecks are leased.
@@ -123,7 +123,7 @@ func (service *Service) Run(ctx context.Context) error {
 			fallbackQueue: make(chan []fallbackAttempt, fallbackQueueLength), fallbackResults: map[fallbackKey]fallbackResult{},
 		}
 		current.usage.Store(&usageTable{})
-		service.inheritPasses(&current.brake, now)
+		service.inheritPasses(&current.breaker, now)
 		service.term.Store(current)
 		defer service.term.Store(nil)
 		var loops sync.WaitGroup
@@ -137,13 +137,14 @@ func (service *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// inheritPasses gives brake the online nodes that the replicated state does not suspect.
-func (service *Service) inheritPasses(brake *schedule.Brake, now clustertime.Time) {
+// inheritPasses gives circuit breaker the online nodes that the replicated state does not suspect.
+func (service *Service) inheritPasses(breaker *schedule.CircuitBreaker, now clustertime.Time) {
 	view, _ := service.config.Control.GetView()
 	for node := range view.Nodes.AllNodes() {
-		standing := service.config.State.GetStanding(node.Alias)
-		if node.Facts.IsHealthy() && standing.Passed > 0 && standing.Score == 0 && len(standing.Debts) == 0 {
-			brake.InheritPass(node.Alias, now)
+		nodeReputation := service.config.State.GetReputation(node.Alias)
+		if node.Facts.IsHealthy() && nodeReputation.Passed > 0 && nodeReputation.Score == 0 &&
+			len(nodeReputation.Pending) == 0 {
+			breaker.InheritPass(node.Alias, now)
 		}
 	}
 }

@@ -33,7 +33,8 @@ var (
 		Name: "nimbara_audit_silent_regions", Help: "Regions in which over half of the online nodes owe an audit.",
 	})
 	unroutedNodeCount = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "nimbara_audit_unrouted_nodes", Help: "Nodes that answer the audits of a coordinator and not those of the workers.",
+		Name: "nimbara_audit_unrouted_nodes",
+		Help: "Nodes that answer the audits of a coordinator and not those of the workers.",
 	})
 	owedChallenges = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "nimbara_audit_owed_challenges", Help: "Challenges that nodes owe.",
@@ -44,33 +45,49 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 	policy, isPaused := service.getPolicy()
 	now := service.getTime(current)
 	current.mutex.Lock()
-	brake, lastLeaseAt := current.brake.GetState(policy, now), current.lastLeaseAt
+	breaker, lastLeaseAt := current.breaker.GetState(policy, now), current.lastLeaseAt
 	current.mutex.Unlock()
 	status := &auditpb.AuditStatus{
-		BrakeEngaged: brake.Engaged, ChallengedNodes: uint32(brake.ChallengedCount), FailingNodes: uint32(brake.FailingCount),
-		WorkersAbsent: now >= getLeaseExpiry(policy, lastLeaseAt), Paused: isPaused, UnroutedNodes: uint32(service.countUnroutedNodes(current, policy)),
+		BrakeEngaged:    breaker.Open,
+		ChallengedNodes: uint32(breaker.ChallengedCount),
+		FailingNodes:    uint32(breaker.FailingCount),
+		WorkersAbsent: now >= getLeaseExpiry(
+			policy,
+			lastLeaseAt,
+		),
+		Paused:        isPaused,
+		UnroutedNodes: uint32(service.countUnroutedNodes(current, policy)),
 	}
 	view, _ := service.config.Control.GetView()
 	for node := range view.Nodes.AllNodes() {
-		standing, issuedCount := service.config.State.GetNode(node.Alias)
+		nodeReputation, issuedCount := service.config.State.GetNode(node.Alias)
 		status.IssuedChallenges += uint64(issuedCount)
-		status.OwedChallenges += uint64(len(standing.Debts))
+		status.OwedChallenges += uint64(len(nodeReputation.Pending))
 	}
 	if status.BrakeEngaged {
 		status.Alerts = append(status.Alerts, fmt.Sprintf(
 			"the audit brake is engaged: most recent challenges failed or were not answered (%d of %d nodes); deadlines and disqualifications have stopped",
-			brake.FailingCount, brake.ChallengedCount))
+			breaker.FailingCount,
+			breaker.ChallengedCount,
+		))
 	}
-	for _, region := range schedule.ListSilentRegions(view.Nodes) {
+	for _, region := range schedule.ListUnreachableRegions(view.Nodes) {
 		status.Alerts = append(status.Alerts, fmt.Sprintf(
-			"most online nodes of region %q owe an audit; check the workers' route to it; its debts do not expire meanwhile", service.config.Control.GetRegionName(region)))
+			"most online nodes of region %q owe an audit; check the workers' route to it; its debts do not expire meanwhile",
+			service.config.Control.GetRegionName(region),
+		))
 	}
 	if status.UnroutedNodes > 0 {
 		status.Alerts = append(status.Alerts, fmt.Sprintf(
-			"nodes answer a coordinator but not the workers (%d); check the workers' route to the contained nodes, which are unpaid meanwhile", status.UnroutedNodes))
+			"nodes answer a coordinator but not the workers (%d); check the workers' route to the contained nodes, which are unpaid meanwhile",
+			status.UnroutedNodes,
+		))
 	}
 	if status.WorkersAbsent {
-		status.Alerts = append(status.Alerts, fmt.Sprintf("no worker has asked for audits for %s", now.Sub(lastLeaseAt).Round(time.Second)))
+		status.Alerts = append(
+			status.Alerts,
+			fmt.Sprintf("no worker has asked for audits for %s", now.Sub(lastLeaseAt).Round(time.Second)),
+		)
 	}
 	if status.Paused {
 		status.Alerts = append(status.Alerts, "audits are paused (audit.paused=true)")
@@ -87,7 +104,7 @@ func (service *Service) monitorStatus(ctx context.Context, current *term) {
 		status := service.computeStatus(current)
 		publishStatus(status)
 		view, _ := service.config.Control.GetView()
-		silentRegionCount.Set(float64(len(schedule.ListSilentRegions(view.Nodes))))
+		silentRegionCount.Set(float64(len(schedule.ListUnreachableRegions(view.Nodes))))
 		if status.BrakeEngaged != previous.BrakeEngaged || status.WorkersAbsent != previous.WorkersAbsent {
 			service.config.Logger.Warn("audit alerts changed", "alerts", status.Alerts)
 		}
@@ -117,29 +134,42 @@ func (service *Service) AllowsDisqualification() bool {
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	return current.brake.GetState(policy, service.getTime(current)).AllowsDeadlines()
+	return current.breaker.GetState(policy, service.getTime(current)).AllowsDeadlines()
 }
 
 // FillNodeStatus sets the audit fields of response from the local replica.
 func (service *Service) FillNodeStatus(alias ids.NodeAlias, response *nodepb.GetStatusResponse) {
-	standing := service.config.State.GetStanding(alias)
+	nodeReputation := service.config.State.GetReputation(alias)
 	policy, _ := service.getPolicy()
 	remaining := policy.VettingPeriod
-	if standing.RandomPassed > 0 {
-		remaining = max(0, remaining-service.group.GetTime().Sub(standing.FirstPassAt))
+	if nodeReputation.RandomPassed > 0 {
+		remaining = max(0, remaining-service.group.GetTime().Sub(nodeReputation.FirstPassAt))
 	}
-	response.Vetting = &nodepb.Vetting{Vetted: standing.Vetted, RequiredPasses: policy.VettingPasses, RemainingNanos: int64(remaining)}
-	response.AuditsPassed, response.AuditsFailed = standing.Passed, standing.Failed
+	response.Vetting = &nodepb.Vetting{
+		Vetted:         nodeReputation.Vetted,
+		RequiredPasses: policy.VettingPasses,
+		RemainingNanos: int64(remaining),
+	}
+	response.AuditsPassed, response.AuditsFailed = nodeReputation.Passed, nodeReputation.Failed
 	newRecord := func(challenge reputation.Challenge, time int64, cause reputation.Outcome) *nodepb.AuditRecord {
 		return &nodepb.AuditRecord{
-			SegmentId: challenge.Piece.Segment[:], PieceNumber: uint32(challenge.Piece.Number), StripeIndex: challenge.StripeIndex,
-			Time: time, Cause: cause.String(),
+			SegmentId:   challenge.Piece.Segment[:],
+			PieceNumber: uint32(challenge.Piece.Number),
+			StripeIndex: challenge.StripeIndex,
+			Time:        time,
+			Cause:       cause.String(),
 		}
 	}
-	for _, debt := range standing.Debts {
-		response.OwedAudits = append(response.OwedAudits, newRecord(debt.Challenge, int64(debt.OpenedAt), reputation.OutcomeUnanswered))
+	for _, pending := range nodeReputation.Pending {
+		response.OwedAudits = append(
+			response.OwedAudits,
+			newRecord(pending.Challenge, int64(pending.OpenedAt), reputation.OutcomeUnanswered),
+		)
 	}
-	for _, failure := range standing.Failures {
-		response.FailedAudits = append(response.FailedAudits, newRecord(failure.Challenge, int64(failure.Time), failure.Cause))
+	for _, failure := range nodeReputation.Failures {
+		response.FailedAudits = append(
+			response.FailedAudits,
+			newRecord(failure.Challenge, int64(failure.Time), failure.Cause),
+		)
 	}
 }

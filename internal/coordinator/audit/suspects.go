@@ -17,8 +17,8 @@ const (
 	// maxDirectedPerRound keeps reports, which are untrusted, to a small part of the
 	// audit traffic.
 	maxDirectedPerRound = 32
-	// directedDebtLimit keeps reports from filling a node's limit of open challenges.
-	directedDebtLimit = 8
+	// directedPendingLimit keeps reports from filling a node's limit of open challenges.
+	directedPendingLimit = 8
 )
 
 // suspectQueue has at most one reported piece per node. The zero value is empty.
@@ -51,13 +51,21 @@ func (queue *suspectQueue) takePieces(now clustertime.Time) map[ids.NodeAlias]id
 }
 
 // ReportSuspects implements auditpb.AuditSuspectsServer.
-func (service *Service) ReportSuspects(_ context.Context, request *auditpb.ReportSuspectsRequest) (*auditpb.ReportSuspectsResponse, error) {
+func (service *Service) ReportSuspects(
+	_ context.Context,
+	request *auditpb.ReportSuspectsRequest,
+) (*auditpb.ReportSuspectsResponse, error) {
 	current, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
 	if len(request.Pieces) > suspect.MaxBatchSize {
-		return nil, fmt.Errorf("report has %d pieces, expected at most %d: %w", len(request.Pieces), suspect.MaxBatchSize, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf(
+			"report has %d pieces, expected at most %d: %w",
+			len(request.Pieces),
+			suspect.MaxBatchSize,
+			rpcerror.ErrInvalidArgument,
+		)
 	}
 	view, _ := service.config.Control.GetView()
 	policy, _ := service.getPolicy()
@@ -72,7 +80,7 @@ func (service *Service) ReportSuspects(_ context.Context, request *auditpb.Repor
 			continue
 		}
 		current.planner.StartProbe(policy, alias, now)
-		if len(service.config.State.GetStanding(alias).Debts) < directedDebtLimit {
+		if len(service.config.State.GetReputation(alias).Pending) < directedPendingLimit {
 			current.suspects.addPiece(alias, piece, now.Add(policy.RetryInterval))
 		}
 	}

@@ -48,7 +48,7 @@ func TestPartialLossLeadsToDisqualification(t *testing.T) {
 			// Rounds are 10 s apart here, so escalation is ten times slower than in production.
 			for elapsed := time.Duration(0); !h.getFacts(subject).HasAny(fleet.Suspended); elapsed += time.Minute {
 				if elapsed > 12*time.Hour {
-					t.Fatalf("standing is %+v after %s, expected a suspension", h.getStanding(), elapsed)
+					t.Fatalf("reputation is %+v after %s, expected a suspension", h.getReputation(), elapsed)
 				}
 				h.runFor(time.Minute)
 				h.service.fetchUsage(t.Context(), h.service.term.Load())
@@ -62,10 +62,17 @@ func TestPartialLossLeadsToDisqualification(t *testing.T) {
 func TestRottedPieceFailsOnce(t *testing.T) {
 	h := newHarness(t, 20)
 	h.behaviors[subject] = dropSegments(19, reputation.OutcomeInvalidProof)
-	h.runUntil("a failure", 12*time.Hour, func() bool { return h.getStanding().Failed > 0 })
-	h.runUntil("a score of 0", time.Hour, func() bool { return h.getStanding().Score == 0 })
-	if lost, _ := h.listPieces(subject); len(lost) != 1 || h.getStanding().Failed != 1 || !h.getFacts(subject).IsEligible() {
-		t.Fatalf("%d pieces are lost and the standing is %+v, expected one failure and no verdict", len(lost), h.getStanding())
+	h.runUntil("a failure", 12*time.Hour, func() bool { return h.getReputation().Failed > 0 })
+	h.runUntil("a score of 0", time.Hour, func() bool { return h.getReputation().Score == 0 })
+	if lost, _ := h.listPieces(
+		subject,
+	); len(lost) != 1 || h.getReputation().Failed != 1 ||
+		!h.getFacts(subject).IsEligible() {
+		t.Fatalf(
+			"%d pieces are lost and the reputation is %+v, expected one failure and no verdict",
+			len(lost),
+			h.getReputation(),
+		)
 	}
 }
 
@@ -126,7 +133,7 @@ func TestOnlyDeletionExcusesAFailedChallenge(t *testing.T) {
 			lease, challenge := h.leaseChallenge()
 			test.change(h, challenge.Piece)
 			h.reportRound(h.answerRound(lease))
-			if failed := h.getStanding().Failed; failed != test.expectedFailed {
+			if failed := h.getReputation().Failed; failed != test.expectedFailed {
 				t.Fatalf("%d challenges failed, expected %d", failed, test.expectedFailed)
 			}
 		})
@@ -141,16 +148,23 @@ func TestFailureCountsOnceAcrossACrash(t *testing.T) {
 	lease, challenge := h.leaseChallenge()
 	report := h.answerRound(lease)
 	h.shards.afterMark = func() error { return errors.New("the coordinator crashed") }
-	if _, err := h.service.ReportRound(t.Context(), report); err == nil || h.getStanding().Failed != 0 {
-		t.Fatalf("ReportRound returned %v with %d failures, expected an error and none", err, h.getStanding().Failed)
+	if _, err := h.service.ReportRound(t.Context(), report); err == nil || h.getReputation().Failed != 0 {
+		t.Fatalf("ReportRound returned %v with %d failures, expected an error and none", err, h.getReputation().Failed)
 	}
 	h.shards.afterMark = nil
 	h.failOver()
 	h.reportRound(report)
 	h.reportRound(report)
 	lost, _ := h.listPieces(subject)
-	if standing := h.getStanding(); standing.Failed != 1 || standing.Score != reputation.FailureWeight || !slices.Equal(lost, []ids.PieceID{challenge.Piece}) {
-		t.Fatalf("standing is %+v and lost pieces are %v, expected one failure of %v", standing, lost, challenge.Piece)
+	if nodeReputation := h.getReputation(); nodeReputation.Failed != 1 ||
+		nodeReputation.Score != reputation.FailureWeight ||
+		!slices.Equal(lost, []ids.PieceID{challenge.Piece}) {
+		t.Fatalf(
+			"reputation is %+v and lost pieces are %v, expected one failure of %v",
+			nodeReputation,
+			lost,
+			challenge.Piece,
+		)
 	}
 }
 
@@ -174,19 +188,28 @@ func TestInconsistentSegmentIsFlagged(t *testing.T) {
 	report := h.answerRound(h.leaseRound())
 	report.InconsistentSegments = [][]byte{h.segments[1][:]}
 	h.reportRound(report)
-	if first, second := h.getSegment(h.segments[0]).Flags, h.getSegment(h.segments[1]).Flags; first != 0 || second != record.InconsistentCoding {
+	if first, second := h.getSegment(
+		h.segments[0],
+	).Flags, h.getSegment(
+		h.segments[1],
+	).Flags; first != 0 ||
+		second != record.InconsistentCoding {
 		t.Fatalf("flags are %b and %b, expected 0 and %b", first, second, record.InconsistentCoding)
 	}
 }
 
-func TestPauseStopsChallengesAndKeepsDebts(t *testing.T) {
+func TestPauseStopsChallengesAndKeepsPendingChallenges(t *testing.T) {
 	h := newHarness(t, 50)
 	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-	h.runUntil("a debt", 2*time.Minute, func() bool { return h.hasDebt() })
+	h.runUntil("a pending challenge", 2*time.Minute, func() bool { return h.hasPending() })
 	h.setSetting("audit.paused", "true")
 	h.groups.AdvanceTime(time.Hour)
-	if lease := h.leaseRound(); len(lease.Tasks) != 0 || !h.hasDebt() || h.service.AllowsDisqualification() {
-		t.Fatalf("lease has %d tasks and the standing is %+v, expected no task and a debt", len(lease.Tasks), h.getStanding())
+	if lease := h.leaseRound(); len(lease.Tasks) != 0 || !h.hasPending() || h.service.AllowsDisqualification() {
+		t.Fatalf(
+			"lease has %d tasks and the reputation is %+v, expected no task and a pending challenge",
+			len(lease.Tasks),
+			h.getReputation(),
+		)
 	}
 }
 
@@ -225,8 +248,13 @@ func TestScrubReportDoesNotCancelAChallenge(t *testing.T) {
 	}
 	h.reportRound(h.answerRound(lease))
 	_, held := h.listPieces(subject)
-	if err := h.reportDamage(held[:1]); !errors.Is(err, rpcerror.ErrResourceExhausted) || h.getStanding().Failed != 1 {
-		t.Fatalf("a report after a failure returned %v with %d failures, expected %v and 1", err, h.getStanding().Failed, rpcerror.ErrResourceExhausted)
+	if err := h.reportDamage(held[:1]); !errors.Is(err, rpcerror.ErrResourceExhausted) || h.getReputation().Failed != 1 {
+		t.Fatalf(
+			"a report after a failure returned %v with %d failures, expected %v and 1",
+			err,
+			h.getReputation().Failed,
+			rpcerror.ErrResourceExhausted,
+		)
 	}
 }
 
@@ -241,13 +269,26 @@ func TestReportedPieceIsChallengedWithoutChangingTheScore(t *testing.T) {
 		return reputation.OutcomePassed
 	}
 	_, err := h.service.ReportSuspects(t.Context(), &auditpb.ReportSuspectsRequest{Pieces: []*auditpb.Piece{
-		auditpb.NewPiece(subject, held[0], 0), auditpb.NewPiece(subject+1, framed[0], 0), {Alias: 1 << 30}, {Alias: 1, Number: 200},
+		auditpb.NewPiece(
+			subject,
+			held[0],
+			0,
+		),
+		auditpb.NewPiece(subject+1, framed[0], 0),
+		{Alias: 1 << 30},
+		{Alias: 1, Number: 200},
 	}})
 	testcheck.RequireNoError(h.t, err)
 	h.runFor(10 * stepDuration)
 	lost, _ := h.listPieces(subject)
-	if standing := h.getStanding(); !slices.Equal(lost, held[:1]) || standing.Score != 0 || standing.RandomPassed < 9 {
-		t.Fatalf("lost pieces are %v and the standing is %+v, expected %v, a score of 0 and a random challenge per round", lost, standing, held[0])
+	if nodeReputation := h.getReputation(); !slices.Equal(lost, held[:1]) || nodeReputation.Score != 0 ||
+		nodeReputation.RandomPassed < 9 {
+		t.Fatalf(
+			"lost pieces are %v and the reputation is %+v, expected %v, a score of 0 and a random challenge per round",
+			lost,
+			nodeReputation,
+			held[0],
+		)
 	}
 	h.requireNoPenalty(subject)
 }
@@ -256,12 +297,18 @@ func TestOperatorSuspensionLastsUntilReinstatement(t *testing.T) {
 	h := newHarness(t, 20)
 	h.setSetting("reputation.disqualify_delay", "1m")
 	for _, suspend := range []bool{true, false} {
-		_, err := h.service.SetSuspension(t.Context(), &auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: suspend, Reason: "ticket 1"})
+		_, err := h.service.SetSuspension(
+			t.Context(),
+			&auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: suspend, Reason: "ticket 1"},
+		)
 		testcheck.RequireNoError(h.t, err)
 		h.runFor(5 * time.Minute)
 		node, err := h.service.GetNodeAudit(t.Context(), &auditpb.GetNodeAuditRequest{Node: "070000"})
 		testcheck.RequireNoError(h.t, err)
-		if facts := fleet.Facts(node.Facts); facts.HasAny(fleet.Suspended) != suspend || facts.IsFinal() || node.History.StatusReason != "ticket 1" {
+		if facts := fleet.Facts(
+			node.Facts,
+		); facts.HasAny(fleet.Suspended) != suspend || facts.IsFinal() ||
+			node.History.StatusReason != "ticket 1" {
 			t.Fatalf("node is %v after suspend=%t", node, suspend)
 		}
 	}
@@ -276,7 +323,7 @@ func TestNodeIsVettedAfterEnoughPassesAndTime(t *testing.T) {
 	h.setSetting("reputation.vetting_period", "20m")
 	h.runFor(19 * time.Minute)
 	if !h.getFacts(subject).HasAny(fleet.Unvetted) {
-		t.Fatalf("standing is %+v after 19 minutes, expected the node to be unvetted", h.getStanding())
+		t.Fatalf("reputation is %+v after 19 minutes, expected the node to be unvetted", h.getReputation())
 	}
 	h.runUntil("vetted", 5*time.Minute, func() bool { return !h.getFacts(subject).HasAny(fleet.Unvetted) })
 }

@@ -61,7 +61,12 @@ func (h *faultyHandler) admitRequest(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-func (h *faultyHandler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
+func (h *faultyHandler) Get(
+	ctx context.Context,
+	priority piecerpc.Priority,
+	item *piecerpc.GetItem,
+	output piecerpc.Output,
+) piecerpc.Status {
 	if !h.admitRequest(ctx) {
 		return piecerpc.StatusInternal
 	}
@@ -79,7 +84,12 @@ func (h *faultyHandler) Get(ctx context.Context, priority piecerpc.Priority, ite
 	return status
 }
 
-func (h *faultyHandler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
+func (h *faultyHandler) Put(
+	ctx context.Context,
+	priority piecerpc.Priority,
+	items []piecerpc.PutItem,
+	results []piecerpc.PutResult,
+) {
 	if h.admitRequest(ctx) {
 		h.honest.Put(ctx, priority, items, results)
 		return

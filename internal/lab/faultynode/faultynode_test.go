@@ -30,7 +30,11 @@ func newStoppedNode(t *testing.T) (*nodetest.Node, []piecerpc.PutItem) {
 		if index == 4 {
 			size += 50_000
 		}
-		puts[index] = node.NewSegmentPut(t, ids.NewSegmentID(ids.ShardID(10-index), clustertime.Time(index)*clustertime.Time(time.Second)), size)
+		puts[index] = node.NewSegmentPut(
+			t,
+			ids.NewSegmentID(ids.ShardID(10-index), clustertime.Time(index)*clustertime.Time(time.Second)),
+			size,
+		)
 	}
 	node.StorePieces(t, puts...)
 	return node, puts
@@ -87,8 +91,20 @@ func TestRandomSelectionDependsOnlyOnSeed(t *testing.T) {
 		node.Start(t, storagenode.Options{})
 		return listUnverifiable(t, node, puts, 0)
 	}
-	if first, repeated, other := listDamaged("1"), listDamaged("1"), listDamaged("2"); len(first) != 5 || !slices.Equal(first, repeated) || slices.Equal(first, other) {
-		t.Fatalf("seeds 1, 1 and 2 dropped %v, %v and %v; expected 5 pieces, the same ones for the same seed", first, repeated, other)
+	if first, repeated, other := listDamaged(
+		"1",
+	), listDamaged(
+		"1",
+	), listDamaged(
+		"2",
+	); len(first) != 5 || !slices.Equal(first, repeated) ||
+		slices.Equal(first, other) {
+		t.Fatalf(
+			"seeds 1, 1 and 2 dropped %v, %v and %v; expected 5 pieces, the same ones for the same seed",
+			first,
+			repeated,
+			other,
+		)
 	}
 }
 
@@ -134,7 +150,8 @@ func TestBehaviors(t *testing.T) {
 				call, startedAt, actual := piecerpc.Call{Gets: []piecerpc.GetItem{node.NewGet(put)}}, time.Now(), stalled
 				if err := node.SendCall(ctx, &call); !errors.Is(err, piecerpc.ErrTimeout) {
 					testcheck.RequireNoError(t, err)
-					if actual = call.GetResults[0].Status.String(); call.GetResults[0].Status == piecerpc.StatusOK && !slices.Equal(call.GetResults[0].Data, put.Data) {
+					if actual = call.GetResults[0].Status.String(); call.GetResults[0].Status == piecerpc.StatusOK &&
+						!slices.Equal(call.GetResults[0].Data, put.Data) {
 						actual = "wrong bytes"
 					}
 				}

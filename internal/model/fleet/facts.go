@@ -6,9 +6,9 @@ package fleet
 type Facts uint16
 
 const (
-	// Contained holds while the node owes an audit.
+	// Contained holds while the node has a pending challenge that counts against it.
 	Contained Facts = 1 << iota
-	// ContainmentOverdue holds once a debt is older than containment.overdue.
+	// ContainmentOverdue holds once a pending challenge is older than containment.overdue.
 	ContainmentOverdue
 	// Offline holds after node.offline_timeout without a heartbeat.
 	Offline
@@ -26,11 +26,14 @@ const (
 	Full
 	// Unvetted holds until the node has passed vetting.
 	Unvetted
+	// Unserving holds while the node leaves too many reads unserved. It exists from
+	// feature.Version2 on.
+	Unserving
 )
 
 const (
 	finalFacts     = Disqualified | Exited
-	unhealthyFacts = ContainmentOverdue | Offline | Exiting | Suspended | finalFacts
+	unhealthyFacts = ContainmentOverdue | Unserving | Offline | Exiting | Suspended | finalFacts
 )
 
 // HasAny reports whether at least one fact of set holds.
@@ -94,7 +97,7 @@ func (facts Facts) Summarize() State {
 		return StateExiting
 	case facts.HasAny(Offline):
 		return StateOffline
-	case facts.HasAny(Contained):
+	case facts.HasAny(Contained | Unserving):
 		return StateContained
 	default:
 		return StateOnline

@@ -44,9 +44,9 @@ const (
 	OutcomeNotFound
 	// OutcomeInvalidProof means that the share did not verify against the root.
 	OutcomeInvalidProof
-	// OutcomeDeadlineExceeded means that a debt reached Policy.Deadline.
+	// OutcomeDeadlineExceeded means that a pending challenge reached Policy.Deadline.
 	OutcomeDeadlineExceeded
-	// OutcomeWithheld means that an overdue debt reached SelectiveAttemptLimit.
+	// OutcomeWithheld means that an overdue pending challenge reached SelectiveAttemptLimit.
 	OutcomeWithheld
 )
 
@@ -69,21 +69,21 @@ type Attempt struct {
 	// NodeOnline is whether the node was sending heartbeats.
 	NodeOnline bool
 	// Attributable is whether silence is the node's fault: the worker reached
-	// another node in the same round, and the brake is released.
+	// another node in the same round, and the circuit breaker is closed.
 	Attributable bool
-	// Braked is whether the brake is engaged. A failure then marks the slot lost but
-	// remains a debt, and counts only if it recurs after the brake is released.
-	Braked bool
+	// BreakerOpen is whether the circuit breaker is open. A failure then marks the slot lost but
+	// remains a pending challenge, and counts only if it recurs after the circuit breaker is closed.
+	BreakerOpen bool
 	// PieceCount is the number of pieces that the node holds.
 	PieceCount int64
 }
 
-func (attempt Attempt) leavesDebt() bool {
-	return attempt.Outcome == OutcomeUnanswered || attempt.Braked && attempt.Outcome.IsFailure()
+func (attempt Attempt) leavesPending() bool {
+	return attempt.Outcome == OutcomeUnanswered || attempt.BreakerOpen && attempt.Outcome.IsFailure()
 }
 
-// Debt is a challenge that the node owes.
-type Debt struct {
+// PendingChallenge is a challenge that the node owes.
+type PendingChallenge struct {
 	Challenge
 	OpenedAt      clustertime.Time
 	LastAttemptAt clustertime.Time
@@ -93,15 +93,15 @@ type Debt struct {
 	// SelectiveAttempts counts the unanswered attempts before each of which the node
 	// had passed another challenge since the previous one.
 	SelectiveAttempts uint32
-	// PassedAtLastAttempt is Standing.Passed at LastAttemptAt.
+	// PassedAtLastAttempt is Record.Passed at LastAttemptAt.
 	PassedAtLastAttempt uint64
 	// Attributed is set by the first attributable unanswered attempt. Only such a
-	// debt contains the node, so a disconnected worker cannot stop uploads.
+	// pending challenge contains the node, so a disconnected worker cannot stop uploads.
 	Attributed bool
 	// Overdue is set by an attributable attempt that the node, while online, leaves
 	// unanswered at an Age of at least Policy.Overdue.
 	Overdue bool
-	// MarkedLost is set by a failure under the brake. A pass then clears the slot.
+	// MarkedLost is set by a failure under an open circuit breaker. A pass then clears the slot.
 	MarkedLost bool
 }
 

@@ -1,5 +1,5 @@
 // Package reputation decides what a node's answers to audit challenges mean:
-// debts and their clocks, the sequential test, suspension, disqualification and
+// pending challenges and their clocks, the sequential test, suspension, disqualification and
 // vetting.
 //
 // The package is pure. Time is a parameter and all arithmetic is on integers, so
@@ -33,7 +33,7 @@ const (
 	// MaxFailures is the number of most recent failures kept as evidence.
 	MaxFailures = 64
 	// SelectiveAttemptLimit is the number of unanswered attempts, each after the
-	// node passed another challenge, that fails an overdue debt.
+	// node passed another challenge, that fails an overdue pending challenge.
 	SelectiveAttemptLimit = 10
 	// FailureWindow is the period over which distinct failed pieces and scrub
 	// reports are counted.
@@ -91,7 +91,7 @@ func NewPolicy(values settings.Values) *Policy {
 	}
 }
 
-// GetRetryInterval returns the interval between the attempts at one debt.
+// GetRetryInterval returns the interval between the attempts at one pending challenge.
 func (policy *Policy) GetRetryInterval(nodeOnline bool) time.Duration {
 	if nodeOnline {
 		return policy.RetryInterval
@@ -99,7 +99,7 @@ func (policy *Policy) GetRetryInterval(nodeOnline bool) time.Duration {
 	return offlineRetryFactor * policy.RetryInterval
 }
 
-// limitClockStep returns the part of elapsed that one attempt adds to a debt's
+// limitClockStep returns the part of elapsed that one attempt adds to a pending challenge's
 // clock. Time in which no worker made attempts does not count.
 func (policy *Policy) limitClockStep(elapsed time.Duration, nodeOnline bool) time.Duration {
 	return min(max(elapsed, 0), 2*(policy.GetRetryInterval(nodeOnline)+policy.Timeout))

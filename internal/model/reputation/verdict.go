@@ -19,15 +19,15 @@ func (score Score) ToFloat() float64 { return float64(score) / 1e6 }
 
 // findViolation describes the rule that the node violates, or returns "". It counts
 // the failures from FailureWindow before windowEnd on.
-func (standing *Standing) findViolation(scoreLimit Score, windowEnd clustertime.Time) string {
-	if standing.Score >= scoreLimit {
-		return fmt.Sprintf("audit score is %.1f, limit %.1f", standing.Score.ToFloat(), scoreLimit.ToFloat())
+func (record *Record) findViolation(scoreLimit Score, windowEnd clustertime.Time) string {
+	if record.Score >= scoreLimit {
+		return fmt.Sprintf("audit score is %.1f, limit %.1f", record.Score.ToFloat(), scoreLimit.ToFloat())
 	}
 	// The largest count in the window is the denominator, so that a node does not
 	// violate a rule by shrinking.
 	var failedCount, pieceCount int64
-	for index := range standing.Failures {
-		if failure := &standing.Failures[index]; !failure.Cleared && windowEnd.Sub(failure.Time) <= FailureWindow {
+	for index := range record.Failures {
+		if failure := &record.Failures[index]; !failure.Cleared && windowEnd.Sub(failure.Time) <= FailureWindow {
 			failedCount++
 			pieceCount = max(pieceCount, failure.PieceCount)
 		}
@@ -40,29 +40,29 @@ func (standing *Standing) findViolation(scoreLimit Score, windowEnd clustertime.
 	return ""
 }
 
-func (standing *Standing) setStatus(status Status, now clustertime.Time, reason string) {
-	standing.Status, standing.StatusChangedAt, standing.StatusReason = status, now, reason
-	for index := range standing.Failures {
-		standing.Failures[index].RecheckAttempts = 0
+func (record *Record) setStatus(status Status, now clustertime.Time, reason string) {
+	record.Status, record.StatusChangedAt, record.StatusReason = status, now, reason
+	for index := range record.Failures {
+		record.Failures[index].RecheckAttempts = 0
 	}
 }
 
 // ListDueRechecks returns the failed challenges that a suspended node is to be
 // asked once more.
-func (standing *Standing) ListDueRechecks(policy *Policy, now clustertime.Time) (due []Challenge) {
-	if !standing.isRecheckDue(policy, now) {
+func (record *Record) ListDueRechecks(policy *Policy, now clustertime.Time) (due []Challenge) {
+	if !record.isRecheckDue(policy, now) {
 		return nil
 	}
-	for index := range standing.Failures {
-		if failure := &standing.Failures[index]; failure.needsRecheck() {
+	for index := range record.Failures {
+		if failure := &record.Failures[index]; failure.needsRecheck() {
 			due = append(due, failure.Challenge)
 		}
 	}
 	return due
 }
 
-func (standing *Standing) isRecheckDue(policy *Policy, now clustertime.Time) bool {
-	return standing.Status == StatusSuspended && now.Sub(standing.StatusChangedAt) >= policy.DisqualifyDelay
+func (record *Record) isRecheckDue(policy *Policy, now clustertime.Time) bool {
+	return record.Status == StatusSuspended && now.Sub(record.StatusChangedAt) >= policy.DisqualifyDelay
 }
 
 func (failure *Failure) needsRecheck() bool {
@@ -71,15 +71,15 @@ func (failure *Failure) needsRecheck() bool {
 
 // recordRecheck records an attempt at the failed challenge id. The last recheck
 // reinstates or disqualifies the node. An attempt that is not attributable is ignored.
-func (standing *Standing) recordRecheck(policy *Policy, id ChallengeID, attempt Attempt) {
-	if !attempt.Attributable || !standing.isRecheckDue(policy, attempt.Time) {
+func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Attempt) {
+	if !attempt.Attributable || !record.isRecheckDue(policy, attempt.Time) {
 		return
 	}
 	remainingCount := 0
-	for index := range standing.Failures {
-		failure := &standing.Failures[index]
+	for index := range record.Failures {
+		failure := &record.Failures[index]
 		if failure.ID == id && failure.needsRecheck() {
-			standing.applyRecheck(failure, attempt)
+			record.applyRecheck(failure, attempt)
 		}
 		if failure.needsRecheck() {
 			remainingCount++
@@ -89,24 +89,24 @@ func (standing *Standing) recordRecheck(policy *Policy, id ChallengeID, attempt 
 		return
 	}
 	// Half the limit, so that producing one of eleven pieces does not clear a node.
-	switch reason := standing.findViolation(ScoreLimit/2, standing.StatusChangedAt); {
-	case !slices.ContainsFunc(standing.Failures, func(failure Failure) bool { return failure.Cleared && failure.RecheckAttempts > 0 }):
-		standing.Disqualify(attempt.Time, standing.StatusReason+", and no piece passed the recheck")
+	switch reason := record.findViolation(ScoreLimit/2, record.StatusChangedAt); {
+	case !slices.ContainsFunc(record.Failures, func(failure Failure) bool { return failure.Cleared && failure.RecheckAttempts > 0 }):
+		record.Disqualify(attempt.Time, record.StatusReason+", and no piece passed the recheck")
 	case reason != "":
-		standing.Disqualify(attempt.Time, reason+" after the recheck")
+		record.Disqualify(attempt.Time, reason+" after the recheck")
 	default:
-		standing.setStatus(StatusGood, attempt.Time, "the recheck of its failed pieces passed")
+		record.setStatus(StatusGood, attempt.Time, "the recheck of its failed pieces passed")
 	}
 }
 
-func (standing *Standing) applyRecheck(failure *Failure, attempt Attempt) {
+func (record *Record) applyRecheck(failure *Failure, attempt Attempt) {
 	switch {
 	case attempt.Outcome == OutcomePassed:
 		failure.Cleared = true
 		failure.RecheckAttempts++
-		standing.Passed++
+		record.Passed++
 		if !failure.Directed {
-			standing.Score = max(0, standing.Score-FailureWeight)
+			record.Score = max(0, record.Score-FailureWeight)
 		}
 	case attempt.Outcome.IsFailure():
 		failure.RecheckAttempts = recheckAttemptLimit
@@ -115,54 +115,54 @@ func (standing *Standing) applyRecheck(failure *Failure, attempt Attempt) {
 	}
 }
 
-// Disqualify ends the node's membership, and with it the node's debts.
-func (standing *Standing) Disqualify(now clustertime.Time, reason string) {
-	if standing.Status != StatusDisqualified {
-		standing.setStatus(StatusDisqualified, now, reason)
-		standing.Debts = nil
+// Disqualify ends the node's membership, and with it the node's pending challenges.
+func (record *Record) Disqualify(now clustertime.Time, reason string) {
+	if record.Status != StatusDisqualified {
+		record.setStatus(StatusDisqualified, now, reason)
+		record.Pending = nil
 	}
 }
 
 // Suspend suspends the node until Reinstate. It also holds a suspension by verdict,
 // which then no longer leads to disqualification. It has no effect on a disqualified
 // node.
-func (standing *Standing) Suspend(now clustertime.Time, reason string) {
-	if standing.Status != StatusDisqualified {
-		standing.setStatus(StatusSuspendedByOperator, now, reason)
+func (record *Record) Suspend(now clustertime.Time, reason string) {
+	if record.Status != StatusDisqualified {
+		record.setStatus(StatusSuspendedByOperator, now, reason)
 	}
 }
 
 // IsSuspended reports whether the node is suspended by a verdict or by an operator.
-func (standing *Standing) IsSuspended() bool {
-	return standing.Status == StatusSuspended || standing.Status == StatusSuspendedByOperator
+func (record *Record) IsSuspended() bool {
+	return record.Status == StatusSuspended || record.Status == StatusSuspendedByOperator
 }
 
-// Reinstate ends a suspension and resets the score. Debts and evidence remain. It
+// Reinstate ends a suspension and resets the score. Pending and evidence remain. It
 // has no effect on a node that is not suspended.
-func (standing *Standing) Reinstate(now clustertime.Time, reason string) {
-	if !standing.IsSuspended() {
+func (record *Record) Reinstate(now clustertime.Time, reason string) {
+	if !record.IsSuspended() {
 		return
 	}
-	standing.setStatus(StatusGood, now, reason)
-	standing.Score = 0
-	for index := range standing.Failures {
-		standing.Failures[index].Cleared = true
+	record.setStatus(StatusGood, now, reason)
+	record.Score = 0
+	for index := range record.Failures {
+		record.Failures[index].Cleared = true
 	}
 }
 
 // AcceptScrubReports returns how many of reportCount pieces that the node reports
 // as damaged are marked lost without penalty, and records them. A lost piece leaves
-// the sample, so none is accepted while a failure or a debt is being followed up:
+// the sample, so none is accepted while a failure or a pending challenge is being followed up:
 // otherwise a node could report the rest of what it dropped once it is challenged.
-func (standing *Standing) AcceptScrubReports(reportCount, pieceCount int64, now clustertime.Time) int64 {
-	if standing.Score > 0 || len(standing.Debts) > 0 || standing.Status != StatusGood {
+func (record *Record) AcceptScrubReports(reportCount, pieceCount int64, now clustertime.Time) int64 {
+	if record.Score > 0 || len(record.Pending) > 0 || record.Status != StatusGood {
 		return 0
 	}
-	if standing.ScrubReportCount == 0 || now.Sub(standing.ScrubWindowStart) > FailureWindow {
-		standing.ScrubWindowStart, standing.ScrubReportCount = now, 0
+	if record.ScrubReportCount == 0 || now.Sub(record.ScrubWindowStart) > FailureWindow {
+		record.ScrubWindowStart, record.ScrubReportCount = now, 0
 	}
 	allowance := max(minimumScrubAllowance, pieceCount/scrubAllowanceDivisor)
-	acceptedCount := max(0, min(reportCount, allowance-standing.ScrubReportCount))
-	standing.ScrubReportCount += acceptedCount
+	acceptedCount := max(0, min(reportCount, allowance-record.ScrubReportCount))
+	record.ScrubReportCount += acceptedCount
 	return acceptedCount
 }

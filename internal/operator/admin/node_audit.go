@@ -28,7 +28,7 @@ type NodeAudit struct {
 	ScoreLimit    float64       `json:"score_limit"`
 	// Verdict is nil if the node was never suspended or disqualified.
 	Verdict  *AuditVerdict  `json:"verdict"`
-	Owed     []AuditDebt    `json:"owed"`
+	Owed     []PendingAudit `json:"owed"`
 	Failures []AuditFailure `json:"failures"`
 }
 
@@ -47,7 +47,7 @@ type ChallengedShare struct {
 }
 
 // AuditDebt is an owed challenge.
-type AuditDebt struct {
+type PendingAudit struct {
 	ChallengedShare
 	// OnlineSeconds is the time that has counted toward containment.deadline.
 	OnlineSeconds float64 `json:"online_seconds"`
@@ -62,29 +62,55 @@ type AuditFailure struct {
 }
 
 func newChallengedShare(challenge reputation.Challenge, at time.Time) ChallengedShare {
-	return ChallengedShare{Time: at, SegmentID: challenge.Piece.Segment, PieceNumber: challenge.Piece.Number, StripeIndex: challenge.StripeIndex}
+	return ChallengedShare{
+		Time:        at,
+		SegmentID:   challenge.Piece.Segment,
+		PieceNumber: challenge.Piece.Number,
+		StripeIndex: challenge.StripeIndex,
+	}
 }
 
 func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 	id, err := ids.NodeIDFromBytes(node.NodeId)
-	var standing reputation.Standing
-	node.Counters.CopyTo(&standing)
-	node.History.CopyTo(&standing)
+	var record reputation.Record
+	node.Counters.CopyTo(&record)
+	node.History.CopyTo(&record)
 	facts := fleet.Facts(node.Facts)
 	report := NodeAudit{
-		NodeID: id, Alias: ids.NodeAlias(node.Alias), State: facts.Summarize(), Region: node.Region, Address: node.Address,
-		Vetted: standing.Vetted, Paid: facts.IsPaid(), PieceCount: node.PieceCount,
-		AuditsPassed: standing.Passed, AuditsFailed: standing.Failed, AuditsPending: len(standing.Debts),
-		Score: standing.Score.ToFloat(), ScoreLimit: reputation.ScoreLimit.ToFloat(), Owed: []AuditDebt{}, Failures: []AuditFailure{},
+		NodeID:        id,
+		Alias:         ids.NodeAlias(node.Alias),
+		State:         facts.Summarize(),
+		Region:        node.Region,
+		Address:       node.Address,
+		Vetted:        record.Vetted,
+		Paid:          facts.IsPaid(),
+		PieceCount:    node.PieceCount,
+		AuditsPassed:  record.Passed,
+		AuditsFailed:  record.Failed,
+		AuditsPending: len(record.Pending),
+		Score:         record.Score.ToFloat(),
+		ScoreLimit:    reputation.ScoreLimit.ToFloat(),
+		Owed:          []PendingAudit{},
+		Failures:      []AuditFailure{},
 	}
-	if standing.StatusChangedAt != 0 {
-		report.Verdict = &AuditVerdict{Time: standing.StatusChangedAt.ToUTC(), Reason: standing.StatusReason}
+	if record.StatusChangedAt != 0 {
+		report.Verdict = &AuditVerdict{Time: record.StatusChangedAt.ToUTC(), Reason: record.StatusReason}
 	}
-	for _, debt := range standing.Debts {
-		report.Owed = append(report.Owed, AuditDebt{newChallengedShare(debt.Challenge, debt.OpenedAt.ToUTC()), debt.OnlineAge.Seconds(), debt.Overdue})
+	for _, pending := range record.Pending {
+		report.Owed = append(
+			report.Owed,
+			PendingAudit{
+				newChallengedShare(pending.Challenge, pending.OpenedAt.ToUTC()),
+				pending.OnlineAge.Seconds(),
+				pending.Overdue,
+			},
+		)
 	}
-	for _, failure := range standing.Failures {
-		report.Failures = append(report.Failures, AuditFailure{newChallengedShare(failure.Challenge, failure.Time.ToUTC()), failure.Cause.String(), failure.Cleared})
+	for _, failure := range record.Failures {
+		report.Failures = append(
+			report.Failures,
+			AuditFailure{newChallengedShare(failure.Challenge, failure.Time.ToUTC()), failure.Cause.String(), failure.Cleared},
+		)
 	}
 	return report, err
 }
@@ -100,9 +126,21 @@ func (client *Client) GetNodeAudit(ctx context.Context, idPrefix string) (NodeAu
 }
 
 // SetNodeSuspension suspends or reinstates a node, and returns its new audit record.
-func (client *Client) SetNodeSuspension(ctx context.Context, alias ids.NodeAlias, suspend bool, reason string) (NodeAudit, error) {
+func (client *Client) SetNodeSuspension(
+	ctx context.Context,
+	alias ids.NodeAlias,
+	suspend bool,
+	reason string,
+) (NodeAudit, error) {
 	request := &auditpb.ChangeSuspension{Alias: uint32(alias), Suspend: suspend, Reason: reason}
-	node, err := router.CallMethod(ctx, client.router, ids.ControlGroup, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.SetSuspension, request)
+	node, err := router.CallMethod(
+		ctx,
+		client.router,
+		ids.ControlGroup,
+		auditpb.NewAuditAdminClient,
+		auditpb.AuditAdminClient.SetSuspension,
+		request,
+	)
 	if err != nil {
 		return NodeAudit{}, err
 	}

@@ -63,7 +63,7 @@ func newEmptyDashboard(t testing.TB) *Dashboard {
 		}
 		return admin.NodeAudit{
 			State: fleet.StateSuspended, Address: markupText, Region: markupText, Verdict: &admin.AuditVerdict{Reason: markupText},
-			Failures: []admin.AuditFailure{{Cause: "wrong share"}}, Owed: []admin.AuditDebt{{OnlineSeconds: 700, Overdue: true}},
+			Failures: []admin.AuditFailure{{Cause: "wrong share"}}, Owed: []admin.PendingAudit{{OnlineSeconds: 700, Overdue: true}},
 		}, nil
 	}})
 	if err != nil {

@@ -46,7 +46,16 @@ func uploadPieces(t testing.TB, pieces *[ids.TotalPieces][]byte) (*Stripe, []Ans
 			t.Fatal(err)
 		}
 		stripe.Holders = append(stripe.Holders, Holder{Alias: ids.NodeAlias(number) + 1, Number: number})
-		answers = append(answers, Answer{GetResult: piecerpc.GetResult{Status: piecerpc.StatusOK, Data: pieces[number][offset : offset+length], Proof: proof}})
+		answers = append(
+			answers,
+			Answer{
+				GetResult: piecerpc.GetResult{
+					Status: piecerpc.StatusOK,
+					Data:   pieces[number][offset : offset+length],
+					Proof:  proof,
+				},
+			},
+		)
 	}
 	return stripe, answers
 }

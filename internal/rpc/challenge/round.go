@@ -12,7 +12,10 @@ import (
 )
 
 // ExecuteRound audits the tasks of lease concurrently and returns their report.
-func (auditor *Auditor) ExecuteRound(ctx context.Context, lease *auditpb.LeaseRoundResponse) *auditpb.ReportRoundRequest {
+func (auditor *Auditor) ExecuteRound(
+	ctx context.Context,
+	lease *auditpb.LeaseRoundResponse,
+) *auditpb.ReportRoundRequest {
 	results := make([]Result, len(lease.Tasks))
 	var tasks sync.WaitGroup
 	for index, task := range lease.Tasks {
@@ -47,7 +50,10 @@ func (auditor *Auditor) executeTask(ctx context.Context, task *auditpb.Task, now
 		outcomes[index] = reputation.OutcomeUnanswered
 		if task.IsRepeat || !task.Offline[index] {
 			askedIndexes = append(askedIndexes, index)
-			stripe.Holders = append(stripe.Holders, Holder{Alias: ids.NodeAlias(alias), Number: ids.PieceNumber(task.Stripe.PieceNumbers[index])})
+			stripe.Holders = append(
+				stripe.Holders,
+				Holder{Alias: ids.NodeAlias(alias), Number: ids.PieceNumber(task.Stripe.PieceNumbers[index])},
+			)
 		}
 	}
 	result := auditor.AuditStripe(ctx, stripe, now)

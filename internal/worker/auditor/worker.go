@@ -66,7 +66,7 @@ func (worker *Worker) Run(ctx context.Context) error {
 		rounds.Go(func() {
 			defer func() { <-activeRounds }()
 			if err == nil && (len(lease.Tasks) > 0 || lease.RoundId != 0) {
-				// A canceled ctx also cancels the report, so a shutdown creates no debts.
+				// A canceled ctx also cancels the report, so a shutdown creates no pending challenges.
 				_, err = callLeader(ctx, worker.config.Router, worker.auditor.ExecuteRound(ctx, lease), auditpb.AuditWorkClient.ReportRound)
 			}
 			if err != nil && ctx.Err() == nil {

@@ -17,24 +17,43 @@ type Client struct {
 	Router *router.Router
 }
 
-func callShard[Request interface{ GetShard() uint32 }, Response any](ctx context.Context, client Client, request Request,
+func callShard[Request interface{ GetShard() uint32 }, Response any](
+	ctx context.Context,
+	client Client,
+	request Request,
 	method func(auditpb.AuditShardClient, context.Context, Request, ...grpc.CallOption) (Response, error),
 ) (Response, error) {
-	return router.CallMethod(ctx, client.Router, ids.ShardID(request.GetShard()).Group(), auditpb.NewAuditShardClient, method, request)
+	return router.CallMethod(
+		ctx,
+		client.Router,
+		ids.ShardID(request.GetShard()).Group(),
+		auditpb.NewAuditShardClient,
+		method,
+		request,
+	)
 }
 
 // DrawStripes calls Server.DrawStripes.
-func (client Client) DrawStripes(ctx context.Context, request *auditpb.DrawStripesRequest) (*auditpb.DrawStripesResponse, error) {
+func (client Client) DrawStripes(
+	ctx context.Context,
+	request *auditpb.DrawStripesRequest,
+) (*auditpb.DrawStripesResponse, error) {
 	return callShard(ctx, client, request, auditpb.AuditShardClient.DrawStripes)
 }
 
 // CheckPieces calls Server.CheckPieces.
-func (client Client) CheckPieces(ctx context.Context, request *auditpb.CheckPiecesRequest) (*auditpb.CheckPiecesResponse, error) {
+func (client Client) CheckPieces(
+	ctx context.Context,
+	request *auditpb.CheckPiecesRequest,
+) (*auditpb.CheckPiecesResponse, error) {
 	return callShard(ctx, client, request, auditpb.AuditShardClient.CheckPieces)
 }
 
 // MarkPieces calls Server.MarkPieces.
-func (client Client) MarkPieces(ctx context.Context, request *auditpb.MarkPiecesRequest) (*auditpb.MarkPiecesResponse, error) {
+func (client Client) MarkPieces(
+	ctx context.Context,
+	request *auditpb.MarkPiecesRequest,
+) (*auditpb.MarkPiecesResponse, error) {
 	return callShard(ctx, client, request, auditpb.AuditShardClient.MarkPieces)
 }
 

@@ -84,7 +84,10 @@ func readSegment(store kv.Reader, id ids.SegmentID) (*record.Segment, error) {
 }
 
 // DrawStripes implements auditpb.AuditShardServer.
-func (server *Server) DrawStripes(ctx context.Context, request *auditpb.DrawStripesRequest) (*auditpb.DrawStripesResponse, error) {
+func (server *Server) DrawStripes(
+	ctx context.Context,
+	request *auditpb.DrawStripesRequest,
+) (*auditpb.DrawStripesResponse, error) {
 	response := &auditpb.DrawStripesResponse{}
 	err := server.readShard(ctx, request.Shard, func(store kv.Reader) error {
 		shard := server.getSampler(ids.ShardID(request.Shard))
@@ -94,7 +97,11 @@ func (server *Server) DrawStripes(ctx context.Context, request *auditpb.DrawStri
 			shard.escalated[ids.NodeAlias(alias)] = true
 		}
 		for _, draw := range request.Draws {
-			stripe, err := shard.drawStripe(store, ids.NodeAlias(draw.Alias), schedule.Weighting(draw.Weighting)%schedule.WeightingCount)
+			stripe, err := shard.drawStripe(
+				store,
+				ids.NodeAlias(draw.Alias),
+				schedule.Weighting(draw.Weighting)%schedule.WeightingCount,
+			)
 			if err != nil {
 				return err
 			}
@@ -114,13 +121,21 @@ func (server *Server) DrawStripes(ctx context.Context, request *auditpb.DrawStri
 }
 
 // drawStripe returns nil if the sample of alias has no piece that is still listed.
-func (shard *sampler) drawStripe(store kv.Reader, alias ids.NodeAlias, weighting schedule.Weighting) (*auditpb.Stripe, error) {
+func (shard *sampler) drawStripe(
+	store kv.Reader,
+	alias ids.NodeAlias,
+	weighting schedule.Weighting,
+) (*auditpb.Stripe, error) {
 	for attempt := 0; attempt < maxDrawAttempts && shard.samples != nil; attempt++ {
 		id, found := shard.samples.DrawSegment(alias, weighting)
 		if !found {
 			break
 		}
-		stripe, err := shard.newStripe(store, id, func(_ int, holder ids.NodeAlias) bool { return alias == sample.AnyNode || holder == alias })
+		stripe, err := shard.newStripe(
+			store,
+			id,
+			func(_ int, holder ids.NodeAlias) bool { return alias == sample.AnyNode || holder == alias },
+		)
 		if stripe != nil || err != nil {
 			return stripe, err
 		}
@@ -145,7 +160,11 @@ func (shard *sampler) drawDirectedStripe(store kv.Reader, piece *auditpb.Piece) 
 
 // newStripe returns a uniformly drawn stripe of segment id with those holders of slots
 // that are not lost for which includes returns true, or nil if there is none.
-func (shard *sampler) newStripe(store kv.Reader, id ids.SegmentID, includes func(number int, holder ids.NodeAlias) bool) (*auditpb.Stripe, error) {
+func (shard *sampler) newStripe(
+	store kv.Reader,
+	id ids.SegmentID,
+	includes func(number int, holder ids.NodeAlias) bool,
+) (*auditpb.Stripe, error) {
 	segment, err := readSegment(store, id)
 	if segment == nil {
 		return nil, err
@@ -167,7 +186,10 @@ func (shard *sampler) newStripe(store kv.Reader, id ids.SegmentID, includes func
 }
 
 // CheckPieces implements auditpb.AuditShardServer.
-func (server *Server) CheckPieces(ctx context.Context, request *auditpb.CheckPiecesRequest) (*auditpb.CheckPiecesResponse, error) {
+func (server *Server) CheckPieces(
+	ctx context.Context,
+	request *auditpb.CheckPiecesRequest,
+) (*auditpb.CheckPiecesResponse, error) {
 	response := &auditpb.CheckPiecesResponse{}
 	err := server.readShard(ctx, request.Shard, func(store kv.Reader) error {
 		for _, stripe := range request.Stripes {
@@ -180,7 +202,9 @@ func (server *Server) CheckPieces(ctx context.Context, request *auditpb.CheckPie
 			}
 			for index, number := range stripe.PieceNumbers {
 				response.Listed = append(response.Listed, segment != nil &&
-					uint32(segment.Slots[number].Alias) == stripe.Aliases[index] && uint32(segment.Slots[number].Generation) == stripe.Generations[index])
+					uint32(
+						segment.Slots[number].Alias,
+					) == stripe.Aliases[index] && uint32(segment.Slots[number].Generation) == stripe.Generations[index])
 			}
 		}
 		return nil
@@ -189,7 +213,10 @@ func (server *Server) CheckPieces(ctx context.Context, request *auditpb.CheckPie
 }
 
 // MarkPieces implements auditpb.AuditShardServer.
-func (server *Server) MarkPieces(ctx context.Context, request *auditpb.MarkPiecesRequest) (*auditpb.MarkPiecesResponse, error) {
+func (server *Server) MarkPieces(
+	ctx context.Context,
+	request *auditpb.MarkPiecesRequest,
+) (*auditpb.MarkPiecesResponse, error) {
 	group, err := server.getGroup(request.Shard)
 	if err != nil {
 		return nil, err
@@ -226,7 +253,11 @@ func collectChanges(request *auditpb.MarkPiecesRequest) ([]metadata.SegmentChang
 			slots = &change.ClearLost
 		}
 		// A round can name one slot in several challenges.
-		slot := metadata.SlotRef{Number: id.Number, Holder: ids.NodeAlias(piece.Alias), Generation: record.Generation(piece.Generation)}
+		slot := metadata.SlotRef{
+			Number:     id.Number,
+			Holder:     ids.NodeAlias(piece.Alias),
+			Generation: record.Generation(piece.Generation),
+		}
 		if !slices.Contains(*slots, slot) {
 			*slots = append(*slots, slot)
 		}

@@ -31,15 +31,24 @@ func (proposer Proposer) propose(ctx context.Context, command *auditpb.Command) 
 // IssueRound issues the challenges of stripes, except those for nodes that are at
 // reputation.MaxOpenChallenges or no longer audited. It returns nil if none is left.
 func (proposer Proposer) IssueRound(ctx context.Context, stripes []*auditpb.Stripe) (*Round, error) {
-	result, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_IssueRound{IssueRound: &auditpb.Round{Stripes: stripes}}})
+	result, err := proposer.propose(
+		ctx,
+		&auditpb.Command{Operation: &auditpb.Command_IssueRound{IssueRound: &auditpb.Round{Stripes: stripes}}},
+	)
 	round, _ := result.(*Round)
 	return round, err
 }
 
 // RecordAttempts closes a round and records attempts. It returns the nodes whose
 // reputation.Status changed.
-func (proposer Proposer) RecordAttempts(ctx context.Context, attempts *auditpb.RecordAttempts) ([]ids.NodeAlias, error) {
-	result, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: attempts}})
+func (proposer Proposer) RecordAttempts(
+	ctx context.Context,
+	attempts *auditpb.RecordAttempts,
+) ([]ids.NodeAlias, error) {
+	result, err := proposer.propose(
+		ctx,
+		&auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: attempts}},
+	)
 	aliases, _ := result.([]ids.NodeAlias)
 	return aliases, err
 }
@@ -48,22 +57,28 @@ func (proposer Proposer) RecordAttempts(ctx context.Context, attempts *auditpb.R
 // returns rpcerror.ErrUnavailable while the node has an issued challenge, so that
 // the answer to a challenge is recorded before a report that it prompted.
 func (proposer Proposer) AcceptScrubReports(ctx context.Context, reports *auditpb.AcceptScrubReports) (int64, error) {
-	result, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_AcceptScrubReports{AcceptScrubReports: reports}})
+	result, err := proposer.propose(
+		ctx,
+		&auditpb.Command{Operation: &auditpb.Command_AcceptScrubReports{AcceptScrubReports: reports}},
+	)
 	acceptedCount, _ := result.(int64)
 	return acceptedCount, err
 }
 
 // ChangeSuspension executes an operator's command.
 func (proposer Proposer) ChangeSuspension(ctx context.Context, command *auditpb.ChangeSuspension) error {
-	_, err := proposer.propose(ctx, &auditpb.Command{Operation: &auditpb.Command_ChangeSuspension{ChangeSuspension: command}})
+	_, err := proposer.propose(
+		ctx,
+		&auditpb.Command{Operation: &auditpb.Command_ChangeSuspension{ChangeSuspension: command}},
+	)
 	return err
 }
 
 // update collects the changes of one entry, which become visible together.
 type update struct {
-	state     *State
-	change    *control.Change
-	standings map[ids.NodeAlias]*reputation.Standing
+	state       *State
+	change      *control.Change
+	reputations map[ids.NodeAlias]*reputation.Record
 	// historyChanged has the nodes for which more than the counters may have changed.
 	historyChanged           map[ids.NodeAlias]bool
 	issuedRound, closedRound *Round
@@ -72,7 +87,7 @@ type update struct {
 func (state *State) newUpdate(change *control.Change) *update {
 	return &update{
 		state: state, change: change,
-		standings: map[ids.NodeAlias]*reputation.Standing{}, historyChanged: map[ids.NodeAlias]bool{},
+		reputations: map[ids.NodeAlias]*reputation.Record{}, historyChanged: map[ids.NodeAlias]bool{},
 	}
 }
 
@@ -83,10 +98,10 @@ func (state *State) Apply(change *control.Change, command *auditpb.Command) (any
 	if rejection != nil {
 		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
 	}
-	for alias, standing := range update.standings {
-		facts := standing.GetFacts()
-		// An exit must wait for every debt, also for one that does not stop uploads.
-		if current, _ := change.GetFacts(alias); current.HasAny(fleet.Exiting) && len(standing.Debts) > 0 {
+	for alias, record := range update.reputations {
+		facts := record.GetFacts()
+		// An exit must wait for every pending challenge, also for one that does not stop uploads.
+		if current, _ := change.GetFacts(alias); current.HasAny(fleet.Exiting) && len(record.Pending) > 0 {
 			facts |= fleet.Contained
 		}
 		change.UpdateFacts(alias, facts, reputation.OwnedFacts&^facts)
@@ -97,11 +112,11 @@ func (state *State) Apply(change *control.Change, command *auditpb.Command) (any
 // ObserveFacts implements control.FactObserver. It records a disqualification that
 // the core module made.
 func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, _, after fleet.Facts) error {
-	if !after.HasAny(fleet.Disqualified) || state.GetStanding(alias).Status == reputation.StatusDisqualified {
+	if !after.HasAny(fleet.Disqualified) || state.GetReputation(alias).Status == reputation.StatusDisqualified {
 		return nil
 	}
 	update := state.newUpdate(change)
-	update.editStanding(alias, true).Disqualify(change.Time, "the node was offline for too long")
+	update.editReputation(alias, true).Disqualify(change.Time, "the node was offline for too long")
 	return update.commit()
 }
 
@@ -120,13 +135,13 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 	}
 }
 
-// editStanding returns the entry's private copy of the standing of alias.
-func (update *update) editStanding(alias ids.NodeAlias, changesHistory bool) *reputation.Standing {
-	if update.standings[alias] == nil {
-		update.standings[alias] = update.state.GetStanding(alias).Clone()
+// editReputation returns the entry's private copy of the reputation of alias.
+func (update *update) editReputation(alias ids.NodeAlias, changesHistory bool) *reputation.Record {
+	if update.reputations[alias] == nil {
+		update.reputations[alias] = update.state.GetReputation(alias).Clone()
 	}
 	update.historyChanged[alias] = update.historyChanged[alias] || changesHistory
-	return update.standings[alias]
+	return update.reputations[alias]
 }
 
 // isMember reports whether alias has joined and has not left permanently.
@@ -144,10 +159,10 @@ func (update *update) issueRound(command *auditpb.Round) (*Round, error) {
 	for _, stripe := range command.GetStripes() {
 		accepted := stripe.FilterHolders(func(index int) bool {
 			alias := ids.NodeAlias(stripe.Aliases[index])
-			standing, issuedCount := update.state.GetNode(alias)
+			record, issuedCount := update.state.GetNode(alias)
 			addedCounts[alias]++
-			return update.isMember(alias) && standing.Status == reputation.StatusGood &&
-				issuedCount+len(standing.Debts)+addedCounts[alias] <= reputation.MaxOpenChallenges
+			return update.isMember(alias) && record.Status == reputation.StatusGood &&
+				issuedCount+len(record.Pending)+addedCounts[alias] <= reputation.MaxOpenChallenges
 		})
 		if len(accepted.Aliases) > 0 {
 			stripes = append(stripes, accepted)
@@ -162,9 +177,20 @@ func (update *update) issueRound(command *auditpb.Round) (*Round, error) {
 
 func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAliases []ids.NodeAlias, err error) {
 	count := len(command.GetAliases())
-	lengths := []int{len(command.GetChallengeIds()), len(command.GetOutcomes()), len(command.GetOnline()), len(command.GetAttributable()), len(command.GetPieceCounts())}
+	lengths := []int{
+		len(command.GetChallengeIds()),
+		len(command.GetOutcomes()),
+		len(command.GetOnline()),
+		len(command.GetAttributable()),
+		len(command.GetPieceCounts()),
+	}
 	if slices.Min(lengths) != count || slices.Max(lengths) != count {
-		return nil, fmt.Errorf("record attempts: lists have lengths %v, expected %d: %w", lengths, count, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf(
+			"record attempts: lists have lengths %v, expected %d: %w",
+			lengths,
+			count,
+			rpcerror.ErrInvalidArgument,
+		)
 	}
 	policy := reputation.NewPolicy(update.change.GetSettings())
 	roundID := RoundID(command.GetRoundId())
@@ -174,20 +200,27 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 		alias, id := ids.NodeAlias(command.Aliases[index]), reputation.ChallengeID(command.ChallengeIds[index])
 		attempt := reputation.Attempt{
 			Outcome: reputation.Outcome(command.Outcomes[index]), Time: update.change.Time, NodeOnline: command.Online[index],
-			Attributable: command.Attributable[index], Braked: command.Braked, PieceCount: command.PieceCounts[index],
+			Attributable: command.Attributable[index], BreakerOpen: command.Braked, PieceCount: command.PieceCounts[index],
 		}
 		if recorded[id] || attempt.Outcome == reputation.OutcomeVoid || !update.isMember(alias) {
 			continue
 		}
 		recorded[id] = true
 		if GetRoundID(id) != roundID {
-			update.editStanding(alias, true).RecordRepeat(policy, id, attempt)
+			update.editReputation(alias, true).RecordRepeat(policy, id, attempt)
 		} else if challenge, found := update.closedRound.FindChallenge(alias, id); found {
-			update.editStanding(alias, attempt.Outcome != reputation.OutcomePassed).RecordFirstAttempt(policy, challenge, attempt)
+			update.editReputation(
+				alias,
+				attempt.Outcome != reputation.OutcomePassed,
+			).RecordFirstAttempt(
+				policy,
+				challenge,
+				attempt,
+			)
 		}
 	}
-	for _, alias := range slices.Sorted(maps.Keys(update.standings)) {
-		if update.standings[alias].Status != update.state.GetStanding(alias).Status {
+	for _, alias := range slices.Sorted(maps.Keys(update.reputations)) {
+		if update.reputations[alias].Status != update.state.GetReputation(alias).Status {
 			changedAliases = append(changedAliases, alias)
 		}
 	}
@@ -199,11 +232,18 @@ func (update *update) acceptScrubReports(command *auditpb.AcceptScrubReports) (i
 	if !update.isMember(alias) {
 		return 0, nil
 	}
-	standing, issuedCount := update.state.GetNode(alias)
-	if issuedCount > 0 && standing.Score == 0 && len(standing.Debts) == 0 {
+	record, issuedCount := update.state.GetNode(alias)
+	if issuedCount > 0 && record.Score == 0 && len(record.Pending) == 0 {
 		return 0, fmt.Errorf("node %d has %d issued challenges: %w", alias, issuedCount, rpcerror.ErrUnavailable)
 	}
-	return update.editStanding(alias, true).AcceptScrubReports(command.ReportCount, command.PieceCount, update.change.Time), nil
+	return update.editReputation(
+		alias,
+		true,
+	).AcceptScrubReports(
+		command.ReportCount,
+		command.PieceCount,
+		update.change.Time,
+	), nil
 }
 
 func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error {
@@ -215,9 +255,9 @@ func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error 
 	case facts.IsFinal():
 		return fmt.Errorf("the node is %s, which is final: %w", facts.Summarize(), rpcerror.ErrInvalidArgument)
 	case command.Suspend:
-		update.editStanding(alias, true).Suspend(update.change.Time, command.Reason)
+		update.editReputation(alias, true).Suspend(update.change.Time, command.Reason)
 	default:
-		update.editStanding(alias, true).Reinstate(update.change.Time, command.Reason)
+		update.editReputation(alias, true).Reinstate(update.change.Time, command.Reason)
 	}
 	return nil
 }
@@ -230,16 +270,16 @@ func (update *update) commit() (err error) {
 		err = errors.Join(err, encodeErr)
 		store.Set(encodeKey(keyType, id), encoded)
 	}
-	for alias, standing := range update.standings {
-		putRow(keyCounters, uint64(alias), auditpb.NewCounters(standing))
+	for alias, record := range update.reputations {
+		putRow(keyCounters, uint64(alias), auditpb.NewCounters(record))
 		if update.historyChanged[alias] {
-			putRow(keyHistory, uint64(alias), auditpb.NewHistory(standing))
+			putRow(keyHistory, uint64(alias), auditpb.NewHistory(record))
 		}
 	}
 	state := update.state
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	maps.Copy(state.standings, update.standings)
+	maps.Copy(state.reputations, update.reputations)
 	if round := update.issuedRound; round != nil {
 		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes})
 		state.addRound(round)

@@ -37,7 +37,10 @@ func newTestGroup(t testing.TB) (*replicationtest.Group, *State) {
 
 func newStripes(alias ids.NodeAlias, count int) (stripes []*auditpb.Stripe) {
 	for index := range count {
-		stripes = append(stripes, auditpb.NewStripe(alias, reputation.Challenge{Piece: ids.PieceID{Segment: ids.SegmentID{15: byte(index)}}}))
+		stripes = append(
+			stripes,
+			auditpb.NewStripe(alias, reputation.Challenge{Piece: ids.PieceID{Segment: ids.SegmentID{15: byte(index)}}}),
+		)
 	}
 	return stripes
 }
@@ -45,14 +48,23 @@ func newStripes(alias ids.NodeAlias, count int) (stripes []*auditpb.Stripe) {
 func TestIssueRoundEnforcesTheLimitOfOpenChallenges(t *testing.T) {
 	group, state := newTestGroup(t)
 	for range 3 {
-		if _, err := (Proposer{group}).IssueRound(t.Context(), append(newStripes(testAlias, 20), newStripes(testAlias+1, 1)...)); err != nil {
+		if _, err := (Proposer{group}).IssueRound(
+			t.Context(),
+			append(newStripes(testAlias, 20), newStripes(testAlias+1, 1)...),
+		); err != nil {
 			t.Fatal(err)
 		}
 	}
 	_, issuedCount := state.GetNode(testAlias)
 	_, unknownCount := state.GetNode(testAlias + 1)
 	if rounds := state.ListRounds(); issuedCount != reputation.MaxOpenChallenges || unknownCount != 0 || len(rounds) != 2 {
-		t.Fatalf("%d and %d challenges in rounds %v, expected %d and 0 in two rounds", issuedCount, unknownCount, rounds, reputation.MaxOpenChallenges)
+		t.Fatalf(
+			"%d and %d challenges in rounds %v, expected %d and 0 in two rounds",
+			issuedCount,
+			unknownCount,
+			rounds,
+			reputation.MaxOpenChallenges,
+		)
 	}
 }
 
@@ -60,10 +72,19 @@ func TestIssueRoundEnforcesTheLimitOfOpenChallenges(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	const roundID = RoundID(3) // The third entry of the log.
 	for outcome := range uint32(reputation.OutcomeWithheld) + 1 {
-		encoded, err := proto.Marshal(&auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: &auditpb.RecordAttempts{
-			RoundId: uint64(roundID), Aliases: []uint32{uint32(testAlias)}, ChallengeIds: []uint64{uint64(roundID.GetChallengeID(1))},
-			Outcomes: []uint32{outcome}, Online: []bool{true}, Attributable: []bool{true}, PieceCounts: []int64{5},
-		}}})
+		encoded, err := proto.Marshal(
+			&auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: &auditpb.RecordAttempts{
+				RoundId: uint64(
+					roundID,
+				),
+				Aliases:      []uint32{uint32(testAlias)},
+				ChallengeIds: []uint64{uint64(roundID.GetChallengeID(1))},
+				Outcomes:     []uint32{outcome},
+				Online:       []bool{true},
+				Attributable: []bool{true},
+				PieceCounts:  []int64{5},
+			}}},
+		)
 		if err != nil {
 			f.Fatal(err)
 		}
@@ -74,7 +95,11 @@ func FuzzApply(f *testing.F) {
 			return // No leader proposes it.
 		}
 		group, state := newTestGroup(t)
-		if round, err := (Proposer{group}).IssueRound(t.Context(), newStripes(testAlias, 2)); err != nil || round.ID != roundID {
+		if round, err := (Proposer{group}).IssueRound(
+			t.Context(),
+			newStripes(testAlias, 2),
+		); err != nil ||
+			round.ID != roundID {
 			t.Fatalf("IssueRound returned %v and %v, expected round %d", round, err, roundID)
 		}
 		if _, err := group.Propose(t.Context(), append([]byte{byte(control.TagAudit)}, command...)); err != nil {

@@ -24,11 +24,11 @@ func (state *State) ObserveLoss(change *control.Change) error {
 		}
 	}
 	update := state.newUpdate(change)
-	for _, alias := range slices.Sorted(maps.Keys(state.standings)) {
-		standing := update.editStanding(alias, true)
-		standing.Debts = nil
-		if standing.Status == reputation.StatusSuspended {
-			standing.Suspend(change.Time, "suspended in the restored metadata: "+standing.StatusReason)
+	for _, alias := range slices.Sorted(maps.Keys(state.reputations)) {
+		record := update.editReputation(alias, true)
+		record.Pending = nil
+		if record.Status == reputation.StatusSuspended {
+			record.Suspend(change.Time, "suspended in the restored metadata: "+record.StatusReason)
 		}
 		change.UpdateFacts(alias, 0, fleet.Contained|fleet.ContainmentOverdue)
 	}

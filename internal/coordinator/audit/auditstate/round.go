@@ -56,7 +56,8 @@ func newRound(id RoundID, stripes []*auditpb.Stripe) (*Round, error) {
 // to alias.
 func (round *Round) FindChallenge(alias ids.NodeAlias, id reputation.ChallengeID) (reputation.Challenge, bool) {
 	index := int(id & (1<<challengeIndexBits - 1))
-	if round == nil || GetRoundID(id) != round.ID || index >= len(round.challenges) || round.challenges[index].alias != alias {
+	if round == nil || GetRoundID(id) != round.ID || index >= len(round.challenges) ||
+		round.challenges[index].alias != alias {
 		return reputation.Challenge{}, false
 	}
 	issued := round.challenges[index]

@@ -1,8 +1,8 @@
 // Package auditstate is the control group's module for audits: the rounds of issued
-// challenges and the standing of every node. Every coordinator keeps it in memory.
+// challenges and the reputation of every node. Every coordinator keeps it in memory.
 //
-// A challenge is in exactly one state: issued (in a Round), owed (a Debt in the
-// node's standing), or closed. Each transition is one log entry.
+// A challenge is in exactly one state: issued (in a Round), owed (a PendingChallenge in the
+// node's reputation), or closed. Each transition is one log entry.
 package auditstate
 
 import (
@@ -29,16 +29,16 @@ const (
 	keySize     = 2 + 8
 )
 
-// newStanding is the standing of a node that has no stored one.
-var newStanding = &reputation.Standing{}
+// newReputation is the reputation of a node that has no stored one.
+var newReputation = &reputation.Record{}
 
 // State implements control.Module. Its Get and List methods are safe for concurrent
-// use and read the local replica. Standings and rounds are immutable once
+// use and read the local replica. Reputations and rounds are immutable once
 // published: callers must not modify them.
 type State struct {
-	mutex     sync.RWMutex
-	standings map[ids.NodeAlias]*reputation.Standing
-	rounds    map[RoundID]*Round
+	mutex       sync.RWMutex
+	reputations map[ids.NodeAlias]*reputation.Record
+	rounds      map[RoundID]*Round
 	// issuedCounts has the number of each node's challenges in rounds.
 	issuedCounts map[ids.NodeAlias]int
 }
@@ -46,7 +46,9 @@ type State struct {
 // Register adds the audit module to core, before core is loaded, and returns it.
 func Register(core *control.State) *State {
 	state := &State{
-		standings: map[ids.NodeAlias]*reputation.Standing{}, rounds: map[RoundID]*Round{}, issuedCounts: map[ids.NodeAlias]int{},
+		reputations:  map[ids.NodeAlias]*reputation.Record{},
+		rounds:       map[RoundID]*Round{},
+		issuedCounts: map[ids.NodeAlias]int{},
 	}
 	control.AddModule(core, control.TagAudit, state)
 	return state
@@ -60,7 +62,7 @@ func encodeKey(keyType byte, id uint64) []byte {
 func (state *State) Load(store kv.Reader) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	clear(state.standings)
+	clear(state.reputations)
 	clear(state.rounds)
 	clear(state.issuedCounts)
 	return kv.ScanPrefix(store, []byte{byte(control.TagAudit)}, func(key, value []byte) error {
@@ -78,7 +80,7 @@ func (state *State) loadRow(key, value []byte) error {
 	id := binary.BigEndian.Uint64(key[2:])
 	var part interface {
 		proto.Message
-		CopyTo(*reputation.Standing)
+		CopyTo(*reputation.Record)
 	}
 	switch key[1] {
 	case keyCounters:
@@ -101,10 +103,10 @@ func (state *State) loadRow(key, value []byte) error {
 	if err := proto.Unmarshal(value, part); err != nil {
 		return err
 	}
-	if state.standings[ids.NodeAlias(id)] == nil {
-		state.standings[ids.NodeAlias(id)] = &reputation.Standing{}
+	if state.reputations[ids.NodeAlias(id)] == nil {
+		state.reputations[ids.NodeAlias(id)] = &reputation.Record{}
 	}
-	part.CopyTo(state.standings[ids.NodeAlias(id)])
+	part.CopyTo(state.reputations[ids.NodeAlias(id)])
 	return nil
 }
 
@@ -124,26 +126,26 @@ func (state *State) removeRound(round *Round) {
 	}
 }
 
-// GetStanding returns the standing of alias. It is never nil.
-func (state *State) GetStanding(alias ids.NodeAlias) *reputation.Standing {
-	standing, _ := state.GetNode(alias)
-	return standing
+// GetReputation returns the reputation of alias. It is never nil.
+func (state *State) GetReputation(alias ids.NodeAlias) *reputation.Record {
+	record, _ := state.GetNode(alias)
+	return record
 }
 
-// GetNode returns the standing of alias and the number of its issued challenges.
-func (state *State) GetNode(alias ids.NodeAlias) (standing *reputation.Standing, issuedCount int) {
+// GetNode returns the reputation of alias and the number of its issued challenges.
+func (state *State) GetNode(alias ids.NodeAlias) (record *reputation.Record, issuedCount int) {
 	state.mutex.RLock()
 	defer state.mutex.RUnlock()
-	if standing = state.standings[alias]; standing == nil {
-		standing = newStanding
+	if record = state.reputations[alias]; record == nil {
+		record = newReputation
 	}
-	return standing, state.issuedCounts[alias]
+	return record, state.issuedCounts[alias]
 }
 
 // HasOpenChallenge reports whether a challenge of alias is issued or owed.
 func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
-	standing, issuedCount := state.GetNode(alias)
-	return issuedCount > 0 || len(standing.Debts) > 0
+	record, issuedCount := state.GetNode(alias)
+	return issuedCount > 0 || len(record.Pending) > 0
 }
 
 // AllowsGarbageCollection reports whether alias may be sent a filter: no challenge
@@ -151,8 +153,8 @@ func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 // the control group that follows the filter's snapshot. Any later challenge then
 // finds a piece that the filter lacks to be unlisted, and is void.
 func (state *State) AllowsGarbageCollection(alias ids.NodeAlias) bool {
-	standing, issuedCount := state.GetNode(alias)
-	return issuedCount == 0 && len(standing.Debts) == 0 && !standing.IsSuspended()
+	record, issuedCount := state.GetNode(alias)
+	return issuedCount == 0 && len(record.Pending) == 0 && !record.IsSuspended()
 }
 
 // GetRound returns the issued round id, or nil once it is closed.

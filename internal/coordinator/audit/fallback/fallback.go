@@ -89,14 +89,26 @@ func (service *Service) AttemptTasks(ctx context.Context, request *auditpb.Attem
 
 // outcomePrecedence is ascending: a valid proof decides, whatever the others received.
 var outcomePrecedence = []reputation.Outcome{
-	reputation.OutcomeVoid, reputation.OutcomeUnanswered, reputation.OutcomeNotFound, reputation.OutcomeInvalidProof, reputation.OutcomePassed,
+	reputation.OutcomeVoid,
+	reputation.OutcomeUnanswered,
+	reputation.OutcomeNotFound,
+	reputation.OutcomeInvalidProof,
+	reputation.OutcomePassed,
 }
 
 func mergeOutcomes(taskCount int, responses []*auditpb.AttemptTasksResponse) []reputation.Outcome {
 	merged := make([]reputation.Outcome, taskCount)
 	for _, response := range responses {
 		for index, encoded := range response.GetOutcomes()[:min(taskCount, len(response.GetOutcomes()))] {
-			if outcome := reputation.Outcome(encoded); slices.Index(outcomePrecedence, outcome) > slices.Index(outcomePrecedence, merged[index]) {
+			if outcome := reputation.Outcome(
+				encoded,
+			); slices.Index(
+				outcomePrecedence,
+				outcome,
+			) > slices.Index(
+				outcomePrecedence,
+				merged[index],
+			) {
 				merged[index] = outcome
 			}
 		}
@@ -109,12 +121,18 @@ type server struct {
 	auditor *challenge.Auditor
 }
 
-func (server server) AttemptTasks(ctx context.Context, request *auditpb.AttemptTasksRequest) (*auditpb.AttemptTasksResponse, error) {
+func (server server) AttemptTasks(
+	ctx context.Context,
+	request *auditpb.AttemptTasksRequest,
+) (*auditpb.AttemptTasksResponse, error) {
 	for index, task := range request.Tasks {
 		if err := task.Stripe.Validate(); err != nil || len(task.Stripe.Aliases) != 1 || !task.IsRepeat {
 			return nil, fmt.Errorf("task %d is not a valid repeat for one holder: %w", index, rpcerror.ErrInvalidArgument)
 		}
 	}
-	report := server.auditor.ExecuteRound(ctx, &auditpb.LeaseRoundResponse{Tasks: request.Tasks, ControlTime: request.ControlTime})
+	report := server.auditor.ExecuteRound(
+		ctx,
+		&auditpb.LeaseRoundResponse{Tasks: request.Tasks, ControlTime: request.ControlTime},
+	)
 	return &auditpb.AttemptTasksResponse{Outcomes: report.Outcomes}, ctx.Err()
 }

@@ -18,7 +18,15 @@ func TestBestOutcomeOfAnyCoordinatorDecides(t *testing.T) {
 		return response
 	}
 	merged := mergeOutcomes(5, []*auditpb.AttemptTasksResponse{
-		newResponse(unanswered, passed, unanswered, unanswered, void), nil, newResponse(passed, notFound, notFound, void, void),
+		newResponse(
+			unanswered,
+			passed,
+			unanswered,
+			unanswered,
+			void,
+		),
+		nil,
+		newResponse(passed, notFound, notFound, void, void),
 	})
 	if expected := []reputation.Outcome{passed, passed, notFound, unanswered, void}; !slices.Equal(merged, expected) {
 		t.Errorf("mergeOutcomes returned %v, expected %v", merged, expected)

@@ -68,7 +68,11 @@ type Set struct {
 // escalated have LargeCapacity. random must be unpredictable to nodes.
 func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
 	aliasLimit = max(aliasLimit, 1)
-	set := &Set{random: random, thresholds: make([]levels, aliasLimit), windows: make([][schedule.WeightingCount]window, aliasLimit)}
+	set := &Set{
+		random:     random,
+		thresholds: make([]levels, aliasLimit),
+		windows:    make([][schedule.WeightingCount]window, aliasLimit),
+	}
 	isLarge := map[ids.NodeAlias]bool{AnyNode: true}
 	for _, alias := range escalated {
 		isLarge[alias] = true
@@ -197,7 +201,11 @@ func (set *Set) DrawSegment(alias ids.NodeAlias, weighting schedule.Weighting) (
 		return set.entries[members[set.random.IntN(len(members))]].id, true
 	}
 	minimumWeight := math.Ldexp(1, int(set.thresholds[alias][weighting]))
-	index := DrawIndex(set.random, len(members), func(index int) float64 { return max(float64(set.entries[members[index]].pieceSize), minimumWeight) })
+	index := DrawIndex(
+		set.random,
+		len(members),
+		func(index int) float64 { return max(float64(set.entries[members[index]].pieceSize), minimumWeight) },
+	)
 	return set.entries[members[index]].id, true
 }
 
@@ -207,7 +215,10 @@ func (set *Set) RemoveSegment(alias ids.NodeAlias, id ids.SegmentID) {
 		return
 	}
 	for weighting := range schedule.WeightingCount {
-		set.removeMembers(&set.windows[alias][weighting], func(member uint32) bool { return set.entries[set.entryIndexes[member]].id == id })
+		set.removeMembers(
+			&set.windows[alias][weighting],
+			func(member uint32) bool { return set.entries[set.entryIndexes[member]].id == id },
+		)
 	}
 }
 

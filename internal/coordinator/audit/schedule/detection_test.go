@@ -26,7 +26,13 @@ type modelNode struct {
 }
 
 func (node *modelNode) newAttempt(outcome reputation.Outcome, now clustertime.Time) reputation.Attempt {
-	return reputation.Attempt{Outcome: outcome, Time: now, NodeOnline: true, Attributable: true, PieceCount: node.PieceCount}
+	return reputation.Attempt{
+		Outcome:      outcome,
+		Time:         now,
+		NodeOnline:   true,
+		Attributable: true,
+		PieceCount:   node.PieceCount,
+	}
 }
 
 func (node *modelNode) answerChallenge(id reputation.ChallengeID, now clustertime.Time) {
@@ -37,14 +43,14 @@ func (node *modelNode) answerChallenge(id reputation.ChallengeID, now clustertim
 		node.missingCount--
 		node.PieceCount--
 	}
-	node.Standing.RecordFirstAttempt(node.policy, challenge, node.newAttempt(outcome, now))
+	node.Reputation.RecordFirstAttempt(node.policy, challenge, node.newAttempt(outcome, now))
 }
 
-func (node *modelNode) retryDebts(now clustertime.Time) {
-	for _, debt := range slices.Clone(node.ListRetries()) {
+func (node *modelNode) retryPendings(now clustertime.Time) {
+	for _, pending := range slices.Clone(node.ListRetries()) {
 		attempt := node.newAttempt(reputation.OutcomeUnanswered, now)
-		attempt.Outcome = node.Standing.ClassifyRetry(node.policy, debt.ID, attempt)
-		node.Standing.RecordRepeat(node.policy, debt.ID, attempt)
+		attempt.Outcome = node.Reputation.ClassifyRetry(node.policy, pending.ID, attempt)
+		node.Reputation.RecordRepeat(node.policy, pending.ID, attempt)
 	}
 }
 
@@ -52,27 +58,30 @@ func (node *modelNode) retryDebts(now clustertime.Time) {
 func (node *modelNode) measureTimeUntil(facts fleet.Facts, limit time.Duration) time.Duration {
 	var elapsed, nextRetry time.Duration
 	nextChallenge := time.Duration(node.random.Float64() * float64(node.policy.CoverageInterval))
-	for id := reputation.ChallengeID(1); elapsed < limit && !node.Standing.GetFacts().HasAny(facts); id++ {
-		if len(node.Standing.Debts) > 0 && nextRetry <= nextChallenge {
+	for id := reputation.ChallengeID(1); elapsed < limit && !node.Reputation.GetFacts().HasAny(facts); id++ {
+		if len(node.Reputation.Pending) > 0 && nextRetry <= nextChallenge {
 			elapsed, nextRetry = nextRetry, nextRetry+node.policy.RetryInterval
-			node.retryDebts(clustertime.Time(elapsed))
+			node.retryPendings(clustertime.Time(elapsed))
 			continue
 		}
-		if elapsed = nextChallenge; len(node.Standing.Debts) == 0 {
+		if elapsed = nextChallenge; len(node.Reputation.Pending) == 0 {
 			nextRetry = elapsed + node.policy.RetryInterval
 		}
 		if node.AcceptsChallenge() {
 			node.answerChallenge(id, clustertime.Time(elapsed))
 		}
 		// Rounds are a second apart.
-		nextChallenge += max(time.Second, time.Duration(DrawJitter(node.random)*float64(node.GetChallengeInterval(node.policy, false))))
+		nextChallenge += max(
+			time.Second,
+			time.Duration(DrawJitter(node.random)*float64(node.GetChallengeInterval(node.policy, false))),
+		)
 	}
 	return min(elapsed, limit)
 }
 
 func newModelNode(seed uint64, pieceCount, missingCount int64, missingOutcome reputation.Outcome) *modelNode {
 	return &modelNode{
-		Node:   Node{Standing: &reputation.Standing{}, PieceCount: pieceCount},
+		Node:   Node{Reputation: &reputation.Record{}, PieceCount: pieceCount},
 		policy: reputation.NewPolicy(settings.Values{}), random: rand.New(rand.NewPCG(seed, uint64(pieceCount))),
 		missingCount: missingCount, missingOutcome: missingOutcome,
 	}
@@ -93,7 +102,15 @@ func TestCheatersAreDetectedWithinTheTargets(t *testing.T) {
 					}
 					times := make([]time.Duration, trialCount)
 					for trial := range times {
-						times[trial] = newModelNode(uint64(trial), pieceCount, pieceCount*lossPercent/100, outcome).measureTimeUntil(facts, 2*target)
+						times[trial] = newModelNode(
+							uint64(trial),
+							pieceCount,
+							pieceCount*lossPercent/100,
+							outcome,
+						).measureTimeUntil(
+							facts,
+							2*target,
+						)
 					}
 					slices.Sort(times)
 					median, p99 := times[trialCount/2].Round(time.Second), times[trialCount*99/100].Round(time.Second)
@@ -113,7 +130,13 @@ func TestBitRotDoesNotSuspend(t *testing.T) {
 		for seed := range uint64(50) {
 			node := newModelNode(seed, pieceCount, rottedCount, reputation.OutcomeInvalidProof)
 			if elapsed := node.measureTimeUntil(fleet.Suspended, duration); elapsed < duration {
-				t.Errorf("seed %d: a node with %d of %d pieces rotted was suspended after %s", seed, rottedCount, pieceCount, elapsed)
+				t.Errorf(
+					"seed %d: a node with %d of %d pieces rotted was suspended after %s",
+					seed,
+					rottedCount,
+					pieceCount,
+					elapsed,
+				)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	MaxRoundChallenges = 4096
 	// burstPeriod is the longest time over which unused budget accumulates.
 	burstPeriod = 2 * time.Second
-	// witnessCount is the number of nodes without debts that a round with retries
+	// witnessCount is the number of nodes without pending challenges that a round with retries
 	// includes, to show that the worker can reach the network.
 	witnessCount = 3
 )
@@ -27,7 +27,7 @@ type Draw struct {
 	Weighting Weighting
 }
 
-// Repeat is another attempt at a debt, or the recheck of a failure.
+// Repeat is another attempt at a pending challenge, or the recheck of a failure.
 type Repeat struct {
 	Alias     ids.NodeAlias
 	Challenge reputation.Challenge
@@ -128,15 +128,23 @@ func (planner *Planner) accrueBudget(policy *reputation.Policy, now clustertime.
 		planner.challengeCredit = MaxRoundChallenges
 	} else {
 		rate := float64(policy.BytesPerSecond) / ChallengeBytes
-		planner.challengeCredit = min(planner.challengeCredit+rate*elapsed.Seconds(), rate*burstPeriod.Seconds(), MaxRoundChallenges)
+		planner.challengeCredit = min(
+			planner.challengeCredit+rate*elapsed.Seconds(),
+			rate*burstPeriod.Seconds(),
+			MaxRoundChallenges,
+		)
 	}
 	stripeRate := float64(policy.StripesPerMinute)
-	planner.stripeCredit = min(planner.stripeCredit+stripeRate*elapsed.Minutes(), math.Ceil(stripeRate*burstPeriod.Minutes()))
+	planner.stripeCredit = min(
+		planner.stripeCredit+stripeRate*elapsed.Minutes(),
+		math.Ceil(stripeRate*burstPeriod.Minutes()),
+	)
 }
 
 func (planner *Planner) drawIfDue(round *Round, node *Node, interval time.Duration, now clustertime.Time) {
 	timer := planner.getTimer(node.Alias)
-	if node.PieceCount > 0 && float64(now.Sub(timer.lastChallengeAt)) >= timer.jitter*float64(interval) && node.AcceptsChallenge() {
+	if node.PieceCount > 0 && float64(now.Sub(timer.lastChallengeAt)) >= timer.jitter*float64(interval) &&
+		node.AcceptsChallenge() {
 		planner.addDraw(round, node, now)
 	}
 }
@@ -148,7 +156,13 @@ func (planner *Planner) addDraw(round *Round, node *Node, now clustertime.Time) 
 	planner.RecordChallenge(node.Alias, now)
 }
 
-func (planner *Planner) repeatIfDue(round *Round, policy *reputation.Policy, node *Node, timer *nodeTimer, now clustertime.Time) {
+func (planner *Planner) repeatIfDue(
+	round *Round,
+	policy *reputation.Policy,
+	node *Node,
+	timer *nodeTimer,
+	now clustertime.Time,
+) {
 	if node.IsRepeating {
 		return
 	}
@@ -159,11 +173,11 @@ func (planner *Planner) repeatIfDue(round *Round, policy *reputation.Policy, nod
 		return
 	}
 	previousCount := len(round.Repeats)
-	for _, debt := range node.ListRetries() {
-		round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: debt.Challenge})
+	for _, pending := range node.ListRetries() {
+		round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: pending.Challenge})
 	}
 	if online {
-		for _, challenge := range node.Standing.ListDueRechecks(policy, now) {
+		for _, challenge := range node.Reputation.ListDueRechecks(policy, now) {
 			round.Repeats = append(round.Repeats, Repeat{Alias: node.Alias, Challenge: challenge, IsRecheck: true})
 		}
 	}
@@ -177,7 +191,7 @@ func (planner *Planner) addWitnesses(round *Round, nodes []Node, now clustertime
 	firstIndex := planner.random.IntN(len(nodes))
 	for offset, addedCount := 0, 0; offset < len(nodes) && addedCount < witnessCount; offset++ {
 		node := &nodes[(firstIndex+offset)%len(nodes)]
-		if node.PieceCount > 0 && node.IsOnline() && len(node.Standing.Debts) == 0 && node.AcceptsChallenge() {
+		if node.PieceCount > 0 && node.IsOnline() && len(node.Reputation.Pending) == 0 && node.AcceptsChallenge() {
 			planner.addDraw(round, node, now)
 			addedCount++
 		}

@@ -11,10 +11,10 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-func newNodes(count int, standing *reputation.Standing) []Node {
+func newNodes(count int, record *reputation.Record) []Node {
 	nodes := make([]Node, count)
 	for index := range nodes {
-		nodes[index] = Node{Alias: ids.NodeAlias(index + 1), Standing: standing, PieceCount: 1}
+		nodes[index] = Node{Alias: ids.NodeAlias(index + 1), Reputation: record, PieceCount: 1}
 	}
 	return nodes
 }
@@ -36,7 +36,7 @@ func planFor(policy *reputation.Policy, nodes []Node, duration time.Duration) (d
 }
 
 func TestEveryNodeWithAPieceGetsTheCoverageFloor(t *testing.T) {
-	nodes := newNodes(20, &reputation.Standing{})
+	nodes := newNodes(20, &reputation.Record{})
 	nodes[0].PieceCount = 0
 	drawCounts, _ := planFor(reputation.NewPolicy(settings.Values{}), nodes, 24*time.Hour)
 	for _, node := range nodes {
@@ -49,28 +49,28 @@ func TestEveryNodeWithAPieceGetsTheCoverageFloor(t *testing.T) {
 func TestEscalationStaysWithinTheBudgetAndKeepsTheFloor(t *testing.T) {
 	const duration = 3 * time.Minute
 	policy := reputation.NewPolicy(settings.Values{})
-	nodes := newNodes(20_000, &reputation.Standing{Score: 1})
-	nodes[0].Standing = &reputation.Standing{}
+	nodes := newNodes(20_000, &reputation.Record{Score: 1})
+	nodes[0].Reputation = &reputation.Record{}
 	drawCounts, totalCount := planFor(policy, nodes, duration)
 	if rate := float64(totalCount) * ChallengeBytes / duration.Seconds(); rate > 10.01e6 || rate < 9.9e6 {
 		t.Errorf("audit traffic is %.0f bytes a second, expected the limit of %d", rate, policy.BytesPerSecond)
 	}
 	if drawCounts[1] < 2 {
-		t.Errorf("the node in good standing received %d challenges, expected at least 2", drawCounts[1])
+		t.Errorf("the node in good reputation received %d challenges, expected at least 2", drawCounts[1])
 	}
 }
 
 func TestFailureRaisesTheRateToOneASecond(t *testing.T) {
-	nodes := newNodes(1, &reputation.Standing{Score: reputation.FailureWeight})
+	nodes := newNodes(1, &reputation.Record{Score: reputation.FailureWeight})
 	if drawCounts, _ := planFor(reputation.NewPolicy(settings.Values{}), nodes, 100*time.Second); drawCounts[1] < 99 {
 		t.Fatalf("%d challenges in 100 s, expected at least 99", drawCounts[1])
 	}
 }
 
-func TestBrakeNeedsAMajorityAndReleasesItself(t *testing.T) {
+func TestCircuitBreakerNeedsAMajorityAndReleasesItself(t *testing.T) {
 	policy := reputation.NewPolicy(settings.Values{})
-	var brake Brake
-	if brake.GetState(policy, 0).AllowsDeadlines() {
+	var breaker CircuitBreaker
+	if breaker.GetState(policy, 0).AllowsDeadlines() {
 		t.Fatal("deadlines are allowed without any observation")
 	}
 	for _, failingPercent := range []int{15, 40, 60, 90, 0} {
@@ -79,16 +79,20 @@ func TestBrakeNeedsAMajorityAndReleasesItself(t *testing.T) {
 			if int(alias)*37%100 < failingPercent {
 				outcome = reputation.OutcomeUnanswered
 			}
-			brake.RecordOutcome(alias, outcome, false, 0)
+			breaker.RecordOutcome(alias, outcome, false, 0)
 		}
-		if state := brake.GetState(policy, 0); state.Engaged != (failingPercent > 50) || state.AllowsDeadlines() == state.Engaged {
+		if state := breaker.GetState(
+			policy,
+			0,
+		); state.Open != (failingPercent > 50) ||
+			state.AllowsDeadlines() == state.Open {
 			t.Errorf("state is %+v with %d%% of the nodes failing", state, failingPercent)
 		}
 	}
 }
 
 func BenchmarkPlanRound(b *testing.B) {
-	policy, nodes := reputation.NewPolicy(settings.Values{}), newNodes(20_000, &reputation.Standing{})
+	policy, nodes := reputation.NewPolicy(settings.Values{}), newNodes(20_000, &reputation.Record{})
 	planner := NewPlanner(rand.New(rand.NewPCG(1, 2)), 0)
 	for now := clustertime.Time(0); b.Loop(); now = now.Add(time.Second) {
 		for _, draw := range planner.PlanRound(policy, nodes, now).Draws {

@@ -1,5 +1,5 @@
 // Package schedule decides which nodes are challenged when: the coverage floor,
-// escalation, retries of debts, the traffic budget and the brake.
+// escalation, retries of pending challenges, the traffic budget and the circuit breaker.
 //
 // The package is pure: time and randomness are parameters. A Planner serves the
 // coordinator; an event-driven simulator can call the per-node functions that the
@@ -23,9 +23,9 @@ const (
 	// rate, that a report about a node triggers. They find a loss of 10% with a
 	// probability of 99.9%.
 	ProbeChallengeCount = 64
-	// escalationDebtLimit is the number of debts at which escalation pauses, which
+	// escalationPendingLimit is the number of pending challenges at which escalation pauses, which
 	// leaves room for the challenges that show whether the node answers others.
-	escalationDebtLimit = reputation.MaxOpenChallenges / 2
+	escalationPendingLimit = reputation.MaxOpenChallenges / 2
 )
 
 // Weighting is the distribution from which a piece or a segment is drawn.
@@ -45,9 +45,9 @@ func DrawWeighting(random *rand.Rand) Weighting { return Weighting(random.IntN(i
 
 // Node is what scheduling knows about one node.
 type Node struct {
-	Alias    ids.NodeAlias
-	Facts    fleet.Facts
-	Standing *reputation.Standing
+	Alias      ids.NodeAlias
+	Facts      fleet.Facts
+	Reputation *reputation.Record
 	// IssuedCount is the number of its challenges that await a first attempt.
 	IssuedCount int
 	// IsRepeating is set while a worker has its retries or rechecks.
@@ -61,24 +61,24 @@ func (node *Node) IsOnline() bool { return !node.Facts.HasAny(fleet.Offline) }
 
 // AcceptsChallenge reports whether a new challenge may be issued to the node.
 func (node *Node) AcceptsChallenge() bool {
-	return !node.Facts.IsFinal() && node.Standing.Status == reputation.StatusGood &&
-		node.IssuedCount+len(node.Standing.Debts) < reputation.MaxOpenChallenges
+	return !node.Facts.IsFinal() && node.Reputation.Status == reputation.StatusGood &&
+		node.IssuedCount+len(node.Reputation.Pending) < reputation.MaxOpenChallenges
 }
 
 // IsEscalated reports whether the node is challenged at the escalated rate: its
 // score is above zero, it leaves one challenge unanswered while it passes others,
 // or a report about it is being probed.
 func (node *Node) IsEscalated(probing bool) bool {
-	debts := node.Standing.Debts
-	if !node.IsOnline() || len(debts) >= escalationDebtLimit {
+	pending := node.Reputation.Pending
+	if !node.IsOnline() || len(pending) >= escalationPendingLimit {
 		return false
 	}
-	for index := range debts {
-		if debts[index].SelectiveAttempts > 0 {
+	for index := range pending {
+		if pending[index].SelectiveAttempts > 0 {
 			return true
 		}
 	}
-	return node.Standing.Score > 0 || probing && len(debts) == 0
+	return node.Reputation.Score > 0 || probing && len(pending) == 0
 }
 
 // GetChallengeInterval returns the longest time between two random challenges.
@@ -86,7 +86,7 @@ func (node *Node) GetChallengeInterval(policy *reputation.Policy, probing bool) 
 	switch {
 	case node.IsEscalated(probing):
 		return min(policy.CoverageInterval, policy.EscalatedInterval)
-	case node.IsOnline() && len(node.Standing.Debts) > 0:
+	case node.IsOnline() && len(node.Reputation.Pending) > 0:
 		return min(policy.CoverageInterval, policy.RetryInterval)
 	default:
 		return policy.CoverageInterval
@@ -97,11 +97,11 @@ func (node *Node) GetChallengeInterval(policy *reputation.Policy, probing bool) 
 // challenge is due. It is at most 1, so the coverage floor holds every day.
 func DrawJitter(random *rand.Rand) float64 { return 0.8 + 0.2*random.Float64() }
 
-// ListRetries returns the debts that one retry round attempts. An offline node is
+// ListRetries returns the pending challenges that one retry round attempts. An offline node is
 // asked only for its oldest, which is the first to reach the absence limit.
-func (node *Node) ListRetries() []reputation.Debt {
-	if debts := node.Standing.Debts; node.IsOnline() || len(debts) == 0 {
-		return debts
+func (node *Node) ListRetries() []reputation.PendingChallenge {
+	if pending := node.Reputation.Pending; node.IsOnline() || len(pending) == 0 {
+		return pending
 	}
-	return node.Standing.Debts[:1]
+	return node.Reputation.Pending[:1]
 }

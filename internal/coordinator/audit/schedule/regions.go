@@ -6,11 +6,11 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
-// ListSilentRegions returns, in ascending order, the regions in which over half of the
+// ListUnreachableRegions returns, in ascending order, the regions in which over half of the
 // online nodes owe an audit. That points to the workers' route to the region, which one
-// region is too small to show in the Brake. It uses only replicated facts, so the result
+// region is too small to show in the CircuitBreaker. It uses only replicated facts, so the result
 // survives a failover.
-func ListSilentRegions(nodes *fleet.Table) (regions []fleet.RegionID) {
+func ListUnreachableRegions(nodes *fleet.Table) (regions []fleet.RegionID) {
 	onlineCounts, containedCounts := map[fleet.RegionID]int{}, map[fleet.RegionID]int{}
 	for node := range nodes.AllNodes() {
 		if node.Facts.IsFinal() || !node.Facts.IsReachable() {

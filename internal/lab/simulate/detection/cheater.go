@@ -66,15 +66,24 @@ func computeQuantiles(values []float64) Quantiles {
 type Detection struct {
 	SecondsToSuspension Quantiles `json:"seconds_to_suspension"`
 	// PaidSeconds is the part of that time in which the node is paid and its pieces
-	// count as healthy. Being offline and an overdue debt also stop both.
+	// count as healthy. Being offline and an overdue pending challenge also stop both.
 	PaidSeconds Quantiles `json:"paid_seconds"`
 	// Challenges counts the passed and the failed ones.
 	Challenges Quantiles `json:"challenges"`
 }
 
 func (model *Model) newCheaterNode(cheater Cheater, random *rand.Rand) *modelNode {
-	pieces := newInventory(random, model.weights, cheater.PieceCount, cheater.PieceCount*cheater.DroppedPercent/100, cheater.Selection)
-	return &modelNode{response: cheater.Response, drawPiece: func(weighting schedule.Weighting) bool { return pieces.drawPiece(random, weighting) }}
+	pieces := newInventory(
+		random,
+		model.weights,
+		cheater.PieceCount,
+		cheater.PieceCount*cheater.DroppedPercent/100,
+		cheater.Selection,
+	)
+	return &modelNode{
+		response:  cheater.Response,
+		drawPiece: func(weighting schedule.Weighting) bool { return pieces.drawPiece(random, weighting) },
+	}
 }
 
 // newSingleAuditor returns an auditor of one node. Stripe audits and witness draws,
@@ -91,7 +100,7 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 	var suspensionSeconds, paidSeconds, challengeCounts []float64
 	for range trialCount {
 		audits := model.newSingleAuditor(model.newCheaterNode(cheater, random), cheater.PieceCount, random)
-		standing := audits.nodes[0].Standing
+		record := audits.nodes[0].Reputation
 		// An unanswered attempt is reported after the timeout.
 		reportDelay := audits.policy.Timeout
 		if cheater.Response == RespondNotFound {
@@ -100,7 +109,7 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 		now, paid := clustertime.Time(0), reportDelay
 		for now.Sub(0) < TrialLimit {
 			audits.runRound(now)
-			facts := standing.GetFacts() | audits.nodes[0].Facts
+			facts := record.GetFacts() | audits.nodes[0].Facts
 			if facts.HasAny(fleet.Suspended | fleet.Disqualified) {
 				break
 			}
@@ -112,7 +121,7 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 		}
 		suspension := min(now.Sub(0)+reportDelay, TrialLimit)
 		suspensionSeconds, paidSeconds = append(suspensionSeconds, suspension.Seconds()), append(paidSeconds, paid.Seconds())
-		challengeCounts = append(challengeCounts, float64(standing.Passed+standing.Failed))
+		challengeCounts = append(challengeCounts, float64(record.Passed+record.Failed))
 	}
 	return Detection{computeQuantiles(suspensionSeconds), computeQuantiles(paidSeconds), computeQuantiles(challengeCounts)}
 }
@@ -121,13 +130,17 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 // to uniformly drawn segments, with the production verdict but without a coverage
 // floor or escalation. cheater.Response must be RespondNotFound.
 func (model *Model) MeasureNaiveDetection(cheater Cheater, trialCount int, random *rand.Rand) Quantiles {
-	challengesPerSecond := naiveBytesPerSecond / schedule.ChallengeBytes * float64(cheater.PieceCount) / float64(model.totalPieceCount)
+	challengesPerSecond := naiveBytesPerSecond / schedule.ChallengeBytes * float64(
+		cheater.PieceCount,
+	) / float64(
+		model.totalPieceCount,
+	)
 	meanInterval := time.Duration(min(float64(time.Second)/challengesPerSecond, float64(NaiveTrialLimit)))
 	seconds := make([]float64, trialCount)
 	for trial := range seconds {
 		audits := model.newSingleAuditor(model.newCheaterNode(cheater, random), cheater.PieceCount, random)
 		var elapsed time.Duration
-		for elapsed < NaiveTrialLimit && !audits.nodes[0].Standing.IsSuspended() {
+		for elapsed < NaiveTrialLimit && !audits.nodes[0].Reputation.IsSuspended() {
 			elapsed += population.DrawExponential(random, meanInterval)
 			audits.challengeNode(0, schedule.ByCount, clustertime.Time(elapsed))
 		}
@@ -137,5 +150,8 @@ func (model *Model) MeasureNaiveDetection(cheater Cheater, trialCount int, rando
 }
 
 func (model *Model) drawPieceCount(random *rand.Rand) int64 {
-	return max(NewNodePieceCount, int64(population.DrawNodeSize(random, float64(model.totalPieceCount)/float64(model.nodeCount))))
+	return max(
+		NewNodePieceCount,
+		int64(population.DrawNodeSize(random, float64(model.totalPieceCount)/float64(model.nodeCount))),
+	)
 }

@@ -33,9 +33,13 @@ func (result *HonestResult) Add(other HonestResult) {
 // SimulateHonestNode audits one node that has outages and no scrub, and that fails
 // each challenge with probability bitRotFraction.
 //
-// While the node is online with no score and no debt, a pass changes nothing that a
+// While the node is online with no score and no pending challenge, a pass changes nothing that a
 // verdict reads. The clock then advances directly to the next failure or outage.
-func (model *Model) SimulateHonestNode(duration time.Duration, bitRotFraction float64, random *rand.Rand) (result HonestResult) {
+func (model *Model) SimulateHonestNode(
+	duration time.Duration,
+	bitRotFraction float64,
+	random *rand.Rand,
+) (result HonestResult) {
 	drawPassCount := func() int64 { return int64(random.ExpFloat64() / bitRotFraction) }
 	passesUntilFailure := drawPassCount()
 	node := &modelNode{response: RespondNotFound, drawPiece: func(schedule.Weighting) bool {
@@ -46,30 +50,30 @@ func (model *Model) SimulateHonestNode(duration time.Duration, bitRotFraction fl
 		return true
 	}}
 	audits := model.newSingleAuditor(node, model.drawPieceCount(random), random)
-	standing, end := audits.nodes[0].Standing, clustertime.Time(duration)
+	record, end := audits.nodes[0].Reputation, clustertime.Time(duration)
 	var now clustertime.Time
-	for ; now < end && standing.Status != reputation.StatusDisqualified; now = audits.getNextRoundTime(now) {
+	for ; now < end && record.Status != reputation.StatusDisqualified; now = audits.getNextRoundTime(now) {
 		if now >= node.silentUntil {
 			delay, outageDuration := population.DrawOutage(random)
 			node.silentFrom, node.silentUntil = now.Add(delay), now.Add(delay+outageDuration)
 			result.Outages++
 		}
-		if standing.Score == 0 && len(standing.Debts) == 0 && !standing.IsSuspended() && now < node.silentFrom {
+		if record.Score == 0 && len(record.Pending) == 0 && !record.IsSuspended() && now < node.silentFrom {
 			interval := time.Duration(schedule.DrawJitter(random) * float64(audits.policy.CoverageInterval))
 			skippedCount := min(passesUntilFailure, int64(node.silentFrom.Sub(now)/interval))
 			passesUntilFailure -= skippedCount
 			now = now.Add(time.Duration(skippedCount) * interval)
 		}
-		wasSuspended := standing.IsSuspended()
+		wasSuspended := record.IsSuspended()
 		audits.runRound(now)
-		if standing.IsSuspended() && !wasSuspended {
+		if record.IsSuspended() && !wasSuspended {
 			result.Suspensions++
 		}
-		result.MaxScore = max(result.MaxScore, standing.Score.ToFloat())
+		result.MaxScore = max(result.MaxScore, record.Score.ToFloat())
 	}
-	if standing.Status == reputation.StatusDisqualified {
+	if record.Status == reputation.StatusDisqualified {
 		result.Disqualifications++
 	}
-	result.NodeYears, result.FailedChallenges = float64(min(now, end))/float64(population.Year), standing.Failed
+	result.NodeYears, result.FailedChallenges = float64(min(now, end))/float64(population.Year), record.Failed
 	return result
 }

@@ -92,7 +92,12 @@ type inventory struct {
 }
 
 // newInventory drops missingCount pieces, or all that selection includes.
-func newInventory(random *rand.Rand, weights *drawWeights, pieceCount, missingCount int64, selection Selection) *inventory {
+func newInventory(
+	random *rand.Rand,
+	weights *drawWeights,
+	pieceCount, missingCount int64,
+	selection Selection,
+) *inventory {
 	// Above this count the variance between groups is negligible, so pieces are
 	// dropped in blocks.
 	const maxDrawCount = 256

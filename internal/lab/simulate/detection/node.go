@@ -82,7 +82,10 @@ func newAuditor(random *rand.Rand, values settings.Values) *auditor {
 }
 
 func (audits *auditor) addNode(model *modelNode, pieceCount int64) {
-	audits.nodes = append(audits.nodes, schedule.Node{Alias: ids.NodeAlias(len(audits.nodes)), Standing: &reputation.Standing{}, PieceCount: pieceCount})
+	audits.nodes = append(
+		audits.nodes,
+		schedule.Node{Alias: ids.NodeAlias(len(audits.nodes)), Reputation: &reputation.Record{}, PieceCount: pieceCount},
+	)
 	audits.models = append(audits.models, model)
 }
 
@@ -101,9 +104,9 @@ func (audits *auditor) runRound(now clustertime.Time) []schedule.Weighting {
 	}
 	for index := range round.Repeats {
 		repeat := &round.Repeats[index]
-		standing, attempt := audits.nodes[repeat.Alias].Standing, audits.makeAttempt(repeat.Alias, &repeat.Challenge, now)
-		attempt.Outcome = standing.ClassifyRetry(audits.policy, repeat.Challenge.ID, attempt)
-		standing.RecordRepeat(audits.policy, repeat.Challenge.ID, attempt)
+		record, attempt := audits.nodes[repeat.Alias].Reputation, audits.makeAttempt(repeat.Alias, &repeat.Challenge, now)
+		attempt.Outcome = record.ClassifyRetry(audits.policy, repeat.Challenge.ID, attempt)
+		record.RecordRepeat(audits.policy, repeat.Challenge.ID, attempt)
 	}
 	return round.Stripes
 }
@@ -114,10 +117,14 @@ func (audits *auditor) challengeNode(alias ids.NodeAlias, weighting schedule.Wei
 	if audits.models[alias].drawPiece(weighting) {
 		challenge.StripeIndex = missingStripeIndex
 	}
-	audits.nodes[alias].Standing.RecordFirstAttempt(audits.policy, challenge, audits.makeAttempt(alias, &challenge, now))
+	audits.nodes[alias].Reputation.RecordFirstAttempt(audits.policy, challenge, audits.makeAttempt(alias, &challenge, now))
 }
 
-func (audits *auditor) makeAttempt(alias ids.NodeAlias, challenge *reputation.Challenge, now clustertime.Time) reputation.Attempt {
+func (audits *auditor) makeAttempt(
+	alias ids.NodeAlias,
+	challenge *reputation.Challenge,
+	now clustertime.Time,
+) reputation.Attempt {
 	audits.attemptCount++
 	node := &audits.nodes[alias]
 	return reputation.Attempt{

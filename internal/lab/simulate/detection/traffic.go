@@ -36,10 +36,16 @@ func (model *Model) MeasureTraffic(duration time.Duration, random *rand.Rand) Tr
 	var totalCount int64
 	for index := range model.nodeCount {
 		pieceCount := model.drawPieceCount(random)
-		node := &modelNode{response: RespondNotFound, drawPiece: func(schedule.Weighting) bool { return random.Float64() < population.BitRotFraction }}
+		node := &modelNode{
+			response:  RespondNotFound,
+			drawPiece: func(schedule.Weighting) bool { return random.Float64() < population.BitRotFraction },
+		}
 		if index%cheaterDivisor == 0 {
 			response := []Response{RespondNotFound, RespondStall}[traffic.Cheaters%2]
-			node = model.newCheaterNode(Cheater{PieceCount: pieceCount, DroppedPercent: 10, Selection: SelectRandom, Response: response}, random)
+			node = model.newCheaterNode(
+				Cheater{PieceCount: pieceCount, DroppedPercent: 10, Selection: SelectRandom, Response: response},
+				random,
+			)
 			traffic.Cheaters++
 		} else if random.Float64() > population.Uptime {
 			node.silentUntil = clustertime.Time(duration)
@@ -65,7 +71,7 @@ func (model *Model) MeasureTraffic(duration time.Duration, random *rand.Rand) Tr
 		}
 	}
 	for index := 0; index < model.nodeCount; index += cheaterDivisor {
-		if audits.nodes[index].Standing.IsSuspended() {
+		if audits.nodes[index].Reputation.IsSuspended() {
 			traffic.CheatersSuspended++
 		}
 	}

@@ -9,25 +9,25 @@ import (
 )
 
 const (
-	// minimumBrakeNodes is the number of observations below which the brake draws
+	// minimumBreakerNodes is the number of observations below which the circuit breaker draws
 	// no conclusion. Any stored segment has more holders.
-	minimumBrakeNodes = 20
+	minimumBreakerNodes = 20
 	// recentResultCount is the length of the window that reacts within a round to a
 	// sudden fault. With 15% of nodes down it engages with a probability below 1e-19.
 	recentResultCount = 128
 )
 
-// BrakeState says whether silence and failures can be blamed on nodes.
-type BrakeState struct {
+// BreakerState says whether silence and failures can be blamed on nodes.
+type BreakerState struct {
 	// ChallengedCount and FailingCount count nodes by their latest result.
 	ChallengedCount, FailingCount int
-	// Engaged is set while over half of the challenged nodes fail or are unreachable.
-	Engaged bool
+	// Open is set while over half of the challenged nodes fail or are unreachable.
+	Open bool
 }
 
-// AllowsDeadlines reports whether debt clocks advance and nodes are disqualified.
-func (state BrakeState) AllowsDeadlines() bool {
-	return !state.Engaged && state.ChallengedCount >= minimumBrakeNodes
+// AllowsDeadlines reports whether pending challenge clocks advance and nodes are disqualified.
+func (state BreakerState) AllowsDeadlines() bool {
+	return !state.Open && state.ChallengedCount >= minimumBreakerNodes
 }
 
 type observation struct {
@@ -35,9 +35,9 @@ type observation struct {
 	failing bool
 }
 
-// Brake detects faults that are too widespread to be those of single nodes. The
+// CircuitBreaker detects faults that are too widespread to be those of single nodes. The
 // zero value is ready for use. It is not safe for concurrent use.
-type Brake struct {
+type CircuitBreaker struct {
 	latest map[ids.NodeAlias]observation
 	// recent is a ring of the results of nodes that were not under suspicion.
 	// Suspects are challenged more often, and would dominate it.
@@ -51,38 +51,43 @@ type Brake struct {
 // InheritPass records, at a new leader, that the node passed its last challenge. Debts
 // are retried at once after a failover, while other nodes are challenged over a coverage
 // interval, so the first results alone overstate the share of failing nodes.
-func (brake *Brake) InheritPass(alias ids.NodeAlias, now clustertime.Time) {
-	if brake.inherited == nil {
-		brake.inherited = map[ids.NodeAlias]bool{}
+func (breaker *CircuitBreaker) InheritPass(alias ids.NodeAlias, now clustertime.Time) {
+	if breaker.inherited == nil {
+		breaker.inherited = map[ids.NodeAlias]bool{}
 	}
-	brake.inherited[alias], brake.inheritedAt = true, now
+	breaker.inherited[alias], breaker.inheritedAt = true, now
 }
 
-// RecordOutcome records an attempt. wasSuspect is whether the node had a debt or a
+// RecordOutcome records an attempt. wasSuspect is whether the node had a pending challenge or a
 // score above zero before it, or its silence was expected.
-func (brake *Brake) RecordOutcome(alias ids.NodeAlias, outcome reputation.Outcome, wasSuspect bool, now clustertime.Time) {
+func (breaker *CircuitBreaker) RecordOutcome(
+	alias ids.NodeAlias,
+	outcome reputation.Outcome,
+	wasSuspect bool,
+	now clustertime.Time,
+) {
 	if outcome == reputation.OutcomeVoid {
 		return
 	}
-	if brake.latest == nil {
-		brake.latest = map[ids.NodeAlias]observation{}
+	if breaker.latest == nil {
+		breaker.latest = map[ids.NodeAlias]observation{}
 	}
 	result := observation{time: now, failing: outcome != reputation.OutcomePassed}
-	brake.latest[alias] = result
-	delete(brake.inherited, alias)
+	breaker.latest[alias] = result
+	delete(breaker.inherited, alias)
 	if !wasSuspect {
-		brake.recent[brake.recentCount%recentResultCount] = result
-		brake.recentCount++
+		breaker.recent[breaker.recentCount%recentResultCount] = result
+		breaker.recentCount++
 	}
 }
 
 // GetState evaluates the results that are recent at now.
-func (brake *Brake) GetState(policy *reputation.Policy, now clustertime.Time) (state BrakeState) {
+func (breaker *CircuitBreaker) GetState(policy *reputation.Policy, now clustertime.Time) (state BreakerState) {
 	// Every node that holds a piece has at least one attempt in this window.
 	window := 2 * (max(policy.CoverageInterval, policy.GetRetryInterval(false)) + policy.Timeout)
-	for alias, result := range brake.latest {
+	for alias, result := range breaker.latest {
 		if now.Sub(result.time) > window {
-			delete(brake.latest, alias)
+			delete(breaker.latest, alias)
 			continue
 		}
 		state.ChallengedCount++
@@ -90,16 +95,17 @@ func (brake *Brake) GetState(policy *reputation.Policy, now clustertime.Time) (s
 			state.FailingCount++
 		}
 	}
-	if now.Sub(brake.inheritedAt) > 2*(policy.CoverageInterval+policy.Timeout) {
-		brake.inherited = nil
+	if now.Sub(breaker.inheritedAt) > 2*(policy.CoverageInterval+policy.Timeout) {
+		breaker.inherited = nil
 	}
-	state.Engaged = isMajority(state.FailingCount, state.ChallengedCount+len(brake.inherited)) || brake.isRecentMajorityFailing(policy.CoverageInterval, now)
+	state.Open = isMajority(state.FailingCount, state.ChallengedCount+len(breaker.inherited)) ||
+		breaker.isRecentMajorityFailing(policy.CoverageInterval, now)
 	return state
 }
 
-func (brake *Brake) isRecentMajorityFailing(window time.Duration, now clustertime.Time) bool {
+func (breaker *CircuitBreaker) isRecentMajorityFailing(window time.Duration, now clustertime.Time) bool {
 	var totalCount, failingCount int
-	for _, result := range brake.recent[:min(brake.recentCount, recentResultCount)] {
+	for _, result := range breaker.recent[:min(breaker.recentCount, recentResultCount)] {
 		if now.Sub(result.time) <= window {
 			totalCount++
 			if result.failing {
@@ -111,5 +117,5 @@ func (brake *Brake) isRecentMajorityFailing(window time.Duration, now clustertim
 }
 
 func isMajority(failingCount, totalCount int) bool {
-	return totalCount >= minimumBrakeNodes && 2*failingCount > totalCount
+	return totalCount >= minimumBreakerNodes && 2*failingCount > totalCount
 }

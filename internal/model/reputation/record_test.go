@@ -14,7 +14,7 @@ var policy = NewPolicy(settings.Values{})
 
 // testNode records attempts with distinct challenges at a settable time.
 type testNode struct {
-	Standing
+	Record
 	now        clustertime.Time
 	pieceCount int64
 	lastID     ChallengeID
@@ -27,7 +27,10 @@ func (node *testNode) newAttempt(outcome Outcome) Attempt {
 func (node *testNode) recordOutcomes(outcome Outcome, count int) (last Challenge) {
 	for range count {
 		node.lastID++
-		last = Challenge{ID: node.lastID, Piece: ids.PieceID{Segment: ids.SegmentID{byte(node.lastID), byte(node.lastID >> 8)}}}
+		last = Challenge{
+			ID:    node.lastID,
+			Piece: ids.PieceID{Segment: ids.SegmentID{byte(node.lastID), byte(node.lastID >> 8)}},
+		}
 		node.RecordFirstAttempt(policy, last, node.newAttempt(outcome))
 	}
 	return last
@@ -40,7 +43,12 @@ func TestFailuresNeededForSuspension(t *testing.T) {
 			node.recordOutcomes(OutcomeNotFound, 1)
 		}
 		if node.Failed != uint64(expectedCount) {
-			t.Errorf("a node with %d pieces was suspended after %d failures, expected %d", pieceCount, node.Failed, expectedCount)
+			t.Errorf(
+				"a node with %d pieces was suspended after %d failures, expected %d",
+				pieceCount,
+				node.Failed,
+				expectedCount,
+			)
 		}
 	}
 }
@@ -78,7 +86,7 @@ func TestPieceFailsOnce(t *testing.T) {
 		node.RecordFirstAttempt(policy, challenge, node.newAttempt(OutcomeInvalidProof))
 	}
 	if node.Failed != 1 || node.Score != FailureWeight {
-		t.Fatalf("standing is %+v, expected one failure", node.Standing)
+		t.Fatalf("reputation is %+v, expected one failure", node.Record)
 	}
 }
 
@@ -100,15 +108,15 @@ func TestDeadlineCountsOnlyAttributableOnlineTime(t *testing.T) {
 	}
 	retryFor(policy.Deadline, true, true)
 	if node.Failed != 0 || !node.GetFacts().HasAny(fleet.ContainmentOverdue) {
-		t.Fatalf("standing is %+v at the deadline, expected an overdue debt", node.Standing)
+		t.Fatalf("reputation is %+v at the deadline, expected an overdue pending challenge", node.Record)
 	}
 	retryFor(policy.RetryInterval, true, true)
-	if node.Failed != 1 || len(node.Debts) != 0 {
-		t.Fatalf("standing is %+v after the deadline, expected one failure", node.Standing)
+	if node.Failed != 1 || len(node.Pending) != 0 {
+		t.Fatalf("reputation is %+v after the deadline, expected one failure", node.Record)
 	}
 }
 
-func TestSilentNodeWithOneDebtIsDisqualified(t *testing.T) {
+func TestSilentNodeWithOnePendingChallengeIsDisqualified(t *testing.T) {
 	node := &testNode{}
 	id := node.recordOutcomes(OutcomeUnanswered, 1).ID
 	node.RecordRepeat(policy, id, node.newAttempt(OutcomeDeadlineExceeded))
@@ -117,7 +125,7 @@ func TestSilentNodeWithOneDebtIsDisqualified(t *testing.T) {
 		node.RecordRepeat(policy, id, node.newAttempt(OutcomeUnanswered))
 	}
 	if node.Status != StatusDisqualified {
-		t.Fatalf("standing is %+v, expected disqualification", node.Standing)
+		t.Fatalf("reputation is %+v, expected disqualification", node.Record)
 	}
 }
 

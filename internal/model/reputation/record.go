@@ -1,0 +1,226 @@
+package reputation
+
+import (
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+)
+
+// Status is a node's position in the verdict process. The values are part of the
+// stored format.
+type Status uint8
+
+const (
+	// StatusGood is the initial status.
+	StatusGood Status = iota
+	// StatusSuspended follows a verdict, and ends with the recheck.
+	StatusSuspended
+	// StatusSuspendedByOperator ends only by Reinstate.
+	StatusSuspendedByOperator
+	// StatusDisqualified is final.
+	StatusDisqualified
+)
+
+// OwnedFacts are the facts that Record.GetFacts determines.
+const OwnedFacts = fleet.Contained | fleet.ContainmentOverdue | fleet.Suspended | fleet.Disqualified | fleet.Unvetted
+
+// Record is the audit history of one node. The zero value is a new node.
+type Record struct {
+	Score Score
+	// Passed and Failed count closed challenges.
+	Passed, Failed uint64
+	// RandomPassed counts the passes of randomly drawn challenges, the first of
+	// which was at FirstPassAt.
+	RandomPassed uint64
+	FirstPassAt  clustertime.Time
+	Vetted       bool
+
+	Status Status
+	// StatusChangedAt and StatusReason describe the last change of Status.
+	StatusChangedAt clustertime.Time
+	StatusReason    string
+
+	// Pending and Failures are ordered oldest first.
+	Pending  []PendingChallenge
+	Failures []Failure
+
+	// ScrubReportCount is the number of pieces that the node has reported as
+	// damaged since ScrubWindowStart.
+	ScrubReportCount int64
+	ScrubWindowStart clustertime.Time
+}
+
+// Clone returns a deep copy.
+func (record *Record) Clone() *Record {
+	clone := *record
+	clone.Pending, clone.Failures = slices.Clone(record.Pending), slices.Clone(record.Failures)
+	return &clone
+}
+
+// GetFacts returns those of OwnedFacts that hold.
+func (record *Record) GetFacts() (facts fleet.Facts) {
+	for index := range record.Pending {
+		if record.Pending[index].Attributed {
+			facts |= fleet.Contained
+		}
+		if record.Pending[index].Overdue {
+			facts |= fleet.ContainmentOverdue
+		}
+	}
+	switch record.Status {
+	case StatusGood:
+	case StatusSuspended, StatusSuspendedByOperator:
+		facts |= fleet.Suspended
+	case StatusDisqualified:
+		facts |= fleet.Disqualified
+	}
+	if !record.Vetted {
+		facts |= fleet.Unvetted
+	}
+	return facts
+}
+
+// FindPending returns the pending challenge with id, or nil.
+func (record *Record) FindPending(id ChallengeID) *PendingChallenge {
+	for index := range record.Pending {
+		if record.Pending[index].ID == id {
+			return &record.Pending[index]
+		}
+	}
+	return nil
+}
+
+// RecordFirstAttempt closes a newly issued challenge, or turns it into a pending challenge. The
+// caller records each challenge once, after marking the slot lost on a failure.
+func (record *Record) RecordFirstAttempt(policy *Policy, challenge Challenge, attempt Attempt) {
+	if record.Status == StatusDisqualified {
+		return
+	}
+	if !attempt.leavesPending() {
+		record.closeChallenge(policy, challenge, attempt)
+		return
+	}
+	record.Pending = append(record.Pending, PendingChallenge{
+		Challenge: challenge, OpenedAt: attempt.Time, LastAttemptAt: attempt.Time,
+		PassedAtLastAttempt: record.Passed, Attributed: attempt.Attributable, MarkedLost: attempt.Outcome.IsFailure(),
+	})
+}
+
+// ClassifyRetry returns the outcome to record for an attempt at the pending challenge id: an
+// unanswered attempt becomes a failure once the pending challenge has expired. It is separate
+// from RecordRepeat because a failure marks the slot lost first.
+func (record *Record) ClassifyRetry(policy *Policy, id ChallengeID, attempt Attempt) Outcome {
+	pending := record.FindPending(id)
+	switch {
+	case pending == nil || attempt.Outcome != OutcomeUnanswered || !attempt.Attributable || !attempt.NodeOnline:
+		return attempt.Outcome
+	case pending.OnlineAge >= policy.Deadline:
+		return OutcomeDeadlineExceeded
+	case pending.OnlineAge >= policy.Overdue && pending.SelectiveAttempts >= SelectiveAttemptLimit:
+		return OutcomeWithheld
+	default:
+		return OutcomeUnanswered
+	}
+}
+
+// RecordRepeat records an attempt at the pending challenge id, with the outcome from
+// ClassifyRetry, or the recheck of the failure id. It has no effect if id is neither.
+func (record *Record) RecordRepeat(policy *Policy, id ChallengeID, attempt Attempt) {
+	if attempt.Outcome == OutcomeVoid {
+		return
+	}
+	pending := record.FindPending(id)
+	if pending == nil {
+		record.recordRecheck(policy, id, attempt)
+		return
+	}
+	if attempt.leavesPending() {
+		record.advancePending(policy, pending, attempt)
+		return
+	}
+	challenge, passedNothing := pending.Challenge, pending.SelectiveAttempts == 0
+	record.Pending = slices.DeleteFunc(record.Pending, func(other PendingChallenge) bool { return other.ID == id })
+	record.closeChallenge(policy, challenge, attempt)
+	// Exit and repair can remove a silent node's pieces before it owes enough
+	// challenges to violate another rule.
+	if attempt.Outcome == OutcomeDeadlineExceeded && passedNothing && record.Status == StatusGood {
+		record.setStatus(
+			StatusSuspended,
+			attempt.Time,
+			"no challenge was answered during "+policy.Deadline.String()+" online",
+		)
+	}
+}
+
+func (record *Record) advancePending(policy *Policy, pending *PendingChallenge, attempt Attempt) {
+	step := policy.limitClockStep(attempt.Time.Sub(pending.LastAttemptAt), attempt.NodeOnline)
+	passedOthers := record.Passed > pending.PassedAtLastAttempt
+	pending.LastAttemptAt, pending.PassedAtLastAttempt = attempt.Time, record.Passed
+	pending.MarkedLost = pending.MarkedLost || attempt.Outcome.IsFailure()
+	if !attempt.Attributable {
+		return
+	}
+	pending.Attributed = true
+	pending.Age += step
+	if attempt.NodeOnline {
+		pending.OnlineAge += step
+		pending.Overdue = pending.Overdue || pending.Age >= policy.Overdue
+		if passedOthers {
+			pending.SelectiveAttempts++
+		}
+	}
+	if pending.Age >= policy.AbsenceLimit {
+		record.Disqualify(attempt.Time, "a challenge was unanswered for "+policy.AbsenceLimit.String())
+	}
+}
+
+func (record *Record) closeChallenge(policy *Policy, challenge Challenge, attempt Attempt) {
+	switch {
+	case attempt.Outcome == OutcomePassed:
+		record.recordPass(policy, challenge, attempt.Time)
+	case attempt.Outcome.IsFailure():
+		record.recordFailure(challenge, attempt)
+	}
+}
+
+func (record *Record) recordPass(policy *Policy, challenge Challenge, now clustertime.Time) {
+	record.Passed++
+	if challenge.Directed || record.Status != StatusGood {
+		return
+	}
+	record.Score = max(0, record.Score-PassWeight)
+	if record.RandomPassed == 0 {
+		record.FirstPassAt = now
+	}
+	record.RandomPassed++
+	if record.Score == 0 && record.RandomPassed >= policy.VettingPasses &&
+		now.Sub(record.FirstPassAt) >= policy.VettingPeriod {
+		record.Vetted = true
+	}
+}
+
+// recordFailure counts a piece once, however many challenges name it.
+func (record *Record) recordFailure(challenge Challenge, attempt Attempt) {
+	if slices.ContainsFunc(record.Failures, func(failure Failure) bool {
+		return !failure.Cleared && failure.Piece == challenge.Piece && failure.Generation == challenge.Generation
+	}) {
+		return
+	}
+	record.Failed++
+	if len(record.Failures) == MaxFailures {
+		record.Failures = slices.Delete(record.Failures, 0, 1)
+	}
+	record.Failures = append(record.Failures, Failure{
+		Challenge: challenge, Time: attempt.Time, Cause: attempt.Outcome, PieceCount: attempt.PieceCount,
+	})
+	if !challenge.Directed {
+		record.Score += FailureWeight
+	}
+	if record.Status != StatusGood {
+		return
+	}
+	if reason := record.findViolation(ScoreLimit, attempt.Time); reason != "" {
+		record.setStatus(StatusSuspended, attempt.Time, reason)
+	}
+}
