@@ -80,7 +80,7 @@ func addWorkloadFlags(command *cobra.Command, options *Options, operations strin
 	options.ObjectSize, options.MaxUploadBytes = 29<<10, 3<<30
 	flags := command.Flags()
 	flags.StringVar((*string)(&options.Operation), "operation", string(Upload), operations)
-	flags.Var(&options.ObjectSize, "size", "size of every object")
+	flags.Var(&options.ObjectSize, "size", "size of every object, or \"mixed\" for a mean of 33 MB")
 	flags.Var(&options.MaxUploadBytes, "max-upload", "end a run that writes after this many bytes of objects")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "requests in progress (default: 128, fewer for large objects)")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "duration of the measurement")

@@ -45,7 +45,7 @@ const (
 type Options struct {
 	testbed.Options
 	Operation  Operation
-	ObjectSize testbed.ByteSize
+	ObjectSize workload.ObjectSize
 	// UsesS3 sends the requests through the gateways. The default measures the Go client alone.
 	UsesS3 bool
 	// MaxUploadBytes ends a run that writes early, which bounds its disk use.
@@ -71,20 +71,20 @@ func (options Options) getSaturatingConcurrency() int {
 	if options.Operation == Operation(floor.Repair) {
 		limit = maxRepairConcurrency
 	}
-	return min(limit, max(minConcurrency, concurrentBytes/int(options.ObjectSize)))
+	return min(limit, max(minConcurrency, concurrentBytes/options.ObjectSize.GetMeanBytes()))
 }
 
 func (options Options) getPreloadCount() int {
-	return min(maxPreloadCount, max(1, preloadBytes/int(options.ObjectSize)))
+	return min(maxPreloadCount, max(1, preloadBytes/options.ObjectSize.GetMeanBytes()))
 }
 
 func (options Options) newLoop() (measure.ClosedLoop, error) {
-	if options.ObjectSize < 1 || options.Duration <= 0 || options.Concurrency < 0 {
+	if options.ObjectSize.GetMeanBytes() < 1 || options.Duration <= 0 || options.Concurrency < 0 {
 		return measure.ClosedLoop{}, errors.New("--size, --duration and --concurrency must be positive")
 	}
 	loop := measure.ClosedLoop{Concurrency: cmp.Or(options.Concurrency, options.getSaturatingConcurrency()), Duration: options.Duration, MaxOperationCount: 1 << 62}
 	if options.Operation != Download && options.Operation != Audit {
-		loop.MaxOperationCount = max(1, int64(options.MaxUploadBytes/options.ObjectSize))
+		loop.MaxOperationCount = max(1, int64(options.MaxUploadBytes)/int64(options.ObjectSize.GetMeanBytes()))
 	}
 	return loop, nil
 }
@@ -150,7 +150,7 @@ func measureCluster(ctx context.Context, bed *testbed.Testbed, options Options, 
 		return result, err
 	}
 	if options.Operation != Audit {
-		result.SetCPUPerGiB(int(options.ObjectSize))
+		result.SetCPUPerGiB(options.ObjectSize.GetMeanBytes())
 	}
 	bed.Logf("Reading %d objects back", objects.CountKeys())
 	return result, objects.CheckAll(ctx, clientStore, options.getSaturatingConcurrency()).FirstError
@@ -169,7 +169,7 @@ func RunFloor(ctx context.Context, options Options) (floor.Result, error) {
 	}
 	return floor.Run(ctx, floor.Options{
 		ClosedLoop: loop, Operation: floor.Operation(options.Operation), NodeCount: options.NodeCount,
-		SegmentSize: int(options.ObjectSize), PreloadCount: options.getPreloadCount(),
+		SegmentSize: options.ObjectSize.GetMeanBytes(), PreloadCount: options.getPreloadCount(),
 		ParentDirectory: options.ParentDirectory, NodeCommandLine: []string{program, "floor", floorNodeCommand},
 	})
 }

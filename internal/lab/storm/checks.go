@@ -87,6 +87,7 @@ func (storm *run) checkNodes(ctx context.Context) error {
 
 // checkData runs while the lost nodes are still frozen.
 func (storm *run) checkData(ctx context.Context) error {
+	defer storm.BypassLinks()()
 	storm.Logf("Verifying every piece on the nodes")
 	report, err := storm.VerifyPieces(ctx, verify.Scope{})
 	if err != nil {

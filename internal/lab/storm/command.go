@@ -31,7 +31,7 @@ func NewCommand() *cobra.Command {
 	testbed.AddFlags(command, &options.Options)
 	flags := command.Flags()
 	flags.IntVar(&options.SegmentCount, "segments", 100_000, "number of preloaded objects, one segment each")
-	flags.Var(&options.ObjectSize, "size", "size of every object")
+	flags.Var(&options.ObjectSize, "size", "size of every object, or \"mixed\" for a mean of 33 MB")
 	flags.Var(&options.Health, "health", "range of the preloaded segments' health")
 	flags.Float64Var(&options.WriteRate, "uploads", 100, "S3 writes per second: 45% new keys, 45% overwrites, 10% deletes")
 	flags.Float64Var(&options.ReadRate, "downloads", 300, "S3 reads per second")

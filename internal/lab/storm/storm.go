@@ -37,7 +37,8 @@ type Options struct {
 	testbed.Options
 	workload.TrafficOptions
 	SegmentCount                int
-	ObjectSize, BandwidthLimit  testbed.ByteSize
+	ObjectSize                  workload.ObjectSize
+	BandwidthLimit              testbed.ByteSize
 	Health                      workload.HealthRange
 	CalmDuration, RepairTimeout time.Duration
 	SecondLossFraction          float64
@@ -58,7 +59,7 @@ type run struct {
 
 // Run executes the benchmark. The caller must still call Result.Check.
 func Run(ctx context.Context, options Options) (Result, error) {
-	if options.SegmentCount < 1 || options.ObjectSize < 1 || options.ObjectSize > ids.MaxSegmentSize ||
+	if options.SegmentCount < 1 || options.ObjectSize.GetMeanBytes() < 1 || options.ObjectSize > ids.MaxSegmentSize ||
 		min(options.WriteRate, options.ReadRate, options.SecondLossFraction, float64(options.CheaterCount)) < 0 || options.CalmDuration <= 0 {
 		return Result{}, fmt.Errorf("expected at least 1 segment of 1 to %d bytes, a positive --calm, and no negative rate or count", ids.MaxSegmentSize)
 	}
@@ -71,7 +72,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		if nodeIndex < lostCount {
 			return 0
 		}
-		return 1 + nodeIndex%(options.RegionCount-1)
+		// The second term keeps a region from matching one position in a profile's cycle of links.
+		otherRegionCount := options.RegionCount - 1
+		return 1 + (nodeIndex+nodeIndex/otherRegionCount)%otherRegionCount
 	}
 	overrides := map[string]string{settings.RepairBandwidthLimit.GetName(): strconv.FormatInt(int64(options.BandwidthLimit), 10)}
 	maps.Copy(overrides, options.Settings)
@@ -100,10 +103,11 @@ func Run(ctx context.Context, options Options) (Result, error) {
 }
 
 func (storm *run) getConcurrency() int {
-	return min(maxConcurrency, concurrentBytes/int(storm.options.ObjectSize))
+	return min(maxConcurrency, concurrentBytes/storm.options.ObjectSize.GetMeanBytes())
 }
 
 func (storm *run) preload(ctx context.Context) error {
+	defer storm.BypassLinks()()
 	options := storm.options
 	storm.Logf("Preloading %d segments with health %d to %d", options.SegmentCount, options.Health.Min, options.Health.Max)
 	var doneCount atomic.Int64

@@ -25,6 +25,12 @@ func AddFlags(command *cobra.Command, options *Options) {
 	flags.StringVar(&options.ParentDirectory, "dir", "", "parent of the cluster's directory (default: the temporary directory)")
 	flags.BoolVar(&options.KeepDirectory, "keep", false, "keep the cluster's data and logs")
 	flags.StringToStringVar(&options.Settings, "set", map[string]string{}, "KEY=VALUE of a cluster setting (repeatable)")
+	flags.Var(&options.Links.Profile, "links", "emulate each node's link: internet, slow, random or unlimited")
+	flags.Uint64Var(&options.Links.Seed, "links-seed", 1, "seed of --links random")
+	flags.UintVar(&options.Links.ClientMegabitsPerSecond, "client-link", 0,
+		"Mbit/s of one link that all connections to nodes share (0 is unlimited)")
+	flags.StringVar(&options.BinaryDirectory, "binaries", options.BinaryDirectory,
+		"directory of the nimbara and nimbara-node to run (default: that of this program)")
 	flags.Bool("json", false, "print the result as JSON")
 	options.Progress = command.ErrOrStderr()
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/lab/links"
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
@@ -26,6 +27,7 @@ type Options struct {
 	devcluster.Launch
 	devcluster.Shape
 	Settings map[string]string
+	Links    links.Config
 	// Progress receives one line per step.
 	Progress io.Writer
 }
@@ -38,6 +40,8 @@ type Testbed struct {
 	// Gateways has one S3 client per gateway.
 	Gateways []*s3client.Client
 	CPU      *measure.CPUMeter
+	// Links has no link unless Options.Links is enabled.
+	Links *links.Emulator
 }
 
 // Run starts a cluster, calls use, and then stops the cluster and removes its directory.
@@ -52,15 +56,30 @@ func Run(ctx context.Context, options Options, use func(*Testbed) error) (err er
 	bed := &Testbed{Session: newSession(options.Progress)}
 	bed.Logf("Starting %d nodes in %d regions, %d coordinators, %d worker(s) and %d gateway(s) in %s",
 		options.NodeCount, options.RegionCount, options.CoordinatorCount, options.WorkerCount, options.GatewayCount, directory)
-	bed.Cluster, err = devcluster.Up(ctx, devcluster.Options{
-		Directory: filepath.Join(directory, "cluster"), Launch: options.Launch, Shape: options.Shape, Settings: options.Settings,
-	})
+	clusterOptions := devcluster.Options{
+		Directory: filepath.Join(directory, "cluster"),
+		Launch:    options.Launch,
+		Shape:     options.Shape,
+		Settings:  options.Settings,
+	}
+	bed.Links = links.New(options.Links)
+	defer func() { err = errors.Join(err, bed.Links.Close()) }()
+	if options.Links.IsEnabled() {
+		clusterOptions.AddNodeProxy = bed.Links.AddLink
+	}
+	bed.Cluster, err = devcluster.Up(ctx, clusterOptions)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, bed.Down(), bed.Close()) }()
 	bed.CPU = measure.NewCPUMeter(bed.Cluster)
 	return bed.useClients(ctx, use)
+}
+
+// BypassLinks lifts the limits of the links, for work that is not measured, until restore is called.
+func (bed *Testbed) BypassLinks() (restore func()) {
+	bed.Links.SetBypassed(true)
+	return func() { bed.Links.SetBypassed(false) }
 }
 
 func (bed *Testbed) useClients(ctx context.Context, use func(*Testbed) error) (err error) {

@@ -25,12 +25,12 @@ var (
 	ErrWriteInProgress = errors.New("the key has a write in progress")
 )
 
-// Objects is a model of the numbered, equally sized objects of one bucket. Each
+// Objects is a model of the numbered objects of one bucket. Each
 // write creates a version whose content follows from the key index and the version,
 // so every read is checked without storing any content.
 type Objects struct {
 	bucket        string
-	size          int
+	size          ObjectSize
 	contentCipher cipher.Block
 	buffers       sync.Pool
 	// log, if not nil, receives every write before it is sent and once it is acknowledged.
@@ -52,6 +52,7 @@ type keyState struct {
 }
 
 // NewObjects returns the model of an empty bucket. Its content differs on every call.
+// size is a byte count or MixedSizes.
 func NewObjects(bucket string, size int) (*Objects, error) {
 	return newObjectsWithKey(bucket, size, newContentKey())
 }
@@ -64,8 +65,8 @@ func newContentKey() []byte {
 
 func newObjectsWithKey(bucket string, size int, contentKey []byte) (*Objects, error) {
 	contentCipher, err := aes.NewCipher(contentKey)
-	objects := &Objects{bucket: bucket, size: size, contentCipher: contentCipher}
-	objects.buffers.New = func() any { return bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead)) }
+	objects := &Objects{bucket: bucket, size: ObjectSize(size), contentCipher: contentCipher}
+	objects.buffers.New = func() any { return new(bytes.Buffer) }
 	return objects, err
 }
 
@@ -86,12 +87,19 @@ func (objects *Objects) CountKeys() int {
 
 func formatKey(index int) string { return fmt.Sprintf("object-%08d", index) }
 
+// getBuffer returns an empty buffer of objects.buffers with room for the key index.
+func (objects *Objects) getBuffer(index int) *bytes.Buffer {
+	buffer := objects.buffers.Get().(*bytes.Buffer)
+	buffer.Reset()
+	buffer.Grow(objects.size.GetBytes(index) + bytes.MinRead)
+	return buffer
+}
+
 // useContent calls use with the content of a version, which is valid during the call.
 func (objects *Objects) useContent(index, version int, use func(content []byte)) {
-	buffer := objects.buffers.Get().(*bytes.Buffer)
+	buffer := objects.getBuffer(index)
 	defer objects.buffers.Put(buffer)
-	buffer.Reset()
-	content := buffer.AvailableBuffer()[:objects.size]
+	content := buffer.AvailableBuffer()[:objects.size.GetBytes(index)]
 	clear(content)
 	var counter [aes.BlockSize]byte
 	binary.BigEndian.PutUint32(counter[0:], uint32(index))
@@ -158,9 +166,8 @@ func (objects *Objects) getState(index int) keyState {
 // Get reads the key index. The answer must be the version that was acknowledged
 // when the read began, a later one, or a failed one; any other gives ErrWrongAnswer.
 func (objects *Objects) Get(ctx context.Context, store Store, index int) error {
-	buffer := objects.buffers.Get().(*bytes.Buffer)
+	buffer := objects.getBuffer(index)
 	defer objects.buffers.Put(buffer)
-	buffer.Reset()
 
 	oldestVersion := objects.getState(index).acknowledgedVersion
 	err := store.Get(ctx, objects.bucket, formatKey(index), buffer)

@@ -88,6 +88,10 @@ func newHandle(directory string, launch Launch) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Processes run in directory, where a relative path would have another meaning.
+	if launch.BinaryDirectory, err = filepath.Abs(launch.BinaryDirectory); err != nil {
+		return nil, err
+	}
 	portLock, err := localport.OpenLockFile()
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ type Process struct {
 	DataDirectory string `json:"data_dir"`
 	Region        string `json:"region"`
 	NodeID        string `json:"node_id"`
-	// Address is the service port of a coordinator, gateway or node.
+	// Address is what clients dial to reach a coordinator, gateway or node.
 	Address string `json:"address,omitempty"`
 	// MetricsAddress serves /metrics, /ready and /debug/pprof. Nodes have none.
 	MetricsAddress string `json:"metrics_address,omitempty"`

@@ -56,6 +56,9 @@ type Options struct {
 	Shape
 	// Settings are set in addition to the development values.
 	Settings map[string]string
+	// AddNodeProxy, if set, is called for each node of a new cluster in turn. It returns the
+	// address that the node advertises in place of listenAddress.
+	AddNodeProxy func(listenAddress string) (publicAddress string, err error)
 }
 
 // Up creates the cluster in options.Directory, or restarts the stopped processes of
@@ -97,9 +100,7 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 	if err := cluster.writeBundles(shape); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
-	overrides := settings.GetDevelopmentOverrides()
-	maps.Copy(overrides, options.Settings)
-	if err = cluster.populate(ctx, overrides); err == nil {
+	if err = cluster.populate(ctx, options); err == nil {
 		err = cluster.startAll(ctx, nil)
 	}
 	if err != nil {
@@ -178,7 +179,9 @@ func (cluster *Cluster) writeBundles(shape Shape) error {
 }
 
 // populate starts the coordinators and creates the settings, the account and the nodes.
-func (cluster *Cluster) populate(ctx context.Context, overrides map[string]string) error {
+func (cluster *Cluster) populate(ctx context.Context, options Options) error {
+	overrides := settings.GetDevelopmentOverrides()
+	maps.Copy(overrides, options.Settings)
 	clients, err := cluster.Connect()
 	if err != nil {
 		return err
@@ -195,7 +198,7 @@ func (cluster *Cluster) populate(ctx context.Context, overrides map[string]strin
 		return err
 	}
 	cluster.state.AccessKey, cluster.state.SecretKey = key.AccessKey, key.SecretKey
-	if err := cluster.initNodes(ctx, clients); err != nil {
+	if err := cluster.initNodes(ctx, clients, options); err != nil {
 		return err
 	}
 	if err := cluster.writeClientFiles(); err != nil {
@@ -204,7 +207,7 @@ func (cluster *Cluster) populate(ctx context.Context, overrides map[string]strin
 	return cluster.writeJSON(stateFileName, cluster.state)
 }
 
-func (cluster *Cluster) initNodes(ctx context.Context, clients *Clients) error {
+func (cluster *Cluster) initNodes(ctx context.Context, clients *Clients, options Options) error {
 	processes, err := cluster.ListProcesses()
 	if err != nil {
 		return err
@@ -224,6 +227,13 @@ func (cluster *Cluster) initNodes(ctx context.Context, clients *Clients) error {
 			tokens[process.Region] = token.Token
 		}
 		nodeConfig := storagenode.Config{JoinToken: tokens[process.Region], Address: process.Address, Allocation: nodeAllocation}
+		if options.AddNodeProxy != nil {
+			nodeConfig.ListenAddress = process.Address
+			if nodeConfig.Address, err = options.AddNodeProxy(process.Address); err != nil {
+				return errors.Join(err, group.Wait())
+			}
+			processes[index].Address = nodeConfig.Address
+		}
 		group.Go(func() error {
 			id, err := storagenode.Init(process.DataDirectory, nodeConfig)
 			processes[index].NodeID = id.String()

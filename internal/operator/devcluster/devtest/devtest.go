@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/lab/links"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
@@ -39,6 +40,8 @@ type Cluster struct {
 	Client *client.Client
 	// Options restarts the cluster when passed to devcluster.Up.
 	Options devcluster.Options
+	// Links has the link of each node of a cluster from StartWithLinks.
+	Links *links.Emulator
 }
 
 var (
@@ -85,10 +88,21 @@ func NewShape(nodeCount int) devcluster.Shape {
 // logs the end of each service's log; a panic or data race in any process fails the test.
 func Start(t testing.TB, shape devcluster.Shape, settings map[string]string) *Cluster {
 	t.Helper()
+	return StartWithLinks(t, shape, settings, links.Config{})
+}
+
+// StartWithLinks is Start with every node behind an emulated link.
+func StartWithLinks(t testing.TB, shape devcluster.Shape, settings map[string]string, config links.Config) *Cluster {
+	t.Helper()
 	options := devcluster.Options{Launch: Reserve(t), Directory: filepath.Join(t.TempDir(), "cluster"), Shape: shape, Settings: settings}
+	emulator := links.New(config)
+	t.Cleanup(func() { testcheck.RequireNoError(t, emulator.Close()) })
+	if config.IsEnabled() {
+		options.AddNodeProxy = emulator.AddLink
+	}
 	started, err := devcluster.Up(t.Context(), options)
 	testcheck.RequireNoError(t, err)
-	cluster := &Cluster{Cluster: started, Options: options}
+	cluster := &Cluster{Cluster: started, Options: options, Links: emulator}
 	t.Cleanup(func() {
 		testcheck.RequireNoError(t, cluster.Down())
 		cluster.checkLogs(t)

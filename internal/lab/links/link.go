@@ -1,0 +1,174 @@
+package links
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+)
+
+const (
+	// With loopback's own segment size and buffer tuning, the kernel would add megabytes to the
+	// queue of every connection. A receive buffer holds receiveBufferDuration of the link's rate.
+	tcpSegmentSize        = 1460
+	receiveBufferDuration = 30 * time.Millisecond
+	minReceiveBufferSize  = 16 << 10
+	maxReceiveBufferSize  = 192 << 10
+	outagePollInterval    = 20 * time.Millisecond
+)
+
+// Link is the link of one node. Its methods are safe for concurrent use.
+type Link struct {
+	emulator         *Emulator
+	nodeAddress      string
+	toNode, fromNode transmitter
+	// roundTrip is a time.Duration.
+	roundTrip atomic.Int64
+	isDown    atomic.Bool
+	// connections has the open *connection values as its keys.
+	connections sync.Map
+}
+
+// Traffic counts the bytes of TCP payload that crossed a link while it was not bypassed.
+type Traffic struct{ ToNodeBytes, FromNodeBytes int64 }
+
+// connection is one TCP connection across a link.
+type connection struct {
+	link      *Link
+	ctx       context.Context
+	cancel    context.CancelFunc
+	isDropped atomic.Bool
+}
+
+func newLink(emulator *Emulator, nodeAddress string, spec Spec) *Link {
+	link := &Link{emulator: emulator, nodeAddress: nodeAddress}
+	link.SetSpec(spec)
+	return link
+}
+
+// SetSpec changes the link, also for its open connections.
+func (link *Link) SetSpec(spec Spec) {
+	link.roundTrip.Store(int64(spec.RoundTrip))
+	link.toNode.setRate(spec.ToNodeBytesPerSecond)
+	link.fromNode.setRate(spec.FromNodeBytesPerSecond)
+}
+
+// GetSpec returns the current capacity.
+func (link *Link) GetSpec() Spec {
+	return Spec{
+		RoundTrip:              time.Duration(link.roundTrip.Load()),
+		ToNodeBytesPerSecond:   link.toNode.getRate(),
+		FromNodeBytesPerSecond: link.fromNode.getRate(),
+	}
+}
+
+// GetTraffic returns the totals since the link was created.
+func (link *Link) GetTraffic() Traffic {
+	return Traffic{ToNodeBytes: link.toNode.getByteCount(), FromNodeBytes: link.fromNode.getByteCount()}
+}
+
+// SetDown starts or ends an outage. Connections stay open, and deliver their bytes when it ends.
+func (link *Link) SetDown(isDown bool) { link.isDown.Store(isDown) }
+
+// ResetConnections closes the open connections at both ends.
+func (link *Link) ResetConnections() {
+	for key := range link.connections.Range {
+		key.(*connection).cancel()
+	}
+}
+
+// DropConnections makes the open connections discard all bytes without notice, as after the
+// restart of a NAT router. New connections work.
+func (link *Link) DropConnections() {
+	for key := range link.connections.Range {
+		key.(*connection).isDropped.Store(true)
+	}
+}
+
+func (link *Link) acceptConnections(listener *net.TCPListener) {
+	context.AfterFunc(link.emulator.ctx, func() { _ = listener.Close() })
+	for {
+		client, err := listener.AcceptTCP()
+		if err != nil {
+			link.emulator.recordError(err)
+			return
+		}
+		link.emulator.goroutines.Go(func() { link.forwardConnection(client) })
+	}
+}
+
+// forwardConnection returns once both directions have ended.
+func (link *Link) forwardConnection(client *net.TCPConn) {
+	connection := &connection{link: link}
+	connection.ctx, connection.cancel = context.WithCancel(link.emulator.ctx)
+	defer connection.cancel()
+	context.AfterFunc(connection.ctx, func() { _ = client.Close() })
+	link.connections.Store(connection, nil)
+	defer link.connections.Delete(connection)
+
+	node, err := connection.dialNode()
+	if err != nil {
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+			link.emulator.recordError(err)
+		}
+		_ = client.SetLinger(0) // The client sees a reset in place of a refusal.
+		return
+	}
+	context.AfterFunc(connection.ctx, func() { _ = node.Close() })
+
+	toNode := newStream(connection, &link.toNode, &link.emulator.clientUplink)
+	fromNode := newStream(connection, &link.fromNode, &link.emulator.clientDownlink)
+	link.emulator.goroutines.Go(func() { toNode.readChunks(client) })
+	link.emulator.goroutines.Go(func() { fromNode.readChunks(node) })
+	var writers sync.WaitGroup
+	writers.Go(func() { toNode.writeChunks(node) })
+	fromNode.writeChunks(client)
+	writers.Wait()
+}
+
+// dialNode takes the round trip of a TCP handshake.
+func (connection *connection) dialNode() (*net.TCPConn, error) {
+	spec := connection.link.GetSpec()
+	if !connection.link.emulator.isBypassed.Load() {
+		if err := poll.SleepFor(connection.ctx, spec.RoundTrip); err != nil {
+			return nil, err
+		}
+	}
+	if err := connection.waitWhileDown(); err != nil {
+		return nil, err
+	}
+	dialer := net.Dialer{Control: newSocketControl(spec.FromNodeBytesPerSecond)}
+	node, err := dialer.DialContext(connection.ctx, "tcp", connection.link.nodeAddress)
+	if err != nil {
+		return nil, err
+	}
+	return node.(*net.TCPConn), nil
+}
+
+func (connection *connection) waitWhileDown() error {
+	for connection.link.isDown.Load() && !connection.link.emulator.isBypassed.Load() {
+		if err := poll.SleepFor(connection.ctx, outagePollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newSocketControl configures a socket whose received bytes cross a link at bytesPerSecond.
+func newSocketControl(bytesPerSecond float64) func(string, string, syscall.RawConn) error {
+	bufferSize := countBytesIn(receiveBufferDuration, bytesPerSecond, minReceiveBufferSize, maxReceiveBufferSize)
+	return func(_, _ string, socket syscall.RawConn) error {
+		var optionError error
+		err := socket.Control(func(descriptor uintptr) {
+			optionError = errors.Join(
+				syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, tcpSegmentSize),
+				syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, bufferSize))
+		})
+		return errors.Join(err, optionError)
+	}
+}
