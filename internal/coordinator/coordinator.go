@@ -78,6 +78,9 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 			logger.Warn("stopping without handing off every leadership", "error", err)
 		}
 	}
+	if cause := context.Cause(runContext); errors.Is(cause, replication.ErrStorageFailed) {
+		return fmt.Errorf("%w; free space if the disk is full, or else restart with an empty data directory", cause)
+	}
 	stop()
 	return group.Wait()
 }

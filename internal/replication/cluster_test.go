@@ -34,6 +34,9 @@ const (
 	testStartTime = clustertime.Time(1_800_000_000 * time.Second)
 )
 
+// deletionValue is the prefix of a value that makes mapMachine delete the key.
+const deletionValue = "deleted"
+
 // mapMachine applies "key=value" and returns the previous value.
 type mapMachine struct{}
 
@@ -42,7 +45,11 @@ func (mapMachine) Load(kv.Reader) error { return nil }
 func (mapMachine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
 	key, value, _ := bytes.Cut(entry.Command, []byte("="))
 	previous, _, err := transaction.Get(key)
-	transaction.Set(key, value)
+	if bytes.HasPrefix(value, []byte(deletionValue)) {
+		transaction.Delete(key)
+	} else {
+		transaction.Set(key, value)
+	}
 	return string(previous), err
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,10 @@ const (
 	flushBytes    = 64 << 20
 	flushInterval = time.Minute
 )
+
+// ErrStorageFailed ends Host.Run after a failed read or write or at corrupt data. Users of the groups
+// may be blocked in the storage, so the process must exit without waiting for them.
+var ErrStorageFailed = storage.ErrFailed
 
 // disk is the content of Config.Directory.
 type disk struct {
@@ -67,6 +72,22 @@ func claimDirectory(directory, owner string) error {
 
 func (d *disk) close() error { return errors.Join(d.state.Close(), d.log.Close()) }
 
+// runUntilFailure returns the result of task, or ErrStorageFailed as soon as a database has failed.
+// It then abandons task, which may be blocked in that database.
+func (d *disk) runUntilFailure(task func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- task() }()
+	select {
+	case err := <-result:
+		return cmp.Or(d.getFailure(), err)
+	case <-d.state.WatchFailure():
+	case <-d.log.WatchFailure():
+	}
+	return d.getFailure()
+}
+
+func (d *disk) getFailure() error { return cmp.Or(d.state.GetFailure(), d.log.GetFailure()) }
+
 // syncLog stores the pending writes of all groups with one sync.
 func (h *Host) syncLog(writes []consensus.LogWrite) error {
 	if err := h.disk.log.Write(writes); err != nil {
@@ -98,14 +119,21 @@ func (h *Host) runFlushes(ctx context.Context) error {
 		case <-h.flushRequests:
 		case <-time.After(flushInterval):
 		}
-		records, err := h.disk.state.Flush()
-		if err != nil {
+		if err := h.flushState(); err != nil {
 			return err
 		}
-		h.updateNode(func(node *consensus.Node) {
-			for id, record := range records {
-				node.RecordFlush(ids.GroupID(id), record.ReplicaId, record.State.GetIndex())
-			}
-		})
 	}
+}
+
+func (h *Host) flushState() error {
+	records, err := h.disk.state.Flush()
+	if err != nil {
+		return err
+	}
+	h.updateNode(func(node *consensus.Node) {
+		for id, record := range records {
+			node.RecordFlush(ids.GroupID(id), record.ReplicaId, record.State.GetIndex())
+		}
+	})
+	return nil
 }

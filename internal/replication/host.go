@@ -131,6 +131,8 @@ func (h *Host) Run(ctx context.Context) error {
 	h.mutex.Lock()
 	h.updatePeers()
 	h.mutex.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return h.runTicks(ctx) })
 	tasks.Go(func() error { return h.requests.consume(ctx, h.submitRequests) })
@@ -140,7 +142,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for _, group := range h.groups {
 		tasks.Go(func() error { return group.runApply(ctx) })
 	}
-	return tasks.Wait()
+	return h.disk.runUntilFailure(tasks.Wait)
 }
 
 func (h *Host) stop() {
@@ -158,12 +160,17 @@ func (h *Host) stop() {
 	h.transport.Close()
 }
 
-// Close releases the storage.
+// Close releases the storage, unless that has failed.
 func (h *Host) Close() error {
 	h.stop()
-	h.storageUsers.Lock()
-	defer h.storageUsers.Unlock()
-	return h.disk.close()
+	if hasFailed := h.disk.getFailure() != nil; hasFailed {
+		return nil
+	}
+	return h.disk.runUntilFailure(func() error {
+		h.storageUsers.Lock()
+		defer h.storageUsers.Unlock()
+		return h.disk.close()
+	})
 }
 
 // useStorage runs use unless the host has stopped. Close waits for it.

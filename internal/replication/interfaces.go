@@ -42,8 +42,6 @@ type StateMachine interface {
 // Snapshot is a consistent view of a group's store. It must be closed.
 type Snapshot interface {
 	kv.Reader
-	// Scan is kv.ScanPrefix for a long range. It is faster, and bypasses the block cache.
-	Scan(prefix []byte, visit func(key, value []byte) error) error
 	// Time returns the replicated time of the last entry in the view. Every entry
 	// outside the view has the same or a later time.
 	Time() clustertime.Time

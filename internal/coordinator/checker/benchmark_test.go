@@ -100,10 +100,9 @@ func BenchmarkScan(b *testing.B) {
 	}
 	ignoreSegment := func(record.View) error { return nil }
 	runScans("iterator", func() error { return metadata.ScanSegments(store, ignoreSegment) })
-	runScans("tables", func() error { return metadata.ScanSnapshotSegments(store, ignoreSegment) })
 	aggregate := func(view fleet.View, repairQueue *queue.Queue, samples *sample.Set) error {
 		counter := newAggregator(Scan{Fleet: view}, repairQueue)
-		return metadata.ScanSnapshotSegments(store, func(segment record.View) error {
+		return metadata.ScanSegments(store, func(segment record.View) error {
 			if counter.observeSegment(segment); samples != nil {
 				samples.AddSegment(segment.GetID(), segment.GetPieceSize(), counter.holders.GetAliases())
 			}

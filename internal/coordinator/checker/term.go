@@ -191,7 +191,7 @@ func (current *term) scanShard(ctx context.Context) (*Summary, error) {
 		}
 	}
 	rowCount := 0
-	err = metadata.ScanSnapshotSegments(snapshot, func(segment record.View) error {
+	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
 		counter.observeSegment(segment)
 		for _, pass := range passes {
 			pass.ObserveSegment(segment, counter.holders.GetAliases())

@@ -75,11 +75,6 @@ func ScanSegmentRange(store kv.Reader, lower, upper []byte, visit func(record.Vi
 	return errors.Join(err, iterator.Close())
 }
 
-// ScanSnapshotSegments is ScanSegments through replication.Snapshot.Scan.
-func ScanSnapshotSegments(snapshot replication.Snapshot, visit func(record.View) error) error {
-	return snapshot.Scan([]byte{tableSegment}, func(key, value []byte) error { return visitSegmentRow(key, value, visit) })
-}
-
 func visitSegmentRow(key, value []byte, visit func(record.View) error) error {
 	if len(key) != 1+idSize {
 		return fmt.Errorf("segment row has key %x: %w", key, record.ErrMalformed)

@@ -194,9 +194,5 @@ type view struct {
 func (v view) Time() clustertime.Time { return v.now }
 func (v view) Close() error           { return nil }
 
-func (v view) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	return kv.ScanPrefix(v, prefix, visit)
-}
-
 // GetFeatureVersion implements replication.Group.
 func (g *Group) GetFeatureVersion() uint32 { return feature.Latest }

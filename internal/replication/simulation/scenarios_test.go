@@ -241,3 +241,22 @@ func TestOverrideRecoversFromTwoEmptyDisks(t *testing.T) {
 		s.checkLiveness()
 	})
 }
+
+// A flush is reported after more entries were applied, and those are only in the log.
+func TestLogKeepsEntriesAppliedAfterTheFlush(t *testing.T) {
+	runScenario(t, 3, 3, 2, func(s *simulation) {
+		member := s.members[0]
+		member.process.flushStores()
+		flushed := member.disk.stores[1]
+		for range 5 {
+			s.waitUntilAllServed(time.Second)
+		}
+		s.advance(time.Second) // Gossip tells every replica that the others have these entries.
+		member.process.run(func() { member.process.node.RecordFlush(1, flushed.replicaID, flushed.state.Index) })
+		s.advance(100 * time.Millisecond)
+		baseIndex := member.disk.logs[1].header.BaseIndex
+		if flushedIndex := member.disk.stores[1].state.Index; baseIndex > flushedIndex {
+			failf("the log is truncated through %d, expected at most the flushed index %d", baseIndex, flushedIndex)
+		}
+	})
+}

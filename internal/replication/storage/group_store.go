@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,9 +28,6 @@ type GroupStore struct {
 	record *pb.ReplicaRecord
 	// shared is the snapshot of the last commit, or nil. Only its writers need mutex.
 	shared atomic.Pointer[sharedSnapshot]
-	// lastKeys ends the list that starts at flushed.keys. View.Scan reads it.
-	lastKeys *writtenKeys
-	flushed  flushPoint
 }
 
 // GetRecord returns the current record. Its State is nil if there is no replica.
@@ -53,8 +51,6 @@ type Transaction struct {
 	store  *GroupStore
 	record *pb.ReplicaRecord
 	batch  *pebble.Batch
-	// keys is the writtenKeys.encoded of the transaction.
-	keys []byte
 	// writeError is the first error of Set or Delete. Commit returns it.
 	writeError error
 }
@@ -62,7 +58,7 @@ type Transaction struct {
 // Begin starts a transaction, which the caller must close.
 func (s *GroupStore) Begin() *Transaction {
 	batch, record := s.database.NewIndexedBatch(), s.GetRecord()
-	return &Transaction{rowReader: newRowReader(batch, record), store: s, record: record, batch: batch}
+	return &Transaction{rowReader: s.state.newRowReader(batch, record.Generation), store: s, record: record, batch: batch}
 }
 
 // GetState returns the applied state at the start of the transaction.
@@ -82,7 +78,6 @@ func (t *Transaction) Delete(key []byte) {
 
 func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []byte) {
 	t.appendKey(operation.Key[:0], key)
-	t.keys = appendWrittenKey(t.keys, key)
 	if err := operation.Finish(); err != nil && t.writeError == nil {
 		t.writeError = err
 	}
@@ -100,7 +95,6 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 	if err := t.batch.Commit(pebble.NoSync); err != nil {
 		return fmt.Errorf("commit state of group %s: %w", store.group, err)
 	}
-	store.recordKeys(t.keys)
 	store.record = record
 	store.renewSnapshot()
 	return nil
@@ -116,13 +110,11 @@ const emptyGeneration = math.MaxUint32 - 1
 type rowReader struct {
 	reader     pebble.Reader
 	generation uint32
+	failure    *failureSignal
 }
 
-func newRowReader(reader pebble.Reader, record *pb.ReplicaRecord) rowReader {
-	if record.Generation == 0 {
-		return rowReader{reader, emptyGeneration}
-	}
-	return rowReader{reader, record.Generation}
+func (s *State) newRowReader(reader pebble.Reader, generation uint32) rowReader {
+	return rowReader{reader: reader, generation: cmp.Or(generation, emptyGeneration), failure: s.failureSignal}
 }
 
 func (r rowReader) appendKey(buffer, key []byte) []byte {
@@ -140,6 +132,7 @@ func (r rowReader) Get(key []byte) ([]byte, bool, error) {
 		return nil, false, nil
 	}
 	if err != nil {
+		r.failure.reportFailure(err)
 		return nil, false, fmt.Errorf("read key %x: %w", key, err)
 	}
 	owned := append([]byte{}, value...)
@@ -169,3 +162,9 @@ type rowIterator struct {
 
 func (i *rowIterator) SeekGE(key []byte) bool { return i.Iterator.SeekGE(i.rows.encodeKey(key)) }
 func (i *rowIterator) Key() []byte            { return i.Iterator.Key()[prefixSize:] }
+
+func (i *rowIterator) Close() error {
+	err := i.Iterator.Close()
+	i.rows.failure.reportFailure(err)
+	return err
+}

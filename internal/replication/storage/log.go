@@ -30,11 +30,15 @@ const (
 )
 
 // Log stores the Raft logs of all groups.
-type Log struct{ database *pebble.DB }
+type Log struct {
+	*failureSignal
+	database *pebble.DB
+}
 
 // OpenLog opens or creates the log database in directory.
 func OpenLog(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, error) {
-	options := newOptions(fileSystem, logger)
+	failure := newFailureSignal(directory)
+	options := newOptions(fileSystem, failure, logger)
 	options.MemTableSize = logMemTableSize
 	options.MemTableStopWritesThreshold = 4
 	options.Levels[0].BlockSize = 64 << 10
@@ -46,7 +50,7 @@ func OpenLog(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Log, er
 	if err != nil {
 		return nil, fmt.Errorf("open log database %s: %w", directory, err)
 	}
-	return &Log{database}, nil
+	return &Log{failureSignal: failure, database: database}, nil
 }
 
 // Close releases the database.
@@ -63,7 +67,6 @@ func appendEntryKey(buffer []byte, group ids.GroupID, index uint64) []byte {
 // Write stores writes atomically with one sync.
 func (l *Log) Write(writes []consensus.LogWrite) error {
 	batch := l.database.NewBatch()
-	defer batch.Close()
 	headers := map[ids.GroupID]*pb.LogHeader{}
 	for _, write := range writes {
 		headers[write.Group] = write.Header
@@ -76,10 +79,22 @@ func (l *Log) Write(writes []consensus.LogWrite) error {
 			return err
 		}
 	}
+	return l.commitBatch(batch)
+}
+
+// commitBatch converts the panic with which Pebble reports a failed write or sync into ErrFailed.
+// Pebble may still refer to batch after a failure, so only a success closes it.
+func (l *Log) commitBatch(batch *pebble.Batch) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			l.reportFailure(fmt.Errorf("sync log: %v", cause))
+			err = l.GetFailure()
+		}
+	}()
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return fmt.Errorf("sync log: %w", err)
 	}
-	return nil
+	return batch.Close()
 }
 
 // addEntries leaves overwritten entries above the header's last index in the

@@ -18,9 +18,15 @@ const formatVersion = pebble.FormatTableFormatV6
 
 // newOptions disables compression, because most stored bytes are hashes, keys and
 // node aliases, and scans are bound by the CPU.
-func newOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+func newOptions(fileSystem vfs.FS, failure *failureSignal, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{FS: fileSystem, FormatMajorVersion: formatVersion, Logger: pebbleLogger{logger}}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: failure.reportFailure,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			failure.reportFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
+		},
+	}
 	return options
 }
 

@@ -69,7 +69,7 @@ func (r *StagedRows) Discard() error { return r.state.deleteGenerations(r.genera
 // Amend applies the writes of modify to the rows. State.Install makes them durable.
 func (r *StagedRows) Amend(modify func(kv.Transaction) error) error {
 	batch := r.state.database.NewIndexedBatch()
-	transaction := &Transaction{rowReader: rowReader{batch, r.generation}, batch: batch}
+	transaction := &Transaction{rowReader: r.state.newRowReader(batch, r.generation), batch: batch}
 	defer transaction.Close()
 	if err := modify(transaction); err != nil {
 		return err

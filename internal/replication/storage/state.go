@@ -38,9 +38,9 @@ const (
 
 // State stores the rows and the applied state of all groups.
 type State struct {
+	*failureSignal
 	database         *pebble.DB
 	options          *pebble.Options
-	directory        string
 	stagingDirectory string
 	lastGeneration   atomic.Uint32
 	groups           []*GroupStore
@@ -52,7 +52,8 @@ type State struct {
 
 // OpenState opens or creates the state database in directory.
 func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize int64, logger *slog.Logger) (*State, error) {
-	options := newOptions(fileSystem, logger)
+	failure := newFailureSignal(directory)
+	options := newOptions(fileSystem, failure, logger)
 	options.DisableWAL = true
 	options.CacheSize = cacheSize
 	options.MemTableSize = stateMemTableSize
@@ -72,7 +73,10 @@ func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize in
 	if err != nil {
 		return nil, fmt.Errorf("open state database %s: %w", directory, err)
 	}
-	state := &State{database: database, options: options, directory: directory, stagingDirectory: fileSystem.PathJoin(directory, "staging")}
+	state := &State{
+		failureSignal: failure, database: database, options: options,
+		stagingDirectory: fileSystem.PathJoin(directory, "staging"),
+	}
 	state.readPermits = make(chan struct{}, max(minReadPermits, runtime.GOMAXPROCS(0)))
 	if err := state.load(groupCount); err != nil {
 		return nil, errors.Join(fmt.Errorf("open state database %s: %w", directory, err), database.Close())
@@ -96,9 +100,7 @@ func (s *State) load(groupCount int) error {
 		if membership := record.State.GetMembership(); membership != nil && len(membership.Assignments) != groupCount {
 			return fmt.Errorf("the cluster has %d shards, but the configuration has %d", len(membership.Assignments)-1, groupCount-1)
 		}
-		store := &GroupStore{database: s.database, state: s, group: group, record: record, lastKeys: &writtenKeys{}}
-		store.flushed = store.getFlushPoint()
-		s.groups = append(s.groups, store)
+		s.groups = append(s.groups, &GroupStore{database: s.database, state: s, group: group, record: record})
 		generations = append(generations, record.Generation)
 	}
 	slices.Sort(generations)
@@ -138,17 +140,20 @@ func (s *State) GetGroup(group ids.GroupID) *GroupStore { return s.groups[group]
 // Flush makes the state durable and returns, per group, a record that is durable.
 func (s *State) Flush() ([]*pb.ReplicaRecord, error) {
 	records := make([]*pb.ReplicaRecord, len(s.groups))
-	points := make([]flushPoint, len(s.groups))
 	for group, store := range s.groups {
-		records[group], points[group] = store.GetRecord(), store.getFlushPoint()
+		records[group] = store.GetRecord()
+		store.releaseSnapshot()
 	}
-	if err := s.database.Flush(); err != nil {
+	flushed, err := s.database.AsyncFlush()
+	if err != nil {
 		return nil, fmt.Errorf("flush state: %w", err)
 	}
-	for group, store := range s.groups {
-		store.recordFlush(points[group])
+	select {
+	case <-flushed:
+		return records, nil
+	case <-s.WatchFailure():
+		return nil, s.GetFailure()
 	}
-	return records, nil
 }
 
 // Replacement is the new content of a group. With a Tombstone instead of the
@@ -197,9 +202,6 @@ func (s *State) Install(replacements ...Replacement) error {
 
 // Close flushes and releases the database. Every view must be closed.
 func (s *State) Close() error {
-	for _, store := range s.groups {
-		store.replaceRecord(store.GetRecord())
-	}
 	_, err := s.Flush()
 	return errors.Join(err, s.database.Close())
 }

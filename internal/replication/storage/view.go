@@ -13,7 +13,6 @@ import (
 type sharedSnapshot struct {
 	snapshot *pebble.Snapshot
 	record   *pb.ReplicaRecord
-	flushed  flushPoint
 	// referenceCount includes GroupStore.shared. Once it is zero, it stays zero.
 	referenceCount atomic.Int64
 	wasOpened      atomic.Bool
@@ -41,7 +40,7 @@ func (s *sharedSnapshot) release() {
 
 // newSnapshot requires mutex.
 func (s *GroupStore) newSnapshot() *sharedSnapshot {
-	created := &sharedSnapshot{snapshot: s.database.NewSnapshot(), record: s.record, flushed: s.flushed}
+	created := &sharedSnapshot{snapshot: s.database.NewSnapshot(), record: s.record}
 	created.referenceCount.Store(1)
 	return created
 }
@@ -56,14 +55,21 @@ func (s *GroupStore) renewSnapshot() {
 	s.shared.Swap(next).release()
 }
 
+// releaseSnapshot drops the group's reference to its shared snapshot. A snapshot keeps the deleted
+// rows of all groups on disk, and a group without a replica or a leader has no commit to renew it.
+func (s *GroupStore) releaseSnapshot() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.shared.Swap(nil).release()
+}
+
 // View is an immutable view of a group's store.
 type View struct {
 	rowReader
 	// Record describes the last entry in the view.
-	Record  *pb.ReplicaRecord
-	store   *GroupStore
-	flushed flushPoint
-	shared  *sharedSnapshot
+	Record *pb.ReplicaRecord
+	store  *GroupStore
+	shared *sharedSnapshot
 }
 
 // OpenView returns a view that has every commit that has returned. The caller must close it.
@@ -78,7 +84,8 @@ func (s *GroupStore) OpenView() *View {
 		shared.tryAcquire() // It succeeds, because s.shared keeps its reference while mutex is held.
 		s.mutex.Unlock()
 	}
-	return &View{rowReader: newRowReader(shared.snapshot, shared.record), Record: shared.record, store: s, flushed: shared.flushed, shared: shared}
+	rows := s.state.newRowReader(shared.snapshot, shared.record.Generation)
+	return &View{rowReader: rows, Record: shared.record, store: s, shared: shared}
 }
 
 // Get implements kv.Reader. It waits for one of State.readPermits.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
 func TestConcurrentViewsHaveEveryReturnedCommit(t *testing.T) {
@@ -69,5 +71,15 @@ func TestTransactionReadsWithoutAPermit(t *testing.T) {
 	defer transaction.Close()
 	if value, _, err := transaction.Get([]byte("key")); err != nil || string(value) != "2" {
 		t.Errorf("Get returned %q and %v, expected \"2\"", value, err)
+	}
+}
+
+func TestGroupWithoutCommitsPinsNoSnapshotPastAFlush(t *testing.T) {
+	state := openTestState(t, vfs.NewMem())
+	testcheck.RequireNoError(t, state.GetGroup(0).OpenView().Close())
+	_, err := state.Flush()
+	testcheck.RequireNoError(t, err)
+	if count := state.database.Metrics().Snapshots.Count; count != 0 {
+		t.Errorf("%d snapshots are open, expected 0", count)
 	}
 }
