@@ -33,7 +33,13 @@ func (client *Client) CreateBucket(ctx context.Context, name string) (Bucket, er
 	if !utf8.ValidString(name) {
 		return Bucket{}, wrapError("create bucket", name, "", ErrInvalidBucketName)
 	}
-	info, err := callControl(ctx, client, controlpb.BucketsClient.CreateBucket, &controlpb.CreateBucketRequest{Name: name, RequestId: newIdentifier()})
+	begun, err := callControl(ctx, client, controlpb.BucketsClient.BeginBucketCreation,
+		&controlpb.BeginBucketCreationRequest{})
+	if err != nil {
+		return Bucket{}, wrapError("create bucket", name, "", err)
+	}
+	info, err := callControl(ctx, client, addCommitCheck(controlpb.BucketsClient.CreateBucket),
+		&controlpb.CreateBucketRequest{Name: name, RequestId: newIdentifier(), ApplyDeadline: begun.GetApplyDeadline()})
 	if err != nil {
 		return Bucket{}, wrapError("create bucket", name, "", err)
 	}
@@ -60,7 +66,9 @@ func (client *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 func (client *Client) DeleteBucket(ctx context.Context, name string) error {
 	info, err := client.fetchBucket(ctx, name)
 	if err == nil {
-		_, err = callControl(ctx, client, controlpb.BucketsClient.DeleteBucket, &controlpb.DeleteBucketRequest{BucketId: info.GetId()})
+		// It needs no apply deadline: it applies only to this bucket ID, and only while that is empty.
+		_, err = callControl(ctx, client, addCommitCheck(controlpb.BucketsClient.DeleteBucket),
+			&controlpb.DeleteBucketRequest{BucketId: info.GetId()})
 		client.shared.buckets.remove(name)
 	}
 	return wrapError("delete bucket", name, "", err)

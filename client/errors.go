@@ -80,6 +80,7 @@ var ErrClosed = errors.New("closed")
 var transientErrors = []error{
 	ErrTooFewNodes, ErrTooFewPieces, ErrObjectChanged,
 	objecterror.ErrTicketExpired, objecterror.ErrInvalidStream, objecterror.ErrBucketSealed,
+	objecterror.ErrApplyDeadlineExceeded,
 }
 
 // wrapError names the operation in err, and makes transient failures match ErrUnavailable.

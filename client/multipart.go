@@ -17,10 +17,14 @@ func (client *Client) CreateUpload(ctx context.Context, bucket, key string, attr
 	if err := attributes.validate(); err != nil {
 		return "", wrapError("create upload of", bucket, key, err)
 	}
-	response, err := withTicket(ctx, client, bucket, key, func(target location, ticket []byte) (*metadatapb.CreateUploadResponse, error) {
-		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.CreateUpload, &metadatapb.CreateUploadRequest{
-			BucketId: target.bucketID, Key: key, Ticket: ticket, Attributes: attributes.toProto(), Checksum: checksum.toProto(),
-		})
+	response, err := withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.CreateUploadResponse, error) {
+		return commitWrite(ctx, client, write, metadatapb.MetadataClient.CreateUpload,
+			func(applyDeadline int64) *metadatapb.CreateUploadRequest {
+				return &metadatapb.CreateUploadRequest{
+					BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
+					Attributes: attributes.toProto(), Checksum: checksum.toProto(),
+				}
+			})
 	})
 	return hex.EncodeToString(response.GetUploadId()), wrapError("create upload of", bucket, key, err)
 }
@@ -50,11 +54,15 @@ func (client *Client) PutPart(ctx context.Context, bucket, key, uploadID string,
 			}
 			return options.Finalize(&options)
 		},
-		commit: func(ctx context.Context, target location, content *metadatapb.Content) (pieceCount uint32, err error) {
-			response, err = callShard(ctx, client, target.shard, metadatapb.MetadataClient.CommitPart, &metadatapb.CommitPartRequest{
-				BucketId: target.bucketID, Key: key, UploadId: decodedID, PartNumber: uint32(partNumber),
-				Content: content, Etag: options.ETag, Checksum: options.Checksum.toProto(),
-			})
+		commit: func(ctx context.Context, write pendingWrite, content *metadatapb.Content) (_ uint32, err error) {
+			response, err = commitWrite(ctx, client, write, metadatapb.MetadataClient.CommitPart,
+				func(applyDeadline int64) *metadatapb.CommitPartRequest {
+					return &metadatapb.CommitPartRequest{
+						BucketId: write.bucketID, Key: key, UploadId: decodedID, PartNumber: uint32(partNumber),
+						Content: content, Etag: options.ETag, Checksum: options.Checksum.toProto(),
+						ApplyDeadline: applyDeadline,
+					}
+				})
 			return response.GetPieceCount(), err
 		},
 	})
@@ -122,9 +130,14 @@ func (client *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID 
 	if err != nil {
 		return Object{}, wrapError("complete upload of", bucket, key, err)
 	}
-	response, err := withTicket(ctx, client, bucket, key, func(target location, ticket []byte) (*metadatapb.CompleteUploadResponse, error) {
-		request.BucketId, request.Ticket = target.bucketID, ticket
-		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.CompleteUpload, request)
+	response, err := withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.CompleteUploadResponse, error) {
+		return commitWrite(ctx, client, write, metadatapb.MetadataClient.CompleteUpload,
+			func(applyDeadline int64) *metadatapb.CompleteUploadRequest {
+				request.BucketId = write.bucketID
+				request.Ticket = write.ticket
+				request.ApplyDeadline = applyDeadline
+				return request
+			})
 	})
 	if err != nil {
 		return Object{}, wrapError("complete upload of", bucket, key, err)
@@ -156,9 +169,14 @@ func newCompleteRequest(key, uploadID string, parts []CompletedPart, options Com
 func (client *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
 	decodedID, err := decodeUploadID(uploadID)
 	if err == nil {
-		_, err = withTicket(ctx, client, bucket, key, func(target location, ticket []byte) (*metadatapb.AbortUploadResponse, error) {
-			return callShard(ctx, client, target.shard, metadatapb.MetadataClient.AbortUpload,
-				&metadatapb.AbortUploadRequest{BucketId: target.bucketID, Key: key, Ticket: ticket, UploadId: decodedID})
+		_, err = withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.AbortUploadResponse, error) {
+			return commitWrite(ctx, client, write, metadatapb.MetadataClient.AbortUpload,
+				func(applyDeadline int64) *metadatapb.AbortUploadRequest {
+					return &metadatapb.AbortUploadRequest{
+						BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
+						UploadId: decodedID,
+					}
+				})
 		})
 	}
 	return wrapError("abort upload of", bucket, key, err)

@@ -54,12 +54,15 @@ func (client *Client) Update(ctx context.Context, bucket, key string, options Up
 	if err = errors.Join(err, options.Attributes.validate()); err != nil {
 		return Object{}, wrapError("update", bucket, key, err)
 	}
-	response, err := withTicket(ctx, client, bucket, key, func(target location, ticket []byte) (*metadatapb.UpdateObjectResponse, error) {
-		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.UpdateObject, &metadatapb.UpdateObjectRequest{
-			BucketId: target.bucketID, Key: key, Ticket: ticket,
-			Attributes: options.Attributes.toProto(), ReplaceMetadata: options.ReplaceMetadata, ReplaceTags: options.ReplaceTags,
-			Checksum: options.Checksum.toProto(), Conditions: conditions,
-		})
+	response, err := withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.UpdateObjectResponse, error) {
+		return commitWrite(ctx, client, write, metadatapb.MetadataClient.UpdateObject,
+			func(applyDeadline int64) *metadatapb.UpdateObjectRequest {
+				return &metadatapb.UpdateObjectRequest{
+					BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
+					Attributes: options.Attributes.toProto(), Checksum: options.Checksum.toProto(),
+					ReplaceMetadata: options.ReplaceMetadata, ReplaceTags: options.ReplaceTags, Conditions: conditions,
+				}
+			})
 	})
 	if err != nil {
 		return Object{}, wrapError("update", bucket, key, err)
@@ -126,10 +129,10 @@ func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, 
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShardCalls)
-	for shard, shardIndexes := range indexesByShard {
+	for _, shardIndexes := range indexesByShard {
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
 			group.Go(func() error {
-				outcomes, err := client.deleteBatch(ctx, bucket, shard, convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] }))
+				outcomes, err := client.deleteBatch(ctx, bucket, convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] }))
 				for batchIndex, index := range batch {
 					if results[index] = err; err == nil {
 						results[index] = convertDeleteOutcome(outcomes[batchIndex])
@@ -142,13 +145,19 @@ func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, 
 	_ = group.Wait() // The tasks report through results.
 }
 
-func (client *Client) deleteBatch(ctx context.Context, bucket resolvedBucket, shard ids.ShardID, objects []*metadatapb.ObjectToDelete) ([]metadatapb.DeleteOutcome, error) {
-	ticket, err := client.beginMutation(ctx, bucket.id, shard, convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)...)
+// deleteBatch deletes objects of one shard.
+func (client *Client) deleteBatch(ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete) ([]metadatapb.DeleteOutcome, error) {
+	keys := convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)
+	write, err := client.beginWrite(ctx, bucket.locate(keys[0]), keys...)
 	if err != nil {
 		return nil, err
 	}
-	response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.DeleteObjects,
-		&metadatapb.DeleteObjectsRequest{BucketId: bucket.id, Ticket: ticket, Objects: objects})
+	response, err := commitWrite(ctx, client, write, metadatapb.MetadataClient.DeleteObjects,
+		func(applyDeadline int64) *metadatapb.DeleteObjectsRequest {
+			return &metadatapb.DeleteObjectsRequest{
+				BucketId: bucket.id, Objects: objects, Ticket: write.ticket, ApplyDeadline: applyDeadline,
+			}
+		})
 	if err == nil && len(response.GetOutcomes()) != len(objects) {
 		err = fmt.Errorf("coordinator returned %d outcomes for %d keys", len(response.GetOutcomes()), len(objects))
 	}

@@ -64,11 +64,15 @@ func (client *Client) Put(ctx context.Context, bucket, key string, body io.Reade
 			conditions, err = options.Conditions.toProto()
 			return errors.Join(err, options.Attributes.validate())
 		},
-		commit: func(ctx context.Context, target location, content *metadatapb.Content) (pieceCount uint32, err error) {
-			response, err = callShard(ctx, client, target.shard, metadatapb.MetadataClient.CommitObject, &metadatapb.CommitObjectRequest{
-				BucketId: target.bucketID, Key: key, Content: content,
-				Etag: options.ETag, Checksum: options.Checksum.toProto(), Attributes: options.Attributes.toProto(), Conditions: conditions,
-			})
+		commit: func(ctx context.Context, write pendingWrite, content *metadatapb.Content) (_ uint32, err error) {
+			response, err = commitWrite(ctx, client, write, metadatapb.MetadataClient.CommitObject,
+				func(applyDeadline int64) *metadatapb.CommitObjectRequest {
+					return &metadatapb.CommitObjectRequest{
+						BucketId: write.bucketID, Key: key, Content: content, ApplyDeadline: applyDeadline,
+						Etag: options.ETag, Checksum: options.Checksum.toProto(),
+						Attributes: options.Attributes.toProto(), Conditions: conditions,
+					}
+				})
 			return response.GetPieceCount(), err
 		},
 	})

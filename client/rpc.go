@@ -65,20 +65,17 @@ func withKey[Result any](ctx context.Context, client *Client, bucket, key string
 }
 
 // withTicket is withKey for a write that stores no segment.
-func withTicket[Result any](ctx context.Context, client *Client, bucket, key string, operation func(target location, ticket []byte) (Result, error)) (Result, error) {
+func withTicket[Result any](ctx context.Context, client *Client, bucket, key string,
+	operation func(write pendingWrite) (Result, error),
+) (Result, error) {
 	return withKey(ctx, client, bucket, key, func(target location) (result Result, err error) {
-		ticket, err := client.beginMutation(ctx, target.bucketID, target.shard, key)
+		write, err := client.beginWrite(ctx, target, key)
 		if err != nil {
 			return result, err
 		}
-		result, err = operation(target, ticket)
+		result, err = operation(write)
 		return result, client.classifyMutationError(ctx, bucket, target.bucketID, err)
 	})
-}
-
-func (client *Client) beginMutation(ctx context.Context, bucketID uint64, shard ids.ShardID, keys ...string) ([]byte, error) {
-	response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.BeginMutation, &metadatapb.BeginMutationRequest{BucketId: bucketID, Keys: keys})
-	return response.GetTicket(), err
 }
 
 func validateKey(key string) error {

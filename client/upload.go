@@ -35,7 +35,7 @@ type uploadRequest struct {
 	maxPieces     int
 	// finalize is called after the end of body, and commit at most once after it.
 	finalize func() error
-	commit   func(ctx context.Context, target location, content *metadatapb.Content) (pieceCount uint32, err error)
+	commit   func(ctx context.Context, write pendingWrite, content *metadatapb.Content) (pieceCount uint32, err error)
 }
 
 // stagedSegment is plaintext that has not been encoded yet.
@@ -223,7 +223,7 @@ func (upload *upload) flush() {
 	}
 	staged, streamID := upload.takeStaged(), upload.streamID
 	upload.stores.Go(func() {
-		err := upload.storeSegment(staged, func(target location, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+		err := upload.storeSegment(staged, func(target pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
 			response, err := callShard(upload.ctx, upload.client, target.shard, metadatapb.MetadataClient.CommitSegment, &metadatapb.CommitSegmentRequest{
 				BucketId: target.bucketID, Key: target.key, StreamId: streamID, Offset: uint64(staged.offset), Segment: uploaded,
 			})
@@ -243,18 +243,18 @@ func (upload *upload) commit() error {
 	onlySegment := upload.takeStaged()
 	upload.mutex.Unlock()
 	if onlySegment != nil {
-		return upload.storeSegment(onlySegment, func(target location, uploaded *metadatapb.UploadedSegment) (uint32, error) {
-			return upload.request.commit(upload.ctx, target, &metadatapb.Content{Segment: uploaded})
+		return upload.storeSegment(onlySegment, func(write pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+			return upload.request.commit(upload.ctx, write, &metadatapb.Content{Segment: uploaded})
 		})
 	}
 	if upload.stores.Wait(); upload.ctx.Err() != nil {
 		return upload.ctx.Err()
 	}
-	_, err := withTicket(upload.getCallContext(upload.readSize), upload.client, upload.request.bucket, upload.request.key, func(target location, ticket []byte) (uint32, error) {
-		if err := upload.pinTarget(target); err != nil {
+	_, err := withTicket(upload.getCallContext(upload.readSize), upload.client, upload.request.bucket, upload.request.key, func(write pendingWrite) (uint32, error) {
+		if err := upload.pinTarget(write.location); err != nil {
 			return 0, err
 		}
-		return upload.request.commit(upload.ctx, target, &metadatapb.Content{Ticket: ticket, StreamId: upload.streamID, Size: uint64(upload.readSize)})
+		return upload.request.commit(upload.ctx, write, &metadatapb.Content{Ticket: write.ticket, StreamId: upload.streamID, Size: uint64(upload.readSize)})
 	})
 	return err
 }

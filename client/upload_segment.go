@@ -16,7 +16,7 @@ import (
 
 // storeSegment encodes staged, whose ownership it takes, puts its pieces and
 // passes their receipts to commit.
-func (upload *upload) storeSegment(staged *stagedSegment, commit func(location, *metadatapb.UploadedSegment) (pieceCount uint32, err error)) error {
+func (upload *upload) storeSegment(staged *stagedSegment, commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error)) error {
 	defer staged.release()
 	layout, err := segment.NewLayout(len(staged.buffer.Bytes))
 	if err != nil {
@@ -27,7 +27,7 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(location, 
 	if err != nil {
 		return err
 	}
-	target, store, err := upload.beginSegment(upload.getCallContext(staged.offset), staged.buffer.Bytes)
+	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), staged.buffer.Bytes)
 	if err != nil {
 		reservation.Release()
 		return err
@@ -37,10 +37,10 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(location, 
 	uploaded, err := store.Send(upload.ctx)
 	var pieceCount uint32
 	if err == nil {
-		pieceCount, err = commit(target, uploaded)
+		pieceCount, err = commit(write, uploaded)
 	}
 	if err == nil && store.HasPendingPieces() {
-		upload.client.addLateReceipts(target, store, reservation)
+		upload.client.addLateReceipts(write.location, store, reservation)
 	} else {
 		store.Close()
 		reservation.Release()
@@ -49,7 +49,8 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(location, 
 	return err
 }
 
-func (upload *upload) beginSegment(ctx context.Context, plaintext []byte) (target location, store *transfer.Store, err error) {
+func (upload *upload) beginSegment(ctx context.Context, plaintext []byte) (write pendingWrite, store *transfer.Store, err error) {
+	var target location
 	client, key := upload.client, upload.request.key
 	begin, err := withKey(ctx, client, upload.request.bucket, key, func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
 		target = resolved
@@ -62,7 +63,7 @@ func (upload *upload) beginSegment(ctx context.Context, plaintext []byte) (targe
 		err = upload.pinTarget(target)
 	}
 	if err != nil {
-		return target, nil, err
+		return write, nil, err
 	}
 	store, err = client.shared.engine.NewStore(transfer.StoreRequest{
 		Begin: begin, Plaintext: plaintext, MaxPieces: upload.request.maxPieces, Resolve: client.resolveNodes,
@@ -72,7 +73,7 @@ func (upload *upload) beginSegment(ctx context.Context, plaintext []byte) (targe
 			return response.GetOrders(), err
 		},
 	})
-	return target, store, err
+	return pendingWrite{location: target, applyDeadline: begin.GetApplyDeadline()}, store, err
 }
 
 // addLateReceipts finishes the puts of a committed segment in the background,

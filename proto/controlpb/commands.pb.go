@@ -1334,9 +1334,11 @@ func (x *MarkExited) GetMinScanEpoch() uint64 {
 }
 
 type CreateBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccountId     uint64                 `protobuf:"varint,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccountId uint64                 `protobuf:"varint,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// If not 0, an entry with a later time is rejected.
+	ApplyDeadline int64 `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1383,6 +1385,13 @@ func (x *CreateBucket) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *CreateBucket) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
 }
 
 type AdvanceBucketDeletion struct {
@@ -1547,11 +1556,12 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"MarkExited\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12$\n" +
-	"\x0emin_scan_epoch\x18\x02 \x01(\x04R\fminScanEpoch\"A\n" +
+	"\x0emin_scan_epoch\x18\x02 \x01(\x04R\fminScanEpoch\"h\n" +
 	"\fCreateBucket\x12\x1d\n" +
 	"\n" +
 	"account_id\x18\x01 \x01(\x04R\taccountId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x95\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\x95\x01\n" +
 	"\x15AdvanceBucketDeletion\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12)\n" +
 	"\x10expected_attempt\x18\x02 \x01(\x04R\x0fexpectedAttempt\x124\n" +

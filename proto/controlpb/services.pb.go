@@ -82,18 +82,101 @@ func (x *BucketInfo) GetCreatedAt() int64 {
 	return 0
 }
 
+type BeginBucketCreationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginBucketCreationRequest) Reset() {
+	*x = BeginBucketCreationRequest{}
+	mi := &file_controlpb_services_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginBucketCreationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginBucketCreationRequest) ProtoMessage() {}
+
+func (x *BeginBucketCreationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginBucketCreationRequest.ProtoReflect.Descriptor instead.
+func (*BeginBucketCreationRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{1}
+}
+
+type BeginBucketCreationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A few seconds ahead, in control time.
+	ApplyDeadline int64 `protobuf:"varint,1,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginBucketCreationResponse) Reset() {
+	*x = BeginBucketCreationResponse{}
+	mi := &file_controlpb_services_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginBucketCreationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginBucketCreationResponse) ProtoMessage() {}
+
+func (x *BeginBucketCreationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginBucketCreationResponse.ProtoReflect.Descriptor instead.
+func (*BeginBucketCreationResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BeginBucketCreationResponse) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
 type CreateBucketRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 16 random bytes, the same in every retry.
-	RequestId     []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// From BeginBucketCreation, or 0. Afterwards the call is APPLY_DEADLINE_EXCEEDED.
+	ApplyDeadline int64 `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[1]
+	mi := &file_controlpb_services_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +188,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[1]
+	mi := &file_controlpb_services_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +201,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateBucketRequest) GetName() string {
@@ -135,6 +218,13 @@ func (x *CreateBucketRequest) GetRequestId() []byte {
 	return nil
 }
 
+func (x *CreateBucketRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
 type ListBucketsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -143,7 +233,7 @@ type ListBucketsRequest struct {
 
 func (x *ListBucketsRequest) Reset() {
 	*x = ListBucketsRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[2]
+	mi := &file_controlpb_services_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +245,7 @@ func (x *ListBucketsRequest) String() string {
 func (*ListBucketsRequest) ProtoMessage() {}
 
 func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[2]
+	mi := &file_controlpb_services_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +258,7 @@ func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{4}
 }
 
 type ListBucketsResponse struct {
@@ -181,7 +271,7 @@ type ListBucketsResponse struct {
 
 func (x *ListBucketsResponse) Reset() {
 	*x = ListBucketsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[3]
+	mi := &file_controlpb_services_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +283,7 @@ func (x *ListBucketsResponse) String() string {
 func (*ListBucketsResponse) ProtoMessage() {}
 
 func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[3]
+	mi := &file_controlpb_services_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +296,7 @@ func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListBucketsResponse) GetBuckets() []*BucketInfo {
@@ -225,7 +315,7 @@ type ResolveBucketRequest struct {
 
 func (x *ResolveBucketRequest) Reset() {
 	*x = ResolveBucketRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[4]
+	mi := &file_controlpb_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +327,7 @@ func (x *ResolveBucketRequest) String() string {
 func (*ResolveBucketRequest) ProtoMessage() {}
 
 func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[4]
+	mi := &file_controlpb_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +340,7 @@ func (x *ResolveBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveBucketRequest.ProtoReflect.Descriptor instead.
 func (*ResolveBucketRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResolveBucketRequest) GetName() string {
@@ -271,7 +361,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[5]
+	mi := &file_controlpb_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +373,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[5]
+	mi := &file_controlpb_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +386,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteBucketRequest) GetBucketId() uint64 {
@@ -314,7 +404,7 @@ type DeleteBucketResponse struct {
 
 func (x *DeleteBucketResponse) Reset() {
 	*x = DeleteBucketResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[6]
+	mi := &file_controlpb_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +416,7 @@ func (x *DeleteBucketResponse) String() string {
 func (*DeleteBucketResponse) ProtoMessage() {}
 
 func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[6]
+	mi := &file_controlpb_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +429,7 @@ func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketResponse.ProtoReflect.Descriptor instead.
 func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{8}
 }
 
 type GetCredentialRequest struct {
@@ -351,7 +441,7 @@ type GetCredentialRequest struct {
 
 func (x *GetCredentialRequest) Reset() {
 	*x = GetCredentialRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[7]
+	mi := &file_controlpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +453,7 @@ func (x *GetCredentialRequest) String() string {
 func (*GetCredentialRequest) ProtoMessage() {}
 
 func (x *GetCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[7]
+	mi := &file_controlpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +466,7 @@ func (x *GetCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialRequest.ProtoReflect.Descriptor instead.
 func (*GetCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetCredentialRequest) GetAccessKey() string {
@@ -401,7 +491,7 @@ type GetCredentialResponse struct {
 
 func (x *GetCredentialResponse) Reset() {
 	*x = GetCredentialResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[8]
+	mi := &file_controlpb_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +503,7 @@ func (x *GetCredentialResponse) String() string {
 func (*GetCredentialResponse) ProtoMessage() {}
 
 func (x *GetCredentialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[8]
+	mi := &file_controlpb_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +516,7 @@ func (x *GetCredentialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCredentialResponse.ProtoReflect.Descriptor instead.
 func (*GetCredentialResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetCredentialResponse) GetSecretKey() string {
@@ -482,7 +572,7 @@ type WatchFleetRequest struct {
 
 func (x *WatchFleetRequest) Reset() {
 	*x = WatchFleetRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[9]
+	mi := &file_controlpb_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +584,7 @@ func (x *WatchFleetRequest) String() string {
 func (*WatchFleetRequest) ProtoMessage() {}
 
 func (x *WatchFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[9]
+	mi := &file_controlpb_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +597,7 @@ func (x *WatchFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFleetRequest.ProtoReflect.Descriptor instead.
 func (*WatchFleetRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchFleetRequest) GetSinceEpoch() uint64 {
@@ -541,7 +631,7 @@ type WatchFleetResponse struct {
 
 func (x *WatchFleetResponse) Reset() {
 	*x = WatchFleetResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[10]
+	mi := &file_controlpb_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +643,7 @@ func (x *WatchFleetResponse) String() string {
 func (*WatchFleetResponse) ProtoMessage() {}
 
 func (x *WatchFleetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[10]
+	mi := &file_controlpb_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +656,7 @@ func (x *WatchFleetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFleetResponse.ProtoReflect.Descriptor instead.
 func (*WatchFleetResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchFleetResponse) GetEpoch() uint64 {
@@ -622,7 +712,7 @@ type ExchangeProbeRequest struct {
 
 func (x *ExchangeProbeRequest) Reset() {
 	*x = ExchangeProbeRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[11]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +724,7 @@ func (x *ExchangeProbeRequest) String() string {
 func (*ExchangeProbeRequest) ProtoMessage() {}
 
 func (x *ExchangeProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[11]
+	mi := &file_controlpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +737,7 @@ func (x *ExchangeProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeProbeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeProbeRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExchangeProbeRequest) GetRoundId() uint64 {
@@ -677,7 +767,7 @@ type ExchangeProbeResponse struct {
 
 func (x *ExchangeProbeResponse) Reset() {
 	*x = ExchangeProbeResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[12]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +779,7 @@ func (x *ExchangeProbeResponse) String() string {
 func (*ExchangeProbeResponse) ProtoMessage() {}
 
 func (x *ExchangeProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[12]
+	mi := &file_controlpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +792,7 @@ func (x *ExchangeProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeProbeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeProbeResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExchangeProbeResponse) GetRoundId() uint64 {
@@ -734,7 +824,7 @@ type GetReadIndexRequest struct {
 
 func (x *GetReadIndexRequest) Reset() {
 	*x = GetReadIndexRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[13]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +836,7 @@ func (x *GetReadIndexRequest) String() string {
 func (*GetReadIndexRequest) ProtoMessage() {}
 
 func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[13]
+	mi := &file_controlpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +849,7 @@ func (x *GetReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 type GetReadIndexResponse struct {
@@ -771,7 +861,7 @@ type GetReadIndexResponse struct {
 
 func (x *GetReadIndexResponse) Reset() {
 	*x = GetReadIndexResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[14]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +873,7 @@ func (x *GetReadIndexResponse) String() string {
 func (*GetReadIndexResponse) ProtoMessage() {}
 
 func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[14]
+	mi := &file_controlpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +886,7 @@ func (x *GetReadIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetReadIndexResponse) GetAppliedIndex() uint64 {
@@ -816,7 +906,7 @@ type ForwardCommandResponse struct {
 
 func (x *ForwardCommandResponse) Reset() {
 	*x = ForwardCommandResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +918,7 @@ func (x *ForwardCommandResponse) String() string {
 func (*ForwardCommandResponse) ProtoMessage() {}
 
 func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[15]
+	mi := &file_controlpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +931,7 @@ func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardCommandResponse.ProtoReflect.Descriptor instead.
 func (*ForwardCommandResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForwardCommandResponse) GetAppliedIndex() uint64 {
@@ -864,7 +954,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +966,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[16]
+	mi := &file_controlpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +979,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForwardHeartbeatsRequest) GetAliases() []uint32 {
@@ -930,7 +1020,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1032,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1045,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDuplicateInstances() map[uint32]uint64 {
@@ -975,11 +1065,15 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x03 \x01(\x03R\tcreatedAt\"H\n" +
+	"created_at\x18\x03 \x01(\x03R\tcreatedAt\"\x1c\n" +
+	"\x1aBeginBucketCreationRequest\"D\n" +
+	"\x1bBeginBucketCreationResponse\x12%\n" +
+	"\x0eapply_deadline\x18\x01 \x01(\x03R\rapplyDeadline\"o\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\fR\trequestId\"\x14\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\x12%\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\x14\n" +
 	"\x12ListBucketsRequest\"O\n" +
 	"\x13ListBucketsResponse\x128\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1e.nimbara.control.v1.BucketInfoR\abuckets\"*\n" +
@@ -1037,8 +1131,9 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x1aE\n" +
 	"\x17DuplicateInstancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x012\x80\x03\n" +
-	"\aBuckets\x12W\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x012\xf8\x03\n" +
+	"\aBuckets\x12v\n" +
+	"\x13BeginBucketCreation\x12..nimbara.control.v1.BeginBucketCreationRequest\x1a/.nimbara.control.v1.BeginBucketCreationResponse\x12W\n" +
 	"\fCreateBucket\x12'.nimbara.control.v1.CreateBucketRequest\x1a\x1e.nimbara.control.v1.BucketInfo\x12^\n" +
 	"\vListBuckets\x12&.nimbara.control.v1.ListBucketsRequest\x1a'.nimbara.control.v1.ListBucketsResponse\x12Y\n" +
 	"\rResolveBucket\x12(.nimbara.control.v1.ResolveBucketRequest\x1a\x1e.nimbara.control.v1.BucketInfo\x12a\n" +
@@ -1067,60 +1162,64 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_controlpb_services_proto_goTypes = []any{
-	(*BucketInfo)(nil),                // 0: nimbara.control.v1.BucketInfo
-	(*CreateBucketRequest)(nil),       // 1: nimbara.control.v1.CreateBucketRequest
-	(*ListBucketsRequest)(nil),        // 2: nimbara.control.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),       // 3: nimbara.control.v1.ListBucketsResponse
-	(*ResolveBucketRequest)(nil),      // 4: nimbara.control.v1.ResolveBucketRequest
-	(*DeleteBucketRequest)(nil),       // 5: nimbara.control.v1.DeleteBucketRequest
-	(*DeleteBucketResponse)(nil),      // 6: nimbara.control.v1.DeleteBucketResponse
-	(*GetCredentialRequest)(nil),      // 7: nimbara.control.v1.GetCredentialRequest
-	(*GetCredentialResponse)(nil),     // 8: nimbara.control.v1.GetCredentialResponse
-	(*WatchFleetRequest)(nil),         // 9: nimbara.control.v1.WatchFleetRequest
-	(*WatchFleetResponse)(nil),        // 10: nimbara.control.v1.WatchFleetResponse
-	(*ExchangeProbeRequest)(nil),      // 11: nimbara.control.v1.ExchangeProbeRequest
-	(*ExchangeProbeResponse)(nil),     // 12: nimbara.control.v1.ExchangeProbeResponse
-	(*GetReadIndexRequest)(nil),       // 13: nimbara.control.v1.GetReadIndexRequest
-	(*GetReadIndexResponse)(nil),      // 14: nimbara.control.v1.GetReadIndexResponse
-	(*ForwardCommandResponse)(nil),    // 15: nimbara.control.v1.ForwardCommandResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 16: nimbara.control.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 17: nimbara.control.v1.ForwardHeartbeatsResponse
-	nil,                               // 18: nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	nil,                               // 19: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	(*NodeRecord)(nil),                // 20: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                    // 21: nimbara.control.v1.Region
-	(*Command)(nil),                   // 22: nimbara.control.v1.Command
+	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
+	(*BeginBucketCreationRequest)(nil),  // 1: nimbara.control.v1.BeginBucketCreationRequest
+	(*BeginBucketCreationResponse)(nil), // 2: nimbara.control.v1.BeginBucketCreationResponse
+	(*CreateBucketRequest)(nil),         // 3: nimbara.control.v1.CreateBucketRequest
+	(*ListBucketsRequest)(nil),          // 4: nimbara.control.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),         // 5: nimbara.control.v1.ListBucketsResponse
+	(*ResolveBucketRequest)(nil),        // 6: nimbara.control.v1.ResolveBucketRequest
+	(*DeleteBucketRequest)(nil),         // 7: nimbara.control.v1.DeleteBucketRequest
+	(*DeleteBucketResponse)(nil),        // 8: nimbara.control.v1.DeleteBucketResponse
+	(*GetCredentialRequest)(nil),        // 9: nimbara.control.v1.GetCredentialRequest
+	(*GetCredentialResponse)(nil),       // 10: nimbara.control.v1.GetCredentialResponse
+	(*WatchFleetRequest)(nil),           // 11: nimbara.control.v1.WatchFleetRequest
+	(*WatchFleetResponse)(nil),          // 12: nimbara.control.v1.WatchFleetResponse
+	(*ExchangeProbeRequest)(nil),        // 13: nimbara.control.v1.ExchangeProbeRequest
+	(*ExchangeProbeResponse)(nil),       // 14: nimbara.control.v1.ExchangeProbeResponse
+	(*GetReadIndexRequest)(nil),         // 15: nimbara.control.v1.GetReadIndexRequest
+	(*GetReadIndexResponse)(nil),        // 16: nimbara.control.v1.GetReadIndexResponse
+	(*ForwardCommandResponse)(nil),      // 17: nimbara.control.v1.ForwardCommandResponse
+	(*ForwardHeartbeatsRequest)(nil),    // 18: nimbara.control.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil),   // 19: nimbara.control.v1.ForwardHeartbeatsResponse
+	nil,                                 // 20: nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	nil,                                 // 21: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	(*NodeRecord)(nil),                  // 22: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 23: nimbara.control.v1.Region
+	(*Command)(nil),                     // 24: nimbara.control.v1.Command
 }
 var file_controlpb_services_proto_depIdxs = []int32{
 	0,  // 0: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	20, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
-	18, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	21, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
-	19, // 4: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	1,  // 5: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
-	2,  // 6: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
-	4,  // 7: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
-	5,  // 8: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
-	7,  // 9: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
-	9,  // 10: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
-	11, // 11: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	13, // 12: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	22, // 13: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	16, // 14: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	0,  // 15: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	3,  // 16: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 17: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	6,  // 18: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	8,  // 19: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	10, // 20: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	12, // 21: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	14, // 22: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	15, // 23: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	17, // 24: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	15, // [15:25] is the sub-list for method output_type
-	5,  // [5:15] is the sub-list for method input_type
+	22, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	20, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	23, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	21, // 4: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	1,  // 5: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
+	3,  // 6: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
+	4,  // 7: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
+	6,  // 8: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
+	7,  // 9: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
+	9,  // 10: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
+	11, // 11: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
+	13, // 12: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
+	15, // 13: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	24, // 14: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	18, // 15: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	2,  // 16: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 17: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	5,  // 18: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 19: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	8,  // 20: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	10, // 21: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	12, // 22: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	14, // 23: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	16, // 24: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	17, // 25: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	19, // 26: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	16, // [16:27] is the sub-list for method output_type
+	5,  // [5:16] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1139,7 +1238,7 @@ func file_controlpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Buckets_CreateBucket_FullMethodName  = "/nimbara.control.v1.Buckets/CreateBucket"
-	Buckets_ListBuckets_FullMethodName   = "/nimbara.control.v1.Buckets/ListBuckets"
-	Buckets_ResolveBucket_FullMethodName = "/nimbara.control.v1.Buckets/ResolveBucket"
-	Buckets_DeleteBucket_FullMethodName  = "/nimbara.control.v1.Buckets/DeleteBucket"
+	Buckets_BeginBucketCreation_FullMethodName = "/nimbara.control.v1.Buckets/BeginBucketCreation"
+	Buckets_CreateBucket_FullMethodName        = "/nimbara.control.v1.Buckets/CreateBucket"
+	Buckets_ListBuckets_FullMethodName         = "/nimbara.control.v1.Buckets/ListBuckets"
+	Buckets_ResolveBucket_FullMethodName       = "/nimbara.control.v1.Buckets/ResolveBucket"
+	Buckets_DeleteBucket_FullMethodName        = "/nimbara.control.v1.Buckets/DeleteBucket"
 )
 
 // BucketsClient is the client API for Buckets service.
@@ -32,6 +33,7 @@ const (
 // Buckets is called by customers (access key metadata), at the control leader.
 // Bucket names are unique in the cluster. Errors are those of package controlerror.
 type BucketsClient interface {
+	BeginBucketCreation(ctx context.Context, in *BeginBucketCreationRequest, opts ...grpc.CallOption) (*BeginBucketCreationResponse, error)
 	CreateBucket(ctx context.Context, in *CreateBucketRequest, opts ...grpc.CallOption) (*BucketInfo, error)
 	ListBuckets(ctx context.Context, in *ListBucketsRequest, opts ...grpc.CallOption) (*ListBucketsResponse, error)
 	// Linearizable. A bucket of another account is PERMISSION_DENIED.
@@ -45,6 +47,16 @@ type bucketsClient struct {
 
 func NewBucketsClient(cc grpc.ClientConnInterface) BucketsClient {
 	return &bucketsClient{cc}
+}
+
+func (c *bucketsClient) BeginBucketCreation(ctx context.Context, in *BeginBucketCreationRequest, opts ...grpc.CallOption) (*BeginBucketCreationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BeginBucketCreationResponse)
+	err := c.cc.Invoke(ctx, Buckets_BeginBucketCreation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *bucketsClient) CreateBucket(ctx context.Context, in *CreateBucketRequest, opts ...grpc.CallOption) (*BucketInfo, error) {
@@ -94,6 +106,7 @@ func (c *bucketsClient) DeleteBucket(ctx context.Context, in *DeleteBucketReques
 // Buckets is called by customers (access key metadata), at the control leader.
 // Bucket names are unique in the cluster. Errors are those of package controlerror.
 type BucketsServer interface {
+	BeginBucketCreation(context.Context, *BeginBucketCreationRequest) (*BeginBucketCreationResponse, error)
 	CreateBucket(context.Context, *CreateBucketRequest) (*BucketInfo, error)
 	ListBuckets(context.Context, *ListBucketsRequest) (*ListBucketsResponse, error)
 	// Linearizable. A bucket of another account is PERMISSION_DENIED.
@@ -109,6 +122,9 @@ type BucketsServer interface {
 // pointer dereference when methods are called.
 type UnimplementedBucketsServer struct{}
 
+func (UnimplementedBucketsServer) BeginBucketCreation(context.Context, *BeginBucketCreationRequest) (*BeginBucketCreationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginBucketCreation not implemented")
+}
 func (UnimplementedBucketsServer) CreateBucket(context.Context, *CreateBucketRequest) (*BucketInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateBucket not implemented")
 }
@@ -140,6 +156,24 @@ func RegisterBucketsServer(s grpc.ServiceRegistrar, srv BucketsServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Buckets_ServiceDesc, srv)
+}
+
+func _Buckets_BeginBucketCreation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginBucketCreationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BucketsServer).BeginBucketCreation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Buckets_BeginBucketCreation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BucketsServer).BeginBucketCreation(ctx, req.(*BeginBucketCreationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Buckets_CreateBucket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -221,6 +255,10 @@ var Buckets_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "nimbara.control.v1.Buckets",
 	HandlerType: (*BucketsServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "BeginBucketCreation",
+			Handler:    _Buckets_BeginBucketCreation_Handler,
+		},
 		{
 			MethodName: "CreateBucket",
 			Handler:    _Buckets_CreateBucket_Handler,

@@ -388,6 +388,7 @@ type BeginSegmentResponse struct {
 	Orders *Orders `protobuf:"bytes,4,opt,name=orders,proto3" json:"orders,omitempty"`
 	// The time that remains until the ticket's deadline.
 	TimeoutNanos  int64 `protobuf:"varint,5,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
+	ApplyDeadline int64 `protobuf:"varint,6,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +454,13 @@ func (x *BeginSegmentResponse) GetOrders() *Orders {
 func (x *BeginSegmentResponse) GetTimeoutNanos() int64 {
 	if x != nil {
 		return x.TimeoutNanos
+	}
+	return 0
+}
+
+func (x *BeginSegmentResponse) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
 	}
 	return 0
 }
@@ -593,7 +601,9 @@ type BeginMutationRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// One key, or the keys of a DeleteObjects call in the same order.
-	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// If set, the call fails like BeginSegment when the storage quota is used up.
+	ChecksQuota   bool `protobuf:"varint,3,opt,name=checks_quota,json=checksQuota,proto3" json:"checks_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,10 +652,18 @@ func (x *BeginMutationRequest) GetKeys() []string {
 	return nil
 }
 
+func (x *BeginMutationRequest) GetChecksQuota() bool {
+	if x != nil {
+		return x.ChecksQuota
+	}
+	return false
+}
+
 type BeginMutationResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	TimeoutNanos  int64                  `protobuf:"varint,2,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
+	ApplyDeadline int64                  `protobuf:"varint,3,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +708,13 @@ func (x *BeginMutationResponse) GetTicket() []byte {
 func (x *BeginMutationResponse) GetTimeoutNanos() int64 {
 	if x != nil {
 		return x.TimeoutNanos
+	}
+	return 0
+}
+
+func (x *BeginMutationResponse) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
 	}
 	return 0
 }
@@ -1065,6 +1090,7 @@ type CommitObjectRequest struct {
 	Checksum      *Checksum   `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Attributes    *Attributes `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Conditions    *Conditions `protobuf:"bytes,7,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	ApplyDeadline int64       `protobuf:"varint,8,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1172,13 @@ func (x *CommitObjectRequest) GetConditions() *Conditions {
 		return x.Conditions
 	}
 	return nil
+}
+
+func (x *CommitObjectRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
 }
 
 type CommitObjectResponse struct {
@@ -1974,6 +2007,7 @@ type DeleteObjectsRequest struct {
 	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Ticket        []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Objects       []*ObjectToDelete      `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
+	ApplyDeadline int64                  `protobuf:"varint,4,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2027,6 +2061,13 @@ func (x *DeleteObjectsRequest) GetObjects() []*ObjectToDelete {
 		return x.Objects
 	}
 	return nil
+}
+
+func (x *DeleteObjectsRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
 }
 
 type DeleteObjectsResponse struct {
@@ -2086,6 +2127,7 @@ type UpdateObjectRequest struct {
 	Conditions      *Conditions `protobuf:"bytes,7,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	// If set, replaces the checksum.
 	Checksum      *Checksum `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	ApplyDeadline int64     `protobuf:"varint,9,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2176,6 +2218,13 @@ func (x *UpdateObjectRequest) GetChecksum() *Checksum {
 	return nil
 }
 
+func (x *UpdateObjectRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
 type UpdateObjectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without attributes.
@@ -2228,6 +2277,7 @@ type CreateUploadRequest struct {
 	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Attributes    *Attributes            `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Checksum      *Checksum              `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	ApplyDeadline int64                  `protobuf:"varint,6,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2297,6 +2347,13 @@ func (x *CreateUploadRequest) GetChecksum() *Checksum {
 	return nil
 }
 
+func (x *CreateUploadRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
 type CreateUploadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UploadId      []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
@@ -2350,6 +2407,7 @@ type CommitPartRequest struct {
 	Content       *Content               `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
 	Etag          string                 `protobuf:"bytes,6,opt,name=etag,proto3" json:"etag,omitempty"`
 	Checksum      *Checksum              `protobuf:"bytes,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	ApplyDeadline int64                  `protobuf:"varint,8,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2431,6 +2489,13 @@ func (x *CommitPartRequest) GetChecksum() *Checksum {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *CommitPartRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
 }
 
 type CommitPartResponse struct {
@@ -2790,6 +2855,7 @@ type CompleteUploadRequest struct {
 	Checksum      *Checksum   `protobuf:"bytes,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Conditions    *Conditions `protobuf:"bytes,7,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	ExpectedSize  *uint64     `protobuf:"varint,8,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
+	ApplyDeadline int64       `protobuf:"varint,9,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2880,6 +2946,13 @@ func (x *CompleteUploadRequest) GetExpectedSize() uint64 {
 	return 0
 }
 
+func (x *CompleteUploadRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
+}
+
 type CompleteUploadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without attributes.
@@ -2931,6 +3004,7 @@ type AbortUploadRequest struct {
 	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	UploadId      []byte                 `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	ApplyDeadline int64                  `protobuf:"varint,5,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2991,6 +3065,13 @@ func (x *AbortUploadRequest) GetUploadId() []byte {
 		return x.UploadId
 	}
 	return nil
+}
+
+func (x *AbortUploadRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
 }
 
 type AbortUploadResponse struct {
@@ -3318,7 +3399,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\bmax_size\x18\x03 \x01(\rR\amaxSize\x12)\n" +
 	"\x10connection_limit\x18\x04 \x01(\rR\x0fconnectionLimit\x12\x1f\n" +
 	"\vsubset_seed\x18\x05 \x01(\rR\n" +
-	"subsetSeed\"\xc8\x01\n" +
+	"subsetSeed\"\xef\x01\n" +
 	"\x14BeginSegmentResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
@@ -3326,7 +3407,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\vsegment_key\x18\x03 \x01(\fR\n" +
 	"segmentKey\x123\n" +
 	"\x06orders\x18\x04 \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\x12#\n" +
-	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\"\xd6\x01\n" +
+	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\x12%\n" +
+	"\x0eapply_deadline\x18\x06 \x01(\x03R\rapplyDeadline\"\xd6\x01\n" +
 	"\x16SelectMoreNodesRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3335,13 +3417,15 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x0eholder_aliases\x18\x05 \x03(\rR\rholderAliases\x12)\n" +
 	"\x10excluded_aliases\x18\x06 \x03(\rR\x0fexcludedAliases\"N\n" +
 	"\x17SelectMoreNodesResponse\x123\n" +
-	"\x06orders\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\"G\n" +
+	"\x06orders\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\"j\n" +
 	"\x14BeginMutationRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"T\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12!\n" +
+	"\fchecks_quota\x18\x03 \x01(\bR\vchecksQuota\"{\n" +
 	"\x15BeginMutationResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12#\n" +
-	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\"\x8c\x01\n" +
+	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\x12%\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\x8c\x01\n" +
 	"\x0fUploadedSegment\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
@@ -3365,7 +3449,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tstream_id\x18\x03 \x01(\fR\bstreamId\"\x15\n" +
-	"\x13AbortStreamResponse\"\xcd\x02\n" +
+	"\x13AbortStreamResponse\"\xf4\x02\n" +
 	"\x13CommitObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x126\n" +
@@ -3377,7 +3461,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"attributes\x12?\n" +
 	"\n" +
 	"conditions\x18\a \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
-	"conditions\"l\n" +
+	"conditions\x12%\n" +
+	"\x0eapply_deadline\x18\b \x01(\x03R\rapplyDeadline\"l\n" +
 	"\x14CommitObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x12\x1f\n" +
 	"\vpiece_count\x18\x02 \x01(\rR\n" +
@@ -3444,13 +3529,14 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12?\n" +
 	"\n" +
 	"conditions\x18\x02 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
-	"conditions\"\x8a\x01\n" +
+	"conditions\"\xb1\x01\n" +
 	"\x14DeleteObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12=\n" +
-	"\aobjects\x18\x03 \x03(\v2#.nimbara.metadata.v1.ObjectToDeleteR\aobjects\"W\n" +
+	"\aobjects\x18\x03 \x03(\v2#.nimbara.metadata.v1.ObjectToDeleteR\aobjects\x12%\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline\"W\n" +
 	"\x15DeleteObjectsResponse\x12>\n" +
-	"\boutcomes\x18\x01 \x03(\x0e2\".nimbara.metadata.v1.DeleteOutcomeR\boutcomes\"\xe7\x02\n" +
+	"\boutcomes\x18\x01 \x03(\x0e2\".nimbara.metadata.v1.DeleteOutcomeR\boutcomes\"\x8e\x03\n" +
 	"\x13UpdateObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3463,9 +3549,10 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\a \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x129\n" +
-	"\bchecksum\x18\b \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"K\n" +
+	"\bchecksum\x18\b \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\x12%\n" +
+	"\x0eapply_deadline\x18\t \x01(\x03R\rapplyDeadline\"K\n" +
 	"\x14UpdateObjectResponse\x123\n" +
-	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\xd8\x01\n" +
+	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\xff\x01\n" +
 	"\x13CreateUploadRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3473,9 +3560,10 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\v2\x1f.nimbara.metadata.v1.AttributesR\n" +
 	"attributes\x129\n" +
-	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"3\n" +
+	"\bchecksum\x18\x05 \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\x12%\n" +
+	"\x0eapply_deadline\x18\x06 \x01(\x03R\rapplyDeadline\"3\n" +
 	"\x14CreateUploadResponse\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\x87\x02\n" +
+	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\xae\x02\n" +
 	"\x11CommitPartRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -3484,7 +3572,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"partNumber\x126\n" +
 	"\acontent\x18\x05 \x01(\v2\x1c.nimbara.metadata.v1.ContentR\acontent\x12\x12\n" +
 	"\x04etag\x18\x06 \x01(\tR\x04etag\x129\n" +
-	"\bchecksum\x18\a \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\"d\n" +
+	"\bchecksum\x18\a \x01(\v2\x1d.nimbara.metadata.v1.ChecksumR\bchecksum\x12%\n" +
+	"\x0eapply_deadline\x18\b \x01(\x03R\rapplyDeadline\"d\n" +
 	"\x12CommitPartResponse\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\x12\x1f\n" +
 	"\vpiece_count\x18\x02 \x01(\rR\n" +
@@ -3511,7 +3600,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x13ListUploadsResponse\x125\n" +
 	"\auploads\x18\x01 \x03(\v2\x1b.nimbara.metadata.v1.UploadR\auploads\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"\xed\x02\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"\x94\x03\n" +
 	"\x15CompleteUploadRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3522,15 +3611,17 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\a \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12(\n" +
-	"\rexpected_size\x18\b \x01(\x04H\x00R\fexpectedSize\x88\x01\x01B\x10\n" +
+	"\rexpected_size\x18\b \x01(\x04H\x00R\fexpectedSize\x88\x01\x01\x12%\n" +
+	"\x0eapply_deadline\x18\t \x01(\x03R\rapplyDeadlineB\x10\n" +
 	"\x0e_expected_size\"M\n" +
 	"\x16CompleteUploadResponse\x123\n" +
-	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"x\n" +
+	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\"\x9f\x01\n" +
 	"\x12AbortUploadRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\fR\x06ticket\x12\x1b\n" +
-	"\tupload_id\x18\x04 \x01(\fR\buploadId\"\x15\n" +
+	"\tupload_id\x18\x04 \x01(\fR\buploadId\x12%\n" +
+	"\x0eapply_deadline\x18\x05 \x01(\x03R\rapplyDeadline\"\x15\n" +
 	"\x13AbortUploadResponse\"/\n" +
 	"\x13ResolveNodesRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\"\x7f\n" +

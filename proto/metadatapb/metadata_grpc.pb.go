@@ -61,6 +61,11 @@ const (
 //	                CommitObject(content.ticket, content.stream_id)
 //
 // CommitPart takes the same three forms of content.
+//
+// Both begin calls also return an apply_deadline, a few seconds ahead in the shard's
+// time. A write that carries one takes effect by then, or fails with
+// APPLY_DEADLINE_EXCEEDED. The caller may then repeat it with the same ticket and the
+// apply_deadline of a new BeginMutation. With 0, only the ticket's deadline applies.
 type MetadataClient interface {
 	BeginSegment(ctx context.Context, in *BeginSegmentRequest, opts ...grpc.CallOption) (*BeginSegmentResponse, error)
 	// SelectMoreNodes returns other nodes for slots whose put failed.
@@ -338,6 +343,11 @@ func (c *metadataClient) ReportPieces(ctx context.Context, in *ReportPiecesReque
 //	                CommitObject(content.ticket, content.stream_id)
 //
 // CommitPart takes the same three forms of content.
+//
+// Both begin calls also return an apply_deadline, a few seconds ahead in the shard's
+// time. A write that carries one takes effect by then, or fails with
+// APPLY_DEADLINE_EXCEEDED. The caller may then repeat it with the same ticket and the
+// apply_deadline of a new BeginMutation. With 0, only the ticket's deadline applies.
 type MetadataServer interface {
 	BeginSegment(context.Context, *BeginSegmentRequest) (*BeginSegmentResponse, error)
 	// SelectMoreNodes returns other nodes for slots whose put failed.

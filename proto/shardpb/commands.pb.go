@@ -241,7 +241,9 @@ type Mutation struct {
 	//	*Mutation_CommitPart
 	//	*Mutation_CompleteUpload
 	//	*Mutation_AbortUpload
-	Operation     isMutation_Operation `protobuf_oneof:"operation"`
+	Operation isMutation_Operation `protobuf_oneof:"operation"`
+	// If not 0, a later entry is rejected without storing a result.
+	ApplyDeadline int64 `protobuf:"varint,14,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *Mutation) GetAbortUpload() *AbortUpload {
 		}
 	}
 	return nil
+}
+
+func (x *Mutation) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
 }
 
 type isMutation_Operation interface {
@@ -1481,7 +1490,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\bset_seal\x18\x04 \x01(\v2\x19.nimbara.shard.v1.SetSealH\x00R\asetSeal\x12B\n" +
 	"\fabort_stream\x18\x05 \x01(\v2\x1d.nimbara.shard.v1.AbortStreamH\x00R\vabortStream\x12/\n" +
 	"\x05sweep\x18\x06 \x01(\v2\x17.nimbara.shard.v1.SweepH\x00R\x05sweepB\t\n" +
-	"\acommand\"\xd5\x05\n" +
+	"\acommand\"\xfc\x05\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -1497,7 +1506,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\vcommit_part\x18\v \x01(\v2\x1c.nimbara.shard.v1.CommitPartH\x00R\n" +
 	"commitPart\x12K\n" +
 	"\x0fcomplete_upload\x18\f \x01(\v2 .nimbara.shard.v1.CompleteUploadH\x00R\x0ecompleteUpload\x12B\n" +
-	"\fabort_upload\x18\r \x01(\v2\x1d.nimbara.shard.v1.AbortUploadH\x00R\vabortUploadB\v\n" +
+	"\fabort_upload\x18\r \x01(\v2\x1d.nimbara.shard.v1.AbortUploadH\x00R\vabortUpload\x12%\n" +
+	"\x0eapply_deadline\x18\x0e \x01(\x03R\rapplyDeadlineB\v\n" +
 	"\toperation\"b\n" +
 	"\n" +
 	"NewContent\x12\x16\n" +

@@ -26,22 +26,23 @@ const (
 type Rejection int32
 
 const (
-	Rejection_REJECTION_NONE                Rejection = 0
-	Rejection_REJECTION_MALFORMED           Rejection = 1
-	Rejection_REJECTION_TICKET_EXPIRED      Rejection = 2
-	Rejection_REJECTION_TICKET_REUSED       Rejection = 3
-	Rejection_REJECTION_BUCKET_SEALED       Rejection = 4
-	Rejection_REJECTION_BUCKET_NOT_EMPTY    Rejection = 5
-	Rejection_REJECTION_STALE_ATTEMPT       Rejection = 6
-	Rejection_REJECTION_OBJECT_NOT_FOUND    Rejection = 7
-	Rejection_REJECTION_PRECONDITION_FAILED Rejection = 8
-	Rejection_REJECTION_TOO_FEW_PIECES      Rejection = 9
-	Rejection_REJECTION_INVALID_STREAM      Rejection = 10
-	Rejection_REJECTION_UPLOAD_NOT_FOUND    Rejection = 11
-	Rejection_REJECTION_INVALID_PART        Rejection = 12
-	Rejection_REJECTION_PART_TOO_SMALL      Rejection = 13
-	Rejection_REJECTION_OBJECT_TOO_LARGE    Rejection = 14
-	Rejection_REJECTION_SIZE_MISMATCH       Rejection = 15
+	Rejection_REJECTION_NONE                    Rejection = 0
+	Rejection_REJECTION_MALFORMED               Rejection = 1
+	Rejection_REJECTION_TICKET_EXPIRED          Rejection = 2
+	Rejection_REJECTION_TICKET_REUSED           Rejection = 3
+	Rejection_REJECTION_BUCKET_SEALED           Rejection = 4
+	Rejection_REJECTION_BUCKET_NOT_EMPTY        Rejection = 5
+	Rejection_REJECTION_STALE_ATTEMPT           Rejection = 6
+	Rejection_REJECTION_OBJECT_NOT_FOUND        Rejection = 7
+	Rejection_REJECTION_PRECONDITION_FAILED     Rejection = 8
+	Rejection_REJECTION_TOO_FEW_PIECES          Rejection = 9
+	Rejection_REJECTION_INVALID_STREAM          Rejection = 10
+	Rejection_REJECTION_UPLOAD_NOT_FOUND        Rejection = 11
+	Rejection_REJECTION_INVALID_PART            Rejection = 12
+	Rejection_REJECTION_PART_TOO_SMALL          Rejection = 13
+	Rejection_REJECTION_OBJECT_TOO_LARGE        Rejection = 14
+	Rejection_REJECTION_SIZE_MISMATCH           Rejection = 15
+	Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED Rejection = 16
 )
 
 // Enum value maps for Rejection.
@@ -63,24 +64,26 @@ var (
 		13: "REJECTION_PART_TOO_SMALL",
 		14: "REJECTION_OBJECT_TOO_LARGE",
 		15: "REJECTION_SIZE_MISMATCH",
+		16: "REJECTION_APPLY_DEADLINE_EXCEEDED",
 	}
 	Rejection_value = map[string]int32{
-		"REJECTION_NONE":                0,
-		"REJECTION_MALFORMED":           1,
-		"REJECTION_TICKET_EXPIRED":      2,
-		"REJECTION_TICKET_REUSED":       3,
-		"REJECTION_BUCKET_SEALED":       4,
-		"REJECTION_BUCKET_NOT_EMPTY":    5,
-		"REJECTION_STALE_ATTEMPT":       6,
-		"REJECTION_OBJECT_NOT_FOUND":    7,
-		"REJECTION_PRECONDITION_FAILED": 8,
-		"REJECTION_TOO_FEW_PIECES":      9,
-		"REJECTION_INVALID_STREAM":      10,
-		"REJECTION_UPLOAD_NOT_FOUND":    11,
-		"REJECTION_INVALID_PART":        12,
-		"REJECTION_PART_TOO_SMALL":      13,
-		"REJECTION_OBJECT_TOO_LARGE":    14,
-		"REJECTION_SIZE_MISMATCH":       15,
+		"REJECTION_NONE":                    0,
+		"REJECTION_MALFORMED":               1,
+		"REJECTION_TICKET_EXPIRED":          2,
+		"REJECTION_TICKET_REUSED":           3,
+		"REJECTION_BUCKET_SEALED":           4,
+		"REJECTION_BUCKET_NOT_EMPTY":        5,
+		"REJECTION_STALE_ATTEMPT":           6,
+		"REJECTION_OBJECT_NOT_FOUND":        7,
+		"REJECTION_PRECONDITION_FAILED":     8,
+		"REJECTION_TOO_FEW_PIECES":          9,
+		"REJECTION_INVALID_STREAM":          10,
+		"REJECTION_UPLOAD_NOT_FOUND":        11,
+		"REJECTION_INVALID_PART":            12,
+		"REJECTION_PART_TOO_SMALL":          13,
+		"REJECTION_OBJECT_TOO_LARGE":        14,
+		"REJECTION_SIZE_MISMATCH":           15,
+		"REJECTION_APPLY_DEADLINE_EXCEEDED": 16,
 	}
 )
 
@@ -751,7 +754,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\boutcomes\x18\a \x01(\fR\boutcomes\x12\x19\n" +
 	"\bhas_more\x18\b \x01(\bR\ahasMore\x12\x1f\n" +
 	"\vfleet_epoch\x18\t \x01(\x04R\n" +
-	"fleetEpoch*\xe3\x03\n" +
+	"fleetEpoch*\x8a\x04\n" +
 	"\tRejection\x12\x12\n" +
 	"\x0eREJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13REJECTION_MALFORMED\x10\x01\x12\x1c\n" +
@@ -769,7 +772,8 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x16REJECTION_INVALID_PART\x10\f\x12\x1c\n" +
 	"\x18REJECTION_PART_TOO_SMALL\x10\r\x12\x1e\n" +
 	"\x1aREJECTION_OBJECT_TOO_LARGE\x10\x0e\x12\x1b\n" +
-	"\x17REJECTION_SIZE_MISMATCH\x10\x0fB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\x17REJECTION_SIZE_MISMATCH\x10\x0f\x12%\n" +
+	"!REJECTION_APPLY_DEADLINE_EXCEEDED\x10\x10B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_rows_proto_rawDescOnce sync.Once

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -19,6 +20,8 @@ func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, err
 		return 0, err
 	}
 	switch existing := state.FindBucket(command.Name); {
+	case command.ApplyDeadline != 0 && int64(change.Time) > command.ApplyDeadline:
+		return 0, fmt.Errorf("create bucket %q: %w", command.Name, objecterror.ErrApplyDeadlineExceeded)
 	case state.GetAccount(accountID) == nil:
 		return 0, fmt.Errorf("account %d: %w", accountID, controlerror.ErrNotFound)
 	case existing != nil && existing.AccountId == command.AccountId:

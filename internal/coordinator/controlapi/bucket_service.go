@@ -9,7 +9,9 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -43,6 +45,15 @@ func newBucketInfo(bucket *controlpb.Bucket) *controlpb.BucketInfo {
 	return &controlpb.BucketInfo{Id: bucket.Id, Name: bucket.Name, CreatedAt: bucket.CreatedAt}
 }
 
+func (service *bucketService) BeginBucketCreation(ctx context.Context, _ *controlpb.BeginBucketCreationRequest,
+) (*controlpb.BeginBucketCreationResponse, error) {
+	if _, err := service.authenticateAtLeader(ctx); err != nil {
+		return nil, err
+	}
+	deadline := service.replica.group.GetTime().Add(objectlimit.ApplyTimeout)
+	return &controlpb.BeginBucketCreationResponse{ApplyDeadline: int64(deadline)}, nil
+}
+
 func (service *bucketService) CreateBucket(ctx context.Context, request *controlpb.CreateBucketRequest) (*controlpb.BucketInfo, error) {
 	identity, err := service.authenticateAtLeader(ctx)
 	if err != nil {
@@ -52,8 +63,12 @@ func (service *bucketService) CreateBucket(ctx context.Context, request *control
 	if err := cmp.Or(err, control.ValidateBucketName(request.Name), identity.checkAccess(request.Name, AccessWrite), service.checkChangeRate(identity)); err != nil {
 		return nil, err
 	}
+	creation := &controlpb.CreateBucket{AccountId: identity.Account.Id, Name: request.Name}
+	if service.replica.group.GetFeatureVersion() >= feature.Version2 {
+		creation.ApplyDeadline = request.ApplyDeadline
+	}
 	id, err := control.ProposeCore(ctx, service.replica.group, &controlpb.Command{RequestId: requestID, Operation: &controlpb.Command_CreateBucket{
-		CreateBucket: &controlpb.CreateBucket{AccountId: identity.Account.Id, Name: request.Name},
+		CreateBucket: creation,
 	}})
 	if err != nil {
 		return nil, err

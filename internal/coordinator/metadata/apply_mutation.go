@@ -33,7 +33,12 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 	case result != nil:
 		return result, nil
 	}
-	// Rejections are stored too: otherwise a delayed duplicate could take effect
+	// This rejection is not stored, so that the caller can renew the apply deadline.
+	if applyDeadline := clustertime.Time(mutation.GetApplyDeadline()); applyDeadline != 0 && apply.now > applyDeadline {
+		delay := apply.now.Sub(applyDeadline)
+		return nil, reject(shardpb.Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED, "the entry is %s late", delay)
+	}
+	// Other rejections are stored: otherwise a delayed duplicate could take effect
 	// after the caller has been told that the write failed.
 	if result, err = convertRejection(apply.runOperation(mutation)); err != nil {
 		return nil, err

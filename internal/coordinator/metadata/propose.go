@@ -30,6 +30,8 @@ var rejectionErrors = map[shardpb.Rejection]error{
 	shardpb.Rejection_REJECTION_PART_TOO_SMALL:      objecterror.ErrPartTooSmall,
 	shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE:    objecterror.ErrObjectTooLarge,
 	shardpb.Rejection_REJECTION_SIZE_MISMATCH:       objecterror.ErrSizeMismatch,
+
+	shardpb.Rejection_REJECTION_APPLY_DEADLINE_EXCEEDED: objecterror.ErrApplyDeadlineExceeded,
 }
 
 // Propose replicates command in a shard's group. It returns a rejection as the

@@ -27,15 +27,23 @@ func (server *Server) newTicket(kind ticketKind, maxSize uint32, scope scope) (t
 
 // BeginMutation implements metadatapb.MetadataServer.
 func (server *Server) BeginMutation(ctx context.Context, request *metadatapb.BeginMutationRequest) (*metadatapb.BeginMutationResponse, error) {
-	scope, err := server.authorizeKeys(ctx, request.GetBucketId(), request.GetKeys(), controlapi.AccessWrite)
+	access := controlapi.AccessWrite
+	if request.GetChecksQuota() {
+		access = controlapi.AccessUpload
+	}
+	scope, err := server.authorizeKeys(ctx, request.GetBucketId(), request.GetKeys(), access)
 	if err != nil {
 		return nil, err
 	}
 	issued, timeout := server.newTicket(mutationTicket, 0, scope)
-	return &metadatapb.BeginMutationResponse{Ticket: server.tickets.signTicket(issued, scope), TimeoutNanos: int64(timeout)}, nil
+	return &metadatapb.BeginMutationResponse{
+		Ticket:        server.tickets.signTicket(issued, scope),
+		TimeoutNanos:  int64(timeout),
+		ApplyDeadline: newApplyDeadline(scope),
+	}, nil
 }
 
-// BeginSegment implements metadatapb.MetadataServer. It is the only call that checks
+// BeginSegment implements metadatapb.MetadataServer. No commit checks
 // the quota, so a segment that has been uploaded can always be committed.
 func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.BeginSegmentRequest) (*metadatapb.BeginSegmentResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessUpload)
@@ -56,11 +64,12 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 	key := segment.NewKey()
 	issued.WrappedKey = server.keyWrapper.Wrap(issued.ID, key)
 	return &metadatapb.BeginSegmentResponse{
-		Ticket:       server.tickets.signTicket(issued, scope),
-		SegmentId:    issued.ID[:],
-		SegmentKey:   key[:],
-		Orders:       writer.orders,
-		TimeoutNanos: int64(timeout),
+		Ticket:        server.tickets.signTicket(issued, scope),
+		SegmentId:     issued.ID[:],
+		SegmentKey:    key[:],
+		Orders:        writer.orders,
+		TimeoutNanos:  int64(timeout),
+		ApplyDeadline: newApplyDeadline(scope),
 	}, nil
 }
 

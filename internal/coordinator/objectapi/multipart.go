@@ -26,11 +26,12 @@ func (server *Server) CreateUpload(ctx context.Context, request *metadatapb.Crea
 	if err := cmp.Or(validateAttributes(request.GetAttributes()), validateChecksum(request.GetChecksum())); err != nil {
 		return nil, err
 	}
-	_, err = proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_CreateUpload{CreateUpload: &shardpb.CreateUpload{
+	operation := &shardpb.Mutation_CreateUpload{CreateUpload: &shardpb.CreateUpload{
 		Attributes:       request.GetAttributes(),
 		Checksum:         request.GetChecksum(),
 		IdleTimeoutNanos: int64(settings.UploadMultipartTimeout.Get(server.getView().Settings)),
-	}}})
+	}}
+	_, err = proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
@@ -53,14 +54,15 @@ func (server *Server) CommitPart(ctx context.Context, request *metadatapb.Commit
 	if err != nil {
 		return nil, err
 	}
-	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_CommitPart{CommitPart: &shardpb.CommitPart{
+	operation := &shardpb.Mutation_CommitPart{CommitPart: &shardpb.CommitPart{
 		UploadId:         request.GetUploadId(),
 		PartNumber:       request.GetPartNumber(),
 		Content:          content,
 		Etag:             cmp.Or(request.GetEtag(), issued.ID.String()),
 		Checksum:         request.GetChecksum(),
 		IdleTimeoutNanos: int64(settings.UploadMultipartTimeout.Get(server.getView().Settings)),
-	}}})
+	}}
+	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
@@ -108,14 +110,15 @@ func (server *Server) CompleteUpload(ctx context.Context, request *metadatapb.Co
 		validateChecksum(request.GetChecksum()), validateConditions(request.GetConditions())); err != nil {
 		return nil, err
 	}
-	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_CompleteUpload{CompleteUpload: &shardpb.CompleteUpload{
+	operation := &shardpb.Mutation_CompleteUpload{CompleteUpload: &shardpb.CompleteUpload{
 		UploadId:     request.GetUploadId(),
 		Parts:        request.GetParts(),
 		Etag:         computeMultipartETag(request.GetParts()),
 		Checksum:     request.GetChecksum(),
 		Conditions:   request.GetConditions(),
 		ExpectedSize: request.ExpectedSize,
-	}}})
+	}}
+	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +134,8 @@ func (server *Server) AbortUpload(ctx context.Context, request *metadatapb.Abort
 	if err := validateUploadID(request.GetUploadId()); err != nil {
 		return nil, err
 	}
-	_, err = proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_AbortUpload{AbortUpload: &shardpb.AbortUpload{UploadId: request.GetUploadId()}}})
+	operation := &shardpb.Mutation_AbortUpload{AbortUpload: &shardpb.AbortUpload{UploadId: request.GetUploadId()}}
+	_, err = proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	return &metadatapb.AbortUploadResponse{}, err
 }
 

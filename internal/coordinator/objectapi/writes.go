@@ -60,13 +60,14 @@ func (server *Server) CommitObject(ctx context.Context, request *metadatapb.Comm
 		// The suffix tells S3 clients that the ETag is not the MD5 of the content.
 		etag = issued.ID.String() + "-1"
 	}
-	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_CommitObject{CommitObject: &shardpb.CommitObject{
+	operation := &shardpb.Mutation_CommitObject{CommitObject: &shardpb.CommitObject{
 		Content:    content,
 		Etag:       etag,
 		Checksum:   request.GetChecksum(),
 		Attributes: request.GetAttributes(),
 		Conditions: request.GetConditions(),
-	}}})
+	}}
+	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,8 @@ func (server *Server) DeleteObjects(ctx context.Context, request *metadatapb.Del
 		}
 		command.Targets = append(command.Targets, &shardpb.DeleteObjects_Target{Key: object.GetKey(), Conditions: object.GetConditions()})
 	}
-	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: command}})
+	operation := &shardpb.Mutation_DeleteObjects{DeleteObjects: command}
+	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
@@ -114,13 +116,14 @@ func (server *Server) UpdateObject(ctx context.Context, request *metadatapb.Upda
 	if err := cmp.Or(validateAttributes(request.GetAttributes()), validateChecksum(request.GetChecksum()), validateConditions(request.GetConditions())); err != nil {
 		return nil, err
 	}
-	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_UpdateObject{UpdateObject: &shardpb.UpdateObject{
+	operation := &shardpb.Mutation_UpdateObject{UpdateObject: &shardpb.UpdateObject{
 		Attributes:      request.GetAttributes(),
 		ReplaceMetadata: request.GetReplaceMetadata(),
 		ReplaceTags:     request.GetReplaceTags(),
 		Conditions:      request.GetConditions(),
 		Checksum:        request.GetChecksum(),
-	}}})
+	}}
+	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,9 @@ var (
 	// ErrTicketExpired is returned after a ticket's deadline. An earlier attempt with
 	// the ticket may have taken effect; no later one will.
 	ErrTicketExpired = rpcerror.Define(codes.Aborted, "TICKET_EXPIRED", "ticket expired, outcome unknown")
+	// ErrApplyDeadlineExceeded is returned after a write's apply deadline. An earlier attempt
+	// may have taken effect. The ticket stays valid.
+	ErrApplyDeadlineExceeded = rpcerror.Define(codes.Aborted, "APPLY_DEADLINE_EXCEEDED", "apply deadline exceeded")
 
 	// ErrTooFewNodes is returned when placement cannot find ids.MinimumCommitPieces nodes.
 	ErrTooFewNodes = rpcerror.Define(codes.FailedPrecondition, "TOO_FEW_NODES", "too few storage nodes are available")

@@ -2,6 +2,8 @@
 // also has take its values.
 package objectlimit
 
+import "time"
+
 const (
 	// MaxKeySize is the limit of a key, a prefix and a delimiter in bytes of UTF-8.
 	MaxKeySize = 1024
@@ -41,3 +43,8 @@ const (
 	// MaxExcludedAliases is the limit of failed nodes in one SelectMoreNodes call.
 	MaxExcludedAliases = 1024
 )
+
+// ApplyTimeout is the replicated time from the issue of an apply deadline to its end, and
+// so the longest delay of an abandoned write. It exceeds the 1 s by which the time of an
+// idle group lags, plus the 3 s for which a burst waits at a coordinator.
+const ApplyTimeout = 5 * time.Second
