@@ -334,8 +334,10 @@ type NodeStatus struct {
 	FreeBytes         int64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	UsedBytes         int64 `protobuf:"varint,5,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	DuplicateInstance bool  `protobuf:"varint,6,opt,name=duplicate_instance,json=duplicateInstance,proto3" json:"duplicate_instance,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The part of used_bytes that is in the trash.
+	TrashBytes    int64 `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -408,6 +410,13 @@ func (x *NodeStatus) GetDuplicateInstance() bool {
 		return x.DuplicateInstance
 	}
 	return false
+}
+
+func (x *NodeStatus) GetTrashBytes() int64 {
+	if x != nil {
+		return x.TrashBytes
+	}
+	return 0
 }
 
 type ListAccountsRequest struct {
@@ -788,7 +797,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x11ListNodesResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.nimbara.admin.v1.NodeStatusR\x05nodes\x124\n" +
 	"\aregions\x18\x02 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12!\n" +
-	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\"\xfb\x01\n" +
+	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\"\x9c\x02\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record\x12#\n" +
@@ -798,7 +807,9 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x05 \x01(\x03R\tusedBytes\x12-\n" +
-	"\x12duplicate_instance\x18\x06 \x01(\bR\x11duplicateInstance\"\x15\n" +
+	"\x12duplicate_instance\x18\x06 \x01(\bR\x11duplicateInstance\x12\x1f\n" +
+	"\vtrash_bytes\x18\x1e \x01(\x03R\n" +
+	"trashBytes\"\x15\n" +
 	"\x13ListAccountsRequest\"O\n" +
 	"\x14ListAccountsResponse\x127\n" +
 	"\baccounts\x18\x01 \x03(\v2\x1b.nimbara.control.v1.AccountR\baccounts\"'\n" +

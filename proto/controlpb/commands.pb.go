@@ -287,6 +287,7 @@ type OperatorCommand struct {
 	//	*OperatorCommand_RevokeJoinToken
 	//	*OperatorCommand_SetRegionRule
 	//	*OperatorCommand_RotateNodeKey
+	//	*OperatorCommand_AssignNodes
 	Operation     isOperatorCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,6 +420,15 @@ func (x *OperatorCommand) GetRotateNodeKey() *RotateNodeKey {
 	return nil
 }
 
+func (x *OperatorCommand) GetAssignNodes() *AssignNodes {
+	if x != nil {
+		if x, ok := x.Operation.(*OperatorCommand_AssignNodes); ok {
+			return x.AssignNodes
+		}
+	}
+	return nil
+}
+
 type isOperatorCommand_Operation interface {
 	isOperatorCommand_Operation()
 }
@@ -464,6 +474,10 @@ type OperatorCommand_RotateNodeKey struct {
 	RotateNodeKey *RotateNodeKey `protobuf:"bytes,10,opt,name=rotate_node_key,json=rotateNodeKey,proto3,oneof"`
 }
 
+type OperatorCommand_AssignNodes struct {
+	AssignNodes *AssignNodes `protobuf:"bytes,30,opt,name=assign_nodes,json=assignNodes,proto3,oneof"`
+}
+
 func (*OperatorCommand_SetSettings) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_CreateAccount) isOperatorCommand_Operation() {}
@@ -483,6 +497,8 @@ func (*OperatorCommand_RevokeJoinToken) isOperatorCommand_Operation() {}
 func (*OperatorCommand_SetRegionRule) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_RotateNodeKey) isOperatorCommand_Operation() {}
+
+func (*OperatorCommand_AssignNodes) isOperatorCommand_Operation() {}
 
 type SetSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -835,7 +851,8 @@ type CreateJoinToken struct {
 	Region  string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	MaxUses uint32                 `protobuf:"varint,3,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
 	// 0 is unlimited.
-	Lifetime      int64 `protobuf:"varint,4,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	Lifetime      int64  `protobuf:"varint,4,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +913,13 @@ func (x *CreateJoinToken) GetLifetime() int64 {
 		return x.Lifetime
 	}
 	return 0
+}
+
+func (x *CreateJoinToken) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type RevokeJoinToken struct {
@@ -986,6 +1010,69 @@ func (x *RotateNodeKey) GetNodeId() []byte {
 	return nil
 }
 
+// Changes the failure domains of nodes. An absent field is left unchanged.
+type AssignNodes struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Aliases []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	// Empty lets the CIDR map assign the region.
+	Region *string `protobuf:"bytes,2,opt,name=region,proto3,oneof" json:"region,omitempty"`
+	// Empty removes the owner.
+	Owner         *string `protobuf:"bytes,3,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignNodes) Reset() {
+	*x = AssignNodes{}
+	mi := &file_controlpb_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignNodes) ProtoMessage() {}
+
+func (x *AssignNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignNodes.ProtoReflect.Descriptor instead.
+func (*AssignNodes) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AssignNodes) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *AssignNodes) GetRegion() string {
+	if x != nil && x.Region != nil {
+		return *x.Region
+	}
+	return ""
+}
+
+func (x *AssignNodes) GetOwner() string {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return ""
+}
+
 type JoinNode struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	NodeId      []byte                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1001,7 +1088,7 @@ type JoinNode struct {
 
 func (x *JoinNode) Reset() {
 	*x = JoinNode{}
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1100,7 @@ func (x *JoinNode) String() string {
 func (*JoinNode) ProtoMessage() {}
 
 func (x *JoinNode) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1113,7 @@ func (x *JoinNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinNode.ProtoReflect.Descriptor instead.
 func (*JoinNode) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinNode) GetNodeId() []byte {
@@ -1086,7 +1173,7 @@ type ChangeNodeAddress struct {
 
 func (x *ChangeNodeAddress) Reset() {
 	*x = ChangeNodeAddress{}
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1185,7 @@ func (x *ChangeNodeAddress) String() string {
 func (*ChangeNodeAddress) ProtoMessage() {}
 
 func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1198,7 @@ func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeAddress.ProtoReflect.Descriptor instead.
 func (*ChangeNodeAddress) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeNodeAddress) GetAlias() uint32 {
@@ -1157,15 +1244,18 @@ type UpdateLiveness struct {
 	Full    []uint32               `protobuf:"varint,3,rep,packed,name=full,proto3" json:"full,omitempty"`
 	NotFull []uint32               `protobuf:"varint,4,rep,packed,name=not_full,json=notFull,proto3" json:"not_full,omitempty"`
 	// These two apply only to nodes that have been offline for long enough.
-	BeyondGrace   []uint32 `protobuf:"varint,5,rep,packed,name=beyond_grace,json=beyondGrace,proto3" json:"beyond_grace,omitempty"`
-	Disqualified  []uint32 `protobuf:"varint,6,rep,packed,name=disqualified,proto3" json:"disqualified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BeyondGrace  []uint32 `protobuf:"varint,5,rep,packed,name=beyond_grace,json=beyondGrace,proto3" json:"beyond_grace,omitempty"`
+	Disqualified []uint32 `protobuf:"varint,6,rep,packed,name=disqualified,proto3" json:"disqualified,omitempty"`
+	// Applies only to nodes that have been offline for repair.background_grace.
+	BeyondBackgroundGrace []uint32     `protobuf:"varint,30,rep,packed,name=beyond_background_grace,json=beyondBackgroundGrace,proto3" json:"beyond_background_grace,omitempty"`
+	Spaces                []*NodeSpace `protobuf:"bytes,31,rep,name=spaces,proto3" json:"spaces,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *UpdateLiveness) Reset() {
 	*x = UpdateLiveness{}
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1267,7 @@ func (x *UpdateLiveness) String() string {
 func (*UpdateLiveness) ProtoMessage() {}
 
 func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1280,7 @@ func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
 func (*UpdateLiveness) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateLiveness) GetOnline() []uint32 {
@@ -1235,6 +1325,80 @@ func (x *UpdateLiveness) GetDisqualified() []uint32 {
 	return nil
 }
 
+func (x *UpdateLiveness) GetBeyondBackgroundGrace() []uint32 {
+	if x != nil {
+		return x.BeyondBackgroundGrace
+	}
+	return nil
+}
+
+func (x *UpdateLiveness) GetSpaces() []*NodeSpace {
+	if x != nil {
+		return x.Spaces
+	}
+	return nil
+}
+
+type NodeSpace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	FreeBytes     int64                  `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSpace) Reset() {
+	*x = NodeSpace{}
+	mi := &file_controlpb_commands_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSpace) ProtoMessage() {}
+
+func (x *NodeSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSpace.ProtoReflect.Descriptor instead.
+func (*NodeSpace) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *NodeSpace) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *NodeSpace) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeSpace) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
 type RequestExit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -1244,7 +1408,7 @@ type RequestExit struct {
 
 func (x *RequestExit) Reset() {
 	*x = RequestExit{}
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1420,7 @@ func (x *RequestExit) String() string {
 func (*RequestExit) ProtoMessage() {}
 
 func (x *RequestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1433,7 @@ func (x *RequestExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExit.ProtoReflect.Descriptor instead.
 func (*RequestExit) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestExit) GetAlias() uint32 {
@@ -1291,7 +1455,7 @@ type MarkExited struct {
 
 func (x *MarkExited) Reset() {
 	*x = MarkExited{}
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1467,7 @@ func (x *MarkExited) String() string {
 func (*MarkExited) ProtoMessage() {}
 
 func (x *MarkExited) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1480,7 @@ func (x *MarkExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkExited.ProtoReflect.Descriptor instead.
 func (*MarkExited) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkExited) GetAlias() uint32 {
@@ -1345,7 +1509,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1521,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1534,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateBucket) GetAccountId() uint64 {
@@ -1406,7 +1570,7 @@ type AdvanceBucketDeletion struct {
 
 func (x *AdvanceBucketDeletion) Reset() {
 	*x = AdvanceBucketDeletion{}
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1582,7 @@ func (x *AdvanceBucketDeletion) String() string {
 func (*AdvanceBucketDeletion) ProtoMessage() {}
 
 func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1595,7 @@ func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketDeletion.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketDeletion) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdvanceBucketDeletion) GetBucketId() uint64 {
@@ -1472,7 +1636,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"markExited\x12G\n" +
 	"\rcreate_bucket\x18\b \x01(\v2 .nimbara.control.v1.CreateBucketH\x00R\fcreateBucket\x12c\n" +
 	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletionB\v\n" +
-	"\toperation\"\xf9\x05\n" +
+	"\toperation\"\xbf\x06\n" +
 	"\x0fOperatorCommand\x12D\n" +
 	"\fset_settings\x18\x01 \x01(\v2\x1f.nimbara.control.v1.SetSettingsH\x00R\vsetSettings\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.nimbara.control.v1.CreateAccountH\x00R\rcreateAccount\x12J\n" +
@@ -1487,7 +1651,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x11revoke_join_token\x18\b \x01(\v2#.nimbara.control.v1.RevokeJoinTokenH\x00R\x0frevokeJoinToken\x12H\n" +
 	"\x0fset_region_rule\x18\t \x01(\v2\x1e.nimbara.control.v1.RegionRuleH\x00R\rsetRegionRule\x12K\n" +
 	"\x0frotate_node_key\x18\n" +
-	" \x01(\v2!.nimbara.control.v1.RotateNodeKeyH\x00R\rrotateNodeKeyB\v\n" +
+	" \x01(\v2!.nimbara.control.v1.RotateNodeKeyH\x00R\rrotateNodeKey\x12D\n" +
+	"\fassign_nodes\x18\x1e \x01(\v2\x1f.nimbara.control.v1.AssignNodesH\x00R\vassignNodesB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\vSetSettings\x12L\n" +
 	"\toverrides\x18\x01 \x03(\v2..nimbara.control.v1.SetSettings.OverridesEntryR\toverrides\x1a<\n" +
@@ -1519,16 +1684,23 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06new_id\x18\x02 \x01(\tR\x05newId\x12\x14\n" +
 	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\x1b\n" +
 	"\tRevokeKey\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"x\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x8e\x01\n" +
 	"\x0fCreateJoinToken\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
 	"\bmax_uses\x18\x03 \x01(\rR\amaxUses\x12\x1a\n" +
-	"\blifetime\x18\x04 \x01(\x03R\blifetime\")\n" +
+	"\blifetime\x18\x04 \x01(\x03R\blifetime\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\")\n" +
 	"\x0fRevokeJoinToken\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\"(\n" +
 	"\rRotateNodeKey\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\fR\x06nodeId\"\xc4\x01\n" +
+	"\anode_id\x18\x01 \x01(\fR\x06nodeId\"t\n" +
+	"\vAssignNodes\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1b\n" +
+	"\x06region\x18\x02 \x01(\tH\x00R\x06region\x88\x01\x01\x12\x19\n" +
+	"\x05owner\x18\x03 \x01(\tH\x01R\x05owner\x88\x01\x01B\t\n" +
+	"\a_regionB\b\n" +
+	"\x06_owner\"\xc4\x01\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
@@ -1543,14 +1715,22 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vobserved_ip\x18\x04 \x01(\tR\n" +
 	"observedIp\x12-\n" +
-	"\x12advertised_address\x18\x05 \x01(\tR\x11advertisedAddress\"\xb8\x01\n" +
+	"\x12advertised_address\x18\x05 \x01(\tR\x11advertisedAddress\"\xa7\x02\n" +
 	"\x0eUpdateLiveness\x12\x16\n" +
 	"\x06online\x18\x01 \x03(\rR\x06online\x12\x18\n" +
 	"\aoffline\x18\x02 \x03(\rR\aoffline\x12\x12\n" +
 	"\x04full\x18\x03 \x03(\rR\x04full\x12\x19\n" +
 	"\bnot_full\x18\x04 \x03(\rR\anotFull\x12!\n" +
 	"\fbeyond_grace\x18\x05 \x03(\rR\vbeyondGrace\x12\"\n" +
-	"\fdisqualified\x18\x06 \x03(\rR\fdisqualified\"#\n" +
+	"\fdisqualified\x18\x06 \x03(\rR\fdisqualified\x126\n" +
+	"\x17beyond_background_grace\x18\x1e \x03(\rR\x15beyondBackgroundGrace\x125\n" +
+	"\x06spaces\x18\x1f \x03(\v2\x1d.nimbara.control.v1.NodeSpaceR\x06spaces\"_\n" +
+	"\tNodeSpace\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"#\n" +
 	"\vRequestExit\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\"H\n" +
 	"\n" +
@@ -1587,7 +1767,7 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_controlpb_commands_proto_goTypes = []any{
 	(DeletionStep)(0),             // 0: nimbara.control.v1.DeletionStep
 	(*Command)(nil),               // 1: nimbara.control.v1.Command
@@ -1601,25 +1781,27 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*CreateJoinToken)(nil),       // 9: nimbara.control.v1.CreateJoinToken
 	(*RevokeJoinToken)(nil),       // 10: nimbara.control.v1.RevokeJoinToken
 	(*RotateNodeKey)(nil),         // 11: nimbara.control.v1.RotateNodeKey
-	(*JoinNode)(nil),              // 12: nimbara.control.v1.JoinNode
-	(*ChangeNodeAddress)(nil),     // 13: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),        // 14: nimbara.control.v1.UpdateLiveness
-	(*RequestExit)(nil),           // 15: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),            // 16: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),          // 17: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil), // 18: nimbara.control.v1.AdvanceBucketDeletion
-	nil,                           // 19: nimbara.control.v1.SetSettings.OverridesEntry
-	(*RegionRule)(nil),            // 20: nimbara.control.v1.RegionRule
+	(*AssignNodes)(nil),           // 12: nimbara.control.v1.AssignNodes
+	(*JoinNode)(nil),              // 13: nimbara.control.v1.JoinNode
+	(*ChangeNodeAddress)(nil),     // 14: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),        // 15: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),             // 16: nimbara.control.v1.NodeSpace
+	(*RequestExit)(nil),           // 17: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),            // 18: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),          // 19: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil), // 20: nimbara.control.v1.AdvanceBucketDeletion
+	nil,                           // 21: nimbara.control.v1.SetSettings.OverridesEntry
+	(*RegionRule)(nil),            // 22: nimbara.control.v1.RegionRule
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
-	12, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
-	13, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
-	14, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
-	15, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
-	16, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
-	17, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
-	18, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
+	13, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
+	14, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
+	15, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
+	17, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
+	18, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
+	19, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
+	20, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
 	3,  // 8: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
 	4,  // 9: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
 	5,  // 10: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
@@ -1628,15 +1810,17 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	8,  // 13: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
 	9,  // 14: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
 	10, // 15: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	20, // 16: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	22, // 16: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
 	11, // 17: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
-	19, // 18: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	0,  // 19: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 18: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
+	21, // 19: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	16, // 20: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	0,  // 21: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -1666,15 +1850,17 @@ func file_controlpb_commands_proto_init() {
 		(*OperatorCommand_RevokeJoinToken)(nil),
 		(*OperatorCommand_SetRegionRule)(nil),
 		(*OperatorCommand_RotateNodeKey)(nil),
+		(*OperatorCommand_AssignNodes)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[4].OneofWrappers = []any{}
+	file_controlpb_commands_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

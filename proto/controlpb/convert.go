@@ -14,6 +14,8 @@ func (record *NodeRecord) ToFleetNode() fleet.Node {
 		KeyVersion:     uint16(record.KeyVersion),
 		Region:         fleet.RegionID(record.Region),
 		Subnet:         fleet.SubnetID(record.Subnet),
+		Owner:          fleet.OwnerID(record.OwnerId),
+		Space:          fleet.Space{FreeBytes: record.FreeBytes, UsedBytes: record.UsedBytes},
 		Facts:          fleet.Facts(record.Facts),
 		ChangedAt:      fleet.Epoch(record.ChangedAt),
 	}
@@ -32,6 +34,9 @@ func NewNodeRecord(node *fleet.Node) *NodeRecord {
 		KeyVersion:     uint32(node.KeyVersion),
 		Region:         uint32(node.Region),
 		Subnet:         uint64(node.Subnet),
+		OwnerId:        uint64(node.Owner),
+		FreeBytes:      node.Space.FreeBytes,
+		UsedBytes:      node.Space.UsedBytes,
 		Facts:          uint32(node.Facts),
 		ChangedAt:      uint64(node.ChangedAt),
 	}

@@ -97,14 +97,20 @@ type NodeRecord struct {
 	OfflineSince int64 `protobuf:"varint,12,opt,name=offline_since,json=offlineSince,proto3" json:"offline_since,omitempty"`
 	// The fleet epoch at which the node became exiting.
 	ExitEpoch uint64 `protobuf:"varint,13,opt,name=exit_epoch,json=exitEpoch,proto3" json:"exit_epoch,omitempty"`
-	// The region of the join token, or empty if the CIDR map assigns it.
+	// The region that the join token or the operator named, or empty if the CIDR map assigns it.
 	TokenRegion     string `protobuf:"bytes,14,opt,name=token_region,json=tokenRegion,proto3" json:"token_region,omitempty"`
 	KeyRotatedAt    int64  `protobuf:"varint,15,opt,name=key_rotated_at,json=keyRotatedAt,proto3" json:"key_rotated_at,omitempty"`
 	ExitRequestedAt int64  `protobuf:"varint,16,opt,name=exit_requested_at,json=exitRequestedAt,proto3" json:"exit_requested_at,omitempty"`
 	// The node's own HOST:PORT, if it differs from address. Only coordinators resolve it.
 	AdvertisedAddress string `protobuf:"bytes,17,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The name and the fleet.OwnerID of the owner. Empty and 0 if none is recorded.
+	Owner   string `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`
+	OwnerId uint64 `protobuf:"fixed64,31,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	// A fleet.Space.
+	FreeBytes     int64 `protobuf:"varint,32,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	UsedBytes     int64 `protobuf:"varint,33,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -256,6 +262,34 @@ func (x *NodeRecord) GetAdvertisedAddress() string {
 	return ""
 }
 
+func (x *NodeRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
 type Region struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -371,8 +405,10 @@ type JoinToken struct {
 	MaxUses  uint32 `protobuf:"varint,3,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
 	UseCount uint32 `protobuf:"varint,4,opt,name=use_count,json=useCount,proto3" json:"use_count,omitempty"`
 	// 0 is never.
-	ExpiresAt     int64 `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	CreatedAt     int64 `protobuf:"varint,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	CreatedAt int64 `protobuf:"varint,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// The owner of the nodes that join, or empty.
+	Owner         string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +483,13 @@ func (x *JoinToken) GetCreatedAt() int64 {
 		return x.CreatedAt
 	}
 	return 0
+}
+
+func (x *JoinToken) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type Account struct {
@@ -937,7 +980,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xa1\x04\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\x90\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -961,14 +1004,20 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\ftoken_region\x18\x0e \x01(\tR\vtokenRegion\x12$\n" +
 	"\x0ekey_rotated_at\x18\x0f \x01(\x03R\fkeyRotatedAt\x12*\n" +
 	"\x11exit_requested_at\x18\x10 \x01(\x03R\x0fexitRequestedAt\x12-\n" +
-	"\x12advertised_address\x18\x11 \x01(\tR\x11advertisedAddress\",\n" +
+	"\x12advertised_address\x18\x11 \x01(\tR\x11advertisedAddress\x12\x14\n" +
+	"\x05owner\x18\x1e \x01(\tR\x05owner\x12\x19\n" +
+	"\bowner_id\x18\x1f \x01(\x06R\aownerId\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18  \x01(\x03R\tfreeBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18! \x01(\x03R\tusedBytes\",\n" +
 	"\x06Region\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"8\n" +
 	"\n" +
 	"RegionRule\x12\x12\n" +
 	"\x04cidr\x18\x01 \x01(\tR\x04cidr\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xb1\x01\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xc7\x01\n" +
 	"\tJoinToken\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
@@ -977,7 +1026,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x06 \x01(\x03R\tcreatedAt\"\xda\x01\n" +
+	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x14\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\xda\x01\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +

@@ -943,11 +943,13 @@ func (x *ForwardCommandResponse) GetAppliedIndex() uint64 {
 
 // Parallel arrays with one element per heartbeat, in order of arrival.
 type ForwardHeartbeatsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
-	FreeBytes     []int64                `protobuf:"varint,2,rep,packed,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	UsedBytes     []int64                `protobuf:"varint,3,rep,packed,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	InstanceIds   []uint64               `protobuf:"fixed64,4,rep,packed,name=instance_ids,json=instanceIds,proto3" json:"instance_ids,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Aliases     []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	FreeBytes   []int64                `protobuf:"varint,2,rep,packed,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	UsedBytes   []int64                `protobuf:"varint,3,rep,packed,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	InstanceIds []uint64               `protobuf:"fixed64,4,rep,packed,name=instance_ids,json=instanceIds,proto3" json:"instance_ids,omitempty"`
+	// Empty if the sender has feature version 1.
+	TrashBytes    []int64 `protobuf:"varint,30,rep,packed,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1008,13 @@ func (x *ForwardHeartbeatsRequest) GetUsedBytes() []int64 {
 func (x *ForwardHeartbeatsRequest) GetInstanceIds() []uint64 {
 	if x != nil {
 		return x.InstanceIds
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetTrashBytes() []int64 {
+	if x != nil {
+		return x.TrashBytes
 	}
 	return nil
 }
@@ -1119,14 +1128,16 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x14GetReadIndexResponse\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"=\n" +
 	"\x16ForwardCommandResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x95\x01\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xb6\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x03(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x03 \x03(\x03R\tusedBytes\x12!\n" +
-	"\finstance_ids\x18\x04 \x03(\x06R\vinstanceIds\"\xda\x01\n" +
+	"\finstance_ids\x18\x04 \x03(\x06R\vinstanceIds\x12\x1f\n" +
+	"\vtrash_bytes\x18\x1e \x03(\x03R\n" +
+	"trashBytes\"\xda\x01\n" +
 	"\x19ForwardHeartbeatsResponse\x12v\n" +
 	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x1aE\n" +
 	"\x17DuplicateInstancesEntry\x12\x10\n" +

@@ -142,6 +142,8 @@ func (change *Change) executeOperatorCommand(command *controlpb.OperatorCommand)
 		return 0, change.setRegionRule(operation.SetRegionRule)
 	case *controlpb.OperatorCommand_RotateNodeKey:
 		return 0, change.rotateNodeKey(operation.RotateNodeKey)
+	case *controlpb.OperatorCommand_AssignNodes:
+		return 0, change.assignNodes(operation.AssignNodes)
 	default:
 		return 0, newInvalidArgument("operator command has no known operation")
 	}

@@ -38,15 +38,19 @@ func (change *Change) createJoinToken(command *controlpb.CreateJoinToken) error 
 	if err := validateDuration("join token lifetime", command.Lifetime); err != nil {
 		return err
 	}
-	if command.Region != "" {
-		if err := validateName("region name", command.Region); err != nil {
-			return err
-		}
+	if err := validateOptionalName("region name", command.Region); err != nil {
+		return err
+	}
+	if err := validateOptionalName("owner name", command.Owner); err != nil {
+		return err
 	}
 	if change.state.GetJoinToken(command.Digest) != nil {
 		return fmt.Errorf("join token %s: %w", command.Digest, controlerror.ErrAlreadyExists)
 	}
-	token := &controlpb.JoinToken{Digest: command.Digest, Region: command.Region, MaxUses: command.MaxUses, CreatedAt: int64(change.Time)}
+	token := &controlpb.JoinToken{
+		Digest: command.Digest, Region: command.Region, Owner: command.Owner,
+		MaxUses: command.MaxUses, CreatedAt: int64(change.Time),
+	}
 	if command.Lifetime != 0 {
 		token.ExpiresAt = int64(change.Time) + command.Lifetime
 	}

@@ -35,6 +35,7 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		Alias: state.counters.LastAlias + 1, Id: id[:], Address: command.Address, AdvertisedAddress: command.AdvertisedAddress, AddressVersion: 1, KeyVersion: 1,
 		Facts: uint32(fleet.Unvetted), JoinedAt: int64(change.Time), TokenRegion: token.Region,
 	}
+	setOwner(node, token.Owner)
 	if command.Full {
 		node.Facts |= uint32(fleet.Full)
 	}
@@ -97,10 +98,11 @@ func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
 			change.UpdateFacts(ids.NodeAlias(alias), add, remove)
 		}
 	}
-	updateAll(command.Online, 0, fleet.Offline|fleet.OfflineBeyondGrace)
+	updateAll(command.Online, 0, fleet.Offline|fleet.OfflineBeyondGrace|fleet.OfflineBeyondBackgroundGrace)
 	updateAll(command.Offline, fleet.Offline, 0)
 	updateAll(command.Full, fleet.Full, 0)
 	updateAll(command.NotFull, 0, fleet.Full)
+	change.updateSpaces(command.Spaces)
 
 	updateIfOfflineFor := func(aliases []uint32, duration time.Duration, add fleet.Facts) {
 		for _, alias := range aliases {
@@ -113,7 +115,20 @@ func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
 	// With a grace of 0, a node passes it in the epoch in which it goes offline.
 	updateIfOfflineFor(command.Offline, grace, fleet.OfflineBeyondGrace)
 	updateIfOfflineFor(command.BeyondGrace, grace, fleet.OfflineBeyondGrace)
+	backgroundGrace := settings.RepairBackgroundGrace.Get(change.settings)
+	updateIfOfflineFor(command.BeyondBackgroundGrace, backgroundGrace, fleet.OfflineBeyondBackgroundGrace)
 	updateIfOfflineFor(command.Disqualified, settings.NodeOfflineDisqualifyAfter.Get(change.settings), fleet.Disqualified)
+}
+
+func (change *Change) updateSpaces(spaces []*controlpb.NodeSpace) {
+	for _, space := range spaces {
+		if node := change.GetNode(ids.NodeAlias(space.Alias)); node != nil {
+			node = proto.CloneOf(node)
+			node.FreeBytes = space.FreeBytes
+			node.UsedBytes = space.UsedBytes
+			change.putNode(node)
+		}
+	}
 }
 
 // HasBeenOfflineFor reports whether node, which may be nil, was marked offline at

@@ -79,6 +79,7 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 			if status := tracker.GetNodeStatus(ids.NodeAlias(record.Alias)); status.HasHeartbeat {
 				node.HasHeartbeat, node.HeartbeatAge, node.DuplicateInstance = true, int64(now-status.LastContactAt), status.IsDuplicated
 				node.FreeBytes, node.UsedBytes = status.FreeBytes, status.UsedBytes
+				node.TrashBytes = status.TrashBytes
 			}
 			response.Nodes = append(response.Nodes, node)
 		}

@@ -56,6 +56,7 @@ func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbe
 	batch.InstanceIds = append(batch.InstanceIds, heartbeat.InstanceID)
 	batch.FreeBytes = append(batch.FreeBytes, heartbeat.FreeBytes)
 	batch.UsedBytes = append(batch.UsedBytes, heartbeat.UsedBytes)
+	batch.TrashBytes = append(batch.TrashBytes, heartbeat.TrashBytes)
 	return nil
 }
 

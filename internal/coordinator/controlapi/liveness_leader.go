@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -80,6 +81,9 @@ func (leader *livenessLeader) recordHeartbeats(batch *controlpb.ForwardHeartbeat
 				Alias: ids.NodeAlias(alias), InstanceID: batch.InstanceIds[index],
 				FreeBytes: batch.FreeBytes[index], UsedBytes: batch.UsedBytes[index],
 			}
+			if index < len(batch.TrashBytes) {
+				heartbeat.TrashBytes = batch.TrashBytes[index]
+			}
 			if instance, isDuplicated := tracker.RecordHeartbeat(heartbeat, view.Settings, now); isDuplicated {
 				response.DuplicateInstances[alias] = instance
 			}
@@ -99,14 +103,19 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 	defer probes.Wait()
 	state, group := leader.replica.state, leader.replica.group
 	outages := liveness.NewOutageMonitor(group.GetTime())
+	var spaces liveness.SpaceMonitor
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 
 	poll.RunNowAndAtEachTick(ctx, evaluationInterval, func() {
 		view, _ := state.GetView()
+		hasVersion2 := group.GetFeatureVersion() >= feature.Version2
 		var update *controlpb.UpdateLiveness
 		var sample []uint32
 		term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 			update, sample = tracker.Evaluate(view, now, random)
+			if hasVersion2 {
+				spaces.AddUpdates(update, view, tracker, now)
+			}
 		})
 		if len(sample) > 0 && isProbing.CompareAndSwap(false, true) {
 			probes.Go(func() {
@@ -115,6 +124,9 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 			})
 		}
 		outages.AddTransitions(update, view, state.GetNode, group.GetTime())
+		if !hasVersion2 {
+			update.BeyondBackgroundGrace = nil
+		}
 		if isAllowed := leader.hooks.AllowsDisqualification; isAllowed != nil && !isAllowed() {
 			update.Disqualified = nil
 		}

@@ -135,6 +135,7 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 	alias := ids.NodeAlias(node.Alias)
 	heartbeat := liveness.Heartbeat{
 		Alias: alias, InstanceID: request.InstanceId, FreeBytes: clampByteCount(request.FreeBytes), UsedBytes: clampByteCount(request.UsedBytes),
+		TrashBytes: clampByteCount(request.TrashBytes),
 	}
 	if service.forwarder.isDuplicate(alias, request.InstanceId) {
 		// The leader must still see this instance, to admit it once the other stops.

@@ -31,10 +31,13 @@ type Node struct {
 	Region     RegionID
 	Facts      Facts
 	Subnet     SubnetID
+	Owner      OwnerID
 	// ChangedAt is the epoch of the last change to this row.
 	ChangedAt Epoch
 	ID        ids.NodeID
 	Address   string
+	// Space is within about 1% of the allocation of the node's last report.
+	Space Space
 }
 
 // pageSize balances the two parts of a table that a change copies: one page, and the

@@ -16,6 +16,14 @@ var (
 		Name: "repair.offline_grace", Default: "10m", Development: "0s",
 		Help: "Pieces on nodes offline for less than this still count toward the threshold.",
 	}, 0)
+	RepairBackgroundGrace = defineDuration(Definition{
+		Name: "repair.background_grace", Default: "12h", Development: "10s",
+		Help: "Pieces on nodes offline for less than this still count toward the background threshold, and stay listed.",
+	}, 0)
+	RepairSpaceReserve = defineFloat(Definition{
+		Name: "repair.space_reserve", Default: "0.1",
+		Help: "Fraction of each node's allocation that uploads leave free for repair.",
+	}, 0, 0.5)
 	RepairBandwidthLimit = defineBytes(Definition{
 		Name: "repair.bandwidth_limit", Default: "0",
 		Help: "Cluster-wide bytes per second read plus written by repair and exits; 0 is unlimited.",

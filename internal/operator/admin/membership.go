@@ -18,7 +18,9 @@ type JoinTokenOptions struct {
 	// AuthorityPEM is the cluster's CA certificate, which the token carries.
 	AuthorityPEM []byte
 	// Region is empty if the CIDR map assigns the region.
-	Region   string
+	Region string
+	// Owner is empty if the nodes have no common owner.
+	Owner    string
 	MaxUses  uint32
 	Lifetime time.Duration
 }
@@ -29,6 +31,7 @@ type JoinToken struct {
 	// Token is the argument of "nimbara-node init". It is set only by CreateJoinToken.
 	Token     string    `json:"token,omitempty"`
 	Region    string    `json:"region"`
+	Owner     string    `json:"owner"`
 	MaxUses   uint32    `json:"max_uses"`
 	UseCount  uint32    `json:"use_count"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
@@ -49,7 +52,8 @@ func (client *Client) CreateJoinToken(ctx context.Context, options JoinTokenOpti
 	}
 	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{
 		CreateJoinToken: &controlpb.CreateJoinToken{
-			Digest: control.DigestJoinSecret(token.Secret), Region: options.Region, MaxUses: options.MaxUses, Lifetime: int64(options.Lifetime),
+			Digest: control.DigestJoinSecret(token.Secret), Region: options.Region, Owner: options.Owner,
+			MaxUses: options.MaxUses, Lifetime: int64(options.Lifetime),
 		},
 	}})
 	if err != nil {
@@ -62,7 +66,7 @@ func (client *Client) CreateJoinToken(ctx context.Context, options JoinTokenOpti
 
 func convertJoinToken(record *controlpb.JoinToken) JoinToken {
 	return JoinToken{
-		ID: record.GetDigest(), Region: record.GetRegion(), MaxUses: record.GetMaxUses(),
+		ID: record.GetDigest(), Region: record.GetRegion(), Owner: record.GetOwner(), MaxUses: record.GetMaxUses(),
 		UseCount: record.GetUseCount(), ExpiresAt: convertTime(record.GetExpiresAt()),
 	}
 }

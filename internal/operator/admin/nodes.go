@@ -25,6 +25,7 @@ type Member struct {
 	State   fleet.State   `json:"state"`
 	Facts   fleet.Facts   `json:"-"`
 	Region  string        `json:"region"`
+	Owner   string        `json:"owner"`
 	Vetted  bool          `json:"vetted"`
 	Full    bool          `json:"full"`
 	Address string        `json:"address"`
@@ -38,6 +39,8 @@ type Heartbeat struct {
 	AgeSeconds float64 `json:"age_seconds"`
 	FreeBytes  int64   `json:"free_bytes"`
 	UsedBytes  int64   `json:"used_bytes"`
+	// TrashBytes is the part of UsedBytes that awaits the end of gc.trash_retention.
+	TrashBytes int64 `json:"trash_bytes"`
 	// DuplicateInstance holds while two processes run the node's identity.
 	DuplicateInstance bool `json:"duplicate_instance"`
 }
@@ -74,12 +77,13 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 		members[index] = Member{
 			NodeID: node.ID, Alias: node.Alias, State: node.Facts.Summarize(), Facts: node.Facts, Region: regionNames[status.Record.Region],
 			Vetted: !node.Facts.HasAny(fleet.Unvetted), Full: node.Facts.HasAny(fleet.Full),
-			Address: node.Address, JoinedAt: convertTime(status.Record.JoinedAt),
+			Owner: status.Record.Owner, Address: node.Address, JoinedAt: convertTime(status.Record.JoinedAt),
 		}
 		if status.HasHeartbeat {
 			members[index].Heartbeat = &Heartbeat{
 				AgeSeconds: time.Duration(status.HeartbeatAge).Seconds(),
-				FreeBytes:  status.FreeBytes, UsedBytes: status.UsedBytes, DuplicateInstance: status.DuplicateInstance,
+				FreeBytes:  status.FreeBytes, UsedBytes: status.UsedBytes, TrashBytes: status.TrashBytes,
+				DuplicateInstance: status.DuplicateInstance,
 			}
 		}
 	}

@@ -25,13 +25,14 @@ type OutageMonitor struct {
 // the brake was engaged until then.
 func NewOutageMonitor(now clustertime.Time) *OutageMonitor { return &OutageMonitor{brakedAt: now} }
 
-// AddTransitions adds to update the nodes that have passed the offline grace or are due
+// AddTransitions adds to update the nodes that have passed a grace period or are due
 // for disqualification. No node is disqualified while over half of the fleet is offline,
 // because the fault is then more likely the cluster's own.
 func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, view fleet.View,
 	getRecord func(ids.NodeAlias) *controlpb.NodeRecord, now clustertime.Time,
 ) {
 	grace, limit := settings.RepairOfflineGrace.Get(view.Settings), settings.NodeOfflineDisqualifyAfter.Get(view.Settings)
+	backgroundGrace := settings.RepairBackgroundGrace.Get(view.Settings)
 	var overdue []uint32
 	memberCount, offlineCount := 0, 0
 	for node := range view.Nodes.AllNodes() {
@@ -46,6 +47,10 @@ func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, v
 		record := getRecord(node.Alias)
 		if !node.Facts.HasAny(fleet.OfflineBeyondGrace) && control.HasBeenOfflineFor(record, grace, now) {
 			update.BeyondGrace = append(update.BeyondGrace, uint32(node.Alias))
+		}
+		isBeyondBackgroundGrace := control.HasBeenOfflineFor(record, backgroundGrace, now)
+		if isBeyondBackgroundGrace && !node.Facts.HasAny(fleet.OfflineBeyondBackgroundGrace) {
+			update.BeyondBackgroundGrace = append(update.BeyondBackgroundGrace, uint32(node.Alias))
 		}
 		if control.HasBeenOfflineFor(record, limit, now) {
 			overdue = append(overdue, uint32(node.Alias))

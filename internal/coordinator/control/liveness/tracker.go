@@ -35,6 +35,7 @@ type Heartbeat struct {
 	InstanceID uint64
 	FreeBytes  int64
 	UsedBytes  int64
+	TrashBytes int64
 }
 
 // NodeStatus is the soft state of one node. Times are those passed to the Tracker.
@@ -45,6 +46,7 @@ type NodeStatus struct {
 	LastContactAt time.Duration
 	FreeBytes     int64
 	UsedBytes     int64
+	TrashBytes    int64
 	// IsDuplicated holds while two processes send heartbeats for the node.
 	IsDuplicated bool
 }
@@ -119,6 +121,7 @@ func (tracker *Tracker) RecordHeartbeat(heartbeat Heartbeat, values settings.Val
 	node.IsDuplicated = node.reversals >= duplicateReversals
 	if !node.IsDuplicated || heartbeat.InstanceID == node.olderInstance {
 		node.FreeBytes, node.UsedBytes = heartbeat.FreeBytes, heartbeat.UsedBytes
+		node.TrashBytes = heartbeat.TrashBytes
 	}
 	if node.FreeBytes < settings.NodeMinimumFreeSpace.Get(values) {
 		node.fullAt = now

@@ -150,7 +150,7 @@ func TestManagementCommands(t *testing.T) {
 	expectOutput(t, "region list", "203.0.113.0/24 south")
 	expectOutput(t, "region unset 203.0.113.0/24", "Deleted")
 	expectOutput(t, "token create --uses 5 --lifetime 0s", "nimbara1_")
-	tokenID := strings.Fields(strings.Split(expectOutput(t, "token list", "(CIDR map) 0 5 never"), "\n")[1])[0]
+	tokenID := strings.Fields(strings.Split(expectOutput(t, "token list", "(CIDR map) (none) 0 5 never"), "\n")[1])[0]
 	expectOutput(t, "token revoke "+tokenID, "Revoked")
 	expectOutput(t, "token list --json", "[]")
 }

@@ -19,6 +19,7 @@ func newTokenCommand() *cobra.Command {
 	create := &cobra.Command{Use: "create", Short: "Create a token and print it", Args: cobra.NoArgs}
 	var options admin.JoinTokenOptions
 	create.Flags().StringVar(&options.Region, "region", "", "region of the nodes; by default the CIDR map decides")
+	create.Flags().StringVar(&options.Owner, "owner", "", "owner of the nodes, for placement.owner_cap")
 	create.Flags().Uint32Var(&options.MaxUses, "uses", 1, "number of nodes that may join; 0 is unlimited")
 	lifetime := create.Flags().String("lifetime", "7d", "time until the token expires; 0s is never")
 	adminaction.Bind(create, func(ctx context.Context, run adminaction.Invocation) (token admin.JoinToken, err error) {
@@ -34,9 +35,10 @@ func newTokenCommand() *cobra.Command {
 			return run.Client.ListJoinTokens(ctx)
 		},
 		func(output io.Writer, tokens []admin.JoinToken) {
-			cli.WriteRow(output, "ID", "REGION", "USED", "MAX USES", "EXPIRES")
+			cli.WriteRow(output, "ID", "REGION", "OWNER", "USED", "MAX USES", "EXPIRES")
 			for _, token := range tokens {
-				cli.WriteRow(output, token.ID, cmp.Or(token.Region, "(CIDR map)"), token.UseCount, formatLimit(token.MaxUses), formatExpiry(token.ExpiresAt))
+				cli.WriteRow(output, token.ID, cmp.Or(token.Region, "(CIDR map)"), cmp.Or(token.Owner, "(none)"),
+					token.UseCount, formatLimit(token.MaxUses), formatExpiry(token.ExpiresAt))
 			}
 		})
 	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ID", Short: "Stop further joins with a token", Args: cobra.ExactArgs(1)},

@@ -22,6 +22,7 @@ func NewCommand() *cobra.Command {
 			return invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 		}, writeReport)
 	return cli.NewGroup("node", "Inspect, suspend or reinstate one storage node", show, newRotateKeyCommand(),
+		newAssignCommand(),
 		newSuspensionCommand("suspend", "Stop a node's uploads and pay, and repair its pieces, until it is reinstated", true),
 		newSuspensionCommand("reinstate", "End a node's suspension and reset its audit score", false))
 }
