@@ -3,7 +3,6 @@ package piecestore
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -58,6 +57,8 @@ func (store *Store) Put(pieces []Piece) []error {
 	for index := range records {
 		if err := records[index].err; err != nil {
 			results[index] = fmt.Errorf("put piece %s: %w", pieces[index].ID, err)
+		} else {
+			store.putCount.Add(1)
 		}
 	}
 	return results
@@ -109,10 +110,8 @@ func (store *Store) dequeueGroup() []*commitRequest {
 func (store *Store) commitGroup(group []*commitRequest) {
 	admitted, superseded, size := store.admitGroup(group)
 	if len(admitted) > 0 {
-		if err := store.appendRecords(admitted, size); err != nil {
-			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-				err = fmt.Errorf("%w: %w", ErrFull, err)
-			}
+		if err := classifyWriteError(store.appendRecords(admitted, size)); err != nil {
+			store.recordWriteFault(err)
 			for _, record := range append(admitted, superseded...) {
 				record.err = err
 			}
@@ -177,7 +176,7 @@ func (store *Store) mergeWithStored(next, previous *header) error {
 		}
 		next.CommitDeadline = max(next.CommitDeadline, stored.commitDeadline)
 		reader, err := store.OpenPiece(next.ID)
-		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) {
+		if errors.Is(err, ErrNotFound) || isDamage(err) {
 			return nil // The stored record serves no read, so the put may replace it.
 		}
 		if err != nil {
@@ -201,6 +200,8 @@ func (store *Store) publishRecords(records []*pendingRecord) {
 			// Compaction holds maintenanceMutex, so the entry is still present.
 			value.trashEpoch = store.findEntry(record.header.ID).trashEpoch
 		}
-		store.setEntry(value)
+		store.addUnindexedEntry(value)
 	}
+	store.faults.write = nil
+	store.faults.probeDelay = 0
 }

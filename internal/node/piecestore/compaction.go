@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 const (
@@ -21,70 +21,44 @@ const (
 	// compactionBatchBytes bounds the memory of a compaction, and the delay that it
 	// adds to a put.
 	compactionBatchBytes = 1 << 20
-	// maintenanceInterval retries failed maintenance, and closes idle descriptors.
-	maintenanceInterval = 5 * time.Minute
+	// readerTimeout bounds the wait for a moment at which a log has no reader.
+	readerTimeout = 10 * time.Second
 )
 
-func (store *Store) requestMaintenance() {
-	select {
-	case store.maintenanceNeeded <- struct{}{}:
-	default:
-	}
-}
-
-// RunMaintenance calls Compact whenever it may have work, until ctx ends.
-func (store *Store) RunMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-store.maintenanceNeeded:
-		case <-ticker.C:
-			store.files.closeUnusedFiles()
-		}
-		if err := store.Compact(ctx); err != nil && ctx.Err() == nil {
-			store.logger.Warn("compaction failed", "error", err)
-			// A failure may itself request maintenance, which must not retry at once.
-			select {
-			case <-store.maintenanceNeeded:
-			default:
-			}
-		}
-	}
-}
-
 // Compact replaces the logs that hold much garbage by copies of their live and
-// trashed records, and writes the missing index files. A log that cannot be
-// compacted is kept and does not stop the others.
+// trashed records, and writes the missing derived files. A log that cannot be
+// compacted is kept and does not stop the others. A filter waits for one log at most.
 func (store *Store) Compact(ctx context.Context) error {
-	store.maintenanceMutex.Lock()
-	defer store.maintenanceMutex.Unlock()
-	var errs []error
-	movedTrash := map[ids.ShardID]bool{}
-	for _, log := range store.listCompactionCandidates() {
-		if ctx.Err() != nil {
-			break
-		}
-		if err := store.compactLog(ctx, log, movedTrash); err != nil {
-			errs = append(errs, fmt.Errorf("compact log %s: %w", log.getFileName(logSuffix), err))
-		}
+	if store.recoveryFault != nil {
+		return store.recoveryFault
 	}
+	store.compactionMutex.Lock()
+	defer store.compactionMutex.Unlock()
+	compactionError := store.compactLogs(ctx)
+
 	// A crash before these writes restarts the retention of the moved trash.
-	for shard := range movedTrash {
-		errs = append(errs, store.writeTrashFile(shard, nil))
-	}
-	needsIndexFile := func(log *logFile) bool {
-		return log != store.activeLog && log.indexFileSize == 0 && !log.hasUnreadablePages
-	}
-	for _, log := range store.listLogs(needsIndexFile) {
-		if ctx.Err() != nil {
-			break
+	store.maintenanceMutex.Lock()
+	trashError := store.writeStaleTrashFiles()
+	store.maintenanceMutex.Unlock()
+
+	unindexedLogs := store.listLogs(func(log *logFile) bool {
+		return log != store.activeLog && log.indexFileSize == 0 && !log.isRetained
+	})
+	indexError := store.maintainLogs(ctx, "index", unindexedLogs, store.writeIndexFile)
+	return errors.Join(compactionError, trashError, indexError)
+}
+
+// compactLogs makes further passes on a full disk, for as long as each frees space.
+func (store *Store) compactLogs(ctx context.Context) error {
+	for {
+		diskBytes := store.GetUsage().DiskBytes
+		err := store.maintainLogs(ctx, "compact", store.listCompactionCandidates(), func(log *logFile) error {
+			return classifyWriteError(store.compactLog(ctx, log))
+		})
+		if !errors.Is(err, ErrFull) || store.GetUsage().DiskBytes >= diskBytes {
+			return err
 		}
-		errs = append(errs, store.writeIndexFile(log))
 	}
-	return errors.Join(append(errs, ctx.Err())...)
 }
 
 // listCompactionCandidates returns the cheapest logs first, so that a full disk
@@ -98,43 +72,135 @@ func (store *Store) listCompactionCandidates() []*logFile {
 		}
 		liveBytes[log] = log.liveBytes
 		garbageBytes := log.size - log.liveBytes
-		return !log.hasUnreadablePages && garbageBytes*divisor >= log.size && (garbageBytes > 0 || log != store.activeLog)
+		isDue := garbageBytes*divisor >= log.size
+		return isDue && !log.isRetained && (garbageBytes > 0 || log != store.activeLog)
 	})
 	slices.SortStableFunc(candidates, func(left, right *logFile) int { return cmp.Compare(liveBytes[left], liveBytes[right]) })
 	return candidates
 }
 
-func (store *Store) compactLog(ctx context.Context, log *logFile, movedTrash map[ids.ShardID]bool) error {
+// damagedRecord is a current record that compaction could not read.
+type damagedRecord struct {
+	entry
+	cause error
+}
+
+func (store *Store) compactLog(ctx context.Context, log *logFile) error {
 	if err := store.sealLog(log); err != nil {
 		return err
 	}
-	var batch []pendingRecord
-	var batchBytes int64
-	for _, stored := range store.listLogEntries(log) {
-		record, err := store.readForCopy(&stored, log)
-		if errors.Is(err, ErrCorrupt) {
-			store.discardUnreadablePiece(&stored, err)
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		if stored.trashEpoch != 0 {
-			movedTrash[stored.segment.Shard()] = true
-		}
-		batch = append(batch, record)
-		if batchBytes += stored.getRecordSize(); batchBytes >= min(compactionBatchBytes, store.logSizeLimit) {
-			if err := cmp.Or(store.commitCopies(batch), ctx.Err()); err != nil {
-				return err
-			}
-			batch, batchBytes = nil, 0
-		}
+	damaged, err := store.copyLogRecords(ctx, log)
+	if err != nil {
+		return err
 	}
-	if err := store.commitCopies(batch); err != nil {
+	if err := store.discardDamagedRecords(log, damaged); err != nil {
 		return err
 	}
 	// A crash before the removal leaves duplicates, which the copies supersede.
 	return store.removeLog(log)
+}
+
+// copyLogRecords copies the readable records of log, and returns the others. It starts at
+// the end, so that on a full disk a truncation of log makes room for the next batch.
+func (store *Store) copyLogRecords(ctx context.Context, log *logFile) ([]damagedRecord, error) {
+	maxBatchBytes := min(compactionBatchBytes, store.logSizeLimit)
+	batchBytes := maxBatchBytes
+	remaining := store.listLogEntries(log)
+	var damaged []damagedRecord
+	for len(remaining) > 0 && ctx.Err() == nil {
+		batch := selectLastEntries(remaining, batchBytes)
+		damagedInBatch, err := store.copyRecords(log, batch)
+		if err == nil {
+			damaged = append(damaged, damagedInBatch...)
+			remaining = remaining[:len(remaining)-len(batch)]
+			batchBytes = min(2*batchBytes, maxBatchBytes)
+			continue
+		}
+		if !errors.Is(err, ErrFull) {
+			return nil, err
+		}
+		if size := getRequiredSize(log, remaining, damaged); size < log.fileSize {
+			if err := store.truncateLog(ctx, log, size); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if len(batch) == 1 {
+			return nil, err
+		}
+		batchBytes /= 2
+	}
+	return damaged, ctx.Err()
+}
+
+// selectLastEntries returns the longest suffix of entries within byteLimit, or the last entry.
+func selectLastEntries(entries []entry, byteLimit int64) []entry {
+	start := len(entries) - 1
+	size := entries[start].getRecordSize()
+	for start > 0 && size+entries[start-1].getRecordSize() <= byteLimit {
+		start--
+		size += entries[start].getRecordSize()
+	}
+	return entries[start:]
+}
+
+// copyRecords commits copies of the readable records of batch, and returns the others.
+func (store *Store) copyRecords(log *logFile, batch []entry) ([]damagedRecord, error) {
+	var copies []pendingRecord
+	var damaged []damagedRecord
+	for _, stored := range batch {
+		record, err := store.readForCopy(&stored, log)
+		if isDamage(err) {
+			damaged = append(damaged, damagedRecord{entry: stored, cause: err})
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if stored.trashEpoch != 0 {
+			store.mutex.RLock()
+			store.shards[stored.segment.Shard()].isTrashFileStale = true
+			store.mutex.RUnlock()
+		}
+		copies = append(copies, record)
+	}
+	return damaged, store.commitCopies(copies)
+}
+
+// getRequiredSize returns the end of the last bytes of log that have no copy.
+func getRequiredSize(log *logFile, remaining []entry, damaged []damagedRecord) int64 {
+	size := remaining[len(remaining)-1].getRange().end
+	for _, unparsed := range listUnparsedRanges(log, damaged) {
+		size = max(size, unparsed.end)
+	}
+	return size
+}
+
+// truncateLog frees the end of a sealed log, which has no current record from size on.
+// The log's index file stays valid, because its rows beyond size are superseded or purged.
+func (store *Store) truncateLog(ctx context.Context, log *logFile, size int64) error {
+	log.truncatedSize.Store(&size)
+	ctx, cancel := context.WithTimeout(ctx, readerTimeout)
+	defer cancel()
+	for store.files.hasUsers(log) {
+		if err := poll.SleepFor(ctx, time.Millisecond); err != nil {
+			return fmt.Errorf("wait for readers before a truncation: %w", err)
+		}
+	}
+	handle, err := store.files.acquireFile(log, true)
+	if err != nil {
+		return err
+	}
+	defer store.files.releaseFile(log)
+	if err := handle.Truncate(size); err != nil {
+		return err
+	}
+	store.mutex.Lock()
+	log.size = min(log.size, size)
+	store.resizeFile(&log.fileSize, size)
+	store.mutex.Unlock()
+	// Some file systems reuse the blocks only after a journal commit.
+	return handle.SyncData()
 }
 
 // sealLog starts a new log if log is the active one.
@@ -158,21 +224,6 @@ func (store *Store) readForCopy(stored *entry, log *logFile) (pendingRecord, err
 	return pendingRecord{header: reader.header, body: [3][]byte{body}, source: &stored.location}, err
 }
 
-// discardUnreadablePiece removes a piece whose record has a damaged header or lies
-// beyond the end of its log, and queues it for TakeDamagedPieces.
-func (store *Store) discardUnreadablePiece(stored *entry, cause error) {
-	store.mutex.Lock()
-	current := store.findEntry(stored.getID())
-	isCurrent := current.location == stored.location
-	if isCurrent {
-		store.removeEntry(current)
-	}
-	store.mutex.Unlock()
-	if isCurrent {
-		store.recordDamage(stored, cause)
-	}
-}
-
 func (store *Store) commitCopies(records []pendingRecord) error {
 	if len(records) > 0 {
 		store.commitRecords(records)
@@ -193,7 +244,8 @@ func (store *Store) removeLog(log *logFile) error {
 		panic(fmt.Sprintf("log %s has %d live bytes after compaction, expected 0", log.getFileName(logSuffix), liveBytes))
 	}
 	store.files.markRemoved(log)
-	for _, suffix := range []string{logSuffix, indexSuffix} {
+	// The index file is first, because recovery takes one without a log for a lost log.
+	for _, suffix := range []string{indexSuffix, logSuffix} {
 		if err := store.directory.Remove(log.getFileName(suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

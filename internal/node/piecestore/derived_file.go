@@ -22,15 +22,18 @@ func computeFileChecksum(name string, content []byte) uint32 {
 // updates recordedSize.
 func (store *Store) writeDerivedFile(name string, content []byte, recordedSize *int64) error {
 	content = binary.LittleEndian.AppendUint32(content, computeFileChecksum(name, content))
+	return store.replaceFile(name, content, recordedSize)
+}
+
+// replaceFile atomically and durably replaces name, and updates recordedSize.
+func (store *Store) replaceFile(name string, content []byte, recordedSize *int64) error {
 	temporaryName := name + temporarySuffix
 	handle, err := store.directory.OpenFile(temporaryName, true)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", name, err)
 	}
-	if _, err = handle.WriteAt(content, 0); err == nil {
-		err = handle.SyncData()
-	}
-	if err = errors.Join(err, handle.Close()); err == nil {
+	err = errors.Join(writeThenSync(handle, content, 0), handle.Close())
+	if err == nil {
 		err = store.directory.Rename(temporaryName, name)
 	}
 	if err != nil {

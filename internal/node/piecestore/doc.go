@@ -15,8 +15,10 @@
 //   - The index names only records that have been synced.
 //   - Only the log with the highest number is appended to, and it is never
 //     removed, so no location is used twice for a synced record.
-//   - A log is removed only after every record that the index names in it has a
-//     synced copy in a later log.
+//   - Bytes of a log are removed only after every readable record that the index
+//     names in them has a synced copy in a later log, and every range that could not
+//     be parsed has one in an unparsed file.
+//   - Open changes no file before it has accepted the manifest and every log's format.
 //
 // The store does not verify Merkle trees; its caller does. docs/node.md specifies
 // the file formats, and journal/piece-store.md has the measured alternatives.

@@ -15,10 +15,10 @@ import (
 // unsynced writes.
 type directory interface {
 	// OpenFile opens name for reading and writing. If create is set, the file is
-	// created or emptied.
+	// created or emptied. Otherwise a file that is not writable is opened for reading.
 	OpenFile(name string, create bool) (File, error)
 	Remove(name string) error
-	// ListFiles returns the size of each file by name.
+	// ListFiles returns the size of each file by name, or unknownFileSize after a read fault.
 	ListFiles() (map[string]int64, error)
 	Rename(oldName, newName string) error
 	// Sync makes earlier creations, renames and removals durable.
@@ -43,13 +43,14 @@ const (
 	// lockTimeout exceeds the duration of an IsLocked call and the exit of a killed process.
 	lockTimeout       = 2 * time.Second
 	lockRetryInterval = 20 * time.Millisecond
+
+	unknownFileSize = -1
 )
 
 // osDirectory holds an exclusive lock on its directory until Close.
 type osDirectory struct {
 	path   string
 	handle *os.File
-	syncs  syncThread
 }
 
 func lockDirectory(path string) (*osDirectory, error) {
@@ -91,10 +92,13 @@ func (d *osDirectory) OpenFile(name string, create bool) (File, error) {
 		flags |= os.O_CREATE | os.O_TRUNC
 	}
 	handle, err := os.OpenFile(filepath.Join(d.path, name), flags, 0o600)
+	if err != nil && !create {
+		handle, err = os.Open(filepath.Join(d.path, name))
+	}
 	if err != nil {
 		return nil, err
 	}
-	return osFile{handle, &d.syncs}, nil
+	return osFile{handle}, nil
 }
 
 func (d *osDirectory) ListFiles() (map[string]int64, error) {
@@ -106,10 +110,14 @@ func (d *osDirectory) ListFiles() (map[string]int64, error) {
 	for _, entry := range entries {
 		// Stat follows a symbolic link, as OpenFile does.
 		info, err := os.Stat(filepath.Join(d.path, entry.Name()))
-		if err != nil {
+		switch {
+		case err == nil:
+			sizes[entry.Name()] = info.Size()
+		case isReadFault(err):
+			sizes[entry.Name()] = unknownFileSize
+		default:
 			return nil, err
 		}
-		sizes[entry.Name()] = info.Size()
 	}
 	return sizes, nil
 }
@@ -123,12 +131,12 @@ func (d *osDirectory) GetAvailableBytes() (int64, error) {
 	if err := unix.Fstatfs(int(d.handle.Fd()), &statistics); err != nil {
 		return 0, fmt.Errorf("read free space of %s: %w", d.path, err)
 	}
-	return int64(uint64(statistics.Bsize) * statistics.Bavail), nil
+	return computeAvailableBytes(&statistics), nil
 }
 
 func (d *osDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
 func (d *osDirectory) Sync() error              { return d.handle.Sync() }
-func (d *osDirectory) Close() error             { return errors.Join(d.syncs.stop(), d.handle.Close()) }
+func (d *osDirectory) Close() error             { return d.handle.Close() }
 
 // wrappedDirectory applies Options.WrapFile to every file that it opens.
 type wrappedDirectory struct {
@@ -144,24 +152,4 @@ func (d wrappedDirectory) OpenFile(name string, create bool) (File, error) {
 	return d.wrapFile(name, opened), nil
 }
 
-type osFile struct {
-	*os.File
-	syncs *syncThread
-}
-
-// writeAndSync has the effect of writeThenSync, with fewer thread wake-ups.
-func writeAndSync(file File, data []byte, offset int64) error {
-	if opened, isOSFile := file.(osFile); isOSFile {
-		return opened.syncs.writeAndSync(opened.File, data, offset)
-	}
-	return writeThenSync(file, data, offset)
-}
-
-func writeThenSync(file File, data []byte, offset int64) error {
-	if len(data) > 0 {
-		if _, err := file.WriteAt(data, offset); err != nil {
-			return err
-		}
-	}
-	return file.SyncData()
-}
+type osFile struct{ *os.File }

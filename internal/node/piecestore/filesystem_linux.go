@@ -26,3 +26,9 @@ func (f osFile) TryReadAt(buffer []byte, offset int64) bool {
 	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, f.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(count) == len(buffer)
 }
+
+// computeAvailableBytes uses Frsize, the unit of the block counts. Bsize is only the
+// preferred size of a transfer.
+func computeAvailableBytes(statistics *unix.Statfs_t) int64 {
+	return int64(uint64(statistics.Frsize) * statistics.Bavail)
+}

@@ -2,6 +2,12 @@
 
 package piecestore
 
+import "golang.org/x/sys/unix"
+
+func computeAvailableBytes(statistics *unix.Statfs_t) int64 {
+	return int64(statistics.Bsize) * int64(statistics.Bavail)
+}
+
 func (f osFile) SyncData() error { return f.Sync() }
 
 // TryReadAt always fails, because only Linux has a non-blocking file read.

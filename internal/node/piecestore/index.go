@@ -36,6 +36,11 @@ func (e *entry) getID() ids.PieceID {
 
 func (e *entry) getRecordSize() int64 { return int64(e.sizeAndNumber >> 8) }
 
+func (e *entry) getRange() byteRange {
+	start := int64(e.location.offset)
+	return byteRange{start: start, end: start + e.getRecordSize()}
+}
+
 const (
 	// chunkLength keeps the unused part of an index below 3 KB.
 	chunkLength  = 64

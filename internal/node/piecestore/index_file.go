@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 // writeIndexFile lists the current pieces of a sealed log. The caller holds
 // maintenanceMutex.
 func (store *Store) writeIndexFile(log *logFile) error {
+	// An indexed log is never scanned again, so its unparsed ranges would be forgotten.
+	if err := store.saveUnparsedBytes(log, nil); err != nil {
+		return err
+	}
 	entries := store.listLogEntries(log)
 	// Rows in shard order let Open fill one shard's index at a time, within the CPU cache.
 	slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.segment.Shard(), right.segment.Shard()) })
@@ -32,29 +37,94 @@ func (store *Store) writeIndexFile(log *logFile) error {
 		content = binary.LittleEndian.AppendUint32(content, uint32(stored.getRecordSize()))
 		content = binary.LittleEndian.AppendUint64(content, uint64(stored.commitDeadline))
 	}
-	return store.writeDerivedFile(log.getFileName(indexSuffix), content, &log.indexFileSize)
+	if err := store.writeDerivedFile(log.getFileName(indexSuffix), content, &log.indexFileSize); err != nil {
+		return err
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	log.unindexedPieces = nil
+	return nil
 }
 
-// loadIndexFile adds the pieces of log to the index. After an error it has added none.
-func (store *Store) loadIndexFile(log *logFile, fileSize int64) error {
+// readIndexFile returns the validated content of the index file of log.
+func (store *Store) readIndexFile(log *logFile, fileSize int64) ([]byte, error) {
 	name := log.getFileName(indexSuffix)
 	content, err := store.readDerivedFile(name, fileSize, indexMagic, indexHeaderSize, indexRowSize)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	rows := slices.Chunk(content[indexHeaderSize:], indexRowSize)
-	for row := range rows {
+	for row := range slices.Chunk(content[indexHeaderSize:], indexRowSize) {
 		if size := binary.LittleEndian.Uint32(row[pieceIDSize+4:]); size < headerSize || size > maxRecordSize {
-			return fmt.Errorf("read %s: %w: record size is %d", name, ErrCorrupt, size)
+			return nil, fmt.Errorf("read %s: %w: record size is %d", name, ErrCorrupt, size)
 		}
 	}
+	return content, nil
+}
+
+// loadIndexRows adds the pieces of log to the index. content is from readIndexFile.
+func (store *Store) loadIndexRows(log *logFile, content []byte) {
 	log.size = int64(binary.LittleEndian.Uint64(content[len(indexMagic):]))
-	for row := range rows {
+	for row := range slices.Chunk(content[indexHeaderSize:], indexRowSize) {
 		fields := row[pieceIDSize:]
 		at := location{log: log.number, offset: binary.LittleEndian.Uint32(fields)}
-		size, deadline := binary.LittleEndian.Uint32(fields[4:]), binary.LittleEndian.Uint64(fields[8:])
-		store.setEntry(newEntry(parsePieceID(row), at, int(size), clustertime.Time(deadline)))
+		size := binary.LittleEndian.Uint32(fields[4:])
+		deadline := clustertime.Time(binary.LittleEndian.Uint64(fields[8:]))
+		store.setEntry(newEntry(parsePieceID(row), at, int(size), deadline))
 	}
-	store.resizeFile(&log.indexFileSize, fileSize)
-	return nil
+	store.resizeFile(&log.indexFileSize, int64(len(content)+checksumSize))
+}
+
+// addUnindexedEntry is setEntry for a record of a log without an index file. The caller
+// holds mutex.
+func (store *Store) addUnindexedEntry(value entry) {
+	log := store.logs[value.location.log]
+	log.unindexedPieces = append(log.unindexedPieces, value.getID())
+	store.setEntry(value)
+}
+
+// listLogEntries returns the entries of log in offset order. Its cost is proportional to
+// the log, unless the log's index file is damaged. The caller holds maintenanceMutex.
+func (store *Store) listLogEntries(log *logFile) []entry {
+	isInLog := func(stored *entry) bool { return stored != nil && stored.location.log == log.number }
+	pieces, err := store.listLogPieces(log)
+	if err != nil {
+		store.logger.Warn("searching all pieces instead of a damaged index file", "error", err)
+		return store.listEntries(isInLog)
+	}
+	var entries []entry
+	for batch := range slices.Chunk(pieces, visitBatchLength) {
+		store.mutex.RLock()
+		for _, id := range batch {
+			if stored := store.findEntry(id); isInLog(stored) {
+				entries = append(entries, *stored)
+			}
+		}
+		store.mutex.RUnlock()
+	}
+	slices.SortFunc(entries, compareLocations)
+	return slices.Compact(entries) // A piece may have been put twice into one log.
+}
+
+// listLogPieces returns a superset of the pieces whose current record is in log.
+func (store *Store) listLogPieces(log *logFile) ([]ids.PieceID, error) {
+	store.mutex.RLock()
+	pieces := log.unindexedPieces
+	fileSize := log.indexFileSize
+	liveBytes := log.liveBytes
+	store.mutex.RUnlock()
+	if liveBytes == 0 {
+		return nil, nil
+	}
+	if fileSize == 0 {
+		return pieces, nil
+	}
+	content, err := store.readIndexFile(log, fileSize)
+	if err != nil {
+		return nil, err
+	}
+	pieces = make([]ids.PieceID, 0, len(content)/indexRowSize)
+	for row := range slices.Chunk(content[indexHeaderSize:], indexRowSize) {
+		pieces = append(pieces, parsePieceID(row))
+	}
+	return pieces, nil
 }

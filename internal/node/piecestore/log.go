@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (
@@ -14,23 +18,31 @@ const (
 	maxCachedFiles = 64
 )
 
-// errLogRemoved means that compaction moved the record: look the piece up again.
-var errLogRemoved = errors.New("log was removed by compaction")
+// errRecordMoved means that compaction moved the record: look the piece up again.
+var errRecordMoved = errors.New("record was moved by compaction")
 
 // logFile is one log. Its number and salt are its file name.
 type logFile struct {
 	number logNumber
 	salt   uint32
-	// hasUnreadablePages is set by recovery. The error may be transient, so the log is
-	// not appended to, indexed or compacted, and the next start reads it again.
-	hasUnreadablePages bool
+	// isRetained is set if recovery could not read the log, or not parse much of it. The
+	// log is not appended to, indexed or compacted, and the next start reads it again.
+	isRetained bool
+	// truncatedSize is set before a truncation. No current record starts at or after it.
+	truncatedSize atomic.Pointer[int64]
 
-	// These fields are guarded by Store.mutex, and the first two are written only
-	// by the holder of the commit token.
+	// These fields are guarded by Store.maintenanceMutex.
+	unparsedRanges []byteRange // Found by recovery and not yet saved, in ascending order.
+	damageFoundAt  time.Time   // When compaction first failed to read a record.
+
+	// These fields are guarded by Store.mutex, and only the holder of the commit token
+	// writes the first two of the active log.
 	size          int64 // The end of the last synced record.
 	fileSize      int64 // size plus preallocated space.
 	liveBytes     int64 // The records that the index names.
 	indexFileSize int64 // 0 if the log has no valid index file.
+	// unindexedPieces includes every piece of the log while indexFileSize is 0.
+	unindexedPieces []ids.PieceID
 
 	// These fields are guarded by fileCache.mutex.
 	handle    File
@@ -72,7 +84,7 @@ func (cache *fileCache) acquireFile(log *logFile, mayBlock bool) (File, error) {
 		cache.mutex.Lock()
 		switch {
 		case err != nil && log.removed:
-			return nil, errLogRemoved
+			return nil, errRecordMoved
 		case err != nil:
 			return nil, err
 		case log.handle != nil:
@@ -93,6 +105,12 @@ func (cache *fileCache) releaseFile(log *logFile) {
 	if log.userCount--; log.removed {
 		cache.evictFiles(maxCachedFiles)
 	}
+}
+
+func (cache *fileCache) hasUsers(log *logFile) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return log.userCount > 0
 }
 
 // markRemoved must precede the removal of the log's file.

@@ -36,6 +36,7 @@ type memoryFile struct {
 	content        []byte
 	syncedContent  []byte
 	unreadableByte int64
+	openError      error
 }
 
 func newMemoryDirectory() *memoryDirectory {
@@ -100,6 +101,9 @@ func (d *memoryDirectory) OpenFile(name string, create bool) (opened File, err e
 		}
 		if d.files[name] == nil {
 			return fs.ErrNotExist
+		}
+		if err := d.files[name].openError; err != nil {
+			return err
 		}
 		d.openCount++
 		opened = d.files[name]

@@ -55,7 +55,7 @@ func (store *Store) openPiece(id ids.PieceID, mayBlock bool) (*Reader, error) {
 			return nil, ErrNotFound
 		}
 		reader, err := store.openRecord(&stored, log, mayBlock)
-		if !errors.Is(err, errLogRemoved) {
+		if !errors.Is(err, errRecordMoved) {
 			return reader, err
 		}
 	}
@@ -72,6 +72,11 @@ func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Rea
 	handle, err := store.files.acquireFile(log, mayBlock)
 	if err != nil {
 		return nil, err
+	}
+	// This check follows acquireFile, because a truncation waits for the earlier users.
+	if size := log.truncatedSize.Load(); size != nil && int64(stored.location.offset) >= *size {
+		store.files.releaseFile(log)
+		return nil, errRecordMoved
 	}
 	reader := readers.Get().(*Reader)
 	*reader = Reader{files: &store.files, log: log, handle: handle, offset: int64(stored.location.offset), prefix: reader.prefix[:0]}

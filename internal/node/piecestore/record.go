@@ -99,6 +99,21 @@ func parseHeader(encoded []byte, salt uint32, offset int64) (h header, valid boo
 	return h, h.getRecordSize() <= maxRecordSize
 }
 
+// correctHeader decodes a header in which one byte is wrong. The result only identifies
+// a damaged piece for its report: the record is never served.
+func correctHeader(encoded []byte, salt uint32, offset int64) (h header, valid bool) {
+	candidate := [headerSize]byte(encoded)
+	for index := range candidate {
+		for range 1 << 8 { // The last increment restores the byte.
+			candidate[index]++
+			if h, valid := parseHeader(candidate[:], salt, offset); valid {
+				return h, true
+			}
+		}
+	}
+	return h, false
+}
+
 func appendPieceID(buffer []byte, id ids.PieceID) []byte {
 	return append(append(buffer, id.Segment[:]...), byte(id.Number))
 }

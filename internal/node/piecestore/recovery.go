@@ -1,219 +1,209 @@
 package piecestore
 
 import (
-	"bufio"
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
+	"io/fs"
+	"maps"
 	"slices"
 	"strings"
-	"syscall"
+	"sync"
 )
 
-const scanBufferSize = 64 << 10
+const (
+	// defaultPrefetchCount index files are read at once, so that a hard disk can order its
+	// seeks. A file above maxPrefetchSize is not bound by its seek.
+	defaultPrefetchCount = 32
+	maxPrefetchSize      = 1 << 20
+)
 
 // recoverState builds the index. No other goroutine uses the store yet.
-func (store *Store) recoverState() error {
+func (store *Store) recoverState(options Options) error {
 	fileSizes, err := store.directory.ListFiles()
 	if err != nil {
 		return err
 	}
-	var logs []*logFile
-	for name, size := range fileSizes {
-		if log := parseLogName(name, logSuffix); log != nil {
-			// An empty duplicate remains if a log's creation failed and was repeated.
-			if size == 0 && hasDuplicate(log, fileSizes) {
-				continue
-			}
-			logs = append(logs, log)
-		} else if isAbandonedFile(name, fileSizes) {
-			if err := store.directory.Remove(name); err != nil {
-				store.logger.Warn("cannot remove an unused file", "error", err)
+	logs, err := findLogs(fileSizes)
+	if err != nil {
+		return err
+	}
+	if err := store.checkIdentity(fileSizes, len(logs), options.RequiredContent); err != nil {
+		return err
+	}
+	if err := store.recoverLogs(logs, fileSizes, options); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(fileSizes)) {
+		store.recoverOtherFile(name, fileSizes[name])
+	}
+	if err := store.checkMissingLogs(logs); err != nil {
+		return err
+	}
+	// A process crash may have preceded the sync of a directory entry.
+	store.recordRecoverySync(store.directory.Sync())
+	store.resumeActiveLog(fileSizes)
+	return nil
+}
+
+// findLogs returns the logs in order, including those of which only the index file exists.
+func findLogs(fileSizes map[string]int64) ([]*logFile, error) {
+	hasContent := func(log *logFile) bool { return fileSizes[log.getFileName(logSuffix)] != 0 }
+	logs := map[logNumber]*logFile{}
+	for _, name := range slices.Sorted(maps.Keys(fileSizes)) {
+		log := cmp.Or(parseLogName(name, logSuffix), parseLogName(name, indexSuffix))
+		if log == nil {
+			continue
+		}
+		// An empty duplicate remains if a log's creation failed and was repeated.
+		other := logs[log.number]
+		if other == nil || !hasContent(other) {
+			logs[log.number] = log
+		} else if other.salt != log.salt && hasContent(log) {
+			return nil, fmt.Errorf("logs %s and %s have the same number; the directory mixes the files of two stores",
+				other.getFileName(logSuffix), log.getFileName(logSuffix))
+		}
+	}
+	return slices.SortedFunc(maps.Values(logs), compareLogs), nil
+}
+
+// indexReader returns the result of readIndexFile, and reads the file only once.
+type indexReader func() ([]byte, error)
+
+func (store *Store) recoverLogs(logs []*logFile, fileSizes map[string]int64, options Options) error {
+	reportProgress := limitProgressReports(func(completedCount int) {
+		if options.ReportProgress != nil {
+			options.ReportProgress(completedCount, len(logs))
+		}
+	})
+	for batch := range slices.Chunk(logs, cmp.Or(options.prefetchCount, defaultPrefetchCount)) {
+		indexReaders := store.prefetchIndexFiles(batch, fileSizes)
+		for _, log := range batch {
+			reportProgress(len(store.logs))
+			name := log.getFileName(logSuffix)
+			if err := store.recoverLog(log, fileSizes[name], indexReaders[log]); err != nil {
+				return fmt.Errorf("recover log %s: %w", name, err)
 			}
 		}
 	}
-	slices.SortFunc(logs, compareLogs)
+	return nil
+}
+
+// prefetchIndexFiles returns a reader for each of logs that has an index file.
+func (store *Store) prefetchIndexFiles(logs []*logFile, fileSizes map[string]int64) map[*logFile]indexReader {
+	indexReaders := map[*logFile]indexReader{}
+	var prefetches sync.WaitGroup
 	for _, log := range logs {
-		if err := store.recoverLog(log, fileSizes); err != nil {
-			return fmt.Errorf("recover log %s: %w", log.getFileName(logSuffix), err)
+		size, found := fileSizes[log.getFileName(indexSuffix)]
+		if !found {
+			continue
+		}
+		readIndex := sync.OnceValues(func() ([]byte, error) { return store.readIndexFile(log, size) })
+		indexReaders[log] = readIndex
+		if size <= maxPrefetchSize {
+			prefetches.Go(func() { _, _ = readIndex() }) // The next call returns the error.
 		}
 	}
-	for name, size := range fileSizes {
-		if shard, isTrashFile := parseTrashFileName(name); isTrashFile {
-			if err := store.loadTrashFile(shard, size); err != nil {
-				store.logger.Warn("ignoring a damaged trash file; its pieces are live again", "error", err)
-			}
-		}
-	}
-	return store.resumeActiveLog()
+	prefetches.Wait()
+	return indexReaders
 }
 
-// isAbandonedFile reports whether name is left from an interrupted write or removal.
-func isAbandonedFile(name string, fileSizes map[string]int64) bool {
-	if log := parseLogName(name, indexSuffix); log != nil {
-		_, hasLog := fileSizes[log.getFileName(logSuffix)]
-		return !hasLog
-	}
-	return strings.HasSuffix(name, temporarySuffix)
-}
-
-// hasDuplicate reports whether another file should represent the number of the
-// empty log: one with content, or else the one with the greatest name.
-func hasDuplicate(log *logFile, fileSizes map[string]int64) bool {
-	for name, size := range fileSizes {
-		if other := parseLogName(name, logSuffix); other != nil && other.number == log.number && (size > 0 || other.salt > log.salt) {
-			return true
-		}
-	}
-	return false
-}
-
-func (store *Store) recoverLog(log *logFile, fileSizes map[string]int64) error {
-	if other := store.logs[log.number]; other != nil {
-		return fmt.Errorf("%s has the same number; the directory mixes the files of two stores", other.getFileName(logSuffix))
-	}
-	store.logs[log.number], store.activeLog = log, log
-	store.resizeFile(&log.fileSize, fileSizes[log.getFileName(logSuffix)])
-	if size, found := fileSizes[log.getFileName(indexSuffix)]; found {
-		err := store.loadIndexFile(log, size)
+// recoverLog adds the pieces of log to the index. readIndex may be nil.
+func (store *Store) recoverLog(log *logFile, fileSize int64, readIndex indexReader) error {
+	store.logs[log.number] = log
+	store.activeLog = log
+	store.resizeFile(&log.fileSize, max(fileSize, 0))
+	if readIndex != nil {
+		content, err := readIndex()
 		if err == nil {
+			store.loadIndexRows(log, content)
+			log.isRetained = fileSize == unknownFileSize
 			return nil
 		}
 		store.logger.Warn("rebuilding a damaged index file from its log", "error", err)
-		// The log may become the active one, for which the file must never be trusted.
-		if err := store.directory.Remove(log.getFileName(indexSuffix)); err != nil {
-			return err
-		}
 	}
+	// Without the list of this log's pieces, compaction would copy records that it supersedes.
 	handle, err := store.files.acquireFile(log, true)
+	if isReadFault(err) {
+		return fmt.Errorf("%w; repair the file system, or move the log's files away to run without its pieces", err)
+	}
 	if err != nil {
 		return err
 	}
 	defer store.files.releaseFile(log)
+	if fileSize == unknownFileSize {
+		return errors.New("the file's size is unreadable")
+	}
 	// After a process crash, complete records may exist only in the page cache.
-	if err := handle.SyncData(); err != nil {
-		return err
-	}
-	err = store.scanLog(log, handle)
-	if log.hasUnreadablePages {
-		store.logger.Warn("skipped unreadable pages; check the disk", "log", log.getFileName(logSuffix))
-	}
-	return err
+	store.recordRecoverySync(handle.SyncData())
+	return store.scanLog(log, handle)
 }
 
-// scanLog adds the records of log to the index, and sets log.size to the end of the
-// last intact one. It skips damaged regions, since intact records may follow them.
-func (store *Store) scanLog(log *logFile, handle File) error {
-	input := bufio.NewReaderSize(io.NewSectionReader(pageSkippingReader{handle, log}, 0, log.fileSize), scanBufferSize)
-	// damaged holds the records with a wrong body checksum since the last intact one.
-	var damaged []entry
-	for offset := int64(0); offset+headerSize <= log.fileSize; {
-		encoded, err := input.Peek(headerSize)
-		if err != nil {
-			return err
+// recordRecoverySync makes the store read-only if err, the result of a sync, is not nil.
+func (store *Store) recordRecoverySync(err error) {
+	if err != nil {
+		store.recoveryFault = fmt.Errorf("%w at the start; repair the disk and restart the node", err)
+		store.recordWriteFault(store.recoveryFault)
+	}
+}
+
+// recoverOtherFile loads a trash file, counts an unparsed file, or removes a temporary one.
+func (store *Store) recoverOtherFile(name string, size int64) {
+	shard, isTrashFile := parseTrashFileName(name)
+	switch {
+	case isTrashFile:
+		if err := store.loadTrashFile(shard, size); err != nil {
+			store.logger.Warn("ignoring a damaged trash file; its pieces are live again", "error", err)
 		}
-		h, valid := parseHeader(encoded, log.salt, offset)
-		if !valid || offset+int64(h.getRecordSize()) > log.fileSize {
-			offset += skipToMagic(input)
-			continue
+	case strings.HasSuffix(name, unparsedSuffix):
+		store.resizeFile(new(int64), max(size, 0))
+	case isTemporaryFile(name):
+		if err := store.directory.Remove(name); err != nil {
+			store.logger.Warn("cannot remove an unused file", "error", err)
 		}
-		checksum, err := readBodyChecksum(input, h.getRecordSize()-headerSize)
-		if err != nil {
-			return err
+	}
+}
+
+// isTemporaryFile reports whether name is left from an interrupted write of this format.
+func isTemporaryFile(name string) bool {
+	target, hasSuffix := strings.CutSuffix(name, temporarySuffix)
+	if !hasSuffix {
+		return false
+	}
+	_, isTrashFile := parseTrashFileName(target)
+	return isTrashFile || parseLogName(target, indexSuffix) != nil || target == ManifestFileName || name == probeFileName
+}
+
+// checkMissingLogs leaves the pieces of a few missing logs to the scrub's report. If most
+// logs are missing, an incomplete copy or an unmounted disk is likelier than their loss.
+func (store *Store) checkMissingLogs(logs []*logFile) error {
+	missingCount := 0
+	for _, log := range logs {
+		if log.fileSize == 0 && log.liveBytes > 0 {
+			missingCount++
+			store.faults.read = fmt.Errorf("content of log %s: %w", log.getFileName(logSuffix), fs.ErrNotExist)
 		}
-		value := newEntry(h.ID, location{log: log.number, offset: uint32(offset)}, h.getRecordSize(), h.CommitDeadline)
-		offset += value.getRecordSize()
-		if checksum != h.bodyChecksum {
-			damaged = append(damaged, value)
-			continue
-		}
-		// A damaged record is kept for its intact shares and for the scrub's report,
-		// but it may be a torn write, so it never supersedes another record.
-		for _, kept := range damaged {
-			if store.findEntry(kept.getID()) == nil {
-				store.setEntry(kept)
-			}
-		}
-		damaged = damaged[:0]
-		store.setEntry(value)
-		log.size = offset
+	}
+	if missingCount > 1 && 2*missingCount > len(logs) {
+		return fmt.Errorf("%d of %d logs are missing or empty; restore them, or remove their index files: %w",
+			missingCount, len(logs), store.faults.read)
 	}
 	return nil
 }
 
-// skipToMagic discards at least one buffered byte, up to the next possible header.
-func skipToMagic(input *bufio.Reader) int64 {
-	buffered, _ := input.Peek(input.Buffered())
-	count := 1 + bytes.IndexByte(buffered[1:], recordMagic[0])
-	if count == 0 {
-		count = len(buffered)
-	}
-	_, _ = input.Discard(count) // Buffered bytes are always discarded.
-	return int64(count)
-}
-
-// readBodyChecksum consumes the record at the start of input.
-func readBodyChecksum(input *bufio.Reader, bodySize int) (checksum uint32, err error) {
-	_, _ = input.Discard(headerSize) // The caller has peeked at the header.
-	for bodySize > 0 {
-		chunk, err := input.Peek(min(bodySize, scanBufferSize))
-		if err != nil {
-			return 0, err
-		}
-		checksum = crc32.Update(checksum, checksumTable, chunk)
-		bodySize -= len(chunk)
-		_, _ = input.Discard(len(chunk))
-	}
-	return checksum, nil
-}
-
-// pageSkippingReader reads unreadable pages as zeros, so that a bad sector costs
-// the records on it and does not prevent the start.
-type pageSkippingReader struct {
-	handle File
-	log    *logFile
-}
-
-func (reader pageSkippingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := reader.handle.ReadAt(buffer, offset)
-	for errors.Is(err, syscall.EIO) {
-		position := offset + int64(count)
-		page := buffer[count:min(count+pageSize-int(position%pageSize), len(buffer))]
-		if _, err := reader.handle.ReadAt(page, position); err != nil {
-			reader.log.hasUnreadablePages = true
-			clear(page)
-		}
-		count += len(page)
-		var nextCount int
-		nextCount, err = reader.handle.ReadAt(buffer[count:], offset+int64(count))
-		count += nextCount
-	}
-	return count, err
-}
-
-// resumeActiveLog continues the last log if it ends with an intact record or with
-// preallocated zeros. Any other log is left as it is, and the next put starts a new
-// one: recovery never overwrites or truncates bytes that it could not interpret.
-func (store *Store) resumeActiveLog() error {
+// resumeActiveLog continues the last log if it ends with a record or with preallocated
+// zeros. Any other log is left as it is, and the next put starts a new one: recovery
+// never overwrites or truncates bytes that it could not interpret.
+func (store *Store) resumeActiveLog(fileSizes map[string]int64) {
 	log := store.activeLog
-	if log == nil {
-		return nil
+	if log == nil || log.isRetained || len(log.unparsedRanges) > 0 {
+		return
 	}
-	// A process crash may have preceded the sync of the log's directory entry.
-	if err := store.directory.Sync(); err != nil {
-		return err
-	}
-	if log.indexFileSize > 0 || log.hasUnreadablePages || log.fileSize-log.size > int64(len(zeroBytes)) {
-		return nil
+	// An index file that is unreadable now may be trusted at the next start.
+	if _, hasIndexFile := fileSizes[log.getFileName(indexSuffix)]; hasIndexFile {
+		return
 	}
 	if err := store.attachWriter(log); err != nil {
-		return err
+		store.logger.Warn("cannot continue the last log", "error", err)
 	}
-	tail := make([]byte, log.fileSize-log.size)
-	if _, err := store.writer.handle.ReadAt(tail, log.size); err != nil || !bytes.Equal(tail, zeroBytes[:len(tail)]) {
-		store.detachWriter()
-	}
-	return nil
 }

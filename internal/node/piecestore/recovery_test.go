@@ -79,7 +79,7 @@ func TestAcknowledgedPiecesSurviveCrashes(t *testing.T) {
 					}
 					return nil
 				}
-				if store, err := openDirectory(root, Options{Allocation: 2 << 20}); err == nil {
+				if store, err := openDirectory(root, Options{Allocation: 2 << 20, prefetchCount: 1}); err == nil {
 					for step := 0; remainingCount >= 0 && step < 1000; step++ {
 						model.runOperation(t, store)
 					}

@@ -3,7 +3,6 @@ package piecestore
 import (
 	"context"
 	"errors"
-	"syscall"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -46,7 +45,7 @@ func (store *Store) Scrub(ctx context.Context, position ScrubPosition, byteLimit
 		byteCount += stored.getRecordSize()
 		pace(stored.getRecordSize())
 		switch _, err := store.ReadPiece(stored.getID()); {
-		case errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO):
+		case isDamage(err):
 			store.recordDamage(&stored, err)
 		case err != nil && !errors.Is(err, ErrNotFound):
 			return position, byteCount, err
@@ -62,12 +61,20 @@ func (store *Store) recordDamage(stored *entry, cause error) {
 	store.logger.Warn("piece is damaged", "piece", stored.getID(), "error", cause)
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
+	if isReadFault(cause) {
+		store.faults.read = cause
+	}
+	store.queueDamagedPiece(stored.getID())
+}
+
+// queueDamagedPiece adds id to the result of TakeDamagedPieces. The caller holds mutex.
+func (store *Store) queueDamagedPiece(id ids.PieceID) {
 	if len(store.damagedPieces) < maxDamagedPieces {
-		store.damagedPieces = append(store.damagedPieces, stored.getID())
+		store.damagedPieces = append(store.damagedPieces, id)
 	}
 }
 
-// TakeDamagedPieces returns the pieces that scrubs and compactions have found
+// TakeDamagedPieces returns the pieces that recovery, scrubs and compactions have found
 // damaged since the last call.
 func (store *Store) TakeDamagedPieces() []ids.PieceID {
 	store.mutex.Lock()

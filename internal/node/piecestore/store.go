@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -47,6 +48,15 @@ type Options struct {
 	Logger     *slog.Logger
 	// WrapFile, if set, decorates every file that the store opens.
 	WrapFile func(name string, opened File) File
+	// Owner must be the owner in the store's manifest, if it has one.
+	Owner Owner
+	// RequiredContent tells a new store from a directory that lacks the expected one.
+	RequiredContent RequiredContent
+	// ReportProgress, if set, is called every progressInterval while Open reads the logs.
+	ReportProgress func(completedLogCount, logCount int)
+
+	// prefetchCount replaces defaultPrefetchCount. 1 makes the order of reads repeatable.
+	prefetchCount int
 }
 
 // shardState holds the pieces of one metadata shard.
@@ -57,28 +67,47 @@ type shardState struct {
 	// filterTime is the shard time of the last filter that was applied.
 	filterTime    clustertime.Time
 	trashFileSize int64
+
+	// The remaining fields are guarded by Store.maintenanceMutex.
+	// isTrashFileStale holds from a change of the trash until it has been written.
+	isTrashFileStale bool
+	// unsavedPurgedRows awaits the next write of the trash file.
+	unsavedPurgedRows []byte
+	// historyID is that of the last filter since Open, or 0.
+	historyID uint64
+	// matchCounts has, for each trashed piece that the last filter contained, the number
+	// of consecutive filters that did.
+	matchCounts map[ids.PieceID]int
 }
 
 // Store is a directory of pieces. Its methods are safe for concurrent use.
 //
-// The lock order is maintenanceMutex, commitToken, mutex.
+// The lock order is compactionMutex, maintenanceMutex, commitToken, mutex.
 type Store struct {
 	directory    directory
 	files        fileCache
 	logger       *slog.Logger
 	allocation   int64
 	logSizeLimit int64
+	owner        Owner
+	// recoveryFault is set if Open could not sync what it recovered. The index may then
+	// name records that are not durable, so no log is written or removed.
+	recoveryFault error
 
+	// compactionMutex serializes Compact, the only operation that removes logs.
+	compactionMutex sync.Mutex
 	// maintenanceMutex serializes the operations that remove index entries or logs,
 	// or write derived files.
 	maintenanceMutex  sync.Mutex
 	maintenanceNeeded chan struct{}
+	probeNeeded       chan struct{}
 
 	queueMutex sync.Mutex
 	queue      []*commitRequest
 	// commitToken has capacity 1. A goroutine that has sent to it owns writer.
 	commitToken chan struct{}
 	writer      logWriter
+	putCount    atomic.Int64
 
 	// mutex guards the remaining fields. It is never held during I/O.
 	mutex     sync.RWMutex
@@ -86,6 +115,10 @@ type Store struct {
 	logs      map[logNumber]*logFile
 	activeLog *logFile
 	usage     Usage
+	faults    diskFaults
+	// manifest is nil until the store has one.
+	manifest         *Manifest
+	manifestFileSize int64
 	// damagedPieces awaits TakeDamagedPieces.
 	damagedPieces []ids.PieceID
 	// availableBytes estimates the file system's free space between calls of GetUsage.
@@ -102,7 +135,8 @@ type Usage struct {
 	TrashBytes int64 `json:"trash_bytes"`
 	// DiskBytes is the size of all files, with the space that compaction can reclaim.
 	DiskBytes int64 `json:"disk_bytes"`
-	// FreeBytes is what puts can still add, within the allocation and the disk.
+	// FreeBytes is what puts can still add, within the allocation and the disk. It is 0
+	// while writes fail.
 	FreeBytes int64 `json:"free_bytes"`
 }
 
@@ -129,12 +163,14 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		logger:            cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		allocation:        options.Allocation,
 		logSizeLimit:      min(max(options.Allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit),
+		owner:             options.Owner,
 		maintenanceNeeded: make(chan struct{}, 1),
+		probeNeeded:       make(chan struct{}, 1),
 		commitToken:       make(chan struct{}, 1),
 		shards:            map[ids.ShardID]*shardState{},
 		logs:              map[logNumber]*logFile{},
 	}
-	err := store.recoverState()
+	err := store.recoverState(options)
 	if err == nil {
 		store.availableBytes, err = root.GetAvailableBytes()
 	}
@@ -164,7 +200,9 @@ func (store *Store) GetUsage() Usage {
 	defer store.mutex.Unlock()
 	store.availableBytes = availableBytes
 	usage := store.usage
-	usage.FreeBytes = store.getFreeBytes()
+	if store.faults.write == nil {
+		usage.FreeBytes = store.getFreeBytes()
+	}
 	return usage
 }
 
@@ -253,14 +291,15 @@ func (store *Store) listEntries(isSelected func(*entry) bool) []entry {
 			}
 		})
 	}
-	slices.SortFunc(entries, func(left, right entry) int {
-		return cmp.Or(cmp.Compare(left.location.log, right.location.log), cmp.Compare(left.location.offset, right.location.offset))
-	})
+	slices.SortFunc(entries, compareLocations)
 	return entries
 }
 
-func (store *Store) listLogEntries(log *logFile) []entry {
-	return store.listEntries(func(stored *entry) bool { return stored.location.log == log.number })
+func compareLocations(left, right entry) int {
+	return cmp.Or(
+		cmp.Compare(left.location.log, right.location.log),
+		cmp.Compare(left.location.offset, right.location.offset),
+	)
 }
 
 // listLogs returns the selected logs in order. isSelected runs with mutex held.

@@ -2,7 +2,9 @@ package piecestore
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +23,10 @@ const (
 	trashNameFormat = "shard-%05d.trash"
 	// purgedTime is the trash time of a purged record.
 	purgedTime clustertime.Time = math.MinInt64
+	// restoringMatchCount consecutive filters that contain a trashed piece show that the
+	// filter which trashed it was wrong. At a false positive rate of 3%, chance produces
+	// such a run once in 10^9 filters.
+	restoringMatchCount = 6
 )
 
 // Filter is the set of a node's pieces in one snapshot of one shard.
@@ -30,6 +36,8 @@ type Filter struct {
 	Time clustertime.Time
 	// Retention is the least shard time for which a piece stays in the trash.
 	Retention time.Duration
+	// HistoryID changes when the metadata returns to an earlier state. 0 means unknown.
+	HistoryID uint64
 	// Contains must be true for every piece that the snapshot lists. It runs with
 	// the store locked.
 	Contains func(ids.PieceID) bool
@@ -44,12 +52,15 @@ type FilterResult struct {
 //
 //   - A live piece is trashed if the filter lacks it and its commit deadline is
 //     before the filter's time.
-//   - A trashed piece is restored if the filter contains it.
+//   - A trashed piece is restored if the filter contains it, and either may be the
+//     first of its HistoryID or is the last of restoringMatchCount such filters.
+//     Within one history the metadata never lists a trashed piece again, so any
+//     other match is a false positive, which must not restart the retention.
 //   - A trashed piece is purged if the filter lacks it and is at least Retention
 //     newer than the filter that trashed it.
 //
 // A filter that is not newer than the shard's last one changes nothing. After an
-// error the changes are in effect, but a restart may undo them.
+// error the changes are in effect, and the next Compact saves them.
 func (store *Store) ApplyFilter(filter Filter) (result FilterResult, err error) {
 	store.maintenanceMutex.Lock()
 	defer store.maintenanceMutex.Unlock()
@@ -62,11 +73,17 @@ func (store *Store) ApplyFilter(filter Filter) (result FilterResult, err error) 
 		return result, nil
 	}
 
-	var purgedRows []byte
+	isSameHistory := filter.HistoryID != 0 && filter.HistoryID == shard.historyID
+	matchCounts := map[ids.PieceID]int{}
 	store.visitShard(shard, func(stored *entry) {
 		isListed, isTrashed := filter.Contains(stored.getID()), stored.trashEpoch != 0
 		switch {
 		case isListed && isTrashed:
+			matchCount := shard.matchCounts[stored.getID()] + 1
+			if isSameHistory && matchCount < restoringMatchCount {
+				matchCounts[stored.getID()] = matchCount
+				return
+			}
 			store.setTrashEpoch(stored, 0)
 			result.RestoredCount++
 		case isListed || stored.commitDeadline >= filter.Time:
@@ -77,40 +94,43 @@ func (store *Store) ApplyFilter(filter Filter) (result FilterResult, err error) 
 			store.setTrashEpoch(stored, len(shard.trashTimes))
 			result.TrashedCount++
 		case filter.Time.Sub(shard.trashTimes[stored.trashEpoch-1]) >= filter.Retention:
-			purgedRows = appendTrashRow(purgedRows, stored, purgedTime)
-			store.removeEntry(stored)
+			store.purgeEntry(stored)
 			result.PurgedCount++
 		}
 	})
+	shard.historyID = filter.HistoryID
+	shard.matchCounts = matchCounts
 	if result == (FilterResult{}) && shard.trashFileSize == 0 {
 		return result, nil // Applying this filter again after a restart is harmless.
 	}
 	if result.PurgedCount > 0 {
 		store.requestMaintenance()
 	}
-	return result, store.writeTrashFile(filter.Shard, purgedRows)
+	shard.isTrashFileStale = true
+	return result, store.writeTrashFile(filter.Shard, shard)
+}
+
+// purgeEntry removes an entry. The caller holds maintenanceMutex and mutex.
+func (store *Store) purgeEntry(stored *entry) {
+	shard := store.shards[stored.segment.Shard()]
+	shard.unsavedPurgedRows = appendTrashRow(shard.unsavedPurgedRows, stored, purgedTime)
+	shard.isTrashFileStale = true
+	store.removeEntry(stored)
 }
 
 // Purge removes pieces at once, without the trash. Unknown pieces are ignored.
 func (store *Store) Purge(pieces []ids.PieceID) error {
 	store.maintenanceMutex.Lock()
 	defer store.maintenanceMutex.Unlock()
-	purgedRows := map[ids.ShardID][]byte{}
 	store.mutex.Lock()
 	for _, id := range pieces {
 		if stored := store.findEntry(id); stored != nil {
-			purgedRows[id.Segment.Shard()] = appendTrashRow(purgedRows[id.Segment.Shard()], stored, purgedTime)
-			store.removeEntry(stored)
+			store.purgeEntry(stored)
 		}
 	}
 	store.mutex.Unlock()
 	store.requestMaintenance()
-	for shard, rows := range purgedRows {
-		if err := store.writeTrashFile(shard, rows); err != nil {
-			return err
-		}
-	}
-	return nil
+	return store.writeStaleTrashFiles()
 }
 
 // GetFilterTimes returns the time of the last filter of each shard that has one.
@@ -157,36 +177,53 @@ func (store *Store) readTrashFile(shard ids.ShardID, size int64) ([]byte, error)
 	return store.readDerivedFile(getTrashFileName(shard), size, trashMagic, trashHeaderSize, trashRowSize)
 }
 
-// writeTrashFile records the shard's trash, purgedRows, and the earlier purged
-// records whose logs still exist. The caller holds maintenanceMutex.
-func (store *Store) writeTrashFile(id ids.ShardID, purgedRows []byte) error {
+// writeStaleTrashFiles requires that the caller holds maintenanceMutex.
+func (store *Store) writeStaleTrashFiles() error {
 	store.mutex.RLock()
-	shard := store.shards[id]
+	shards := maps.Clone(store.shards)
 	store.mutex.RUnlock()
-	content := binary.LittleEndian.AppendUint64([]byte(trashMagic), uint64(shard.filterTime))
-	content = append(content, purgedRows...)
+	var errs []error
+	for _, id := range slices.Sorted(maps.Keys(shards)) {
+		if shards[id].isTrashFileStale {
+			errs = append(errs, store.writeTrashFile(id, shards[id]))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// writeTrashFile records the shard's trash, and the purged records whose logs still
+// exist. The caller holds maintenanceMutex.
+func (store *Store) writeTrashFile(id ids.ShardID, shard *shardState) error {
+	rows := shard.unsavedPurgedRows
 	// Without the earlier rows a restart only makes purged pieces live again.
 	if previous, err := store.readTrashFile(id, shard.trashFileSize); err == nil {
-		store.mutex.RLock()
-		for row := range slices.Chunk(previous[trashHeaderSize:], trashRowSize) {
-			if _, at, trashTime := parseTrashRow(row); trashTime == purgedTime && store.logs[at.log] != nil {
-				content = append(content, row...)
-			}
-		}
-		store.mutex.RUnlock()
+		rows = append(previous[trashHeaderSize:], rows...)
 	}
+	content := binary.LittleEndian.AppendUint64([]byte(trashMagic), uint64(shard.filterTime))
+	store.mutex.RLock()
+	for row := range slices.Chunk(rows, trashRowSize) {
+		if _, at, trashTime := parseTrashRow(row); trashTime == purgedTime && store.logs[at.log] != nil {
+			content = append(content, row...)
+		}
+	}
+	store.mutex.RUnlock()
 	store.visitShard(shard, func(stored *entry) {
 		if stored.trashEpoch != 0 {
 			content = appendTrashRow(content, stored, shard.trashTimes[stored.trashEpoch-1])
 		}
 	})
-	return store.writeDerivedFile(getTrashFileName(id), content, &shard.trashFileSize)
+	if err := store.writeDerivedFile(getTrashFileName(id), content, &shard.trashFileSize); err != nil {
+		return err
+	}
+	shard.unsavedPurgedRows = nil
+	shard.isTrashFileStale = false
+	return nil
 }
 
 // loadTrashFile applies a trash file to the recovered index.
 func (store *Store) loadTrashFile(id ids.ShardID, size int64) error {
 	shard := store.getShard(id)
-	store.resizeFile(&shard.trashFileSize, size)
+	store.resizeFile(&shard.trashFileSize, max(size, 0))
 	content, err := store.readTrashFile(id, size)
 	if err != nil {
 		return err

@@ -2,9 +2,11 @@ package piecestore
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -186,4 +188,48 @@ func TestCompactionCopyFailsWithThePutThatSupersedesIt(t *testing.T) {
 		t.Fatalf("the put returned %v and the copy %v, expected %v for both", putErr, copyErr, ErrFull)
 	}
 	requireStored(t, store, piece)
+}
+
+func TestFalsePositivesDoNotRestartRetention(t *testing.T) {
+	const day = 24 * time.Hour
+	const pieceCount = 1000
+	for _, interval := range []time.Duration{10 * time.Minute, time.Hour, day} {
+		store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+		testcheck.RequireNoError(t, errors.Join(store.Put(newPieces(pieceCount, 1))...))
+		random := rand.New(rand.NewPCG(1, 0))
+		filter := Filter{Retention: 7 * day, HistoryID: 1, Contains: func(ids.PieceID) bool { return random.IntN(100) < 3 }}
+		for elapsed := interval; elapsed <= 9*day; elapsed += interval {
+			filter.Time = testDeadline.Add(elapsed)
+			result, err := store.ApplyFilter(filter)
+			if err != nil || (result.PurgedCount > 0 && elapsed <= filter.Retention) {
+				t.Fatalf("filter after %s returned %+v and error %v, expected no early purge", elapsed, result, err)
+			}
+		}
+		remainingCount := store.GetUsage().PieceCount
+		t.Logf("interval %s: %d of %d pieces remain after 9 days", interval, remainingCount, pieceCount)
+		if remainingCount > pieceCount/100 {
+			t.Errorf("interval %s: %d pieces remain, expected at most 1%%", interval, remainingCount)
+		}
+	}
+}
+
+func TestTrashedPieceThatIsListedAgainGetsNewRetention(t *testing.T) {
+	store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+	piece := newPiece(1, 100)
+	putEachPiece(t, store, piece)
+	now := testDeadline
+	applyFilter := func(historyID uint64, expected FilterResult, listed ...Piece) {
+		t.Helper()
+		now += testRetention
+		filter := newFilter(now, listed...)
+		filter.HistoryID = historyID
+		requireFilterResult(t, store, filter, expected)
+	}
+	applyFilter(1, FilterResult{TrashedCount: 1})
+	applyFilter(2, FilterResult{RestoredCount: 1}, piece)
+	applyFilter(2, FilterResult{TrashedCount: 1})
+	for range restoringMatchCount - 1 {
+		applyFilter(2, FilterResult{}, piece)
+	}
+	applyFilter(2, FilterResult{RestoredCount: 1}, piece)
 }

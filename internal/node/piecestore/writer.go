@@ -26,7 +26,7 @@ const (
 	maxInterleavedPreallocation = 32 << 10
 	pageSize                    = 4 << 10
 	// Record parts of up to maxGatheredPartSize are copied into writes of up to
-	// maxGatheredWriteSize, so that a repair batch is one system call on the sync thread.
+	// maxGatheredWriteSize, so that a repair batch is one system call.
 	maxGatheredPartSize  = 64 << 10
 	maxGatheredWriteSize = 768 << 10
 )
@@ -85,6 +85,9 @@ func (store *Store) startLog() error {
 // appendRecords makes records, of size bytes in all, durable and visible. After an
 // error none of them is visible.
 func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
+	if store.recoveryFault != nil {
+		return store.recoveryFault
+	}
 	if log := store.writer.log; log == nil || (log.size > 0 && log.size+size > store.logSizeLimit) {
 		if err := store.startLog(); err != nil {
 			return err
@@ -103,7 +106,7 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 		fileSize += int64(count)
 	}
 	if err == nil {
-		err = writeAndSync(handle, unwritten, end-int64(len(unwritten)))
+		err = writeThenSync(handle, unwritten, end-int64(len(unwritten)))
 	}
 	if err != nil {
 		store.abortAppend()
@@ -115,6 +118,15 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	store.resizeFile(&log.fileSize, fileSize)
 	store.publishRecords(records)
 	return nil
+}
+
+func writeThenSync(file File, data []byte, offset int64) error {
+	if len(data) > 0 {
+		if _, err := file.WriteAt(data, offset); err != nil {
+			return err
+		}
+	}
+	return file.SyncData()
 }
 
 // recordAppend returns the number of zeros that should follow an append of size bytes,

@@ -1,0 +1,199 @@
+package piecestore
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+// newStoreOnFullDisk returns a store whose disk has no free byte, in which all but one in
+// keptInterval pieces have since been purged.
+func newStoreOnFullDisk(t *testing.T, root *memoryDirectory, keptInterval int) (store *Store, kept, purged []Piece) {
+	store = openTestStore(t, root, smallAllocation)
+	for serial, piece := range newPieces(300, 4000) {
+		putEachPiece(t, store, piece)
+		if serial%keptInterval == 0 {
+			kept = append(kept, piece)
+		} else {
+			purged = append(purged, piece)
+		}
+	}
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	root.capacity = root.getUsedBytes()
+	if err := store.Purge(listPieceIDs(purged...)); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Purge on a full disk returned %v, expected %v", err, syscall.ENOSPC)
+	}
+	return store, kept, purged
+}
+
+func TestCompactionFreesSpaceOnFullDisk(t *testing.T) {
+	for _, keptInterval := range []int{10, 2} {
+		root := newMemoryDirectory()
+		store, kept, purged := newStoreOnFullDisk(t, root, keptInterval)
+		testcheck.RequireNoError(t, store.Compact(t.Context()))
+		usedBytes := root.getUsedBytes()
+		t.Logf("1 in %d pieces kept: %d of %d bytes remain", keptInterval, usedBytes, root.capacity)
+		if limit := root.capacity/int64(keptInterval) + store.logSizeLimit; usedBytes > limit {
+			t.Fatalf("files have %d bytes, expected at most %d", usedBytes, limit)
+		}
+		if diskBytes := store.GetUsage().DiskBytes; diskBytes != usedBytes {
+			t.Fatalf("store counts %d bytes, expected %d", diskBytes, usedBytes)
+		}
+		store = restartAfterPowerLoss(t, store)
+		requireStored(t, store, kept...)
+		requireReadError(t, store, ErrNotFound, purged...)
+	}
+}
+
+func TestPowerLossDuringCompactionOfFullDiskLosesNoPiece(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		root := newMemoryDirectory()
+		store, kept, _ := newStoreOnFullDisk(t, root, 2)
+		remainingCount := random.IntN(400)
+		root.injectFault = func(string) error {
+			remainingCount--
+			if remainingCount < 0 {
+				return errPowerLoss
+			}
+			return nil
+		}
+		if store.Compact(t.Context()) == nil {
+			t.Fatalf("seed %d: compaction ended before the power loss", seed)
+		}
+		store = openTestStore(t, root.cloneAfterPowerLoss(random), smallAllocation)
+		testcheck.RequireNoError(t, store.Compact(t.Context()))
+		requireStored(t, store, kept...)
+	}
+}
+
+func TestTruncationWaitsForOpenReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+		piece := newPiece(1, 100_000)
+		putEachPiece(t, store, piece)
+		stored, log, _ := store.findPiece(piece.ID)
+		reader, err := store.OpenPiece(piece.ID)
+		testcheck.RequireNoError(t, err)
+		putEachPiece(t, store, piece)
+		result := make(chan error, 1)
+		go func() { result <- store.truncateLog(t.Context(), log, 0) }()
+		time.Sleep(time.Second)
+
+		data := make([]byte, len(piece.Data))
+		if err := reader.ReadData(data, 0); err != nil || !bytes.Equal(data, piece.Data) {
+			t.Fatalf("read during a truncation returned other bytes or error %v", err)
+		}
+		reader.Close()
+		testcheck.RequireNoError(t, <-result)
+		if _, err := store.openRecord(&stored, log, true); !errors.Is(err, errRecordMoved) {
+			t.Fatalf("read at the truncated location returned %v, expected %v", err, errRecordMoved)
+		}
+	})
+}
+
+func TestLogWithBadSectorIsRemovedAfterTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+		pieces := newPieces(20, 5000)
+		putEachPiece(t, store, pieces...)
+		file, offset := findRecord(store, pieces[1].ID)
+		file.unreadableByte = int64(offset) + 1000
+		testcheck.RequireNoError(t, store.Purge(listPieceIDs(pieces[3:]...)))
+		if err := store.Compact(t.Context()); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("first compaction returned %v, expected %v", err, syscall.EIO)
+		}
+		requireDamagedPieces(t, store, pieces[1])
+		requireReadError(t, store, syscall.EIO, pieces[1])
+
+		time.Sleep(readFaultTimeout)
+		testcheck.RequireNoError(t, store.Compact(t.Context()))
+		if store.logs[1] != nil {
+			t.Fatal("the log with the bad sector still exists")
+		}
+		requireStored(t, restartAfterPowerLoss(t, store), pieces[0], pieces[2])
+	})
+}
+
+func TestPutReplacesPieceOnBadSector(t *testing.T) {
+	store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+	piece := newPiece(1, 100)
+	putEachPiece(t, store, piece)
+	file, offset := findRecord(store, piece.ID)
+	file.unreadableByte = int64(offset) + 10
+	putEachPiece(t, store, piece)
+	requireStored(t, store, piece)
+}
+
+func TestDiscardOfDamagedRecordKeepsLaterPut(t *testing.T) {
+	store := openTestStore(t, newMemoryDirectory(), smallAllocation)
+	piece := newPiece(1, 100)
+	putEachPiece(t, store, piece)
+	flipRecordByte(store, piece.ID, 30)
+	log := store.activeLog
+	testcheck.RequireNoError(t, store.sealLog(log))
+	damaged, err := store.copyLogRecords(t.Context(), log)
+	if err != nil || len(damaged) != 1 {
+		t.Fatalf("copy found %d damaged records and error %v, expected 1", len(damaged), err)
+	}
+	putEachPiece(t, store, piece)
+	testcheck.RequireNoError(t, store.discardDamagedRecords(log, damaged))
+	requireStored(t, store, piece)
+	requireDamagedPieces(t, store)
+}
+
+// newDirectoryOfLogs returns a directory with one indexed log for each of pieces but the last.
+func newDirectoryOfLogs(t *testing.T, pieces []Piece) *memoryDirectory {
+	root := newMemoryDirectory()
+	store := openTestStore(t, root, largeAllocation)
+	store.logSizeLimit = 1
+	putEachPiece(t, store, pieces...)
+	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	return root
+}
+
+func TestListingOneLogVisitsNoOtherEntry(t *testing.T) {
+	root := newDirectoryOfLogs(t, newPieces(2, 100))
+	store := openTestStore(t, root, largeAllocation)
+	for number, log := range store.logs {
+		// Only a search of the whole index finds this entry, which no log contains.
+		store.setEntry(newEntry(newPieceID(1, int(number)), location{log: number, offset: 1}, headerSize, 0))
+		if entries := store.listLogEntries(log); len(entries) != 1 {
+			t.Fatalf("log %d lists %d entries, expected 1", number, len(entries))
+		}
+	}
+	delete(root.files, store.logs[1].getFileName(indexSuffix))
+	if entries := store.listLogEntries(store.logs[1]); len(entries) != 2 {
+		t.Fatalf("log without its index file lists %d entries, expected 2 from a search", len(entries))
+	}
+}
+
+func TestOpenOverlapsSeeksAndReportsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const logCount = 20 * defaultPrefetchCount
+		const seekTime = time.Second
+		root := newDirectoryOfLogs(t, newPieces(logCount, 10))
+		reportCount := 0
+		startedAt := time.Now()
+		_, err := openDirectory(root, Options{
+			ReportProgress: func(int, int) { reportCount++ },
+			WrapFile: func(name string, opened File) File {
+				if strings.HasSuffix(name, indexSuffix) {
+					time.Sleep(seekTime)
+				}
+				return opened
+			},
+		})
+		testcheck.RequireNoError(t, err)
+		if elapsed := time.Since(startedAt); elapsed > 20*seekTime || reportCount == 0 {
+			t.Fatalf("Open took %s with %d progress reports, expected 20 seeks and a report", elapsed, reportCount)
+		}
+	})
+}
