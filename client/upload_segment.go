@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/base/membudget"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -23,18 +22,18 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(pendingWri
 		return err
 	}
 	// Memory is reserved first, so that waiting does not consume the ticket's lifetime.
-	reservation, err := upload.client.shared.pieceMemory.Reserve(upload.ctx, bufferpool.GetCapacity(layout.GetEncodedSize()))
+	reservation, err := upload.client.shared.pieceMemory.Reserve(upload.ctx, layout.GetEncodedSize())
 	if err != nil {
 		return err
 	}
-	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), staged.buffer.Bytes)
+	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), staged.buffer.Bytes, reservation)
 	if err != nil {
 		reservation.Release()
 		return err
 	}
 	staged.release()
 
-	uploaded, err := store.Send(upload.ctx)
+	uploaded, err := store.Send(transfer.WithPieceCount(upload.ctx, upload.request.maxPieces))
 	var pieceCount uint32
 	if err == nil {
 		pieceCount, err = commit(write, uploaded)
@@ -49,7 +48,7 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(pendingWri
 	return err
 }
 
-func (upload *upload) beginSegment(ctx context.Context, plaintext []byte) (write pendingWrite, store *transfer.Store, err error) {
+func (upload *upload) beginSegment(ctx context.Context, plaintext []byte, reservation *membudget.Reservation) (write pendingWrite, store *transfer.Store, err error) {
 	var target location
 	client, key := upload.client, upload.request.key
 	begin, err := withKey(ctx, client, upload.request.bucket, key, func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
@@ -66,7 +65,7 @@ func (upload *upload) beginSegment(ctx context.Context, plaintext []byte) (write
 		return write, nil, err
 	}
 	store, err = client.shared.engine.NewStore(transfer.StoreRequest{
-		Begin: begin, Plaintext: plaintext, MaxPieces: upload.request.maxPieces, Resolve: client.resolveNodes,
+		Begin: begin, Plaintext: plaintext, ReportMemory: reservation.Shrink, Resolve: client.resolveNodes,
 		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
 			request.BucketId, request.Key = target.bucketID, key
 			response, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.SelectMoreNodes, request)

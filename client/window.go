@@ -64,7 +64,6 @@ func (remote *remoteSegment) read(ctx context.Context, buffer []byte, stripes me
 		if err := remote.reloadRecord(ctx); err != nil {
 			return nil, err
 		}
-		remote.source.Load().ExpireDialFailures()
 		plaintext, err = remote.readFromSource(ctx, buffer, stripes)
 	}
 	switch {
@@ -79,7 +78,7 @@ func (remote *remoteSegment) read(ctx context.Context, buffer []byte, stripes me
 
 func (remote *remoteSegment) readFromSource(ctx context.Context, buffer []byte, stripes merkle.StripeRange) ([]byte, error) {
 	source := remote.source.Load()
-	plaintext, badPieces, err := source.Read(ctx, buffer, stripes)
+	plaintext, badPieces, err := source.StartFetch(stripes, 0).Decode(ctx, func() []byte { return buffer })
 	if len(badPieces) > 0 {
 		remote.reportPieces(source.ID, badPieces)
 	}
@@ -102,6 +101,7 @@ func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
 	if source.ID != id || source.Layout != remote.layout {
 		return fmt.Errorf("coordinator returned segment %s of %d bytes, expected %s of %d bytes", source.ID, source.Layout.PlaintextSize, id, remote.layout.PlaintextSize)
 	}
+	source.MarkAsRetry()
 	remote.source.Store(source)
 	return nil
 }

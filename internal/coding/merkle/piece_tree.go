@@ -29,11 +29,20 @@ func VerifyPiece(leaves []byte, root ids.Hash, geometry Geometry, number ids.Pie
 // against root. It returns ErrInvalidGeometry or ErrInvalidProof, and accepts any
 // input.
 func VerifyRange(root ids.Hash, geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, proof []byte) error {
+	_, err := ProvePieceRoot(root, geometry, number, stripes, data, proof)
+	return err
+}
+
+// ProvePieceRoot is VerifyRange, and on success also returns the piece root.
+func ProvePieceRoot(
+	root ids.Hash, geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, proof []byte,
+) (ids.Hash, error) {
 	if err := validateInput(geometry, number, stripes, data, proof); err != nil {
-		return err
+		return ids.Hash{}, err
 	}
 	pathOffset := len(proof) - PathSize
-	return verifyPath(root, number, hashRange(geometry, number, stripes, data, proof[:pathOffset]), proof[pathOffset:])
+	pieceRoot := hashRange(geometry, number, stripes, data, proof[:pathOffset])
+	return pieceRoot, verifyPath(root, number, pieceRoot, proof[pathOffset:])
 }
 
 // AppendProof appends the proof of stripes to proof. leaves is the result of

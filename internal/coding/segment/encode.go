@@ -14,6 +14,10 @@ import (
 // minStripesPerGoroutine is about 2 ms of encoding, which amortizes a goroutine.
 const minStripesPerGoroutine = 8
 
+// minSeparatePieceLength is the length from which each piece has a buffer of its own, so that an upload does
+// not hold all of them until its slowest put ends.
+const minSeparatePieceLength = 16 << 10
+
 var allPieceNumbers = func() (numbers [ids.TotalPieces]ids.PieceNumber) {
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		numbers[number] = number
@@ -36,19 +40,55 @@ type Encoded struct {
 	// Pieces is indexed by piece number. The slices are valid until Release.
 	Pieces [ids.TotalPieces]Piece
 
-	buffer *bufferpool.Buffer
+	// buffer holds the paths and the leaves, and the data unless that is in pieceBuffers.
+	buffer       *bufferpool.Buffer
+	pieceBuffers [ids.TotalPieces]*bufferpool.Buffer
+	memorySize   int
 }
 
 // Release recycles the memory of the pieces. Calling it is optional.
 func (encoded *Encoded) Release() {
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		encoded.ReleasePiece(number)
+	}
 	encoded.buffer.Release()
-	encoded.buffer, encoded.Pieces = nil, [ids.TotalPieces]Piece{}
+	encoded.buffer = nil
+	encoded.memorySize = 0
 }
 
-// GetEncodedSize returns the size of the buffer that Encode takes from
-// bufferpool for a segment with this layout.
+// ReleasePiece invalidates one piece, and reports whether that has freed memory.
+func (encoded *Encoded) ReleasePiece(number ids.PieceNumber) bool {
+	encoded.Pieces[number] = Piece{}
+	buffer := encoded.pieceBuffers[number]
+	if buffer == nil {
+		return false
+	}
+	encoded.pieceBuffers[number] = nil
+	encoded.memorySize -= cap(buffer.Bytes)
+	buffer.Release()
+	return true
+}
+
+// GetMemorySize returns the bytes that have not been released.
+func (encoded *Encoded) GetMemorySize() int { return encoded.memorySize }
+
+// GetEncodedSize returns the bytes that Encode takes from bufferpool for a segment with this layout.
 func (layout Layout) GetEncodedSize() int {
-	return ids.TotalPieces * (layout.PieceLength + merkle.PathSize + layout.GetLeavesSize())
+	size := bufferpool.GetCapacity(layout.getCommonBufferSize())
+	if layout.hasSeparatePieces() {
+		size += ids.TotalPieces * bufferpool.GetCapacity(layout.PieceLength)
+	}
+	return size
+}
+
+func (layout Layout) hasSeparatePieces() bool { return layout.PieceLength >= minSeparatePieceLength }
+
+func (layout Layout) getCommonBufferSize() int {
+	size := ids.TotalPieces * (merkle.PathSize + layout.GetLeavesSize())
+	if !layout.hasSeparatePieces() {
+		size += ids.TotalPieces * layout.PieceLength
+	}
+	return size
 }
 
 // Encode encrypts, erasure-codes and hashes plaintext, which it does not retain.
@@ -58,11 +98,21 @@ func Encode(key Key, id ids.SegmentID, plaintext []byte) (*Encoded, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded := &Encoded{Layout: layout, buffer: bufferpool.Get(layout.GetEncodedSize())}
+	encoded := &Encoded{
+		Layout:     layout,
+		buffer:     bufferpool.Get(layout.getCommonBufferSize()),
+		memorySize: layout.GetEncodedSize(),
+	}
 	encoder := stripeEncoder{encoded: encoded, aead: newAEAD(key), id: id, plaintext: plaintext}
 	unused := encoded.buffer.Bytes
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		encoded.Pieces[number] = Piece{Number: number, Data: takePrefix(&unused, layout.PieceLength)}
+		encoded.Pieces[number].Number = number
+		if layout.hasSeparatePieces() {
+			encoded.pieceBuffers[number] = bufferpool.Get(layout.PieceLength)
+			encoded.Pieces[number].Data = encoded.pieceBuffers[number].Bytes
+		} else {
+			encoded.Pieces[number].Data = takePrefix(&unused, layout.PieceLength)
+		}
 	}
 	for number := range encoder.leaves {
 		encoder.leaves[number] = takePrefix(&unused, layout.GetLeavesSize())

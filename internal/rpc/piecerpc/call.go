@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
@@ -31,6 +32,8 @@ type Call struct {
 	// They stay valid until Release.
 	GetResults []GetResult
 	PutResults []PutResult
+	// RespondedAt is when the first frame of the response arrived.
+	RespondedAt time.Time
 
 	// mutex guards the following fields. It is acquired before the mutexes of the
 	// pool, the connection and the sender.
@@ -121,13 +124,14 @@ func (call *Call) encodePuts() error {
 	size := 0
 	for index := range call.Puts {
 		item := &call.Puts[index]
-		size += putItemHeaderSize + len(item.Path) + len(item.Data)
+		size += putItemHeaderSize + len(item.Path) + item.getDataSize()
 		if len(item.Path) > MaxProofSize || size > MaxMessageSize {
 			return fmt.Errorf("put item %d has a path of %d bytes and ends at offset %d, expected at most %d and %d: %w",
 				index, len(item.Path), size, MaxProofSize, MaxMessageSize, ErrLocal)
 		}
 		headers = appendPutItemHeader(headers, item)
 		parts = append(parts, headers[len(headers)-putItemHeaderSize:], item.Path, item.Data)
+		parts = append(parts, item.Blocks...)
 	}
 	call.responseLimit = len(call.Puts) * maxPutResultSize
 	call.request.parts = parts
@@ -152,13 +156,14 @@ func isSmallGet(item *GetItem) bool {
 
 // succeed completes the call with response, whose ownership it takes. It returns
 // the error of a malformed response.
-func (call *Call) succeed(response *buffer) (err error) {
+func (call *Call) succeed(response *buffer, respondedAt time.Time) (err error) {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	if call.isComplete {
 		response.release()
 		return nil
 	}
+	call.RespondedAt = respondedAt
 	err = call.parseResults(response.Bytes)
 	if err == nil && len(call.Gets) > 0 {
 		call.response = response

@@ -123,8 +123,8 @@ func TestCancelStopsHandlerAndKeepsConnection(t *testing.T) {
 				testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 			}
 			waitUntil(t, "the handler returns", func() bool { return node.blockedCount.Load() == 0 })
-			if len(done) != 0 || pool.GetConnectionState(node.ID) != Connected {
-				t.Errorf("%d further completions and connection state %d, expected 0 and %d", len(done), pool.GetConnectionState(node.ID), Connected)
+			if len(done) != 0 || pool.GetConnectionStatus(node.ID).State != Connected {
+				t.Errorf("%d further completions and connection state %d, expected 0 and %d", len(done), pool.GetConnectionStatus(node.ID).State, Connected)
 			}
 		})
 	}

@@ -120,6 +120,10 @@ func (connection *clientConnection) recordProgress(now time.Duration) {
 	connection.lastProgress.Store(int64(now))
 }
 
+func (connection *clientConnection) getProgressTime() time.Time {
+	return convertMonotonicTime(time.Duration(connection.lastProgress.Load()))
+}
+
 // getActivity returns the number of calls with a waiting caller, whether any
 // request is unanswered, and the time since the last progress.
 func (connection *clientConnection) getActivity() (activeCount int, isWaiting bool, silence time.Duration) {
@@ -190,7 +194,7 @@ func (connection *clientConnection) readResponses() error {
 		case message.payload == nil:
 			call.fail(ErrBusy)
 		default:
-			if err := call.succeed(message.payload); err != nil {
+			if err := call.succeed(message.payload, convertMonotonicTime(message.startedAt)); err != nil {
 				return err
 			}
 		}

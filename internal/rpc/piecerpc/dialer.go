@@ -50,10 +50,12 @@ func (dialer *dialer) dial(ctx context.Context, node Node, sessions tls.ClientSe
 	config.ClientSessionCache = sessions
 	socket := newSocket(connection)
 	stream := tls.Client(socket, config)
+	startedAt := time.Now()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		_ = connection.Close()
 		return nil, nil, classifyDialError(fmt.Errorf("TLS handshake: %w", err))
 	}
+	socket.handshakeDuration = time.Since(startedAt)
 	return socket, stream, nil
 }
 

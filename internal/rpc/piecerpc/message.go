@@ -79,7 +79,7 @@ func appendPutItemHeader(destination []byte, item *PutItem) []byte {
 	destination = append(destination, item.Root[:]...)
 	destination = binary.BigEndian.AppendUint32(destination, item.ShareSize)
 	destination = binary.BigEndian.AppendUint32(destination, uint32(len(item.Path)))
-	return binary.BigEndian.AppendUint32(destination, uint32(len(item.Data)))
+	return binary.BigEndian.AppendUint32(destination, uint32(item.getDataSize()))
 }
 
 // countPutItems returns the number of items, at most MaxItems, of a well-formed message.

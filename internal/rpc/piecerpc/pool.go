@@ -175,17 +175,34 @@ const (
 	Disconnected
 )
 
-// GetConnectionState returns the state of the connection to node.
-func (pool *Pool) GetConnectionState(node ids.NodeID) ConnectionState {
+// ConnectionStatus describes the connection to one node.
+type ConnectionStatus struct {
+	State ConnectionState
+	// HandshakeDuration is one round trip plus the computation of TLS. It is
+	// set only in the state Connected.
+	HandshakeDuration time.Duration
+	// ProgressAt is the last time at which the node sent or accepted bytes, or owed no answer. It is
+	// the start of a dial in progress, and zero without one.
+	ProgressAt time.Time
+}
+
+// GetConnectionStatus returns the status of the connection to node.
+func (pool *Pool) GetConnectionStatus(node ids.NodeID) ConnectionStatus {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
 	switch known := pool.peers[node]; {
 	case known == nil || known.connection == nil && !pool.isRetained(known):
-		return Disconnected
-	case known.connection != nil && known.connection.isEstablished.Load():
-		return Connected
+		return ConnectionStatus{State: Disconnected}
+	case known.connection == nil:
+		return ConnectionStatus{State: Expected}
+	case known.connection.isEstablished.Load():
+		return ConnectionStatus{
+			State:             Connected,
+			HandshakeDuration: known.connection.socket.handshakeDuration,
+			ProgressAt:        known.connection.getProgressTime(),
+		}
 	default:
-		return Expected
+		return ConnectionStatus{State: Expected, ProgressAt: known.connection.getProgressTime()}
 	}
 }
 

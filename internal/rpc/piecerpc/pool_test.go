@@ -44,7 +44,7 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	for _, node := range []*testNode{first, second, first, third} {
 		testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 	}
-	actual := [...]ConnectionState{pool.GetConnectionState(first.ID), pool.GetConnectionState(second.ID), pool.GetConnectionState(third.ID)}
+	actual := [...]ConnectionState{pool.GetConnectionStatus(first.ID).State, pool.GetConnectionStatus(second.ID).State, pool.GetConnectionStatus(third.ID).State}
 	if actual != [...]ConnectionState{Connected, Disconnected, Connected} {
 		t.Fatalf("the connection states are %v, expected only the second node to be disconnected", actual)
 	}
@@ -152,7 +152,7 @@ func TestSilentNodeTimesOut(t *testing.T) {
 	t.Run("stall", func(t *testing.T) {
 		node, pool := startScriptedNode(t, func(*tls.Conn) {}), newTestPool(t, PoolConfig{StallTimeout: timeout})
 		requireError(t, pool.Do(t.Context(), newMissingGet(node)), ErrTimeout)
-		if pool.GetConnectionState(node.ID) != Disconnected {
+		if pool.GetConnectionStatus(node.ID).State != Disconnected {
 			t.Error("the stalled connection remains in the pool")
 		}
 	})

@@ -150,6 +150,17 @@ type PutItem struct {
 	ShareSize uint32
 	Path      []byte
 	Data      []byte
+	// Blocks continue Data, for a sender whose piece is not contiguous in memory. A Handler
+	// receives the whole piece in Data.
+	Blocks [][]byte
+}
+
+func (item *PutItem) getDataSize() int {
+	size := len(item.Data)
+	for _, block := range item.Blocks {
+		size += len(block)
+	}
+	return size
 }
 
 // PutResult answers a PutItem. Receipt is set only with StatusOK, and is

@@ -16,6 +16,8 @@ type incomingMessage struct {
 	// payload is nil if the message has none, was not admitted or was aborted.
 	payload   *buffer
 	isAborted bool
+	// startedAt is the monotonic time of the first frame.
+	startedAt time.Duration
 }
 
 // receiver reassembles the frames of one connection.
@@ -96,6 +98,7 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 	}
 
 	message.header = header
+	message.startedAt = now
 	prefix := receiver.prefix[:min(len(receiver.prefix), header.size)]
 	if _, err := io.ReadFull(receiver.stream, prefix); err != nil {
 		return message, false, err

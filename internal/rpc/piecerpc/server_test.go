@@ -100,7 +100,7 @@ func TestConnectionLimitEvictsOnlyIdleConnections(t *testing.T) {
 	testcheck.RequireNoError(t, idlePool.Do(t.Context(), newMissingGet(node.Node)))
 	activePool.Start(t.Context(), newBlockingGet(node.Node, 1), make(chan *Call, 1))
 	waitUntil(t, "the second client replaces the first", func() bool {
-		return node.blockedCount.Load() == 1 && idlePool.GetConnectionState(node.ID) == Disconnected
+		return node.blockedCount.Load() == 1 && idlePool.GetConnectionStatus(node.ID).State == Disconnected
 	})
 	requireError(t, idlePool.Do(t.Context(), newMissingGet(node.Node)), ErrRefused)
 }

@@ -22,12 +22,17 @@ var processStart = time.Now()
 // getMonotonicTime returns the time since processStart.
 func getMonotonicTime() time.Duration { return time.Since(processStart) }
 
+// convertMonotonicTime returns the time at which getMonotonicTime returns monotonic.
+func convertMonotonicTime(monotonic time.Duration) time.Time { return processStart.Add(monotonic) }
+
 // socket lies under the TLS connection. After startBuffering, Write only collects
 // records, so a batch of frames costs one system call instead of one per 16 KiB
 // record, and a TLS write never blocks.
 type socket struct {
 	net.Conn
 	direct directIO
+	// handshakeDuration is set by the dialer.
+	handshakeDuration time.Duration
 
 	// These fields belong to the reading goroutine.
 	readDeadline    time.Duration // in monotonic time; 0 is none
@@ -66,7 +71,7 @@ func (socket *socket) Read(destination []byte) (int, error) {
 		(deadline == 0 || (deadline-socket.appliedDeadline).Abs() > (deadline-getMonotonicTime())/8) {
 		var expiry time.Time
 		if deadline != 0 {
-			expiry = processStart.Add(deadline)
+			expiry = convertMonotonicTime(deadline)
 		}
 		if err := socket.SetReadDeadline(expiry); err != nil {
 			return 0, err

@@ -18,7 +18,7 @@ func startNodes(t *testing.T, count int) (nodes []Node) {
 
 func countConnected(pool *Pool, nodes []Node) (count int) {
 	for _, node := range nodes {
-		if pool.GetConnectionState(node.ID) == Connected {
+		if pool.GetConnectionStatus(node.ID).State == Connected {
 			count++
 		}
 	}
@@ -57,7 +57,7 @@ func TestRetainedConnectionIsEvictedIfAllOthersAreActive(t *testing.T) {
 	testcheck.RequireNoError(t, pool.WarmConnections(t.Context(), nodes, 1000, nil))
 	pool.Start(t.Context(), newBlockingGet(nodes[1], 1), make(chan *Call, 1))
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(nodes[2])))
-	if state := pool.GetConnectionState(nodes[0].ID); state != Expected {
+	if state := pool.GetConnectionStatus(nodes[0].ID).State; state != Expected {
 		t.Errorf("the retained node has state %d, expected %d", state, Expected)
 	}
 }
@@ -85,7 +85,7 @@ func TestOnlyRetainedConnectionsOutlastTheIdleTimeout(t *testing.T) {
 		t.Errorf("the idle retained connection sent %+v, expected a cancel frame", header)
 	}
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(retained.Node)))
-	if state, resumedCount := pool.GetConnectionState(other.ID), retained.resumedCount.Load(); state != Disconnected || resumedCount != 0 {
+	if state, resumedCount := pool.GetConnectionStatus(other.ID).State, retained.resumedCount.Load(); state != Disconnected || resumedCount != 0 {
 		t.Errorf("the other node has state %d and the retained one was redialed %d times, expected %d and 0", state, resumedCount, Disconnected)
 	}
 }

@@ -1,21 +1,13 @@
-// Package transfer moves the pieces of one segment between a client and the
-// storage nodes. It chooses the nodes to read from, hedges slow ones, verifies
-// what they return, and decides when an upload has enough pieces.
-//
-// All delays are multiples of the latency that the same transfer has already
-// observed from other nodes, so they follow the size, the network and the load.
-// No goroutine of a transfer outlives the call.
 package transfer
 
 import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -24,52 +16,33 @@ import (
 // Resolver returns the addresses of aliases, in the same order.
 type Resolver func(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error)
 
-// Engine holds the address and the observed behavior of every node that the
-// process has used. It is safe for concurrent use.
+// Engine runs the downloads and uploads of a client, whose orders come from the coordinators. It caches the
+// address of every node that it has used. It is safe for concurrent use.
 type Engine struct {
-	pool        *piecerpc.Pool
-	createdAt   time.Time
-	hedgeFactor hedgeFactor
-	// transferCount counts the calls of Source.Read and Store.Send in progress.
-	transferCount atomic.Int32
-	// largeReadCounts counts the calls of Source.Read in progress for segments of at
-	// least minLargeStripeCount, by the first byte of the segment root.
-	largeReadCounts [256]atomic.Int32
+	scheduler *Scheduler
 
-	// mutex guards nodes and the address fields of its values.
+	// mutex guards nodes, whose values are immutable and have only an alias, an ID and an address.
 	mutex sync.RWMutex
-	nodes map[uint32]*node
+	nodes map[uint32]*fleet.Node
 }
 
-type node struct {
-	endpoint       piecerpc.Node
-	addressVersion uint32
-	latency        latencyEstimate
-}
-
-// assignment is an order and the node to which it applies.
-type assignment struct {
-	alias    uint32
-	endpoint piecerpc.Node
-	latency  *latencyEstimate
-	order    order.Order
-}
-
-// NewEngine returns an engine that sends its calls through pool.
+// NewEngine returns an engine that transfers pieces through pool.
 func NewEngine(pool *piecerpc.Pool) *Engine {
-	return &Engine{pool: pool, createdAt: time.Now(), nodes: make(map[uint32]*node)}
+	scheduler := NewScheduler(SchedulerConfig{Pool: pool})
+	return &Engine{scheduler: scheduler, nodes: make(map[uint32]*fleet.Node)}
 }
-
-func (engine *Engine) getMonotonicTime() time.Duration { return time.Since(engine.createdAt) }
 
 // parseOrders expands orders, resolving the aliases whose address is unknown or outdated.
-func (engine *Engine) parseOrders(ctx context.Context, resolve Resolver, action order.Action, id ids.SegmentID, orders *metadatapb.Orders) ([]assignment, error) {
+func (engine *Engine) parseOrders(
+	ctx context.Context, resolve Resolver, action order.Action, id ids.SegmentID, orders *metadatapb.Orders,
+) ([]Holder, error) {
 	if err := validateOrders(orders); err != nil {
 		return nil, fmt.Errorf("orders of segment %s: %w", id, err)
 	}
-	assignments := make([]assignment, len(orders.GetPieceNumbers()))
+	holders := make([]Holder, len(orders.GetPieceNumbers()))
+	expanded := make([]order.Order, len(holders))
 	for index, number := range orders.GetPieceNumbers() {
-		assignments[index] = assignment{alias: orders.GetAliases()[index], order: order.Order{
+		expanded[index] = order.Order{
 			Action:         action,
 			Piece:          ids.PieceID{Segment: id, Number: ids.PieceNumber(number)},
 			SizeLimit:      orders.GetSizeLimit(),
@@ -77,9 +50,10 @@ func (engine *Engine) parseOrders(ctx context.Context, resolve Resolver, action 
 			CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
 			KeyVersion:     uint16(orders.GetKeyVersions()[index]),
 			MAC:            order.MAC(orders.GetMacs()[index*order.MACSize:]),
-		}}
+		}
+		holders[index] = Holder{Order: &expanded[index], Number: ids.PieceNumber(number)}
 	}
-	if outdated := engine.attachNodes(assignments, orders.GetAddressVersions()); len(outdated) > 0 {
+	if outdated := engine.attachNodes(holders, orders); len(outdated) > 0 {
 		addresses, err := resolve(ctx, outdated)
 		if err == nil {
 			err = engine.storeAddresses(outdated, addresses)
@@ -89,9 +63,9 @@ func (engine *Engine) parseOrders(ctx context.Context, resolve Resolver, action 
 		}
 		// An address from a lagging coordinator may still be outdated. It is then
 		// used this once and resolved again by the next transfer.
-		engine.attachNodes(assignments, orders.GetAddressVersions())
+		engine.attachNodes(holders, orders)
 	}
-	return assignments, nil
+	return holders, nil
 }
 
 func validateOrders(orders *metadatapb.Orders) error {
@@ -110,18 +84,15 @@ func validateOrders(orders *metadatapb.Orders) error {
 	return nil
 }
 
-// attachNodes copies the known addresses into assignments.
-func (engine *Engine) attachNodes(assignments []assignment, addressVersions []uint32) (outdatedAliases []uint32) {
+// attachNodes sets the Node of each of holders whose address is known.
+func (engine *Engine) attachNodes(holders []Holder, orders *metadatapb.Orders) (outdatedAliases []uint32) {
 	engine.mutex.RLock()
 	defer engine.mutex.RUnlock()
-	for index := range assignments {
-		target := &assignments[index]
-		known := engine.nodes[target.alias]
-		if known != nil {
-			target.endpoint, target.latency = known.endpoint, &known.latency
-		}
-		if known == nil || known.addressVersion < addressVersions[index] {
-			outdatedAliases = append(outdatedAliases, target.alias)
+	for index, alias := range orders.GetAliases() {
+		known := engine.nodes[alias]
+		holders[index].Node = known
+		if known == nil || known.AddressVersion < orders.GetAddressVersions()[index] {
+			outdatedAliases = append(outdatedAliases, alias)
 		}
 	}
 	return outdatedAliases
@@ -139,7 +110,7 @@ func (engine *Engine) AddNodes(addresses []*metadatapb.NodeAddress) ([]piecerpc.
 	engine.mutex.RLock()
 	defer engine.mutex.RUnlock()
 	for index, alias := range aliases {
-		endpoints[index] = engine.nodes[alias].endpoint
+		endpoints[index] = piecerpc.Node{ID: engine.nodes[alias].ID, Address: engine.nodes[alias].Address}
 	}
 	return endpoints, nil
 }
@@ -156,12 +127,13 @@ func (engine *Engine) storeAddresses(aliases []uint32, addresses []*metadatapb.N
 			return fmt.Errorf("alias %d: %w", aliases[index], err)
 		}
 		known := engine.nodes[aliases[index]]
-		if known == nil {
-			known = &node{}
-			engine.nodes[aliases[index]] = known
-		}
-		if address.GetAddressVersion() >= known.addressVersion {
-			known.endpoint, known.addressVersion = piecerpc.Node{ID: id, Address: address.GetAddress()}, address.GetAddressVersion()
+		if known == nil || address.GetAddressVersion() >= known.AddressVersion {
+			engine.nodes[aliases[index]] = &fleet.Node{
+				Alias:          ids.NodeAlias(aliases[index]),
+				ID:             id,
+				Address:        address.GetAddress(),
+				AddressVersion: address.GetAddressVersion(),
+			}
 		}
 	}
 	return nil

@@ -3,14 +3,11 @@ package transfer
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -19,13 +16,13 @@ type Source struct {
 	ID     ids.SegmentID
 	Layout segment.Layout
 
-	engine   *Engine
-	root     ids.Hash
-	key      segment.Key
-	holders  []assignment
-	statuses []byte
-	// isBad is indexed like holders, and set once a piece was missing or corrupt.
-	isBad [ids.TotalPieces]atomic.Bool
+	engine  *Engine
+	segment Segment
+	key     segment.Key
+	holders []Holder
+	isRetry bool
+	// isReported is indexed by piece number, and set once the coordinator knows that a piece is bad.
+	isReported [ids.TotalPieces]atomic.Bool
 }
 
 // NewSource validates record and resolves its holders.
@@ -34,8 +31,8 @@ func (engine *Engine) NewSource(ctx context.Context, resolve Resolver, record *m
 	if err != nil {
 		return nil, err
 	}
-	source := &Source{ID: id, engine: engine, statuses: record.GetHolderStatuses()}
-	if source.root, err = ids.HashFromBytes(record.GetRoot()); err != nil {
+	source := &Source{ID: id, engine: engine}
+	if source.segment.Root, err = ids.HashFromBytes(record.GetRoot()); err != nil {
 		return nil, fmt.Errorf("root of segment %s: %w", id, err)
 	}
 	if source.key, err = parseKey(record.GetSegmentKey()); err != nil {
@@ -51,16 +48,38 @@ func (engine *Engine) NewSource(ctx context.Context, resolve Resolver, record *m
 	if source.holders, err = engine.parseOrders(ctx, resolve, order.ActionGet, id, record.GetOrders()); err != nil {
 		return nil, err
 	}
-	if len(source.statuses) != len(source.holders) {
-		return nil, fmt.Errorf("segment %s has %d holder statuses, expected %d", id, len(source.statuses), len(source.holders))
+	source.segment.ID = id
+	source.segment.Geometry = source.Layout.Geometry
+	if err := source.setTiers(record.GetHolderStatuses()); err != nil {
+		return nil, err
 	}
 	return source, nil
 }
 
-// ExpireDialFailures makes the next Read dial the holders whose last dial failed.
-func (source *Source) ExpireDialFailures() {
+func (source *Source) setTiers(statuses []byte) error {
+	if len(statuses) != len(source.holders) {
+		return fmt.Errorf("segment %s has %d holder statuses, expected %d", source.ID, len(statuses), len(source.holders))
+	}
+	for index, status := range statuses {
+		holder := &source.holders[index]
+		switch metadatapb.HolderStatus(status) {
+		case metadatapb.HolderStatus_HOLDER_STATUS_LOST:
+			holder.Tier = TierLastResort
+			source.isReported[holder.Number].Store(true)
+		case metadatapb.HolderStatus_HOLDER_STATUS_OFFLINE:
+			holder.Tier = TierLastResort
+		default:
+		}
+	}
+	return nil
+}
+
+// MarkAsRetry states that a fetch of the same segment has failed. The next fetch dials the holders whose last
+// dial failed. It must precede the first StartFetch.
+func (source *Source) MarkAsRetry() {
+	source.isRetry = true
 	for _, holder := range source.holders {
-		source.engine.pool.ExpireDialFailure(holder.endpoint.ID)
+		source.engine.scheduler.config.Pool.ExpireDialFailure(holder.Node.ID)
 	}
 }
 
@@ -71,60 +90,13 @@ func parseKey(field []byte) (segment.Key, error) {
 	return segment.Key(field), nil
 }
 
-// The fields of a rank, from least to most significant. The lowest rank is read first.
-const (
-	rankIndexMask   = 1<<rankRandomShift - 1
-	rankRandomShift = 8
-	rankRandomLimit = 1 << 8
-	rankCostShift   = 16
-	rankOffline     = 1 << 24
-	rankBad         = 1 << 25
-)
-
-// computeReadCost orders holders by latency class and connection state. A handshake
-// triples the latency of a read and costs both sides far more CPU, so it ranks just before
-// stalledClass. Otherwise the noisy latencies of a busy process would cause dials, which
-// make it busier (journal/fleet-scale.md).
-func computeReadCost(class int, state piecerpc.ConnectionState) uint32 {
-	if state != piecerpc.Connected {
-		class += stalledClass - 1
-	}
-	return uint32(class*int(piecerpc.Disconnected+1) + int(state))
-}
-
-// rankHolders returns the index of every holder, in order of preference. Equally fast
-// holders are in random order, or with prefersDataPieces in that of their piece numbers.
-func (source *Source) rankHolders(prefersDataPieces bool) []uint32 {
-	now := source.engine.getMonotonicTime()
-	ranks := make([]uint32, len(source.holders))
-	for index := range source.holders {
-		holder, status := &source.holders[index], metadatapb.HolderStatus(source.statuses[index])
-		class, tieBreaker := holder.latency.getClass(now), rand.Uint32N(rankRandomLimit)
-		if prefersDataPieces {
-			// One late answer gives class 1, which is common in a busy process.
-			if tieBreaker = uint32(holder.order.Piece.Number); tieBreaker < ids.RequiredPieces && class == 1 {
-				class = 0
-			}
+// takeBadPieces returns the missing and corrupt pieces among failures that no earlier call has returned.
+func (source *Source) takeBadPieces(failures []Failure) (badPieces []BadPiece) {
+	for _, failure := range failures {
+		isBad := failure.Outcome == OutcomeMissing || failure.Outcome == OutcomeCorrupt
+		if isBad && !source.isReported[failure.Holder.Number].Swap(true) {
+			badPieces = append(badPieces, BadPiece{Number: failure.Holder.Number, Alias: uint32(failure.Holder.Node.Alias)})
 		}
-		cost := computeReadCost(class, source.engine.pool.GetConnectionState(holder.endpoint.ID))
-		rank := cost<<rankCostShift | tieBreaker<<rankRandomShift | uint32(index)
-		if status == metadatapb.HolderStatus_HOLDER_STATUS_OFFLINE {
-			rank |= rankOffline
-		}
-		if status == metadatapb.HolderStatus_HOLDER_STATUS_LOST || source.isBad[index].Load() {
-			rank |= rankBad
-		}
-		ranks[index] = rank
 	}
-	slices.Sort(ranks)
-	for index := range ranks {
-		ranks[index] &= rankIndexMask
-	}
-	return ranks
-}
-
-// markBad records a missing or corrupt piece, and reports whether that is new information.
-func (source *Source) markBad(holderIndex uint32) bool {
-	return !source.isBad[holderIndex].Swap(true) &&
-		metadatapb.HolderStatus(source.statuses[holderIndex]) != metadatapb.HolderStatus_HOLDER_STATUS_LOST
+	return badPieces
 }

@@ -53,15 +53,15 @@ func FuzzNewSource(f *testing.F) {
 			return
 		}
 		var numbers []ids.PieceNumber
-		for _, index := range source.rankHolders(true) {
-			number := source.holders[index].order.Piece.Number
+		for _, holder := range source.holders {
+			number := holder.Order.Piece.Number
 			if number >= ids.TotalPieces || slices.Contains(numbers, number) {
 				t.Fatalf("piece number %d follows %v, expected distinct numbers below %d", number, numbers, ids.TotalPieces)
 			}
 			numbers = append(numbers, number)
 		}
 		if orderCount := len(record.GetOrders().GetPieceNumbers()); len(numbers) != orderCount {
-			t.Errorf("%d holders are ranked, expected %d", len(numbers), orderCount)
+			t.Errorf("%d holders are listed, expected %d", len(numbers), orderCount)
 		}
 	})
 }

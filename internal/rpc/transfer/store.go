@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -11,87 +10,82 @@ import (
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 const (
-	// quorumPieces is the number of receipts at which the grace period starts.
-	// It is above the repair threshold, and reachable without any one region.
+	// quorumPieces is the number of receipts at which the grace period starts. It is the threshold of
+	// background repair, and reachable without any one region.
 	quorumPieces = 60
-	// The grace period is as long as the time to the quorum, within these bounds.
-	minGrace = 2 * time.Millisecond
-	maxGrace = 5 * time.Second
+	// The grace period is as long as the time to the quorum, between minGrace and longGrace. Beyond that it
+	// is a quarter of that time, up to maxGrace.
+	minGrace  = 2 * time.Millisecond
+	longGrace = 100 * time.Millisecond
+	maxGrace  = 5 * time.Second
+	// graceMargin covers the noise in the predictions of fast nodes.
+	graceMargin = 20 * time.Millisecond
 
-	// With the minimum reached at time t and no quorum, pending puts get a
-	// replacement after replacementFactor*t, and the upload stops waiting after
-	// timeoutFactor*t.
-	replacementFactor   = 2
-	minReplacementDelay = 10 * time.Millisecond
-	timeoutFactor       = 10
+	// With the minimum reached at time t and no quorum, the upload stops waiting after quorumTimeoutFactor*t.
+	quorumTimeoutFactor = 10
 	minQuorumTimeout    = 2 * time.Second
 
-	// maxPutCount bounds the puts of one segment, replacements included.
-	maxPutCount = 3 * ids.TotalPieces
-	// maxSelectionCount bounds the requests for other nodes.
-	maxSelectionCount = 16
+	// After the commit, puts that make progress continue for twice the time so far, and at least
+	// minLateWindow. Stragglers continue for stragglerWindow.
+	minLateWindow   = 20 * time.Second
+	stragglerWindow = time.Second
 
-	// After the commit, puts continue for twice the time so far, within these bounds.
-	minLateWindow = time.Second
-	maxLateWindow = 10 * time.Second
+	// slackBytesPerSecond lets the pieces of a small upload pass those of large ones in a node's queue.
+	slackBytesPerSecond = 100e6
 )
+
+type pieceCountKey struct{}
+
+// WithPieceCount returns a context whose uploads store only pieceCount random pieces of each segment, and
+// wait for all of them. The lab creates the segments of an aged fleet with it. 0 has no effect.
+func WithPieceCount(ctx context.Context, pieceCount int) context.Context {
+	return context.WithValue(ctx, pieceCountKey{}, pieceCount)
+}
+
+// GetSlack returns the Slack of a session that precedingSize bytes of the same object precede or accompany.
+func GetSlack(precedingSize int) time.Duration {
+	return getTransferTime(precedingSize, slackBytesPerSecond)
+}
 
 // StoreRequest describes the upload of one segment.
 type StoreRequest struct {
 	Begin *metadatapb.BeginSegmentResponse
 	// Plaintext is not referenced after NewStore returns.
 	Plaintext []byte
-	// MaxPieces, if not 0, stores only that many random pieces and waits for all of them.
-	MaxPieces int
 	Resolve   Resolver
 	// SelectNodes completes request with the bucket and the key, and sends it.
 	SelectNodes func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error)
+	// ReportMemory receives the bytes that the pieces still occupy, whenever a receipt has freed one. It is
+	// called within the methods of the Store.
+	ReportMemory func(size int)
 }
-
-// pieceWrite is one put.
-type pieceWrite struct {
-	call   piecerpc.Call
-	items  [1]piecerpc.PutItem
-	target assignment
-	state  writeState
-}
-
-type writeState uint8
-
-const (
-	writePending writeState = iota
-	writeStored
-	writeFailed
-)
 
 // Store is the upload of one segment. Its methods are called in this order, not
 // concurrently: Send, then CollectLateReceipts if the commit succeeded, then Close.
 type Store struct {
 	engine    *Engine
 	request   StoreRequest
-	id        ids.SegmentID
+	segment   Segment
 	encoded   *segment.Encoded
+	session   *Session
 	startedAt time.Time
-	// quorumLatency is 0 until the quorum is reached.
-	quorumLatency time.Duration
 	// sendDeadline leaves a quarter of the ticket's lifetime for the commit.
 	sendDeadline time.Time
 
-	writes []*pieceWrite
-	done   chan *piecerpc.Call
+	puts []*piecePut
 	// numbers lists the pieces to store.
 	numbers        []ids.PieceNumber
-	isConfirmed    [ids.TotalPieces]bool
-	pendingCounts  [ids.TotalPieces]int
+	pieces         [ids.TotalPieces]pieceProgress
 	confirmedCount int
 	quorum         int
-	selectionCount int
-	lastFailure    error
+	// slowestPrediction is the longest predicted duration among the confirmed puts.
+	slowestPrediction time.Duration
+	selectionCount    int
+	lastFailure       error
 	// receipts holds those that have not been returned yet.
 	receipts *metadatapb.Receipts
 }
@@ -113,8 +107,13 @@ func (engine *Engine) NewStore(request StoreRequest) (*Store, error) {
 	}
 	request.Plaintext = nil
 	return &Store{
-		engine: engine, request: request, id: id, encoded: encoded, sendDeadline: sendDeadline,
-		done: make(chan *piecerpc.Call, maxPutCount), receipts: &metadatapb.Receipts{},
+		engine:       engine,
+		request:      request,
+		segment:      Segment{ID: id, Root: encoded.Root, Geometry: encoded.Layout.Geometry},
+		encoded:      encoded,
+		session:      engine.scheduler.NewSession(SessionConfig{Slack: GetSlack(encoded.Layout.PlaintextSize)}),
+		sendDeadline: sendDeadline,
+		receipts:     &metadatapb.Receipts{},
 	}, nil
 }
 
@@ -122,87 +121,82 @@ func (engine *Engine) NewStore(request StoreRequest) (*Store, error) {
 // or the quorum and its grace period have passed. It returns
 // objecterror.ErrTooFewPieces with fewer than ids.MinimumCommitPieces receipts.
 func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, error) {
-	store.engine.transferCount.Add(1)
-	defer store.engine.transferCount.Add(-1)
-	assignments, err := store.engine.parseOrders(ctx, store.request.Resolve, order.ActionPut, store.id, store.request.Begin.GetOrders())
+	targets, err := store.parseTargets(ctx, store.request.Begin.GetOrders())
 	if err != nil {
 		return nil, err
 	}
-	store.quorum = min(quorumPieces, len(assignments))
-	if store.request.MaxPieces > 0 {
-		rand.Shuffle(len(assignments), func(left, right int) { assignments[left], assignments[right] = assignments[right], assignments[left] })
-		store.quorum = min(store.request.MaxPieces, len(assignments))
-		assignments = assignments[:store.quorum]
+	store.quorum = min(quorumPieces, len(targets))
+	if pieceCount, _ := ctx.Value(pieceCountKey{}).(int); pieceCount > 0 {
+		rand.Shuffle(len(targets), func(left, right int) { targets[left], targets[right] = targets[right], targets[left] })
+		store.quorum = min(pieceCount, len(targets))
+		targets = targets[:store.quorum]
 	}
-	for _, target := range assignments {
-		store.numbers = append(store.numbers, target.order.Piece.Number)
+	for _, target := range targets {
+		store.numbers = append(store.numbers, target.Number)
 	}
 	store.startedAt = time.Now()
-	store.startWrites(assignments)
+	store.startPuts(targets)
 	if store.waitForQuorum(ctx) {
-		store.quorumLatency = time.Since(store.startedAt)
 		store.waitForGrace(ctx)
 	}
+	store.handleEvents()
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	if store.confirmedCount < ids.MinimumCommitPieces {
 		return nil, fmt.Errorf("%w: %d of %d puts of segment %s succeeded, expected at least %d; last failure: %s",
-			objecterror.ErrTooFewPieces, store.confirmedCount, len(store.writes), store.id, ids.MinimumCommitPieces, fmt.Sprint(store.lastFailure))
+			objecterror.ErrTooFewPieces, store.confirmedCount, len(store.puts), store.segment.ID, ids.MinimumCommitPieces,
+			fmt.Sprint(store.lastFailure))
 	}
 	return store.takeReceipts(), nil
 }
 
-// waitForQuorum replaces failed and stalled puts, and reports whether the quorum was reached.
+func (store *Store) parseTargets(ctx context.Context, orders *metadatapb.Orders) ([]Holder, error) {
+	return store.engine.parseOrders(ctx, store.request.Resolve, order.ActionPut, store.segment.ID, orders)
+}
+
+// waitForQuorum replaces failed and straggling puts, and reports whether the quorum was reached.
 func (store *Store) waitForQuorum(ctx context.Context) bool {
 	ctx, cancel := context.WithDeadline(ctx, store.sendDeadline)
 	defer cancel()
-	var replacementTimer, quorumTimer <-chan time.Time
-	var replacementDelay time.Duration
-	canReplaceFailures := true
+	var quorumTimer <-chan time.Time
+	hasSpareNodes := true
 	for store.confirmedCount < store.quorum {
-		if canReplaceFailures && len(store.done) == 0 && store.confirmedCount+store.countPendingPieces() < store.quorum {
-			canReplaceFailures = store.replaceWrites(ctx, false)
-			continue
+		for hasSpareNodes && store.confirmedCount+store.countPieces((*pieceProgress).isExpected) < store.quorum {
+			hasSpareNodes = store.replacePuts(ctx)
 		}
-		if store.countPendingPieces() == 0 && len(store.done) == 0 {
+		if !store.HasPendingPieces() {
 			return false
 		}
 		if quorumTimer == nil && store.confirmedCount >= ids.MinimumCommitPieces {
-			elapsed := time.Since(store.startedAt)
-			replacementDelay = max(minReplacementDelay, replacementFactor*elapsed)
-			replacementTimer, quorumTimer = time.After(replacementDelay), time.After(max(minQuorumTimeout, timeoutFactor*elapsed))
+			quorumTimer = time.After(max(minQuorumTimeout, quorumTimeoutFactor*time.Since(store.startedAt)))
 		}
 		select {
-		case call := <-store.done:
-			store.handleResult(store.writes[call.Tag])
-		case <-replacementTimer:
-			if store.drainResults(); store.confirmedCount < store.quorum {
-				store.replaceWrites(ctx, true)
-			}
-			replacementDelay *= 2
-			replacementTimer = time.After(replacementDelay)
+		case <-store.session.Ready():
+			store.handleEvents()
 		case <-quorumTimer:
-			store.drainResults()
 			return false
 		case <-ctx.Done():
-			store.lastFailure = fmt.Errorf("%d puts were unanswered after %s", store.countPendingPieces(), time.Since(store.startedAt).Round(time.Millisecond))
+			store.lastFailure = fmt.Errorf("%d puts were unfinished after %s: this machine's link or the nodes are too slow",
+				store.countPieces((*pieceProgress).isPending), time.Since(store.startedAt).Round(time.Millisecond))
 			return false
 		}
 	}
 	return true
 }
 
-// waitForGrace does not wait for nodes that left an earlier put unanswered or
-// answered it slowly. Their receipts are added after the commit.
+// waitForGrace waits only for the puts that were predicted to be about as fast as those of the quorum. That
+// usually saves the second log entry, by which the other receipts are added after the commit.
 func (store *Store) waitForGrace(ctx context.Context) {
-	timer := time.NewTimer(min(max(store.quorumLatency, minGrace), maxGrace, time.Until(store.sendDeadline)))
+	quorumLatency := time.Since(store.startedAt)
+	grace := max(minGrace, min(quorumLatency, longGrace), min(quorumLatency/4, maxGrace))
+	timer := time.NewTimer(min(grace, time.Until(store.sendDeadline)))
 	defer timer.Stop()
-	defer store.drainResults()
-	for store.hasResponsivePendingWrite() {
+	maxPrediction := store.slowestPrediction*5/4 + graceMargin
+	for store.hasPutPredictedWithin(maxPrediction) {
 		select {
-		case call := <-store.done:
-			store.handleResult(store.writes[call.Tag])
+		case <-store.session.Ready():
+			store.handleEvents()
 		case <-timer.C:
 			return
 		case <-ctx.Done():
@@ -212,29 +206,34 @@ func (store *Store) waitForGrace(ctx context.Context) {
 }
 
 // HasPendingPieces reports whether CollectLateReceipts could return any.
-func (store *Store) HasPendingPieces() bool { return store.countPendingPieces() > 0 }
+func (store *Store) HasPendingPieces() bool { return store.countPieces((*pieceProgress).isPending) > 0 }
 
-// CollectLateReceipts lets the remaining puts finish, until a short timeout, the
-// end of ctx or the closing of interrupt. It returns their receipts, or nil.
-func (store *Store) CollectLateReceipts(ctx context.Context, interrupt <-chan struct{}) *metadatapb.UploadedSegment {
-	ctx, cancel := context.WithTimeout(ctx, min(max(2*time.Since(store.startedAt), minLateWindow), maxLateWindow))
+// CollectLateReceipts lets the remaining puts finish, and returns their receipts, or nil. It does not wait for
+// stragglers once memoryNeeded is closed.
+func (store *Store) CollectLateReceipts(ctx context.Context, memoryNeeded <-chan struct{}) *metadatapb.UploadedSegment {
+	window := min(max(2*time.Since(store.startedAt), minLateWindow), time.Until(store.sendDeadline))
+	ctx, cancel := context.WithTimeout(ctx, window)
 	defer cancel()
+	stragglerTimer := time.After(stragglerWindow)
+	for ctx.Err() == nil && store.hasPutPredictedWithin(unpredictable-1) {
+		select {
+		case <-store.session.Ready():
+			store.handleEvents()
+		case <-ctx.Done():
+		}
+	}
 	for ctx.Err() == nil && store.HasPendingPieces() {
 		select {
-		case call := <-store.done:
-			store.handleResult(store.writes[call.Tag])
-		case <-interrupt:
+		case <-store.session.Ready():
+			store.handleEvents()
+		case <-stragglerTimer:
+			cancel()
+		case <-memoryNeeded:
 			cancel()
 		case <-ctx.Done():
 		}
 	}
-	store.drainResults()
-	now := store.engine.getMonotonicTime()
-	for _, write := range store.writes {
-		if write.state == writePending && !store.isConfirmed[write.target.order.Piece.Number] {
-			write.target.latency.recordPut(now, false)
-		}
-	}
+	store.handleEvents()
 	if len(store.receipts.GetPieceNumbers()) == 0 {
 		return nil
 	}
@@ -243,11 +242,7 @@ func (store *Store) CollectLateReceipts(ctx context.Context, interrupt <-chan st
 
 // Close cancels the remaining puts and releases the pieces.
 func (store *Store) Close() {
-	for _, write := range store.writes {
-		if write.state == writePending {
-			write.call.Cancel()
-		}
-	}
+	store.session.Close()
 	store.encoded.Release()
 }
 
@@ -255,36 +250,9 @@ func (store *Store) takeReceipts() *metadatapb.UploadedSegment {
 	receipts := store.receipts
 	store.receipts = &metadatapb.Receipts{}
 	return &metadatapb.UploadedSegment{
-		Ticket: store.request.Begin.GetTicket(), Size: uint32(store.encoded.Layout.PlaintextSize), Root: store.encoded.Root[:], Receipts: receipts,
+		Ticket:   store.request.Begin.GetTicket(),
+		Size:     uint32(store.encoded.Layout.PlaintextSize),
+		Root:     store.encoded.Root[:],
+		Receipts: receipts,
 	}
-}
-
-func (store *Store) drainResults() {
-	for len(store.done) > 0 {
-		store.handleResult(store.writes[(<-store.done).Tag])
-	}
-}
-
-func (store *Store) handleResult(write *pieceWrite) {
-	number := write.target.order.Piece.Number
-	store.pendingCounts[number]--
-	if !errors.Is(write.call.Err, piecerpc.ErrLocal) {
-		write.target.latency.recordPut(store.engine.getMonotonicTime(), write.call.Err == nil)
-		write.target.latency.recordPutLatency(time.Since(store.startedAt), store.quorumLatency)
-	}
-	if err := write.checkReceipt(); err != nil {
-		write.state, store.lastFailure = writeFailed, err
-		return
-	}
-	write.state = writeStored
-	if store.isConfirmed[number] {
-		return // Garbage collection removes the second copy.
-	}
-	store.isConfirmed[number] = true
-	store.confirmedCount++
-	receipts, receipt := store.receipts, &write.call.PutResults[0].Receipt
-	receipts.PieceNumbers = append(receipts.PieceNumbers, byte(number))
-	receipts.Aliases = append(receipts.Aliases, write.target.alias)
-	receipts.KeyVersions = append(receipts.KeyVersions, uint32(receipt.KeyVersion))
-	receipts.Macs = append(receipts.Macs, receipt.MAC[:]...)
 }

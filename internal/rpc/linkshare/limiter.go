@@ -1,0 +1,165 @@
+// Package linkshare bounds the concurrent transfers on one direction of a process's own network link,
+// whose rate is unknown. Transfers beyond what the link can carry add no throughput, and slow all
+// others toward their timeouts.
+package linkshare
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// TargetBytesPerSecond is the rate that the limit leaves to each transfer: one frame of the piece
+	// protocol a second, and four times the rate below which a node aborts a put.
+	TargetBytesPerSecond = 64 << 10
+	// initialLimit suits a link of 4 Mbit/s. The first fast transfer raises it.
+	initialLimit = 8
+	// minLimit keeps the link in use during the round trip of one transfer.
+	minLimit = 2
+	// minEvidenceCount slow transfers at once are not explained by slow peers.
+	minEvidenceCount = 16
+)
+
+// Limiter admits transfers up to a limit that follows the link. By Little's law, a transfer with rate
+// r among n concurrent ones shows a total of n*r, which supports n*r/TargetBytesPerSecond transfers.
+// Any fast transfer may raise the limit to that. A slow one lowers it only if no transfer was fast in
+// the meantime, because a slow peer says nothing about this link.
+//
+// The zero value is ready for use. It is safe for concurrent use.
+type Limiter struct {
+	mutex sync.Mutex
+	// limit is 0 until it first changes from initialLimit.
+	limit int
+	// activeCount counts all permits, and exemptCount those from AcquireExempt.
+	activeCount int
+	exemptCount int
+	// waiters is in the order of admission.
+	waiters []*Permit
+	// activeSeconds is the integral of activeCount until integratedAt.
+	activeSeconds float64
+	integratedAt  time.Time
+	lastFastAt    time.Time
+}
+
+// Permit is the admission of one transfer. A nil Permit is valid and has no effect.
+type Permit struct {
+	limiter  *Limiter
+	isUrgent bool
+	isExempt bool
+	granted  chan struct{}
+
+	// The limiter's mutex guards these fields.
+	isActive             bool
+	grantedAt            time.Time
+	activeSecondsAtGrant float64
+}
+
+// Acquire waits for a permit until ctx ends. Urgent transfers are admitted before others.
+func (limiter *Limiter) Acquire(ctx context.Context, isUrgent bool) (*Permit, error) {
+	permit := &Permit{limiter: limiter, isUrgent: isUrgent, granted: make(chan struct{})}
+	limiter.mutex.Lock()
+	index := len(limiter.waiters)
+	for isUrgent && index > 0 && !limiter.waiters[index-1].isUrgent {
+		index--
+	}
+	limiter.waiters = slices.Insert(limiter.waiters, index, permit)
+	limiter.admitWaiters(time.Now())
+	limiter.mutex.Unlock()
+
+	select {
+	case <-permit.granted:
+		return permit, nil
+	case <-ctx.Done():
+		permit.Release()
+		return nil, ctx.Err()
+	}
+}
+
+// AcquireExempt returns a permit at once. It counts against the limit, but leaves Acquire its minimum.
+func (limiter *Limiter) AcquireExempt() *Permit {
+	permit := &Permit{limiter: limiter, isExempt: true}
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	limiter.exemptCount++
+	limiter.activatePermit(permit, time.Now())
+	return permit
+}
+
+// Release ends a transfer that says nothing about the link. It is idempotent.
+func (permit *Permit) Release() { permit.Complete(0, 0) }
+
+// Complete ends a transfer of byteCount bytes that occupied the link for duration. It has no effect
+// after Release.
+func (permit *Permit) Complete(byteCount int, duration time.Duration) {
+	if permit == nil {
+		return
+	}
+	limiter := permit.limiter
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if !permit.isActive {
+		limiter.waiters = slices.DeleteFunc(limiter.waiters, func(waiter *Permit) bool { return waiter == permit })
+		return
+	}
+	now := time.Now()
+	limiter.addActiveCount(-1, now)
+	permit.isActive = false
+	if permit.isExempt {
+		limiter.exemptCount--
+	}
+	if byteCount > 0 {
+		limiter.adjustLimit(permit, float64(byteCount)/max(duration, time.Millisecond).Seconds(), now)
+	}
+	limiter.admitWaiters(now)
+}
+
+func (limiter *Limiter) getLimit() int {
+	if limiter.limit == 0 {
+		return initialLimit
+	}
+	return limiter.limit
+}
+
+func (limiter *Limiter) adjustLimit(completed *Permit, bytesPerSecond float64, now time.Time) {
+	concurrency := float64(limiter.activeCount + 1)
+	if lifetime := now.Sub(completed.grantedAt); lifetime >= time.Millisecond {
+		concurrency = (limiter.activeSeconds - completed.activeSecondsAtGrant) / lifetime.Seconds()
+	}
+	limit := limiter.getLimit()
+	supportedCount := int(concurrency * bytesPerSecond / TargetBytesPerSecond)
+	switch {
+	case bytesPerSecond >= TargetBytesPerSecond:
+		limiter.lastFastAt = now
+		limiter.limit = max(limit, supportedCount)
+	case limiter.lastFastAt.Before(completed.grantedAt) && concurrency >= min(0.75*float64(limit), minEvidenceCount):
+		limiter.limit = min(limit, max(supportedCount, minLimit))
+	}
+}
+
+func (limiter *Limiter) admitWaiters(now time.Time) {
+	for len(limiter.waiters) > 0 {
+		if limiter.activeCount >= limiter.getLimit() && limiter.activeCount-limiter.exemptCount >= minLimit {
+			return
+		}
+		permit := limiter.waiters[0]
+		limiter.waiters[0] = nil
+		limiter.waiters = limiter.waiters[1:]
+		limiter.activatePermit(permit, now)
+		close(permit.granted)
+	}
+}
+
+func (limiter *Limiter) activatePermit(permit *Permit, now time.Time) {
+	limiter.addActiveCount(1, now)
+	permit.isActive = true
+	permit.grantedAt = now
+	permit.activeSecondsAtGrant = limiter.activeSeconds
+}
+
+func (limiter *Limiter) addActiveCount(delta int, now time.Time) {
+	limiter.activeSeconds += float64(limiter.activeCount) * now.Sub(limiter.integratedAt).Seconds()
+	limiter.integratedAt = now
+	limiter.activeCount += delta
+}

@@ -1,0 +1,304 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/linkshare"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+// callPhase says what a call that has not ended is waiting for.
+type callPhase uint8
+
+const (
+	// phaseWaiting is any delay within this process: the link's window, the process's own link, or
+	// SessionConfig.Admit.
+	phaseWaiting callPhase = iota
+	phaseDialing
+	phaseSent
+)
+
+// request is one piece of a call. Exactly one of read and write is set.
+type request struct {
+	read  *Read
+	write *Write
+	// holderIndex is the index in read.Holders.
+	holderIndex uint8
+	isRetry     bool
+	// isSuperseded is set once another holder has been asked instead. The session's mutex guards it.
+	isSuperseded bool
+
+	// These fields are set when the call ends.
+	outcome   Outcome
+	err       error
+	pieceRoot ids.Hash
+}
+
+// call is one request of the piece protocol. Its link starts it at most once, and it is delivered to its
+// session exactly once.
+type call struct {
+	session   *Session
+	link      *link
+	node      *fleet.Node
+	direction direction
+	lane      laneKind
+	requests  []request
+	// size counts piece bytes and requestOverhead.
+	size      int
+	createdAt time.Time
+	// ctx and cancel are nil for a call that needs no goroutine: a small one on an open connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// The peer's mutex guards these two fields.
+	rank        rank
+	wasLinkIdle bool
+
+	// isReplaced is set once every request is superseded or reported as a straggler. The session's mutex guards it.
+	isReplaced bool
+	// isStalled is set while the node is silent for far longer than the session's other nodes.
+	isStalled atomic.Bool
+
+	// mutex guards the following fields. No other mutex is acquired while it is held.
+	mutex          sync.Mutex
+	phase          callPhase
+	phaseStartedAt time.Time
+	permit         *linkshare.Permit
+	abortCause     error
+
+	// These fields belong to the goroutine that runs the call, until the call is delivered.
+	rpc               piecerpc.Call
+	items             callItems
+	handshakeDuration time.Duration
+	endedAt           time.Time
+	err               error
+	// outcome is OutcomeOK if that of any request is, and servedSize is the size of those requests.
+	outcome    Outcome
+	servedSize int
+
+	inlineRequest [1]request
+}
+
+func (call *call) getPhase() (phase callPhase, since time.Time) {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	return call.phase, call.phaseStartedAt
+}
+
+func (call *call) setPhase(phase callPhase) {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.phase = phase
+	call.phaseStartedAt = time.Now()
+}
+
+// getAge returns the time for which the call has been waiting for its node.
+func (call *call) getAge(now time.Time) time.Duration {
+	phase, since := call.getPhase()
+	if phase == phaseWaiting {
+		return 0
+	}
+	return now.Sub(since)
+}
+
+func (call *call) getPermit() *linkshare.Permit {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	return call.permit
+}
+
+func (call *call) getAbortCause() error {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	return call.abortCause
+}
+
+// start does not block. The session's goroutine finishes a call that has no goroutine of its own.
+func (call *call) start() {
+	if call.ctx == nil {
+		call.prepareSend()
+		call.session.scheduler.config.Pool.Start(context.Background(), &call.rpc, call.session.completions)
+		return
+	}
+	go func() {
+		call.finish(call.execute())
+		call.session.completions <- &call.rpc
+	}()
+}
+
+func (call *call) execute() error {
+	if err := call.connectNode(); err != nil {
+		return err
+	}
+	if err := call.waitForAdmission(); err != nil {
+		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
+	}
+	call.prepareSend()
+	// abort cancels the call, which is cheaper than a registration with ctx.
+	return call.session.scheduler.config.Pool.Do(context.Background(), &call.rpc)
+}
+
+// connectNode precedes the admission, so that a node that is down uses no permit and no bandwidth lease.
+func (call *call) connectNode() error {
+	pool := call.session.scheduler.config.Pool
+	connection := pool.GetConnectionStatus(call.node.ID)
+	if connection.State != piecerpc.Connected {
+		call.setPhase(phaseDialing)
+		// The pool may evict a connection that has no call yet. Sending the call then dials again.
+		if err := pool.Connect(call.ctx, call.rpc.Node); err != nil && !errors.Is(err, piecerpc.ErrConnectionLost) {
+			return err
+		}
+		call.setPhase(phaseWaiting)
+		call.isStalled.Store(false)
+		connection = pool.GetConnectionStatus(call.node.ID)
+	}
+	call.handshakeDuration = connection.HandshakeDuration
+	return nil
+}
+
+func (call *call) waitForAdmission() error {
+	session := call.session
+	if call.lane == laneBulk {
+		ownLink := &session.scheduler.directions[call.direction].ownLink
+		permit, err := ownLink.Acquire(call.ctx, session.getPriority() == piecerpc.Foreground)
+		if err != nil {
+			return err
+		}
+		call.mutex.Lock()
+		call.permit = permit
+		call.mutex.Unlock()
+	}
+	if session.config.Admit != nil {
+		if err := session.config.Admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead)); err != nil {
+			return err
+		}
+	}
+	return call.ctx.Err()
+}
+
+func (call *call) prepareSend() {
+	call.rpc.Priority = call.session.getPriority()
+	if call.direction == directionRead {
+		call.buildGets()
+	} else {
+		call.buildPuts()
+	}
+	call.setPhase(phaseSent)
+}
+
+func (request *request) getPieceSize() int {
+	if request.read != nil {
+		return request.read.rangeSize
+	}
+	return request.write.Segment.Geometry.PieceLength
+}
+
+// abort ends the call with cause, unless it has already ended. It does not block.
+func (call *call) abort(cause error) {
+	call.mutex.Lock()
+	isFirst := call.abortCause == nil
+	if isFirst {
+		call.abortCause = cause
+	}
+	call.mutex.Unlock()
+	if !isFirst {
+		return
+	}
+	if call.link.withdrawCall(call) {
+		call.endUnsent(cause)
+		return
+	}
+	if call.cancel != nil {
+		call.cancel()
+	}
+	call.rpc.Cancel()
+}
+
+// endUnsent delivers a call that has been removed from the queue of its link. It does not block.
+func (call *call) endUnsent(cause error) {
+	call.endedAt = time.Now()
+	call.failRequests(cause)
+	select {
+	case call.session.completions <- &call.rpc:
+	default:
+		go func() { call.session.completions <- &call.rpc }()
+	}
+}
+
+// finish verifies the results of an active call that has ended with err, and returns it to its link.
+func (call *call) finish(err error) {
+	call.endedAt = time.Now()
+	switch {
+	case errors.Is(err, context.Canceled) && call.getAbortCause() != nil:
+		call.failRequests(call.getAbortCause())
+	case err != nil:
+		call.failRequests(err)
+	case call.direction == directionRead:
+		call.verifyRanges()
+	default:
+		call.verifyReceipts()
+	}
+	call.items.release()
+	call.summarizeOutcomes()
+	call.returnPermit()
+	call.countTraffic()
+	call.link.completeCall(call)
+	if call.direction == directionRead {
+		call.recordService()
+	}
+}
+
+func (call *call) failRequests(err error) {
+	call.err = err
+	call.outcome = classifyError(err)
+	for index := range call.requests {
+		call.requests[index].outcome = call.outcome
+		call.requests[index].err = err
+	}
+}
+
+func (call *call) hasConnectionFailed() bool {
+	return call.outcome == OutcomeUnanswered && call.getAbortCause() == nil
+}
+
+func (call *call) summarizeOutcomes() {
+	if call.err != nil {
+		return
+	}
+	call.outcome = OutcomeLocal
+	for index := range call.requests {
+		request := &call.requests[index]
+		if request.outcome == OutcomeOK {
+			call.servedSize += request.getPieceSize() + requestOverhead
+		} else if !call.isFailureExcused(index) {
+			call.outcome = request.outcome
+		}
+	}
+	if call.servedSize > 0 {
+		call.outcome = OutcomeOK
+	}
+}
+
+func (call *call) returnPermit() {
+	permit := call.getPermit()
+	if permit == nil {
+		return
+	}
+	duration := call.getAge(call.endedAt)
+	switch {
+	case call.outcome == OutcomeOK:
+		permit.Complete(call.servedSize, max(duration-call.handshakeDuration, duration/4))
+	case errors.Is(call.err, piecerpc.ErrConnectionLost) && duration > getTransferTime(call.size, linkshare.TargetBytesPerSecond):
+		// A node closes the connection of a transfer that is too slow.
+		permit.Complete(call.size, duration)
+	default:
+		permit.Release()
+	}
+}

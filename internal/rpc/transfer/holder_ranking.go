@@ -1,0 +1,55 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+)
+
+// candidate packs a holder's tier, its predicted completion in microseconds and its index, from the most
+// significant bits, so that a repair batch sorts integers.
+type candidate uint64
+
+const (
+	candidateCompletionShift = 8
+	candidateTierShift       = 56
+	maxCandidateMicroseconds = 1<<(candidateTierShift-candidateCompletionShift) - 1
+)
+
+func newCandidate(tier Tier, completion time.Duration, holderIndex int) candidate {
+	microseconds := min(max(completion.Microseconds(), 0), maxCandidateMicroseconds)
+	return candidate(tier)<<candidateTierShift | candidate(microseconds)<<candidateCompletionShift | candidate(holderIndex)
+}
+
+func (candidate candidate) getTier() Tier { return Tier(candidate >> candidateTierShift) }
+
+func (candidate candidate) getCompletion() time.Duration {
+	return time.Duration(candidate>>candidateCompletionShift&maxCandidateMicroseconds) * time.Microsecond
+}
+
+func (candidate candidate) getHolderIndex() uint8 { return uint8(candidate) }
+
+// rankHolders returns the holders that read may ask, best first. It uses the capacity of storage.
+func (plan *plan) rankHolders(storage []candidate, read *Read) []candidate {
+	candidates := storage[:0]
+	for index := range read.Holders {
+		if read.holderStates[index].isTaken {
+			continue
+		}
+		holder := &read.Holders[index]
+		node := plan.getNode(holder.Node)
+		tier := holder.Tier
+		if node.forecast.isFailing {
+			tier = max(tier, tierFailing)
+		}
+		if read.Segment.isInvalid(holder.Number) {
+			tier = TierLastResort
+		}
+		completion := node.forecast.predictCompletion(node.plannedSize + read.rangeSize)
+		// Up to 6%, fixed per session and node, spreads the sessions over equally fast nodes.
+		jitter := (uint32(holder.Node.Alias) ^ plan.session.seed) * 0x9e3779b1 >> 24
+		completion += completion >> 12 * time.Duration(jitter)
+		candidates = append(candidates, newCandidate(tier, completion, index))
+	}
+	slices.Sort(candidates)
+	return candidates
+}

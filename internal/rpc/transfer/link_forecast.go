@@ -1,0 +1,154 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+const (
+	// A bulk call is overdue after 1.5 times its expected transfer time plus overdueMargin.
+	overdueMargin = 20 * time.Millisecond
+	// A dial counts as two round trips, and at least as dialLatencyFactor typical calls. It costs both sides
+	// far more CPU than a call, so the noisy latencies of a busy process must not cause dials, which would make
+	// it busier (journal/fleet-scale.md).
+	dialLatencyFactor = 3
+)
+
+// forecast predicts the calls that follow a known backlog on one link.
+type forecast struct {
+	// startDelay is the time until the first byte after the backlog arrives. It is negative for bytes that
+	// are already arriving.
+	startDelay     time.Duration
+	bytesPerSecond float64
+	// queueDelay is the part of startDelay for which a call would wait in this process.
+	queueDelay time.Duration
+	isFailing  bool
+}
+
+func (forecast *forecast) predictCompletion(byteCount int) time.Duration {
+	return forecast.startDelay + getTransferTime(byteCount, forecast.bytesPerSecond)
+}
+
+// getServiceStart returns when the bytes of a bulk call that was sent at sentAt began to arrive.
+func (link *link) getServiceStart(sentAt time.Time) time.Time {
+	return getLaterTime(link.lanes[laneBulk].lastCompletedAt, sentAt.Add(link.peer.roundTrip.getRoundTrip()))
+}
+
+func getLaterTime(left, right time.Time) time.Time {
+	if left.After(right) {
+		return left
+	}
+	return right
+}
+
+// getBulkService returns the forecast whose bytes start with those of the oldest active bulk call. If that
+// call is overdue, it is assumed to be half complete. The mutex is held.
+func (link *link) getBulkService(now time.Time) forecast {
+	service := forecast{
+		startDelay:     link.peer.roundTrip.getRoundTrip(),
+		bytesPerSecond: link.rate.getRate(link.typical, now),
+	}
+	active := link.lanes[laneBulk].active
+	if len(active) == 0 {
+		return service
+	}
+	oldest := active[0]
+	switch phase, since := oldest.getPhase(); phase {
+	case phaseWaiting:
+	case phaseDialing:
+		service.startDelay += now.Sub(since)
+	case phaseSent:
+		elapsed := now.Sub(link.getServiceStart(since))
+		service.startDelay = -elapsed
+		if elapsed > getTransferTime(oldest.size, service.bytesPerSecond)*3/2+overdueMargin {
+			service.bytesPerSecond = float64(oldest.size) / (2 * elapsed.Seconds())
+		}
+	}
+	return service
+}
+
+// getSmallDelay returns the expected duration of a small call. The mutex is held.
+func (link *link) getSmallDelay(now time.Time) time.Duration {
+	lane := &link.lanes[laneSmall]
+	latency := link.latency.getLatency(link.peer.roundTrip.getRoundTrip(), now)
+	if len(lane.active) > 0 {
+		latency = max(latency, lane.active[0].getAge(now))
+	}
+	return latency * time.Duration(1+min(len(lane.queued), 1))
+}
+
+// getForecast predicts the calls of one rank that would be queued now.
+func (link *link) getForecast(connection piecerpc.ConnectionStatus, kind laneKind, rank rank, now time.Time) forecast {
+	link.peer.mutex.Lock()
+	defer link.peer.mutex.Unlock()
+	link.peer.roundTrip.observeHandshake(connection.HandshakeDuration, now)
+	roundTrip := link.peer.roundTrip.getRoundTrip()
+	lane := &link.lanes[kind]
+
+	result := link.getBulkService(now)
+	if kind == laneSmall {
+		result.startDelay = link.getSmallDelay(now)
+	} else {
+		backlogSize := sumSizes(lane.active) + sumSizes(lane.queued[:lane.findPosition(rank)])
+		result.startDelay = max(roundTrip, result.predictCompletion(backlogSize))
+		result.queueDelay = max(0, result.startDelay-roundTrip-queueTarget)
+	}
+	pause := max(0, lane.pause.endsAt.Sub(now))
+	result.queueDelay += pause
+	result.startDelay += pause + link.getDialDelay(connection, now)
+	result.isFailing = link.failures.isActive(now)
+	return result
+}
+
+func (link *link) getDialDelay(connection piecerpc.ConnectionStatus, now time.Time) time.Duration {
+	if connection.State == piecerpc.Connected {
+		return 0
+	}
+	delay := max(2*link.peer.roundTrip.getRoundTrip(), dialLatencyFactor*link.typical.getLatency())
+	if connection.State == piecerpc.Expected {
+		delay = delay * 3 / 4
+	}
+	if !connection.ProgressAt.IsZero() {
+		delay = max(delay, now.Sub(connection.ProgressAt))
+	}
+	return delay
+}
+
+// callForecast predicts a call that is queued or active.
+type callForecast struct {
+	remaining time.Duration
+	roundTrip time.Duration
+	// bytesPerSecond is the link's estimate without regard to overdue calls.
+	bytesPerSecond float64
+}
+
+func (link *link) getCallForecast(call *call, now time.Time) callForecast {
+	link.peer.mutex.Lock()
+	defer link.peer.mutex.Unlock()
+	result := callForecast{
+		roundTrip:      link.peer.roundTrip.getRoundTrip(),
+		bytesPerSecond: link.rate.getRate(link.typical, now),
+	}
+	lane := &link.lanes[call.lane]
+	activeIndex := slices.Index(lane.active, call)
+	queuedIndex := slices.Index(lane.queued, call)
+	service := link.getBulkService(now)
+	switch {
+	case call.lane == laneSmall && activeIndex >= 0:
+		if age := call.getAge(now); age > 2*link.latency.getLatency(result.roundTrip, now) {
+			result.remaining = age
+		}
+	case call.lane == laneSmall && queuedIndex >= 0:
+		result.remaining = link.getSmallDelay(now)
+	case activeIndex >= 0:
+		result.remaining = service.predictCompletion(sumSizes(lane.active[:activeIndex+1]))
+	case queuedIndex >= 0:
+		result.remaining = service.predictCompletion(sumSizes(lane.active) + sumSizes(lane.queued[:queuedIndex+1]))
+	}
+	if queuedIndex >= 0 {
+		result.remaining += max(0, lane.pause.endsAt.Sub(now))
+	}
+	return result
+}

@@ -1,0 +1,264 @@
+package transfer
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+const (
+	// RangeStripeCount is the largest range that SplitStripes returns: 128 KiB of a piece. That amortizes a
+	// call and its proof, and takes a quarter of a second at 4 Mbit/s.
+	RangeStripeCount = 32
+	// maxBusyCount "busy" answers of one holder, with the pauses between them, last about a minute.
+	maxBusyCount = 24
+)
+
+// Segment describes the pieces of one segment. It must not be copied after its first use.
+type Segment struct {
+	ID       ids.SegmentID
+	Root     ids.Hash
+	Geometry merkle.Geometry
+
+	// invalidPieces has a bit for each piece number that a read has found missing or corrupt.
+	invalidPieces [(ids.TotalPieces + 63) / 64]atomic.Uint64
+}
+
+func (segment *Segment) markInvalid(number ids.PieceNumber) {
+	segment.invalidPieces[number/64].Or(1 << (number % 64))
+}
+
+func (segment *Segment) isInvalid(number ids.PieceNumber) bool {
+	return segment.invalidPieces[number/64].Load()&(1<<(number%64)) != 0
+}
+
+// Tier is the caller's preference for a holder. Speed decides only within a tier.
+type Tier uint8
+
+const (
+	// TierPreferred is for a healthy holder.
+	TierPreferred Tier = iota
+	// TierFallback is for a holder that is expected to answer, but should be spared.
+	TierFallback
+	// tierFailing replaces the tiers above while the node's link is failing.
+	tierFailing
+	// TierLastResort is for an offline holder or a lost slot. Its failure is not held against the node.
+	TierLastResort
+)
+
+// Holder is a node that holds one piece.
+type Holder struct {
+	Node *fleet.Node
+	// Order is nil if the scheduler has keys.
+	Order  *order.Order
+	Number ids.PieceNumber
+	Tier   Tier
+}
+
+// Range is the verified shares of one piece. Its slices are valid until Read.Release.
+type Range struct {
+	Data      []byte
+	Path      []byte
+	PieceRoot ids.Hash
+	Number    ids.PieceNumber
+
+	response *response
+}
+
+// Failure describes a holder that did not serve a read.
+type Failure struct {
+	Holder  Holder
+	Outcome Outcome
+	Err     error
+	// Data holds the share that failed its proof, if the read has one stripe.
+	Data []byte
+}
+
+// Read requests the same stripes from any RequiredCount of Holders. It is added to one session, once, and
+// its parameters do not change until that session is closed.
+type Read struct {
+	Segment *Segment
+	// Stripes is a valid range of the segment's geometry.
+	Stripes merkle.StripeRange
+	// Holders have distinct piece numbers. Reads may share the slice.
+	Holders       []Holder
+	RequiredCount int
+	// Traffic, if not nil, is increased by the piece bytes that each request has moved, when it ends.
+	Traffic *atomic.Uint64
+	// Tag is for the caller.
+	Tag any
+
+	// Ranges and Failures are set when the read is listed in Events.
+	Ranges   []Range
+	Failures []Failure
+
+	rangeSize int
+	hasEnded  bool
+	// holderStates is indexed like Holders.
+	holderStates []holderState
+	// pendingCount counts the requests in progress, and expectedCount those that are not superseded.
+	pendingCount  int
+	expectedCount int
+}
+
+type holderState struct {
+	// isTaken is set while the holder has a request, and after it has served or failed one.
+	isTaken   bool
+	busyCount uint8
+}
+
+// response counts the ranges that reference the results of a call.
+type response struct {
+	rpc            *piecerpc.Call
+	referenceCount atomic.Int32
+}
+
+func (response *response) removeReference() {
+	if response.referenceCount.Add(-1) == 0 {
+		response.rpc.Release()
+	}
+}
+
+// SplitStripes divides stripes at the multiples of RangeStripeCount, where proofs are shortest.
+func SplitStripes(stripes merkle.StripeRange) (ranges []merkle.StripeRange) {
+	for first := stripes.First; first < stripes.GetEnd(); {
+		count := min(RangeStripeCount-first%RangeStripeCount, stripes.GetEnd()-first)
+		ranges = append(ranges, merkle.StripeRange{First: first, Count: count})
+		first += count
+	}
+	return ranges
+}
+
+// IsComplete reports whether the read has RequiredCount ranges.
+func (read *Read) IsComplete() bool { return len(read.Ranges) >= read.RequiredCount }
+
+// Release recycles the memory of Ranges, and empties it.
+func (read *Read) Release() {
+	for index := range read.Ranges {
+		read.Ranges[index].response.removeReference()
+	}
+	read.Ranges = nil
+}
+
+// AddReads starts reads. Their requests to one node share calls.
+func (session *Session) AddReads(reads ...*Read) {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	plan := session.newPlan(directionRead)
+	totalSize := 0
+	for _, read := range reads {
+		if err := read.Segment.Geometry.ValidateRange(read.Stripes); err != nil || len(read.Holders) > ids.TotalPieces {
+			panic(fmt.Sprintf("read of segment %s with %d holders is invalid: %v", read.Segment.ID, len(read.Holders), err))
+		}
+		_, read.rangeSize = read.Segment.Geometry.GetByteRange(read.Stripes)
+		read.holderStates = make([]holderState, len(read.Holders))
+		read.Ranges = make([]Range, 0, read.RequiredCount)
+		totalSize += read.rangeSize + requestOverhead
+	}
+	plan.lane = selectLane(totalSize)
+	for _, read := range reads {
+		session.advanceRead(read, plan)
+	}
+	plan.creditDuplicateBudget()
+	session.submitPlan(plan)
+}
+
+// advanceRead ends read, or requests the ranges that it neither has nor expects.
+func (session *Session) advanceRead(read *Read, plan *plan) {
+	missingCount := read.RequiredCount - len(read.Ranges) - read.expectedCount
+	isPossible := len(read.Holders)-len(read.Failures) >= read.RequiredCount
+	canRequest := !session.isClosed && !session.hasTimedOut(plan.now)
+	switch {
+	case read.IsComplete(), !isPossible, !canRequest && read.pendingCount == 0:
+		read.hasEnded = true
+		session.events.Reads = append(session.events.Reads, read)
+		session.hasObsoleteRequests = session.hasObsoleteRequests || read.pendingCount > 0
+	case canRequest && missingCount > 0:
+		candidates := plan.rankHolders(make([]candidate, 0, ids.TotalPieces), read)
+		for _, candidate := range candidates[:min(missingCount, len(candidates))] {
+			plan.requestRange(read, candidate.getHolderIndex())
+		}
+	}
+}
+
+func (plan *plan) requestRange(read *Read, holderIndex uint8) {
+	state := &read.holderStates[holderIndex]
+	state.isTaken = true
+	read.pendingCount++
+	read.expectedCount++
+	isRetry := state.busyCount > 0 || plan.session.config.IsRetry
+	plan.addRequest(read.Holders[holderIndex].Node, request{read: read, holderIndex: holderIndex, isRetry: isRetry})
+}
+
+func (request *request) getHolder() *Holder { return &request.read.Holders[request.holderIndex] }
+
+func (session *Session) applyReadResults(call *call, plan *plan) {
+	results := &response{rpc: &call.rpc}
+	results.referenceCount.Store(1)
+	defer results.removeReference()
+	plan.lane = call.lane
+	for index := range call.requests {
+		request := &call.requests[index]
+		read := request.read
+		if read.hasEnded {
+			continue
+		}
+		read.pendingCount--
+		if !request.isSuperseded {
+			read.expectedCount--
+		}
+		var result piecerpc.GetResult
+		if call.err == nil {
+			result = call.rpc.GetResults[index]
+		}
+		if request.outcome == OutcomeOK {
+			results.referenceCount.Add(1)
+			read.Ranges = append(read.Ranges, Range{
+				Data:      result.Data,
+				Path:      result.Proof[len(result.Proof)-merkle.PathSize:],
+				PieceRoot: request.pieceRoot,
+				Number:    request.getHolder().Number,
+				response:  results,
+			})
+		} else {
+			read.addFailure(request, result.Data, session.hasTimedOut(plan.now))
+		}
+		session.advanceRead(read, plan)
+	}
+}
+
+// addFailure lists the holder of a failed request in Failures, or makes it a candidate again.
+func (read *Read) addFailure(request *request, data []byte, hasTimedOut bool) {
+	state := &read.holderStates[request.holderIndex]
+	failure := Failure{Holder: *request.getHolder(), Outcome: request.outcome, Err: request.err}
+	switch request.outcome {
+	case OutcomeCanceled:
+		state.isTaken = false
+		return
+	case OutcomeBusy:
+		state.busyCount++
+		if state.busyCount < maxBusyCount && !hasTimedOut {
+			state.isTaken = false
+			return
+		}
+	case OutcomeLocal:
+		if state.busyCount > 0 {
+			// Only the retry was not sent. A node must not turn "busy" into an outcome that excuses it.
+			failure.Outcome = OutcomeBusy
+			failure.Err = piecerpc.ErrBusy
+		}
+	case OutcomeMissing, OutcomeCorrupt:
+		read.Segment.markInvalid(failure.Holder.Number)
+		if read.Stripes.Count == 1 && len(data) == read.rangeSize {
+			failure.Data = bytes.Clone(data)
+		}
+	case OutcomeOK, OutcomeRejected, OutcomeUnanswered:
+	}
+	read.Failures = append(read.Failures, failure)
+}

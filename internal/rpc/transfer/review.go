@@ -1,0 +1,226 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+const (
+	// A session reviews its calls at an interval that grows with their number and with its age, which
+	// bounds the share of a core that reviews take.
+	minReviewInterval     = 10 * time.Millisecond
+	maxReviewInterval     = 200 * time.Millisecond
+	reviewIntervalPerCall = 50 * time.Microsecond
+
+	// Once most calls of a session are answered, a call may be duplicated at hedgeLatencyFactor times their
+	// mean latency. Until then this process may be the slow party, and uncomparedHedgeAge applies.
+	hedgeLatencyFactor = 2
+	uncomparedHedgeAge = 250 * time.Millisecond
+	// minHedgeSpeedup is the factor by which a duplicate must be predicted to end sooner.
+	minHedgeSpeedup = 2
+	// An unsent call moves to a holder that is predicted to end a fifth and minMoveGain sooner.
+	minMoveGain = 10 * time.Millisecond
+
+	// A node is stalled after a silence of stallLatencyFactor times the mean latency, and at least
+	// minStallSilence, which is above the fsync of a busy disk. Without a comparison it takes
+	// uncomparedStallSilence, which is above the time after which a loaded node answers "busy".
+	stallLatencyFactor     = 4
+	minStallSilence        = 250 * time.Millisecond
+	uncomparedStallSilence = 1500 * time.Millisecond
+	// maxPermitSilence is when a call stops counting against the process's own link.
+	maxPermitSilence = 3 * time.Second
+
+	// A write that makes progress straggles only if it needs minStragglerRemainder more than
+	// stragglerLatencyFactor times the mean latency. Slow nodes would otherwise lose their share of the pieces.
+	stragglerLatencyFactor = 4
+	minStragglerRemainder  = 4 * time.Second
+
+	// The pool's timeouts measure the silence of a connection. maxCallAge, plus the call's size at
+	// minBytesPerSecond, ends a call that its node ignores while it answers others.
+	maxCallAge        = time.Minute
+	minBytesPerSecond = 2 << 10
+)
+
+// unobservedSizes are the bytes that can cross a link without any sign of progress: one TLS record of a
+// response, and the contents of the socket buffers for a put.
+var unobservedSizes = [directionCount]int{directionRead: 16 << 10, directionWrite: 256 << 10}
+
+// latencySummary describes the calls of one session in one direction.
+type latencySummary struct {
+	pendingCount int
+	servedCount  int
+	latencySum   time.Duration
+}
+
+func (summary *latencySummary) addCall(ended *call) {
+	summary.pendingCount--
+	if ended.outcome == OutcomeOK {
+		summary.servedCount++
+		summary.latencySum += ended.getAge(ended.endedAt)
+	}
+}
+
+// getMeanLatency reports whether enough calls have been served for a comparison.
+func (summary *latencySummary) getMeanLatency() (mean time.Duration, isComparable bool) {
+	if summary.servedCount == 0 {
+		return 0, false
+	}
+	return summary.latencySum / time.Duration(summary.servedCount), summary.servedCount >= summary.pendingCount
+}
+
+// reviewCalls acts on the calls that have fallen behind, and returns the time until the next review.
+func (session *Session) reviewCalls() time.Duration {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if len(session.completions) > 0 {
+		// This goroutine is late, not a node.
+		return time.Millisecond
+	}
+	plan := session.newPlan(directionRead)
+	age := plan.now.Sub(session.createdAt)
+	if !session.isClosed {
+		// The oldest call gets the best substitute.
+		for _, tag := range slices.Sorted(maps.Keys(session.calls)) {
+			session.reviewCall(session.calls[tag], plan)
+		}
+	}
+	session.submitPlan(plan)
+	return min(minReviewInterval+time.Duration(len(session.calls))*reviewIntervalPerCall+age/32, maxReviewInterval)
+}
+
+func (session *Session) reviewCall(call *call, plan *plan) {
+	if call.getAbortCause() != nil || session.abortIfExpired(call, plan.now) {
+		return
+	}
+	forecast := call.link.getCallForecast(call, plan.now)
+	session.detectStall(call, forecast, plan.now)
+	switch {
+	case call.isReplaced:
+	case call.direction == directionRead:
+		session.replaceSlowRead(call, forecast.remaining, plan)
+	default:
+		session.reportSlowWrite(call, forecast.remaining, plan.now)
+	}
+}
+
+func (session *Session) abortIfExpired(call *call, now time.Time) bool {
+	age := call.getAge(now)
+	if !session.hasTimedOut(now) && age < maxCallAge+getTransferTime(call.size, minBytesPerSecond) {
+		return false
+	}
+	// A call that has spent most of the timeout in this process says nothing about its node.
+	if session.hasTimedOut(now) && age < session.config.Timeout/2 {
+		call.abort(fmt.Errorf("call to node at %s was queued for most of its timeout of %s: %w",
+			call.node.Address, session.config.Timeout, piecerpc.ErrLocal))
+	} else {
+		call.abort(fmt.Errorf("call to node at %s is unanswered after %s: %w",
+			call.node.Address, age.Round(time.Millisecond), piecerpc.ErrTimeout))
+	}
+	return true
+}
+
+func (session *Session) detectStall(call *call, forecast callForecast, now time.Time) {
+	silence := call.getAge(now)
+	if silence > minStallSilence {
+		progressAt := session.scheduler.config.Pool.GetConnectionStatus(call.node.ID).ProgressAt
+		silence = min(silence, now.Sub(progressAt))
+	}
+	if silence > maxPermitSilence {
+		call.getPermit().Release()
+	}
+	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
+	threshold := uncomparedStallSilence
+	if isComparable {
+		threshold = minStallSilence
+	}
+	threshold = max(threshold, stallLatencyFactor*meanLatency) + 3*forecast.roundTrip
+	threshold += 2 * getTransferTime(min(call.size, unobservedSizes[call.direction]), forecast.bytesPerSecond)
+	call.isStalled.Store(silence > threshold)
+}
+
+// isOldEnoughToDuplicate compares the time since the creation of call with the session's other calls.
+func (session *Session) isOldEnoughToDuplicate(call *call, now time.Time) bool {
+	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
+	age := now.Sub(call.createdAt)
+	return age >= hedgeLatencyFactor*meanLatency && (isComparable || age >= uncomparedHedgeAge)
+}
+
+// replaceSlowRead asks other holders for the ranges of call if that is worthwhile. A call that has been sent
+// continues, and the first answer is used.
+func (session *Session) replaceSlowRead(call *call, remaining time.Duration, plan *plan) {
+	phase, _ := call.getPhase()
+	if !call.isStalled.Load() {
+		if remaining < minMoveGain || (phase != phaseWaiting && !session.isOldEnoughToDuplicate(call, plan.now)) {
+			return
+		}
+	}
+	plan.lane = call.lane
+	isApproved := false
+	isReplaced := true
+	for index := range call.requests {
+		request := &call.requests[index]
+		if request.isSuperseded || request.isObsolete() {
+			continue
+		}
+		candidates := plan.rankHolders(make([]candidate, 0, ids.TotalPieces), request.read)
+		if len(candidates) == 0 {
+			isReplaced = false
+			continue
+		}
+		// The first request decides for the whole call, which bounds the cost of a review.
+		if !isApproved && !session.approveSubstitute(call, remaining, candidates[0], plan.now) {
+			return
+		}
+		isApproved = true
+		request.isSuperseded = true
+		request.read.expectedCount--
+		plan.requestRange(request.read, candidates[0].getHolderIndex())
+	}
+	call.isReplaced = isReplaced
+	if isReplaced && phase != phaseSent {
+		call.abort(context.Canceled)
+	}
+}
+
+// approveSubstitute charges the duplicate budget for a substitute that adds to the bytes on the links. That of
+// an unsent or a stalled call does not.
+func (session *Session) approveSubstitute(call *call, remaining time.Duration, best candidate, now time.Time) bool {
+	phase, _ := call.getPhase()
+	switch {
+	case call.isStalled.Load():
+		return true
+	case best.getTier() >= tierFailing && remaining < uncomparedStallSilence:
+		return false
+	case phase == phaseWaiting:
+		return best.getCompletion()+minMoveGain < remaining*4/5
+	case best.getCompletion()*minHedgeSpeedup > remaining:
+		return false
+	default:
+		return phase == phaseDialing || session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
+	}
+}
+
+func (session *Session) reportSlowWrite(call *call, remaining time.Duration, now time.Time) {
+	if !call.isStalled.Load() {
+		meanLatency, isComparable := session.latencies[directionWrite].getMeanLatency()
+		if !isComparable || remaining < minStragglerRemainder+stragglerLatencyFactor*meanLatency {
+			return
+		}
+		phase, _ := call.getPhase()
+		if phase == phaseSent && !session.scheduler.directions[directionWrite].duplicates.tryCharge(call, now) {
+			return
+		}
+	}
+	call.isReplaced = true
+	for index := range call.requests {
+		if write := call.requests[index].write; !write.isCanceled {
+			session.events.Stragglers = append(session.events.Stragglers, write)
+		}
+	}
+}

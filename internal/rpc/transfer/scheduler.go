@@ -1,0 +1,112 @@
+// Package transfer schedules all piece transfers of a process: those of uploads, downloads, repair, exits,
+// audits and verification. docs/transfers.md describes its behavior.
+//
+// A caller adds reads and writes to a Session. The session groups them into calls, each for one node. A
+// call waits in the queue of that node's link until the link's window admits it. The session verifies every
+// answer, replaces the holders that fail, and moves or duplicates the calls that fall behind.
+//
+// No mutex is common to all nodes. The lock order is Session.mutex, then peer.mutex.
+package transfer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/linkshare"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/servicereport"
+)
+
+// SchedulerConfig holds the dependencies of a Scheduler.
+type SchedulerConfig struct {
+	Pool *piecerpc.Pool
+	// Keys signs orders and verifies receipts. If it is nil, every Holder and Write has an Order.
+	Keys *order.Keyring
+	// GetControlTime returns an estimate of the control group's time. It is required with Keys.
+	GetControlTime func() clustertime.Time
+	// Recorder, which may be nil, receives the result of every read.
+	Recorder *servicereport.Recorder
+}
+
+// Scheduler holds the speed estimates and the queues of every node that the process has used. It is safe
+// for concurrent use, and has no goroutine apart from those of its sessions.
+type Scheduler struct {
+	config SchedulerConfig
+	// peers maps ids.NodeID to *peer.
+	peers      sync.Map
+	directions [directionCount]directionState
+	// failedTargets maps to its alias each *peer whose write link may still be failing.
+	failedTargets sync.Map
+}
+
+type direction uint8
+
+const (
+	directionRead direction = iota
+	directionWrite
+	directionCount
+)
+
+// directionState is common to the links of one direction.
+type directionState struct {
+	typical    typicalSpeed
+	ownLink    linkshare.Limiter
+	duplicates duplicateBudget
+}
+
+// NewScheduler returns a scheduler without estimates.
+func NewScheduler(config SchedulerConfig) *Scheduler { return &Scheduler{config: config} }
+
+func (scheduler *Scheduler) getPeer(id ids.NodeID) *peer {
+	if known, isKnown := scheduler.peers.Load(id); isKnown {
+		return known.(*peer)
+	}
+	created := &peer{}
+	for index := range created.links {
+		created.links[index].peer = created
+		created.links[index].typical = &scheduler.directions[index].typical
+	}
+	stored, _ := scheduler.peers.LoadOrStore(id, created)
+	return stored.(*peer)
+}
+
+// Prediction describes a write that would be added now.
+type Prediction struct {
+	// QueueDelay is the time until it would be sent, and Duration the time until its receipt.
+	QueueDelay time.Duration
+	Duration   time.Duration
+	// IsFailing is set if ListFailingNodes would list the node.
+	IsFailing bool
+}
+
+// PredictWrite predicts a write of size bytes to node, after all that is queued for it.
+func (scheduler *Scheduler) PredictWrite(node *fleet.Node, size int) Prediction {
+	link := &scheduler.getPeer(node.ID).links[directionWrite]
+	forecast := link.getForecast(scheduler.config.Pool.GetConnectionStatus(node.ID), laneBulk, lastRank, time.Now())
+	return Prediction{
+		QueueDelay: forecast.queueDelay,
+		Duration:   forecast.predictCompletion(size),
+		IsFailing:  forecast.isFailing,
+	}
+}
+
+// ListFailingNodes returns the nodes that recently left a call unanswered or rejected a write. A node
+// leaves the list with its next receipt, or after a period that doubles with each failure.
+func (scheduler *Scheduler) ListFailingNodes() (aliases []ids.NodeAlias) {
+	now := time.Now()
+	for key, alias := range scheduler.failedTargets.Range {
+		peer := key.(*peer)
+		peer.mutex.Lock()
+		if peer.links[directionWrite].failures.isActive(now) {
+			aliases = append(aliases, alias.(ids.NodeAlias))
+		} else {
+			scheduler.failedTargets.Delete(key)
+		}
+		peer.mutex.Unlock()
+	}
+	return aliases
+}

@@ -1,0 +1,254 @@
+package transfer
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+// SessionConfig is the policy of a Session. The zero value is valid.
+type SessionConfig struct {
+	Priority piecerpc.Priority
+	// Slack is how much later than now the results are needed. The calls of one priority leave a node's
+	// queue in the order of their session's creation plus Slack.
+	Slack time.Duration
+	// Timeout, if not 0, ends every transfer that long after the session's creation. Without it, transfers
+	// continue while they make progress.
+	Timeout time.Duration
+	// Admit, if not nil, is called last before each call is sent, with its piece bytes. It is called
+	// concurrently, and may block until ctx ends.
+	Admit func(ctx context.Context, byteCount int64) error
+	// MaxCallSize, if not 0, lowers the size up to which pieces share a call.
+	MaxCallSize int
+	// IsCustomer and IsRetry are passed to the recorder, unless IsUnrecorded is set.
+	IsUnrecorded bool
+	IsCustomer   bool
+	IsRetry      bool
+}
+
+// Events holds what has happened in a Session since the previous Events.
+type Events struct {
+	// Reads have ended, and the caller releases each.
+	Reads []*Read
+	// Writes have ended, and their data is no longer referenced.
+	Writes []*Write
+	// Stragglers are writes in progress whose pieces should also be sent to other nodes. A write is listed
+	// at most once, and never after it was listed in Writes.
+	Stragglers []*Write
+}
+
+func (events *Events) isEmpty() bool {
+	return len(events.Reads)+len(events.Writes)+len(events.Stragglers) == 0
+}
+
+// Session is a group of transfers with one policy, such as those of a segment or of a repair batch. Its
+// nodes are compared with each other to find the stalled ones. It is safe for concurrent use, and only Wait
+// and Close block.
+type Session struct {
+	scheduler *Scheduler
+	config    SessionConfig
+	createdAt time.Time
+	// seed orders equally fast holders.
+	seed       uint32
+	isPromoted atomic.Bool
+	// completions receives the rpc field of each call that has ended.
+	completions chan *piecerpc.Call
+	ready       chan struct{}
+	// loop tracks runLoop, which runs while isLoopRunning is set.
+	loop sync.WaitGroup
+
+	// mutex guards the following fields, and the unexported fields of the session's reads and writes.
+	mutex         sync.Mutex
+	isLoopRunning bool
+	isClosed      bool
+	// calls holds those that have not been delivered, by the Tag of their rpc field.
+	calls     map[int]*call
+	lastTag   int
+	latencies [directionCount]latencySummary
+	events    Events
+	// hasObsoleteRequests is set when a read ends before all of its requests have.
+	hasObsoleteRequests bool
+}
+
+// NewSession returns an empty session, which the caller must close.
+func (scheduler *Scheduler) NewSession(config SessionConfig) *Session {
+	return &Session{
+		scheduler:   scheduler,
+		config:      config,
+		createdAt:   time.Now(),
+		seed:        rand.Uint32(),
+		completions: make(chan *piecerpc.Call, ids.TotalPieces),
+		ready:       make(chan struct{}, 1),
+	}
+}
+
+// Ready returns a channel that has a value whenever TakeEvents would return an event.
+func (session *Session) Ready() <-chan struct{} { return session.ready }
+
+// TakeEvents returns the events since the previous call, which may be none.
+func (session *Session) TakeEvents() Events {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	events := session.events
+	session.events = Events{}
+	return events
+}
+
+// Wait returns at least one event, or the error of ctx.
+func (session *Session) Wait(ctx context.Context) (Events, error) {
+	for {
+		select {
+		case <-session.ready:
+			if events := session.TakeEvents(); !events.isEmpty() {
+				return events, nil
+			}
+		case <-ctx.Done():
+			return Events{}, ctx.Err()
+		}
+	}
+}
+
+// Promote gives foreground priority to all calls that have not been sent.
+func (session *Session) Promote() {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if session.getPriority() == piecerpc.Foreground {
+		return
+	}
+	session.isPromoted.Store(true)
+	for _, call := range session.calls {
+		call.link.promoteCall(call)
+	}
+}
+
+// Close cancels the transfers in progress, and releases the reads that no Events has listed. When it returns,
+// the data of no write is referenced. It does not wait for any node.
+func (session *Session) Close() {
+	session.mutex.Lock()
+	session.isClosed = true
+	for _, call := range session.calls {
+		call.abort(context.Canceled)
+	}
+	session.mutex.Unlock()
+	session.loop.Wait()
+	for _, read := range session.TakeEvents().Reads {
+		read.Release()
+	}
+}
+
+func (session *Session) getPriority() piecerpc.Priority {
+	if session.isPromoted.Load() {
+		return piecerpc.Foreground
+	}
+	return session.config.Priority
+}
+
+func (session *Session) hasTimedOut(now time.Time) bool {
+	return session.config.Timeout != 0 && now.Sub(session.createdAt) >= session.config.Timeout
+}
+
+// submitPlan queues the calls of plan on their links, and signals new events. The mutex is held.
+func (session *Session) submitPlan(plan *plan) {
+	defer plan.release()
+	if !session.events.isEmpty() {
+		select {
+		case session.ready <- struct{}{}:
+		default:
+		}
+	}
+	if len(plan.calls) == 0 {
+		return
+	}
+	if session.calls == nil {
+		session.calls = make(map[int]*call, len(plan.calls))
+	}
+	if !session.isLoopRunning {
+		session.isLoopRunning = true
+		session.loop.Go(session.runLoop)
+	}
+	for _, planned := range plan.calls {
+		call := planned.call
+		call.lane = selectLane(call.size)
+		if call.lane == laneBulk || !planned.isConnected || session.config.Admit != nil {
+			call.ctx, call.cancel = context.WithCancel(context.Background())
+		}
+		session.lastTag++
+		call.rpc.Tag = session.lastTag
+		session.calls[session.lastTag] = call
+		session.latencies[call.direction].pendingCount++
+		call.link.enqueueCall(call)
+	}
+}
+
+// runLoop handles completions and reviews the calls periodically, until no call is left.
+func (session *Session) runLoop() {
+	timer := time.NewTimer(minReviewInterval)
+	defer timer.Stop()
+	for isRunning := true; isRunning; {
+		select {
+		case completed := <-session.completions:
+			isRunning = session.handleCompletions(completed)
+		case <-timer.C:
+			timer.Reset(session.reviewCalls())
+		}
+	}
+}
+
+// handleCompletions handles first and the completions behind it, and reports whether any call is left.
+func (session *Session) handleCompletions(first *piecerpc.Call) bool {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	plan := session.newPlan(directionRead)
+	session.handleCompletion(session.calls[first.Tag], plan)
+	for range len(session.completions) {
+		completed := <-session.completions
+		session.handleCompletion(session.calls[completed.Tag], plan)
+	}
+	if session.hasObsoleteRequests {
+		session.hasObsoleteRequests = false
+		for _, call := range session.calls {
+			call.abortIfObsolete()
+		}
+	}
+	session.submitPlan(plan)
+	session.isLoopRunning = len(session.calls) > 0
+	return session.isLoopRunning
+}
+
+func (session *Session) handleCompletion(call *call, plan *plan) {
+	delete(session.calls, call.rpc.Tag)
+	if call.endedAt.IsZero() {
+		call.finish(call.rpc.Err)
+	}
+	if call.cancel != nil {
+		call.cancel()
+	}
+	session.latencies[call.direction].addCall(call)
+	if call.direction == directionRead {
+		session.applyReadResults(call, plan)
+	} else {
+		session.applyWriteResults(call)
+	}
+}
+
+// abortIfObsolete cancels a call of which no request is needed any longer. The session's mutex is held.
+func (call *call) abortIfObsolete() {
+	for index := range call.requests {
+		if !call.requests[index].isObsolete() {
+			return
+		}
+	}
+	call.abort(context.Canceled)
+}
+
+func (request *request) isObsolete() bool {
+	if request.read != nil {
+		return request.read.hasEnded
+	}
+	return request.write.isCanceled
+}
