@@ -16,6 +16,8 @@ type hostAdapter struct{ host *Host }
 
 func (a hostAdapter) GetElapsed() time.Duration { return time.Since(a.host.startTime) }
 
+func (hostAdapter) GetWallTime() time.Time { return time.Now() }
+
 func (a hostAdapter) Send(member string, message consensus.Message) {
 	a.host.transport.Send(member, message)
 }

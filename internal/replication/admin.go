@@ -25,8 +25,9 @@ func (s adminServer) GetReplicationStatus(context.Context, *pb.GetReplicationSta
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	membership := h.node.GetMembership()
+	fitness := h.getFitnessStatus()
 	status := &pb.ReplicationStatus{
-		Name: h.config.Name, FeatureVersion: h.config.FeatureVersion,
+		Name: h.config.Name, FeatureVersion: h.config.FeatureVersion, Fitness: fitness.State, Problems: fitness.Problems,
 		Membership: &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
 	}
 	for _, member := range h.listMembers() {

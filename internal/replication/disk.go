@@ -86,6 +86,8 @@ func (d *disk) runUntilFailure(task func() error) error {
 	return d.getFailure()
 }
 
+func (d *disk) hasFailed() bool { return d.getFailure() != nil }
+
 func (d *disk) getFailure() error { return cmp.Or(d.state.GetFailure(), d.log.GetFailure()) }
 
 // syncLog stores the pending writes of all groups with one sync.

@@ -30,6 +30,8 @@ type hostedGroup struct {
 	leadership   *Leadership
 	view         atomic.Pointer[consensus.View]
 	appliedState atomic.Pointer[pb.AppliedState]
+	// requestCount counts the reads and writes since the last tick. Leaders are balanced by it.
+	requestCount atomic.Int64
 
 	readMutex sync.Mutex
 	// openRead is shared by the reads that arrive before it is passed to the node.
@@ -95,6 +97,7 @@ func (g *hostedGroup) checkRequest(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	g.requestCount.Add(1)
 	return g.CheckLeader()
 }
 

@@ -41,6 +41,8 @@ type Host struct {
 	groups    []*hostedGroup
 	startTime time.Time
 	clusterID atomic.Uint64
+	// majorityClock is a fitness.ClockOrigin.
+	majorityClock atomic.Int64
 
 	requests      *queue[func(*consensus.Node)]
 	logWrites     *queue[consensus.LogWrite]
@@ -56,6 +58,7 @@ type Host struct {
 	mutex     sync.Mutex
 	node      *consensus.Node
 	isStopped bool
+	diskSpace DiskSpace
 	// membership is the version that the transport's peers were taken from.
 	membership *pb.Membership
 }
@@ -114,6 +117,7 @@ func (h *Host) loadNode() error {
 		RetainedLogBytes: retainedLogBytes / len(replicas), Random: rand.New(rand.NewChaCha8(seed)),
 		Environment: hostAdapter{h}, Logger: h.config.Logger,
 	})
+	h.majorityClock.Store(int64(h.node.GetMajorityClock()))
 	return nil
 }
 
@@ -138,6 +142,7 @@ func (h *Host) Run(ctx context.Context) error {
 	tasks.Go(func() error { return h.requests.consume(ctx, h.submitRequests) })
 	tasks.Go(func() error { return h.logWrites.consume(ctx, h.syncLog) })
 	tasks.Go(func() error { return h.runFlushes(ctx) })
+	tasks.Go(func() error { return h.runDiskSpaceChecks(ctx) })
 	tasks.Go(func() error { return h.runSnapshotSends(ctx) })
 	for _, group := range h.groups {
 		tasks.Go(func() error { return group.runApply(ctx) })
@@ -163,7 +168,7 @@ func (h *Host) stop() {
 // Close releases the storage, unless that has failed.
 func (h *Host) Close() error {
 	h.stop()
-	if hasFailed := h.disk.getFailure() != nil; hasFailed {
+	if h.disk.hasFailed() {
 		return nil
 	}
 	return h.disk.runUntilFailure(func() error {
@@ -210,7 +215,7 @@ func (h *Host) updatePeers() {
 }
 
 func (h *Host) runTicks(ctx context.Context) error {
-	poll.RunAtEachTick(ctx, consensus.TickInterval, func() { h.updateNode((*consensus.Node).Tick) })
+	poll.RunAtEachTick(ctx, consensus.TickInterval, func() { h.updateNode(h.tickNode) })
 	return nil
 }
 

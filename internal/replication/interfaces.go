@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -63,6 +64,8 @@ type Group interface {
 	OpenSnapshot(ctx context.Context) (Snapshot, error)
 	// GetTime returns the time of the last applied entry, without a quorum round.
 	GetTime() clustertime.Time
+	// GetWallTime returns the local wall clock, or that of the majority of the coordinators if it differs.
+	GetWallTime() time.Time
 	// GetFeatureVersion returns the feature version of the last applied entry. A command
 	// that needs a higher version must not be proposed.
 	GetFeatureVersion() uint32

@@ -28,7 +28,9 @@ type Status struct {
 	Name    string         `json:"name"`
 	Members []MemberStatus `json:"members"`
 	// Groups is indexed by ids.GroupID.
-	Groups []GroupStatus `json:"groups"`
+	Groups    []GroupStatus           `json:"groups"`
+	Fitness   consensus.FitnessStatus `json:"fitness"`
+	DiskSpace DiskSpace               `json:"disk_space"`
 }
 
 // MemberStatus is the state of one coordinator.
@@ -71,7 +73,7 @@ var replicaStates = map[pb.ReplicaState]ReplicaState{
 func (h *Host) GetStatus() Status {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	status := Status{Name: h.config.Name}
+	status := Status{Name: h.config.Name, Fitness: h.getFitnessStatus(), DiskSpace: h.diskSpace}
 	for _, member := range h.listMembers() {
 		status.Members = append(status.Members, MemberStatus{
 			Member: member, IsReachable: h.node.IsReachable(member.Name),
@@ -86,6 +88,13 @@ func (h *Host) GetStatus() Status {
 		})
 	}
 	return status
+}
+
+// ListMembers returns the members of GetStatus, at a cost that does not grow with the shard count.
+func (h *Host) ListMembers() []Member {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.listMembers()
 }
 
 // listMembers returns the replicated member list, or the configured one while that

@@ -65,7 +65,9 @@ type ReplicationStatus struct {
 	// Indexed by group.
 	Groups []*GroupStatus `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The highest feature version that the program supports.
-	FeatureVersion uint32 `protobuf:"varint,4,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	FeatureVersion uint32       `protobuf:"varint,4,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	Fitness        FitnessState `protobuf:"varint,5,opt,name=fitness,proto3,enum=nimbara.replication.v1.FitnessState" json:"fitness,omitempty"`
+	Problems       []*Problem   `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -126,6 +128,20 @@ func (x *ReplicationStatus) GetFeatureVersion() uint32 {
 		return x.FeatureVersion
 	}
 	return 0
+}
+
+func (x *ReplicationStatus) GetFitness() FitnessState {
+	if x != nil {
+		return x.Fitness
+	}
+	return FitnessState_FITNESS_STATE_PENDING
+}
+
+func (x *ReplicationStatus) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 type GroupStatus struct {
@@ -762,15 +778,17 @@ var File_replicationpb_admin_proto protoreflect.FileDescriptor
 
 const file_replicationpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19replicationpb/admin.proto\x12\x16nimbara.replication.v1\x1a\x1freplicationpb/replication.proto\"\x1d\n" +
-	"\x1bGetReplicationStatusRequest\"\xd1\x01\n" +
+	"\x19replicationpb/admin.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\x1a\x1freplicationpb/replication.proto\"\x1d\n" +
+	"\x1bGetReplicationStatusRequest\"\xce\x02\n" +
 	"\x11ReplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12B\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\".nimbara.replication.v1.MembershipR\n" +
 	"membership\x12;\n" +
 	"\x06groups\x18\x03 \x03(\v2#.nimbara.replication.v1.GroupStatusR\x06groups\x12'\n" +
-	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\"\xd5\x02\n" +
+	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\x12>\n" +
+	"\afitness\x18\x05 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\afitness\x12;\n" +
+	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\"\xd5\x02\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -846,28 +864,32 @@ var file_replicationpb_admin_proto_goTypes = []any{
 	(*ChangeMembershipRequest_Remove)(nil),  // 10: nimbara.replication.v1.ChangeMembershipRequest.Remove
 	(*ChangeMembershipRequest_Replace)(nil), // 11: nimbara.replication.v1.ChangeMembershipRequest.Replace
 	(*Membership)(nil),                      // 12: nimbara.replication.v1.Membership
-	(ReplicaState)(0),                       // 13: nimbara.replication.v1.ReplicaState
+	(FitnessState)(0),                       // 13: nimbara.replication.v1.FitnessState
+	(*Problem)(nil),                         // 14: nimbara.replication.v1.Problem
+	(ReplicaState)(0),                       // 15: nimbara.replication.v1.ReplicaState
 }
 var file_replicationpb_admin_proto_depIdxs = []int32{
 	12, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
 	2,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
-	13, // 2: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	9,  // 3: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	10, // 4: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	11, // 5: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	0,  // 6: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	3,  // 7: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	5,  // 8: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	7,  // 9: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	1,  // 10: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	4,  // 11: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	6,  // 12: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	8,  // 13: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
+	14, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
+	15, // 4: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	9,  // 5: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	10, // 6: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	11, // 7: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	0,  // 8: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	3,  // 9: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	5,  // 10: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	7,  // 11: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	1,  // 12: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	4,  // 13: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	6,  // 14: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	8,  // 15: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }
@@ -875,6 +897,7 @@ func file_replicationpb_admin_proto_init() {
 	if File_replicationpb_admin_proto != nil {
 		return
 	}
+	file_replicationpb_fitness_proto_init()
 	file_replicationpb_replication_proto_init()
 	file_replicationpb_admin_proto_msgTypes[3].OneofWrappers = []any{
 		(*ChangeMembershipRequest_Add_)(nil),

@@ -334,6 +334,8 @@ type Signal struct {
 	//	*Signal_PollReply
 	//	*Signal_Grant
 	//	*Signal_Nomination
+	//	*Signal_Probe
+	//	*Signal_ProbeReply
 	Kind          isSignal_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -421,6 +423,24 @@ func (x *Signal) GetNomination() *Nomination {
 	return nil
 }
 
+func (x *Signal) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Kind.(*Signal_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *Signal) GetProbeReply() *ProbeReply {
+	if x != nil {
+		if x, ok := x.Kind.(*Signal_ProbeReply); ok {
+			return x.ProbeReply
+		}
+	}
+	return nil
+}
+
 type isSignal_Kind interface {
 	isSignal_Kind()
 }
@@ -445,6 +465,14 @@ type Signal_Nomination struct {
 	Nomination *Nomination `protobuf:"bytes,5,opt,name=nomination,proto3,oneof"`
 }
 
+type Signal_Probe struct {
+	Probe *Probe `protobuf:"bytes,6,opt,name=probe,proto3,oneof"`
+}
+
+type Signal_ProbeReply struct {
+	ProbeReply *ProbeReply `protobuf:"bytes,7,opt,name=probe_reply,json=probeReply,proto3,oneof"`
+}
+
 func (*Signal_Gossip) isSignal_Kind() {}
 
 func (*Signal_Poll) isSignal_Kind() {}
@@ -454,6 +482,10 @@ func (*Signal_PollReply) isSignal_Kind() {}
 func (*Signal_Grant) isSignal_Kind() {}
 
 func (*Signal_Nomination) isSignal_Kind() {}
+
+func (*Signal_Probe) isSignal_Kind() {}
+
+func (*Signal_ProbeReply) isSignal_Kind() {}
 
 // Gossip is the periodic report of one coordinator to every other.
 type Gossip struct {
@@ -470,7 +502,9 @@ type Gossip struct {
 	// Set if the receiver last reported an older version.
 	Membership *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Indexed by group.
-	Groups        []*GroupReport `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupReport `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Unset by a program of feature version 1, which also ignores a Probe.
+	Fitness       *FitnessReport `protobuf:"bytes,8,opt,name=fitness,proto3" json:"fitness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +588,13 @@ func (x *Gossip) GetGroups() []*GroupReport {
 	return nil
 }
 
+func (x *Gossip) GetFitness() *FitnessReport {
+	if x != nil {
+		return x.Fitness
+	}
+	return nil
+}
+
 type GroupReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -566,8 +607,10 @@ type GroupReport struct {
 	Configuration   *Configuration `protobuf:"bytes,6,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// The term, if any, in which the replica acknowledged entries that it has lost.
 	LostEntriesTerm uint64 `protobuf:"varint,7,opt,name=lost_entries_term,json=lostEntriesTerm,proto3" json:"lost_entries_term,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The recent reads and writes a second. Set in the state REPLICA_STATE_LEADER.
+	RequestRate   float32 `protobuf:"fixed32,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -645,6 +688,13 @@ func (x *GroupReport) GetConfiguration() *Configuration {
 func (x *GroupReport) GetLostEntriesTerm() uint64 {
 	if x != nil {
 		return x.LostEntriesTerm
+	}
+	return 0
+}
+
+func (x *GroupReport) GetRequestRate() float32 {
+	if x != nil {
+		return x.RequestRate
 	}
 	return 0
 }
@@ -1676,7 +1726,7 @@ var File_replicationpb_replication_proto protoreflect.FileDescriptor
 
 const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1freplicationpb/replication.proto\x12\x16nimbara.replication.v1\"\x11\n" +
+	"\x1freplicationpb/replication.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\"\x11\n" +
 	"\x0fAcknowledgement\"k\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -1694,7 +1744,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\x126\n" +
-	"\x06signal\x18\x04 \x01(\v2\x1e.nimbara.replication.v1.SignalR\x06signal\"\xbf\x02\n" +
+	"\x06signal\x18\x04 \x01(\v2\x1e.nimbara.replication.v1.SignalR\x06signal\"\xbd\x03\n" +
 	"\x06Signal\x128\n" +
 	"\x06gossip\x18\x01 \x01(\v2\x1e.nimbara.replication.v1.GossipH\x00R\x06gossip\x122\n" +
 	"\x04poll\x18\x02 \x01(\v2\x1c.nimbara.replication.v1.PollH\x00R\x04poll\x12B\n" +
@@ -1703,8 +1753,11 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x05grant\x18\x04 \x01(\v2\x1d.nimbara.replication.v1.GrantH\x00R\x05grant\x12D\n" +
 	"\n" +
 	"nomination\x18\x05 \x01(\v2\".nimbara.replication.v1.NominationH\x00R\n" +
-	"nominationB\x06\n" +
-	"\x04kind\"\xd0\x02\n" +
+	"nomination\x125\n" +
+	"\x05probe\x18\x06 \x01(\v2\x1d.nimbara.replication.v1.ProbeH\x00R\x05probe\x12E\n" +
+	"\vprobe_reply\x18\a \x01(\v2\".nimbara.replication.v1.ProbeReplyH\x00R\n" +
+	"probeReplyB\x06\n" +
+	"\x04kind\"\x91\x03\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -1714,7 +1767,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\".nimbara.replication.v1.MembershipR\n" +
 	"membership\x12;\n" +
-	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\"\xc3\x02\n" +
+	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\x12?\n" +
+	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\"\xe6\x02\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12:\n" +
@@ -1723,7 +1777,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\x10replicated_index\x18\x05 \x01(\x04R\x0freplicatedIndex\x12K\n" +
 	"\rconfiguration\x18\x06 \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\x12*\n" +
-	"\x11lost_entries_term\x18\a \x01(\x04R\x0flostEntriesTerm\"r\n" +
+	"\x11lost_entries_term\x18\a \x01(\x04R\x0flostEntriesTerm\x12!\n" +
+	"\frequest_rate\x18\b \x01(\x02R\vrequestRate\"r\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -1866,6 +1921,9 @@ var file_replicationpb_replication_proto_goTypes = []any{
 	(*LogHeader)(nil),       // 19: nimbara.replication.v1.LogHeader
 	(*SnapshotHeader)(nil),  // 20: nimbara.replication.v1.SnapshotHeader
 	(*SnapshotChunk)(nil),   // 21: nimbara.replication.v1.SnapshotChunk
+	(*Probe)(nil),           // 22: nimbara.replication.v1.Probe
+	(*ProbeReply)(nil),      // 23: nimbara.replication.v1.ProbeReply
+	(*FitnessReport)(nil),   // 24: nimbara.replication.v1.FitnessReport
 }
 var file_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: nimbara.replication.v1.MessageBatch.hello:type_name -> nimbara.replication.v1.Hello
@@ -1876,29 +1934,32 @@ var file_replicationpb_replication_proto_depIdxs = []int32{
 	9,  // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
 	10, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
 	11, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
-	16, // 8: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
-	7,  // 9: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
-	0,  // 10: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
-	13, // 11: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
-	13, // 12: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
-	12, // 13: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
-	14, // 14: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
-	15, // 15: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
-	13, // 16: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
-	16, // 17: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
-	17, // 18: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
-	13, // 19: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
-	17, // 20: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
-	2,  // 21: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
-	3,  // 22: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
-	21, // 23: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
-	1,  // 24: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
-	1,  // 25: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
-	24, // [24:26] is the sub-list for method output_type
-	22, // [22:24] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 8: nimbara.replication.v1.Signal.probe:type_name -> nimbara.replication.v1.Probe
+	23, // 9: nimbara.replication.v1.Signal.probe_reply:type_name -> nimbara.replication.v1.ProbeReply
+	16, // 10: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
+	7,  // 11: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
+	24, // 12: nimbara.replication.v1.Gossip.fitness:type_name -> nimbara.replication.v1.FitnessReport
+	0,  // 13: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
+	13, // 14: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
+	13, // 15: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
+	12, // 16: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
+	14, // 17: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
+	15, // 18: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
+	13, // 19: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
+	16, // 20: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
+	17, // 21: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
+	13, // 22: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
+	17, // 23: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
+	2,  // 24: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
+	3,  // 25: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
+	21, // 26: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
+	1,  // 27: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
+	1,  // 28: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
+	27, // [27:29] is the sub-list for method output_type
+	25, // [25:27] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_replication_proto_init() }
@@ -1906,12 +1967,15 @@ func file_replicationpb_replication_proto_init() {
 	if File_replicationpb_replication_proto != nil {
 		return
 	}
+	file_replicationpb_fitness_proto_init()
 	file_replicationpb_replication_proto_msgTypes[4].OneofWrappers = []any{
 		(*Signal_Gossip)(nil),
 		(*Signal_Poll)(nil),
 		(*Signal_PollReply)(nil),
 		(*Signal_Grant)(nil),
 		(*Signal_Nomination)(nil),
+		(*Signal_Probe)(nil),
+		(*Signal_ProbeReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -3,6 +3,9 @@ package consensus
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
+	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -10,6 +13,9 @@ const (
 	// balanceTicks is the interval between a node's transfers for balance. It lets
 	// gossip reflect one transfer before the next is decided.
 	balanceTicks = 3
+	// loadPauseTicks is how long a node that has acquired a leadership accepts none for balance.
+	// Without it, all peers would fill the same deficit at once.
+	loadPauseTicks = 3
 	// stableTicks is how long a leadership must have lasted, and its receiver have
 	// been reachable, before a transfer for balance. A transfer restarts the
 	// group's scans, so a flapping member must not attract any.
@@ -23,38 +29,53 @@ const (
 	slowWriteTicks = 5
 )
 
-// balanceLeaders transfers every leadership that this node must give up, and one
-// more if another voter leads at least two groups fewer. The control group is
-// considered last, because its leader holds the most soft state.
+// balanceLeaders transfers every leadership that this node must give up, or else one for balance.
 func (n *Node) balanceLeaders() {
-	ledCount := 0
+	var peerLoads memberLoads
+	isTransferring := false
 	for _, g := range n.groups {
-		if g.leadership != nil {
-			ledCount++
+		if g.leadership == nil {
+			continue
 		}
+		if g.isLogOpen() && (g.mustHandOver() || fitness.IsDemoted(n.judge.GetState())) {
+			if peerLoads == nil {
+				peerLoads = n.getPeerLoads()
+			}
+			g.handOver(peerLoads)
+		}
+		isTransferring = isTransferring || g.raft.BasicStatus().LeadTransferee != raft.None
 	}
-	mayBalance := n.tickCount%balanceTicks == 0 && ledCount >= 2
-	transferCounts := map[string]int{}
-	for _, g := range slices.Backward(n.groups) {
-		if g.leadership == nil || !g.isLogOpen() {
-			continue
-		}
-		isRequired := n.isDraining || g.isLogStalled(stalledWriteTicks) || n.membership != nil && g.getIntendedRole(n.name) != roleVoter
-		if !isRequired && (!mayBalance || n.tickCount-g.leadership.startTick < stableTicks) {
-			continue
-		}
-		target, targetLedCount := g.chooseSuccessor(transferCounts)
-		if target == nil {
-			continue
-		}
-		if isRequired || targetLedCount+2 <= ledCount && n.tickCount-n.peers[target.Member].reachableSinceTick >= stableTicks {
-			g.logger.Info("transferring leadership", "member", target.Member)
-			g.raft.TransferLeader(target.Id)
-			g.markChanged()
-			transferCounts[target.Member]++
-			mayBalance = false
-		}
+	if isTransferring || n.tickCount%balanceTicks != 0 {
+		return
 	}
+	if g, successor := n.planLoadTransfer(); g != nil {
+		g.transferLeadership(successor)
+	}
+}
+
+// mustHandOver reports whether even an unfit member would be a better leader.
+func (g *group) mustHandOver() bool {
+	n := g.node
+	isRemoved := n.membership != nil && g.getIntendedRole(n.name) != roleVoter
+	return n.isDraining || isRemoved || g.isLogStalled(stalledWriteTicks)
+}
+
+// handOver transfers the leadership if there is a successor, and adds its load to peerLoads.
+func (g *group) handOver(peerLoads memberLoads) {
+	successor := g.chooseSuccessor(peerLoads, g.node.isFit)
+	if successor == nil && g.mustHandOver() {
+		successor = g.chooseSuccessor(peerLoads, g.node.IsReachable)
+	}
+	if successor != nil {
+		peerLoads[successor.Member] += g.getLoad()
+		g.transferLeadership(successor)
+	}
+}
+
+func (g *group) transferLeadership(successor *pb.Replica) {
+	g.logger.Info("transferring leadership", "member", successor.Member)
+	g.raft.TransferLeader(successor.Id)
+	g.markChanged()
 }
 
 func (g *group) getWriteAgeTicks() int64 {
@@ -78,27 +99,26 @@ func (g *group) isDiskBehind() bool {
 // which makes it look underloaded. A transfer to it would block writes for checkQuorumTicks.
 func (n *Node) acceptsLeadership(member string) bool {
 	known := n.peers[member]
-	return known != nil && !known.isSuspected && n.tickCount-known.lastGossipTick < leaderLeaseTicks && !known.gossip.DeclinesLeadership
+	if known == nil || known.isSuspected || known.gossip.DeclinesLeadership {
+		return false
+	}
+	return n.tickCount-known.lastGossipTick < leaderLeaseTicks && n.isConnected(member)
 }
 
-// chooseSuccessor returns the healthy voter that leads the fewest groups, or nil.
-func (g *group) chooseSuccessor(transferCounts map[string]int) (successor *pb.Replica, ledCount int) {
+// chooseSuccessor returns the healthy voter with the lowest load among the eligible members, or nil.
+func (g *group) chooseSuccessor(peerLoads memberLoads, isEligible func(member string) bool) (successor *pb.Replica) {
 	progress := g.getProgress()
 	for _, replica := range g.applied.Configuration.Replicas {
-		if !g.node.acceptsLeadership(replica.Member) || !replica.IsVoter || !g.isHealthy(replica, progress) || g.getIntendedRole(replica.Member) != roleVoter {
+		member := replica.Member
+		isVoter := replica.IsVoter && g.getIntendedRole(member) == roleVoter
+		if !isVoter || !g.node.acceptsLeadership(member) || !g.isHealthy(replica, progress) || !isEligible(member) {
 			continue
 		}
-		count := transferCounts[replica.Member]
-		for _, report := range g.node.getGossip(replica.Member).Groups {
-			if report.State == pb.ReplicaState_REPLICA_STATE_LEADER {
-				count++
-			}
-		}
-		if successor == nil || count < ledCount {
-			successor, ledCount = replica, count
+		if successor == nil || peerLoads[member] < peerLoads[successor.Member] {
+			successor = replica
 		}
 	}
-	return successor, ledCount
+	return successor
 }
 
 // CanHandOver reports whether the node leads a group that has a possible successor.
@@ -107,7 +127,6 @@ func (n *Node) CanHandOver() bool {
 		if g.leadership == nil {
 			return len(g.proposals) > 0
 		}
-		successor, _ := g.chooseSuccessor(nil)
-		return successor != nil
+		return g.chooseSuccessor(nil, n.IsReachable) != nil
 	})
 }

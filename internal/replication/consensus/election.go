@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -93,21 +95,26 @@ func (g *group) tickElection() {
 	}
 }
 
-// getSuccessionRank returns the replica's index among the voters other than the
-// leader, rotated by group so that the groups of a failed member spread evenly.
+// getSuccessionRank returns the replica's index among the voters other than the leader, rotated by
+// group so that the groups of a failed member spread evenly. The fit members precede the others.
 func (g *group) getSuccessionRank() int {
-	index, count := 0, 0
+	var fitMembers, otherMembers []string
 	for _, replica := range g.applied.Configuration.Replicas {
-		if replica.Id == g.replicaID {
-			index = count
+		switch {
+		case !replica.IsVoter || replica.Id == g.leaderID:
+		case g.node.isFit(replica.Member):
+			fitMembers = append(fitMembers, replica.Member)
+		default:
+			otherMembers = append(otherMembers, replica.Member)
 		}
-		if replica.IsVoter && replica.Id != g.leaderID {
-			count++
-		}
+	}
+	index := slices.Index(fitMembers, g.node.name)
+	if index < 0 {
+		return len(fitMembers) + max(slices.Index(otherMembers, g.node.name), 0)
 	}
 	// NewMembership gives one member the groups whose IDs are a member count apart.
 	rotation := int(g.id) / max(len(g.node.membership.GetMembers()), 1)
-	return (index + rotation) % max(count, 1)
+	return (index + rotation) % len(fitMembers)
 }
 
 func (g *group) campaign() {

@@ -33,6 +33,8 @@ var (
 type Environment interface {
 	// GetElapsed returns a monotonic clock.
 	GetElapsed() time.Duration
+	// GetWallTime returns the local wall clock, which may be wrong. The protocol never depends on it.
+	GetWallTime() time.Time
 	// Send may lose, duplicate, delay and reorder messages. Once a message from one
 	// incarnation of a member was delivered, none from an earlier one may follow.
 	Send(member string, message Message)

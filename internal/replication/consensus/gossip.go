@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -57,10 +58,15 @@ func (n *Node) sendGossip() {
 	}
 	n.gossipSequence++
 	declinesLeadership := n.isDraining || slices.ContainsFunc(n.groups, (*group).isDiskBehind)
+	fitnessReports := n.buildFitnessReports()
 	for _, member := range n.peerNames {
 		gossip := &pb.Gossip{
 			Incarnation: n.incarnation, Sequence: n.gossipSequence, FeatureVersion: n.featureVersion,
 			DeclinesLeadership: declinesLeadership, MembershipVersion: n.membership.GetVersion(), Groups: reports,
+			Fitness: fitnessReports[member],
+		}
+		if n.getGossip(member).GetFitness() == nil && fitness.IsDemoted(n.judge.GetState()) {
+			gossip.DeclinesLeadership = true // An older program ignores gossip.Fitness.
 		}
 		if n.getGossip(member).GetMembershipVersion() < gossip.MembershipVersion {
 			gossip.Membership = n.membership
@@ -73,6 +79,9 @@ func (g *group) buildReport() *pb.GroupReport {
 	report := &pb.GroupReport{ReplicaId: g.replicaID, State: g.getState()}
 	if g.recovery != nil && g.recovery.phase == phaseSilent {
 		report.LostEntriesTerm = g.recovery.lostEntriesTerm
+	}
+	if g.role == raft.StateLeader {
+		report.RequestRate = float32(g.requestRate)
 	}
 	if g.leadership != nil {
 		g.replicatedIndex = g.commitIndex
@@ -95,8 +104,9 @@ func (n *Node) receiveGossip(member string, gossip *pb.Gossip) {
 		return
 	}
 	if !isSameProcess || n.getGossip(member) == nil {
-		known = &peer{reachableSinceTick: n.tickCount}
+		known = &peer{gossip: gossip, lastGossipTick: n.tickCount, reachableSinceTick: n.tickCount}
 		n.peers[member], n.isGossipDue = known, true
+		n.reopenLink(member, !isSameProcess)
 	}
 	known.gossip, known.lastGossipTick, known.isSuspected = gossip, n.tickCount, false
 	n.adoptMembership(gossip.Membership)
@@ -151,6 +161,7 @@ func (g *group) receiveReport(member string, report *pb.GroupReport) {
 		return
 	}
 	g.announcement = announcement{member: member, report: report, tick: g.node.tickCount}
+	g.requestRate = load(report.RequestRate)
 	g.markChanged()
 	switch {
 	case g.replicaID == 0 || g.installation != nil:
@@ -211,5 +222,8 @@ func (g *group) publishView() {
 	}
 	if state := g.getState(); state != g.reportedState {
 		g.reportedState, g.node.isGossipDue = state, true
+		if g.role == raft.StateCandidate || g.role == raft.StateLeader {
+			g.node.acceptsLoadTick = g.node.tickCount + loadPauseTicks
+		}
 	}
 }

@@ -75,6 +75,8 @@ type group struct {
 	// proposals are in the log and await their outcome, in log order.
 	proposals         []pendingProposal
 	leadershipEndTick int64
+	// requestRate is measured while the replica leads, and copied from the leader otherwise.
+	requestRate load
 	// lastCreatedID is the newest replica that this process created from a snapshot.
 	lastCreatedID uint64
 	gossipState

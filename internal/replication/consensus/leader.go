@@ -114,6 +114,7 @@ func (g *group) tickLeader() {
 	if g.leadership == nil {
 		return
 	}
+	g.decayRequestRate()
 	if now := g.node.tickCount; now%idleTickPeriod == 0 {
 		if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
 			g.propose(encodeEntry(kindFeatureVersion, binary.BigEndian.AppendUint32(nil, version)), ignoreCompletion)

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/base/latency"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -53,6 +55,15 @@ type Node struct {
 	peers          map[string]*peer
 	gossipSequence uint64
 	isGossipDue    bool
+
+	judge *fitness.Judge
+	// links has an element for each key of peers.
+	links         map[string]*link
+	callerReports map[string]callerReport
+	syncLatency   latency.Monitor
+	majorityClock fitness.ClockOrigin
+	// acceptsLoadTick ends the pause of loadPauseTicks.
+	acceptsLoadTick int64
 }
 
 // NewNode returns a Node whose replicas are all passive.
@@ -61,7 +72,9 @@ func NewNode(config Config) *Node {
 		name: config.Name, incarnation: config.Random.Uint64() | 1, featureVersion: config.FeatureVersion,
 		retainedLogBytes: config.RetainedLogBytes, random: config.Random, environment: config.Environment,
 		logger: config.Logger, seeds: config.Seeds, peers: map[string]*peer{}, isGossipDue: true,
+		judge: fitness.NewJudge(), links: map[string]*link{}, callerReports: map[string]callerReport{},
 	}
+	node.majorityClock = node.getLocalClock()
 	node.setMembership(config.Replicas[ids.ControlGroup].State.GetMembership())
 	for id, stored := range config.Replicas {
 		node.groups = append(node.groups, newGroup(node, ids.GroupID(id), stored))
@@ -75,6 +88,7 @@ func (n *Node) Tick() {
 	for _, group := range n.groups {
 		group.tick()
 	}
+	n.tickFitness()
 	n.balanceLeaders()
 	if n.tickCount%gossipTicks == 0 {
 		n.isGossipDue = true
@@ -103,6 +117,10 @@ func (n *Node) Receive(member string, message Message) {
 		group.receiveGrant(signal.Grant)
 	case *pb.Signal_Nomination:
 		group.receiveNomination(signal.Nomination)
+	case *pb.Signal_Probe:
+		n.answerProbe(member, signal.Probe)
+	case *pb.Signal_ProbeReply:
+		n.receiveProbeReply(member, signal.ProbeReply)
 	}
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,8 +11,9 @@ import (
 )
 
 type pendingWrite struct {
-	last      position
-	startTick int64
+	last         position
+	startTick    int64
+	startElapsed time.Duration
 	// responses are released when the write is durable.
 	responses []*raftpb.Message
 }
@@ -23,7 +25,9 @@ type pendingApply struct {
 
 func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
 	last := g.log.getLast()
-	g.pendingWrites = append(g.pendingWrites, pendingWrite{last: last, startTick: g.node.tickCount})
+	g.pendingWrites = append(g.pendingWrites, pendingWrite{
+		last: last, startTick: g.node.tickCount, startElapsed: g.node.environment.GetElapsed(),
+	})
 	g.node.environment.WriteLog(LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
 		ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
 		Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex,
@@ -35,6 +39,7 @@ func (g *group) finishLogWrite() {
 	g.pendingWrites[0] = pendingWrite{}
 	g.pendingWrites = g.pendingWrites[1:]
 	g.synced = write.last
+	g.node.syncLatency.RecordOperation(g.node.environment.GetElapsed() - write.startElapsed)
 	for _, message := range write.responses {
 		g.deliverMessage(message)
 	}

@@ -196,3 +196,6 @@ func (v view) Close() error           { return nil }
 
 // GetFeatureVersion implements replication.Group.
 func (g *Group) GetFeatureVersion() uint32 { return feature.Latest }
+
+// GetWallTime implements replication.Group.
+func (g *Group) GetWallTime() time.Time { return time.Now() }

@@ -30,6 +30,12 @@ var faults = []fault{
 	{"kill", (*simulation).injectKill},
 	{"false_refusal", (*simulation).injectFalseRefusal},
 	{"membership_change", (*simulation).injectMembershipChange},
+	newDegradationFault("delay"),
+	newDegradationFault("packet_loss"),
+	newDegradationFault("slow_disk"),
+	newDegradationFault("clock_skew"),
+	newDegradationFault("gateway_cut"),
+	newDegradationFault("control_cut"),
 }
 
 // runFaults draws a weight for each fault, so that some runs omit it and others are

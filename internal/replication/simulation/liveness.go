@@ -15,6 +15,8 @@ func (s *simulation) heal() {
 	s.logger.Info("healing")
 	s.network = network{latency: s.network.latency}
 	for _, member := range s.members {
+		member.degradation = degradation{}
+		clear(member.sendStalledUntil)
 		member.start()
 		if member.process != nil {
 			member.process.resume()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -93,11 +94,15 @@ type member struct {
 	process    *process
 	startCount int
 	// isDamaged is set from a wipe or rollback until every replica has recovered.
-	isDamaged bool
+	isDamaged   bool
+	degradation degradation
+	// sendStalledUntil holds the end of the retransmissions to each receiver.
+	sendStalledUntil map[*member]time.Duration
 }
 
 func (s *simulation) addMember() *member {
 	added := &member{simulation: s, name: fmt.Sprintf("member-%d", len(s.members)), disk: newDisk(s.parameters.groupCount)}
+	added.sendStalledUntil = map[*member]time.Duration{}
 	s.members = append(s.members, added)
 	return added
 }

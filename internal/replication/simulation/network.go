@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -34,7 +35,10 @@ func newNetwork(random *rand.Rand) network {
 }
 
 func (s *simulation) isDelivered(route link) bool {
-	return route.to != nil && s.now >= s.network.blockedUntil[route] && s.random.Float64() >= s.network.lossProbability
+	if route.to == nil || route.from.degradation.cutMember == route.to || route.to.degradation.cutMember == route.from {
+		return false
+	}
+	return s.now >= s.network.blockedUntil[route] && s.random.Float64() >= s.network.lossProbability
 }
 
 // Send implements consensus.Environment.
@@ -50,7 +54,7 @@ func (p *process) Send(name string, message consensus.Message) {
 		if len(message.Raft.GetEntries()) > 0 {
 			copied.Raft = proto.CloneOf(message.Raft)
 		}
-		s.schedule(s.drawDelay(latency), func() {
+		s.schedule(s.drawDelay(latency)+s.drawSendDelay(link{p.member, target}), func() {
 			if receiver := target.process; receiver != nil {
 				receiver.run(func() { receiver.receive(p, copied) })
 			}
@@ -91,7 +95,11 @@ func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
 	p.schedule(s.drawDelay(s.parameters.applyLatency), func() {
 		source := p.stores[header.Group].clone()
 		header.State = source.state
-		s.schedule(s.drawDelay(snapshotLatency), func() {
+		delay := s.drawDelay(snapshotLatency)
+		if target != nil && ids.GroupID(header.Group) == ids.ControlGroup {
+			delay += target.degradation.controlSnapshotDelay
+		}
+		s.schedule(delay, func() {
 			receiver := target.process
 			isDelivered := receiver != nil && source.replicaID == header.FromReplicaId && s.isDelivered(link{p.member, target})
 			if isDelivered {

@@ -119,7 +119,8 @@ func (p *process) startSync() {
 	}
 	s := p.simulation
 	p.syncingWrites, p.queuedWrites = p.queuedWrites, nil
-	p.schedule(max(0, p.diskStalledUntil-s.now)+s.drawDelay(s.parameters.syncLatency), func() {
+	faultDelay := max(p.member.degradation.syncDelay, p.diskStalledUntil-s.now)
+	p.schedule(faultDelay+s.drawDelay(s.parameters.syncLatency), func() {
 		writes := p.syncingWrites
 		p.member.disk.writeLog(writes)
 		for _, write := range writes {

@@ -12,7 +12,13 @@ import (
 
 // runScenario runs scenario on a settled cluster with a reliable network.
 func runScenario(t *testing.T, memberCount, replicaCount, groupCount int, scenario func(*simulation)) Report {
-	return runSeeds(t, 5, func(config Config) (Report, error) {
+	return runScenarioSeeds(t, 5, memberCount, replicaCount, groupCount, scenario)
+}
+
+func runScenarioSeeds(t *testing.T, seedCount uint64, memberCount, replicaCount, groupCount int,
+	scenario func(*simulation),
+) Report {
+	return runSeeds(t, seedCount, func(config Config) (Report, error) {
 		s := newSimulation(config)
 		s.parameters = parameters{
 			replicaCount: replicaCount, groupCount: groupCount, retainedLogBytes: 1 << 20, requestInterval: 20 * time.Millisecond,

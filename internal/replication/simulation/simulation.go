@@ -158,6 +158,7 @@ func (s *simulation) foundCluster(memberCount int) {
 		member.start()
 	}
 	s.repeat(s.parameters.requestInterval, s.submitRequest)
+	s.reportGatewayLinks()
 }
 
 type event struct {

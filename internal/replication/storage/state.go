@@ -137,6 +137,9 @@ func (s *State) deleteGenerations(first, end uint32) error {
 // GetGroup returns the store of group.
 func (s *State) GetGroup(group ids.GroupID) *GroupStore { return s.groups[group] }
 
+// GetUsedBytes returns the size of the database on disk.
+func (s *State) GetUsedBytes() uint64 { return s.database.Metrics().DiskSpaceUsage() }
+
 // Flush makes the state durable and returns, per group, a record that is durable.
 func (s *State) Flush() ([]*pb.ReplicaRecord, error) {
 	records := make([]*pb.ReplicaRecord, len(s.groups))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -27,11 +28,12 @@ var errAcknowledgementTimeout = fmt.Errorf("no acknowledgement within %s", ackno
 
 // sender maintains the stream to one member.
 type sender struct {
-	transport     *Transport
-	name, address string
-	ctx           context.Context
-	cancel        context.CancelFunc
-	outbox        *outbox
+	transport            *Transport
+	name, address        string
+	ctx                  context.Context
+	cancel               context.CancelFunc
+	outbox               *outbox
+	acknowledgementCount atomic.Uint64
 }
 
 func newSender(transport *Transport, name, address string) *sender {
@@ -89,6 +91,7 @@ func (s *sender) runConnection() (wasConnected bool, err error) {
 			return wasConnected, context.Cause(ctx)
 		}
 		wasConnected = true
+		s.acknowledgementCount.Add(1)
 		watchdog.Reset(acknowledgementTimeout)
 	}
 }

@@ -7,16 +7,21 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 const (
-	snapshotChunkSize = 512 << 10
+	// snapshotChunkSize arrives within snapshotStallTimeout at 2 KB/s.
+	snapshotChunkSize = 32 << 10
 	// snapshotStallTimeout ends a transfer without progress. It allows for the sync
 	// of one staged table on a slow disk.
 	snapshotStallTimeout = 20 * time.Second
@@ -26,29 +31,41 @@ var errSnapshotStalled = fmt.Errorf("snapshot made no progress for %s", snapshot
 
 // StreamSnapshot passes what writeDump writes to the Handler of member. It uses its
 // own connection, so that the transfer does not delay heartbeats.
+//
+// The buffers of a connection hide minutes of progress on a slow link, so only the receiver detects
+// a stall. The sender gives up when member stops acknowledging its packets or its other messages.
 func (t *Transport) StreamSnapshot(ctx context.Context, member string, writeDump func(io.Writer) error) error {
 	target := t.getSender(member)
 	if target == nil {
 		return fmt.Errorf("coordinator %q has no known address", member)
 	}
-	connection, err := t.dial(member, target.address)
+	// gRPC applies Timeout to unacknowledged packets. A ping would wait behind the buffered data.
+	packetTimeout := grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: snapshotStallTimeout})
+	connection, err := t.dial(member, target.address, packetTimeout)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
+	var watchdog sync.WaitGroup
+	defer watchdog.Wait()
 	defer cancel(nil)
-	watchdog := time.AfterFunc(snapshotStallTimeout, func() { cancel(errSnapshotStalled) })
-	defer watchdog.Stop()
+	watchdog.Go(func() {
+		previousCount := target.acknowledgementCount.Load()
+		poll.RunAtEachTick(ctx, snapshotStallTimeout, func() {
+			count := target.acknowledgementCount.Load()
+			if count == previousCount {
+				cancel(errSnapshotStalled)
+			}
+			previousCount = count
+		})
+	})
 	stream, err := pb.NewReplicationClient(connection).SendSnapshot(ctx)
 	if err == nil {
 		err = stream.Send(&pb.SnapshotChunk{Hello: t.newHello(member)})
 	}
 	if err == nil {
-		err = writeDump(ChunkWriter(func(data []byte) error {
-			watchdog.Reset(snapshotStallTimeout)
-			return stream.Send(&pb.SnapshotChunk{Data: data})
-		}))
+		err = writeDump(ChunkWriter(func(data []byte) error { return stream.Send(&pb.SnapshotChunk{Data: data}) }))
 	}
 	if err == nil || errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the receiver's error.
 		_, err = stream.CloseAndRecv()

@@ -121,7 +121,7 @@ func (t *Transport) checkHello(hello *pb.Hello) error {
 	return nil
 }
 
-func (t *Transport) dial(member, address string) (*grpc.ClientConn, error) {
+func (t *Transport) dial(member, address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	// gRPC reduces the error of a dial to its text.
 	dialTCP := func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
@@ -130,6 +130,7 @@ func (t *Transport) dial(member, address string) (*grpc.ClientConn, error) {
 		}
 		return connection, err
 	}
-	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(t.config.TLS)), grpc.WithContextDialer(dialTCP),
-		grpc.WithNoProxy(), grpc.WithWriteBufferSize(256<<10), grpc.WithDisableRetry())
+	options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(t.config.TLS)),
+		grpc.WithContextDialer(dialTCP), grpc.WithNoProxy(), grpc.WithWriteBufferSize(256<<10), grpc.WithDisableRetry())
+	return grpc.NewClient("passthrough:///"+address, options...)
 }

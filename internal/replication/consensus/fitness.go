@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/replication/fitness"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// tickFitness takes the node's measurements, and judges them against the reports of its peers.
+func (n *Node) tickFitness() {
+	for _, member := range n.peerNames {
+		n.sendProbe(member)
+	}
+	n.sampleSyncLatency()
+	n.expireCallerReports()
+	n.updateMajorityClock()
+
+	previousState := n.judge.GetState()
+	n.judge.RecordObservation(TickInterval, fitness.Observation{
+		Symptoms:      n.findSymptoms(),
+		IsCatchingUp:  slices.ContainsFunc(n.groups, (*group).isCatchingUp),
+		IsLeading:     slices.ContainsFunc(n.groups, func(g *group) bool { return g.leadership != nil }),
+		LacksFitPeers: n.lacksFitPeers(),
+	})
+	state := n.judge.GetState()
+	if state == previousState {
+		return
+	}
+	n.isGossipDue = true
+	if state == pb.FitnessState_FITNESS_STATE_UNFIT {
+		reason := n.judge.ListUnfitReasons()[0]
+		n.logger.Warn("unfit to lead", "cause", reason.Cause, "detail", reason.Detail)
+	} else if fitness.IsDemoted(previousState) && !fitness.IsDemoted(state) {
+		n.logger.Info("probation has ended")
+	}
+}
+
+func (n *Node) sampleSyncLatency() {
+	now := n.environment.GetElapsed()
+	oldestStart := now
+	for _, g := range n.groups {
+		if len(g.pendingWrites) > 0 {
+			oldestStart = min(oldestStart, g.pendingWrites[0].startElapsed)
+		}
+	}
+	n.syncLatency.TakeSample(now, now-oldestStart)
+}
+
+func (g *group) isCatchingUp() bool {
+	isActive := g.raft != nil && g.recovery == nil
+	return !isActive && g.findLeader() != "" && g.getIntendedRole(g.node.name) != roleNone
+}
+
+// listFitnessReports yields the reports of the reachable peers, in the order of their names.
+func (n *Node) listFitnessReports() iter.Seq2[string, *pb.FitnessReport] {
+	return func(yield func(string, *pb.FitnessReport) bool) {
+		for _, member := range n.peerNames {
+			if report := n.getGossip(member).GetFitness(); report != nil && !yield(member, report) {
+				return
+			}
+		}
+	}
+}
+
+// getFitnessState counts a member without a report, which runs an older program or is unreachable, as fit.
+func (n *Node) getFitnessState(member string) pb.FitnessState {
+	if member == n.name {
+		return n.judge.GetState()
+	}
+	if report := n.getGossip(member).GetFitness(); report != nil {
+		return report.State
+	}
+	return pb.FitnessState_FITNESS_STATE_FIT
+}
+
+func (n *Node) isFit(member string) bool {
+	return n.getFitnessState(member) == pb.FitnessState_FITNESS_STATE_FIT
+}
+
+func (n *Node) lacksFitPeers() bool {
+	runningCount := 1
+	willingCount := 0
+	for _, member := range n.peerNames {
+		if !n.IsReachable(member) {
+			continue
+		}
+		runningCount++
+		if !fitness.IsDemoted(n.getFitnessState(member)) {
+			willingCount++
+		}
+	}
+	return 2*willingCount < runningCount
+}
+
+// buildFitnessReports returns the report for each peer.
+func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
+	delays := n.getLinkDelays()
+	disconnectedMembers := n.listDisconnectedMembers()
+	cutOffCallers := n.listCutOffCallers()
+	reports := make(map[string]*pb.FitnessReport, len(n.peerNames))
+	for _, member := range n.peerNames {
+		reports[member] = &pb.FitnessReport{
+			State:               n.judge.GetState(),
+			AcceptsLoad:         n.isFit(n.name) && n.tickCount >= n.acceptsLoadTick,
+			FollowsControl:      n.followsControl(),
+			SyncLatencyNanos:    int64(n.syncLatency.GetLatency()),
+			DisconnectedMembers: disconnectedMembers,
+			CutOffCallers:       cutOffCallers[member],
+		}
+		if delay, found := delays.findTypicalDelay(member); found {
+			reports[member].OtherLinksDelayNanos = new(int64(delay))
+		}
+	}
+	return reports
+}
+
+// FitnessStatus is a node's judgement of itself.
+type FitnessStatus struct {
+	State pb.FitnessState
+	// UnfitReasons is empty unless State is FITNESS_STATE_UNFIT.
+	UnfitReasons []*pb.Problem
+	// Problems have lasted long enough for an alert.
+	Problems []*pb.Problem
+}
+
+// GetFitnessStatus returns the judgement as of the last Tick.
+func (n *Node) GetFitnessStatus() FitnessStatus {
+	return FitnessStatus{
+		State: n.judge.GetState(), UnfitReasons: n.judge.ListUnfitReasons(), Problems: n.judge.ListProblems(),
+	}
+}

@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"github.com/nimbara/nimbara/internal/model/ids"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// load is the work of leading groups, in requests a second.
+type load float64
+
+const (
+	// idleGroupLoad represents the scans and heartbeats of a group. It spreads idle groups by count.
+	idleGroupLoad load = 100
+	// requestRateTicks is the time constant of a group's request rate, so that a burst moves no leader.
+	requestRateTicks = 100
+	// loadMargin is the share of a member's request rate by which a transfer must improve the balance.
+	loadMargin = 0.1
+)
+
+// RecordRequests adds requestCount reads and writes to the load of a group that the node leads.
+func (n *Node) RecordRequests(id ids.GroupID, requestCount int) {
+	if g := n.groups[id]; g.leadership != nil {
+		g.requestRate += load(float64(requestCount) / (requestRateTicks * TickInterval).Seconds())
+	}
+}
+
+func (g *group) decayRequestRate() { g.requestRate -= g.requestRate / requestRateTicks }
+
+func (g *group) getLoad() load { return idleGroupLoad + g.requestRate }
+
+// memberLoads maps each reachable peer to the load of the groups that it leads.
+type memberLoads map[string]load
+
+func (n *Node) getPeerLoads() memberLoads {
+	loads := memberLoads{}
+	for _, member := range n.peerNames {
+		for _, report := range n.getGossip(member).GetGroups() {
+			if report.State == pb.ReplicaState_REPLICA_STATE_LEADER {
+				loads[member] += idleGroupLoad + load(report.RequestRate)
+			}
+		}
+	}
+	return loads
+}
+
+// planLoadTransfer returns the transfer that most reduces the higher of the two members' loads, or
+// nil if none reduces it by the margin. Such a transfer is never undone while the loads stay the same.
+// The control group stays, because its leader holds the most soft state.
+func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
+	var localLoad load
+	bestGain := idleGroupLoad / 2
+	for _, g := range n.groups {
+		if g.leadership != nil {
+			localLoad += g.getLoad()
+			bestGain += loadMargin * g.requestRate
+		}
+	}
+	peerLoads := n.getPeerLoads()
+	for _, g := range n.groups[ids.ControlGroup+1:] {
+		if g.leadership == nil || !g.isLogOpen() || n.tickCount-g.leadership.startTick < stableTicks {
+			continue
+		}
+		successor := g.chooseSuccessor(peerLoads, n.acceptsLoad)
+		if successor == nil {
+			continue
+		}
+		groupLoad := g.getLoad()
+		if gain := min(groupLoad, localLoad-peerLoads[successor.Member]-groupLoad); gain > bestGain {
+			best = g
+			bestSuccessor = successor
+			bestGain = gain
+		}
+	}
+	return best, bestSuccessor
+}
+
+// acceptsLoad reports whether member may receive a leadership for balance.
+func (n *Node) acceptsLoad(member string) bool {
+	known := n.peers[member]
+	report := known.gossip.Fitness
+	return n.tickCount-known.reachableSinceTick >= stableTicks && (report == nil || report.AcceptsLoad)
+}

@@ -1,0 +1,126 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/latency"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// maxPendingProbes bounds the send times that are kept for a peer that does not answer.
+const maxPendingProbes = 2 * gossipExpiryTicks
+
+// link is what probes have measured about one peer. It outlives the peer's restarts.
+type link struct {
+	latency.Link
+	// pendingProbes holds the send times of the unanswered probes, oldest first.
+	pendingProbes []time.Duration
+	// clock is zero until the peer has answered quickly.
+	clock fitness.ClockOrigin
+}
+
+// reopenLink resumes the probes after a restart or a silence of member. The samples of a silent
+// member are kept, because heavy packet loss makes a member silent repeatedly.
+func (n *Node) reopenLink(member string, hasRestarted bool) {
+	if n.links[member] == nil {
+		n.links[member] = &link{}
+	}
+	if hasRestarted {
+		n.links[member].DiscardSamples()
+	}
+	n.links[member].pendingProbes = nil
+	n.sendProbe(member)
+}
+
+// sendProbe skips an unreachable member, and one whose program does not answer probes.
+func (n *Node) sendProbe(member string) {
+	if n.getGossip(member).GetFitness() == nil {
+		return
+	}
+	now := n.environment.GetElapsed()
+	probed := n.links[member]
+	if len(probed.pendingProbes) < maxPendingProbes {
+		probed.pendingProbes = append(probed.pendingProbes, now)
+	}
+	probed.TakeSample(now, now-probed.pendingProbes[0])
+	probe := &pb.Probe{Incarnation: n.incarnation, SentNanos: int64(now)}
+	n.environment.Send(member, Message{Signal: &pb.Signal{Kind: &pb.Signal_Probe{Probe: probe}}})
+}
+
+func (n *Node) answerProbe(member string, probe *pb.Probe) {
+	reply := &pb.ProbeReply{Probe: probe, WallUnixNanos: n.environment.GetWallTime().UnixNano()}
+	n.environment.Send(member, Message{Signal: &pb.Signal{Kind: &pb.Signal_ProbeReply{ProbeReply: reply}}})
+}
+
+// receiveProbeReply also completes the older probes, so a lost probe counts as a delayed one.
+func (n *Node) receiveProbeReply(member string, reply *pb.ProbeReply) {
+	probed := n.links[member]
+	if probed == nil || reply.Probe.GetIncarnation() != n.incarnation {
+		return
+	}
+	now := n.environment.GetElapsed()
+	sentAt := time.Duration(reply.Probe.SentNanos)
+	if len(probed.pendingProbes) == 0 || sentAt < probed.pendingProbes[0] {
+		return
+	}
+	probed.RecordRoundTrip(now - probed.pendingProbes[0])
+	isAnswered := func(pendingSince time.Duration) bool { return pendingSince <= sentAt }
+	probed.pendingProbes = slices.DeleteFunc(probed.pendingProbes, isAnswered)
+	if roundTrip := now - sentAt; roundTrip < fitness.MaxClockSkew/2 {
+		probed.clock = fitness.NewClockOrigin(time.Unix(0, reply.WallUnixNanos), now-roundTrip/2)
+	}
+}
+
+// isConnected reports whether messages pass to and from member.
+func (n *Node) isConnected(member string) bool {
+	return n.getGossip(member) != nil && len(n.links[member].pendingProbes) <= gossipExpiryTicks
+}
+
+func (n *Node) listDisconnectedMembers() []string {
+	return slices.DeleteFunc(slices.Clone(n.peerNames), n.isConnected)
+}
+
+// linkDelays maps each reachable peer that answers probes to the excess delay of its link.
+type linkDelays map[string]time.Duration
+
+func (n *Node) getLinkDelays() linkDelays {
+	delays := linkDelays{}
+	for member := range n.listFitnessReports() {
+		delays[member] = n.links[member].GetExcessDelay()
+	}
+	return delays
+}
+
+// findTypicalDelay returns the delay that most links reach, without the link to excludedMember.
+func (delays linkDelays) findTypicalDelay(excludedMember string) (typical time.Duration, found bool) {
+	values := make([]time.Duration, 0, len(delays))
+	for member, delay := range delays {
+		if member != excludedMember {
+			values = append(values, delay)
+		}
+	}
+	if len(values) == 0 {
+		return 0, false
+	}
+	return latency.FindLowerMedian(values), true
+}
+
+func (n *Node) getLocalClock() fitness.ClockOrigin {
+	return fitness.NewClockOrigin(n.environment.GetWallTime(), n.environment.GetElapsed())
+}
+
+// updateMajorityClock includes the last reading of an unreachable peer, which breaks ties.
+func (n *Node) updateMajorityClock() {
+	clocks := []fitness.ClockOrigin{n.getLocalClock()}
+	for _, member := range n.peerNames {
+		if probed := n.links[member]; probed != nil && probed.clock != 0 {
+			clocks = append(clocks, probed.clock)
+		}
+	}
+	n.majorityClock = fitness.FindMajorityClock(clocks, n.majorityClock)
+}
+
+// GetMajorityClock returns the median of the members' wall clocks as of the last Tick.
+func (n *Node) GetMajorityClock() fitness.ClockOrigin { return n.majorityClock }

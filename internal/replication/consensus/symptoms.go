@@ -1,0 +1,140 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/latency"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
+)
+
+const (
+	// maxControlLag is twice the longest interval at which an idle control group confirms that a
+	// replica is current.
+	maxControlLag = 2500 * time.Millisecond
+	// The tolerances are passed to latency.IsOutlier. They exceed the scheduling delays of a busy
+	// machine, and are below the mean cost of a retransmission timeout in every fifth probe.
+	linkDelayTolerance   = 30 * time.Millisecond
+	syncLatencyTolerance = 50 * time.Millisecond
+	// demotedToleranceDivisor narrows the tolerances of a demoted node, whose load is lower.
+	demotedToleranceDivisor = 3
+)
+
+// findSymptoms compares the node with its peers, so a fault that all of them share is no symptom.
+func (n *Node) findSymptoms() fitness.Symptoms {
+	symptoms := fitness.Symptoms{
+		fitness.CauseControlLag:  n.describeControlLag(),
+		fitness.CauseSlowNetwork: n.describeSlowNetwork(),
+		fitness.CauseSlowDisk:    n.describeSlowDisk(),
+		fitness.CauseCallerLink:  n.describeCutOffCallers(),
+		fitness.CauseClockSkew:   n.describeClockSkew(),
+	}
+	// Either end may be the cause of a single broken link. Several have this node in common.
+	if members := n.listBrokenLinks(); len(members) > 0 {
+		cause := fitness.CauseBrokenLink
+		if len(members) > 1 {
+			cause = fitness.CausePartitioned
+		}
+		symptoms[cause] = fmt.Sprintf("it has no connection to %s, which others reach", strings.Join(members, ", "))
+	}
+	maps.DeleteFunc(symptoms, func(_ fitness.Cause, detail string) bool { return detail == "" })
+	return symptoms
+}
+
+func (n *Node) followsControl() bool {
+	control := n.groups[ids.ControlGroup]
+	return control.isCurrent && n.environment.GetElapsed()-control.currentAsOf <= maxControlLag
+}
+
+func (n *Node) describeControlLag() string {
+	if n.followsControl() {
+		return ""
+	}
+	for member, report := range n.listFitnessReports() {
+		if report.FollowsControl {
+			return fmt.Sprintf("it does not keep up with the leader of the control group, while %s does", member)
+		}
+	}
+	return ""
+}
+
+// findTypicalLatency returns the median of peerLatencies, and whether localLatency is far above it.
+func (n *Node) findTypicalLatency(localLatency time.Duration, peerLatencies []time.Duration, tolerance time.Duration,
+) (typical time.Duration, isLocalOutlier bool) {
+	if len(peerLatencies) == 0 {
+		return 0, false
+	}
+	if fitness.IsDemoted(n.judge.GetState()) {
+		tolerance /= demotedToleranceDivisor
+	}
+	typical = latency.FindUpperMedian(peerLatencies)
+	return typical, latency.IsOutlier(localLatency, typical, tolerance)
+}
+
+func (n *Node) describeSlowNetwork() string {
+	var peerDelays []time.Duration
+	for _, report := range n.listFitnessReports() {
+		if report.OtherLinksDelayNanos != nil {
+			peerDelays = append(peerDelays, time.Duration(*report.OtherLinksDelayNanos))
+		}
+	}
+	localDelay, _ := n.getLinkDelays().findTypicalDelay("")
+	typical, isOutlier := n.findTypicalLatency(localDelay, peerDelays, linkDelayTolerance)
+	if !isOutlier {
+		return ""
+	}
+	return fmt.Sprintf("packet loss, delay or overload adds %d ms to its round trips, and %d ms to those of its peers",
+		localDelay.Milliseconds(), typical.Milliseconds())
+}
+
+func (n *Node) describeSlowDisk() string {
+	var peerLatencies []time.Duration
+	for _, report := range n.listFitnessReports() {
+		peerLatencies = append(peerLatencies, time.Duration(report.SyncLatencyNanos))
+	}
+	localLatency := n.syncLatency.GetLatency()
+	typical, isOutlier := n.findTypicalLatency(localLatency, peerLatencies, syncLatencyTolerance)
+	if !isOutlier {
+		return ""
+	}
+	return fmt.Sprintf("its disk syncs the log in %d ms, and those of its peers in %d ms",
+		localLatency.Milliseconds(), typical.Milliseconds())
+}
+
+func (n *Node) describeCutOffCallers() string {
+	for _, report := range n.listFitnessReports() {
+		if len(report.CutOffCallers) > 0 {
+			return "it is unreachable or slow from " + strings.Join(report.CutOffCallers, ", ")
+		}
+	}
+	return ""
+}
+
+func (n *Node) describeClockSkew() string {
+	skew := n.getLocalClock().GetSkew(n.majorityClock)
+	if skew.Abs() <= fitness.MaxClockSkew {
+		return ""
+	}
+	direction := "ahead of"
+	if skew < 0 {
+		direction = "behind"
+	}
+	return fmt.Sprintf("its clock is %s %s that of the majority", skew.Abs().Round(time.Second), direction)
+}
+
+// listBrokenLinks returns the members that are disconnected from this node but not from one of its peers.
+func (n *Node) listBrokenLinks() []string {
+	return slices.DeleteFunc(n.listDisconnectedMembers(), func(member string) bool {
+		for reporter, report := range n.listFitnessReports() {
+			isMember := FindMember(n.membership, member) != nil // A seed may be unknown to the reporter.
+			if isMember && n.isConnected(reporter) && !slices.Contains(report.DisconnectedMembers, member) {
+				return false
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,77 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	diskSpaceInterval = 5 * time.Second
+	// minFreeBytes holds the retained log and several flushes.
+	minFreeBytes = 2 << 30
+)
+
+// DiskSpace describes the file system of Config.Directory.
+type DiskSpace struct {
+	FreeBytes uint64 `json:"free_bytes"`
+	// RequiredBytes is the free space below which a compaction or a snapshot may fill the disk.
+	RequiredBytes uint64 `json:"required_bytes"`
+}
+
+func (h *Host) runDiskSpaceChecks(ctx context.Context) error {
+	poll.RunNowAndAtEachTick(ctx, diskSpaceInterval, func() {
+		usage, err := vfs.Default.GetDiskUsage(h.config.Directory)
+		if err != nil {
+			h.config.Logger.Warn("cannot read the free disk space", "directory", h.config.Directory, "error", err)
+			return
+		}
+		space := DiskSpace{FreeBytes: usage.AvailBytes, RequiredBytes: minFreeBytes + h.disk.state.GetUsedBytes()/2}
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.diskSpace = space
+	})
+	return nil
+}
+
+// getFitnessStatus adds the problems that the node cannot measure. It requires h.mutex.
+func (h *Host) getFitnessStatus() consensus.FitnessStatus {
+	status := h.node.GetFitnessStatus()
+	if space := h.diskSpace; space.FreeBytes < space.RequiredBytes {
+		detail := fmt.Sprintf("its disk has %d MiB free, expected at least %d MiB; it stops when the disk is full",
+			space.FreeBytes>>20, space.RequiredBytes>>20)
+		status.Problems = append(status.Problems, &pb.Problem{Cause: string(fitness.CauseDiskSpace), Detail: detail})
+	}
+	return status
+}
+
+func (h *Host) tickNode(node *consensus.Node) {
+	for _, group := range h.groups {
+		node.RecordRequests(group.id, int(group.requestCount.Swap(0)))
+	}
+	node.Tick()
+	h.majorityClock.Store(int64(node.GetMajorityClock()))
+}
+
+// RecordCallerReport replaces the list of members to which caller, a gateway or a worker, has a bad
+// link. Those members give up their leaderships while the report is repeated.
+func (h *Host) RecordCallerReport(caller string, unreachableMembers []string) {
+	h.updateNode(func(node *consensus.Node) { node.RecordCallerReport(caller, unreachableMembers) })
+}
+
+// GetWallTime implements Group.
+func (g *hostedGroup) GetWallTime() time.Time {
+	localTime := time.Now()
+	majorityTime := fitness.ClockOrigin(g.host.majorityClock.Load()).GetTime(localTime.Sub(g.host.startTime))
+	if majorityTime.Sub(localTime).Abs() <= fitness.MaxClockSkew {
+		return localTime
+	}
+	return majorityTime
+}
