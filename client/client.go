@@ -26,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/internal/rpc/servicereport"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -116,6 +117,8 @@ type sharedState struct {
 	router     *router.Router
 	pool       *piecerpc.Pool
 	engine     *transfer.Engine
+	recorder   *servicereport.Recorder
+	reporter   *servicereport.Reporter
 	buckets    bucketCache
 	subsetSeed uint32
 	// warmCount is positive during the first pass of KeepConnectionsWarm.
@@ -161,12 +164,14 @@ func New(options Options) (*Client, error) {
 		router:          coordinators,
 		pool:            pool,
 		engine:          transfer.NewEngine(pool),
+		recorder:        &servicereport.Recorder{},
 		subsetSeed:      rand.Uint32(),
 		plaintextMemory: membudget.New(1*unit, 8*unit),
 		pieceMemory:     membudget.New(2*unit, 24*unit),
 		downloadMemory:  membudget.New(2*unit, 10*unit),
 		reportSlots:     make(chan struct{}, maxConcurrentReports),
 	}}
+	root.shared.reporter = root.shared.newServiceReporter()
 	return root.WithCredentials(options.Credentials), nil
 }
 

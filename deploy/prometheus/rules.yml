@@ -158,6 +158,38 @@ groups:
           summary: "Nodes answer the audits of a coordinator but not those of the workers."
           runbook: docs/runbooks.md#workerroutebroken
 
+      - alert: WitnessFaulty
+        expr: max(nimbara_audit_faulty_witnesses) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A gateway or a worker fails to read from most nodes, or from a region that its peers reach."
+          runbook: docs/runbooks.md#witnessfaulty
+
+      - alert: ManyNodesUnserving
+        expr: max(nimbara_audit_mass_unserving) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Many online nodes leave reads unserved."
+          runbook: docs/runbooks.md#manynodesunserving
+
+      - alert: MassVerdict
+        expr: max(nimbara_audit_mass_verdict) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Many nodes were suspended or disqualified in the last hour."
+          runbook: docs/runbooks.md#massverdict
+
+      - alert: AuditCoverageLow
+        expr: max(nimbara_audit_coverage_low) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Audits do not reach every node that holds pieces."
+          runbook: docs/runbooks.md#auditcoveragelow
+
       - alert: WorkersAbsent
         expr: max(nimbara_audit_workers_absent) == 1
         for: 5m

@@ -14,8 +14,10 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/servicereport"
 	"github.com/nimbara/nimbara/internal/rpc/suspect"
 	"github.com/nimbara/nimbara/internal/worker/auditor"
 	"github.com/nimbara/nimbara/internal/worker/rebuild"
@@ -57,6 +59,11 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	pool := piecerpc.NewPool(poolConfig)
 	defer pool.Close()
 
+	recorder := &servicereport.Recorder{}
+	reporter := servicereport.NewReporter(servicereport.Config{
+		Recorder: recorder, Send: servicereport.NewSendFunc(coordinators), Logger: logger,
+		ReadPiece: challenge.PieceReader{Pool: pool, Priority: piecerpc.Background}.ReadPiece,
+	})
 	suspects := suspect.NewReporter(coordinators, logger)
 	auditWorker := auditor.NewWorker(auditor.Config{Router: coordinators, Fleet: watcher, Pool: pool, Keys: watcher.GetKeyring(), Logger: logger})
 	repairWorker := rebuild.NewWorker(rebuild.Config{
@@ -77,6 +84,10 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 		poll.RunNowAndAtEachTick(ctx, warmInterval, func() {
 			_ = pool.WarmConnections(ctx, repairWorker.ListPreferredSources(), warmDialsPerSecond, nil) // It fails only when ctx ends.
 		})
+		return nil
+	})
+	group.Go(func() error {
+		reporter.Run(ctx)
 		return nil
 	})
 	logger.Info("worker started")

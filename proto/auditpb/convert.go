@@ -100,7 +100,7 @@ func (piece *Piece) ParseID() (ids.PieceID, error) {
 func NewCounters(record *reputation.Record) *Counters {
 	return &Counters{
 		Score: int64(record.Score), Passed: record.Passed, RandomPassed: record.RandomPassed,
-		FirstPassAt: int64(record.FirstPassAt), Vetted: record.Vetted,
+		FirstPassAt: int64(record.FirstPassAt), LastPassAt: int64(record.LastPassAt), Vetted: record.Vetted,
 	}
 }
 
@@ -109,6 +109,7 @@ func (counters *Counters) CopyTo(record *reputation.Record) {
 	record.Score, record.Passed = reputation.Score(counters.GetScore()), counters.GetPassed()
 	record.RandomPassed, record.Vetted = counters.GetRandomPassed(), counters.GetVetted()
 	record.FirstPassAt = clustertime.Time(counters.GetFirstPassAt())
+	record.LastPassAt = clustertime.Time(counters.GetLastPassAt())
 }
 
 // NewHistory returns the stored form of everything in reputation but its counters.
@@ -123,9 +124,7 @@ func NewHistory(record *reputation.Record) *History {
 	}
 	for _, pending := range record.Pending {
 		history.Debts = append(history.Debts, &Debt{
-			Challenge: newChallenge(
-				pending.Challenge,
-			),
+			Challenge:           newChallenge(pending.Challenge),
 			OpenedAt:            int64(pending.OpenedAt),
 			LastAttemptAt:       int64(pending.LastAttemptAt),
 			Age:                 int64(pending.Age),
@@ -156,12 +155,10 @@ func (history *History) CopyTo(record *reputation.Record) {
 	record.Pending, record.Failures = nil, nil
 	for _, pending := range history.GetDebts() {
 		record.Pending = append(record.Pending, reputation.PendingChallenge{
-			Challenge:     pending.Challenge.toChallenge(),
-			OpenedAt:      clustertime.Time(pending.OpenedAt),
-			LastAttemptAt: clustertime.Time(pending.LastAttemptAt),
-			Age: time.Duration(
-				pending.Age,
-			),
+			Challenge:           pending.Challenge.toChallenge(),
+			OpenedAt:            clustertime.Time(pending.OpenedAt),
+			LastAttemptAt:       clustertime.Time(pending.LastAttemptAt),
+			Age:                 time.Duration(pending.Age),
 			OnlineAge:           time.Duration(pending.OnlineAge),
 			SelectiveAttempts:   pending.SelectiveAttempts,
 			PassedAtLastAttempt: pending.PassedAtLastAttempt,
@@ -192,9 +189,7 @@ func newChallenge(challenge reputation.Challenge) *Challenge {
 
 func (challenge *Challenge) toChallenge() reputation.Challenge {
 	result := reputation.Challenge{
-		ID: reputation.ChallengeID(
-			challenge.GetId(),
-		),
+		ID:          reputation.ChallengeID(challenge.GetId()),
 		Piece:       ids.PieceID{Number: ids.PieceNumber(challenge.GetPieceNumber())},
 		Generation:  challenge.GetGeneration(),
 		PieceSize:   challenge.GetPieceSize(),

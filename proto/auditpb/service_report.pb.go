@@ -200,6 +200,8 @@ type ReportServiceResponse struct {
 	// The time until the next report.
 	IntervalNanos int64             `protobuf:"varint,1,opt,name=interval_nanos,json=intervalNanos,proto3" json:"interval_nanos,omitempty"`
 	Challenges    []*PieceChallenge `protobuf:"bytes,2,rep,name=challenges,proto3" json:"challenges,omitempty"`
+	// Set while most nodes fail the reporter.
+	IsIsolated    bool `protobuf:"varint,3,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *ReportServiceResponse) GetChallenges() []*PieceChallenge {
 		return x.Challenges
 	}
 	return nil
+}
+
+func (x *ReportServiceResponse) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
 }
 
 // PieceChallenge asks the reporter to read and verify the first stripe_count shares of a piece.
@@ -497,12 +506,14 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\x0eunserved_bytes\x18\x06 \x01(\x04R\runservedBytes\x12%\n" +
 	"\x0ecustomer_bytes\x18\a \x01(\x04R\rcustomerBytes\x12\x1f\n" +
 	"\vother_bytes\x18\b \x01(\x04R\n" +
-	"otherBytes\"\x80\x01\n" +
+	"otherBytes\"\xa1\x01\n" +
 	"\x15ReportServiceResponse\x12%\n" +
 	"\x0einterval_nanos\x18\x01 \x01(\x03R\rintervalNanos\x12@\n" +
 	"\n" +
 	"challenges\x18\x02 \x03(\v2 .nimbara.audit.v1.PieceChallengeR\n" +
-	"challenges\"\x86\x04\n" +
+	"challenges\x12\x1f\n" +
+	"\vis_isolated\x18\x03 \x01(\bR\n" +
+	"isIsolated\"\x86\x04\n" +
 	"\x0ePieceChallenge\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\fR\x06nodeId\x12\x18\n" +

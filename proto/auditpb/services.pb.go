@@ -200,8 +200,10 @@ type ReportRoundRequest struct {
 	Offline []bool `protobuf:"varint,5,rep,packed,name=offline,proto3" json:"offline,omitempty"`
 	// IDs of segments whose verified shares are not one codeword.
 	InconsistentSegments [][]byte `protobuf:"bytes,6,rep,name=inconsistent_segments,json=inconsistentSegments,proto3" json:"inconsistent_segments,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The challenges whose answer took longer than service.response_timeout.
+	LateChallengeIds []uint64 `protobuf:"varint,7,rep,packed,name=late_challenge_ids,json=lateChallengeIds,proto3" json:"late_challenge_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReportRoundRequest) Reset() {
@@ -272,6 +274,13 @@ func (x *ReportRoundRequest) GetOffline() []bool {
 func (x *ReportRoundRequest) GetInconsistentSegments() [][]byte {
 	if x != nil {
 		return x.InconsistentSegments
+	}
+	return nil
+}
+
+func (x *ReportRoundRequest) GetLateChallengeIds() []uint64 {
+	if x != nil {
+		return x.LateChallengeIds
 	}
 	return nil
 }
@@ -783,7 +792,9 @@ type CheckPiecesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each holder of each stripe in order: whether its slot has the same holder and
 	// generation. The lost flag is ignored, so a node cannot void a challenge by a report.
-	Listed        []bool `protobuf:"varint,1,rep,packed,name=listed,proto3" json:"listed,omitempty"`
+	Listed []bool `protobuf:"varint,1,rep,packed,name=listed,proto3" json:"listed,omitempty"`
+	// Parallel to listed: whether repair may have stored the piece on the holder again.
+	StoredAgain   []bool `protobuf:"varint,2,rep,packed,name=stored_again,json=storedAgain,proto3" json:"stored_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +832,13 @@ func (*CheckPiecesResponse) Descriptor() ([]byte, []int) {
 func (x *CheckPiecesResponse) GetListed() []bool {
 	if x != nil {
 		return x.Listed
+	}
+	return nil
+}
+
+func (x *CheckPiecesResponse) GetStoredAgain() []bool {
+	if x != nil {
+		return x.StoredAgain
 	}
 	return nil
 }
@@ -1078,6 +1096,19 @@ type AuditStatus struct {
 	Alerts []string `protobuf:"bytes,8,rep,name=alerts,proto3" json:"alerts,omitempty"`
 	// Nodes that owe the workers a share that they have proven to a coordinator.
 	UnroutedNodes uint32 `protobuf:"varint,9,opt,name=unrouted_nodes,json=unroutedNodes,proto3" json:"unrouted_nodes,omitempty"`
+	// Online nodes with the fact Unserving.
+	UnservingNodes uint32 `protobuf:"varint,10,opt,name=unserving_nodes,json=unservingNodes,proto3" json:"unserving_nodes,omitempty"`
+	// Gateways and workers whose failed reads are their own fault.
+	FaultyWitnesses uint32 `protobuf:"varint,11,opt,name=faulty_witnesses,json=faultyWitnesses,proto3" json:"faulty_witnesses,omitempty"`
+	// Nodes suspended or disqualified in the last hour, and whether they are too many.
+	RecentVerdicts uint32 `protobuf:"varint,12,opt,name=recent_verdicts,json=recentVerdicts,proto3" json:"recent_verdicts,omitempty"`
+	MassVerdict    bool   `protobuf:"varint,13,opt,name=mass_verdict,json=massVerdict,proto3" json:"mass_verdict,omitempty"`
+	// Nodes that audits have not reached for too long, and whether they are too many.
+	UncoveredNodes     uint32 `protobuf:"varint,14,opt,name=uncovered_nodes,json=uncoveredNodes,proto3" json:"uncovered_nodes,omitempty"`
+	CoverageLow        bool   `protobuf:"varint,15,opt,name=coverage_low,json=coverageLow,proto3" json:"coverage_low,omitempty"`
+	UnreachableRegions uint32 `protobuf:"varint,16,opt,name=unreachable_regions,json=unreachableRegions,proto3" json:"unreachable_regions,omitempty"`
+	// Whether unserving_nodes are too many.
+	MassUnserving bool `protobuf:"varint,17,opt,name=mass_unserving,json=massUnserving,proto3" json:"mass_unserving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1204,62 @@ func (x *AuditStatus) GetUnroutedNodes() uint32 {
 		return x.UnroutedNodes
 	}
 	return 0
+}
+
+func (x *AuditStatus) GetUnservingNodes() uint32 {
+	if x != nil {
+		return x.UnservingNodes
+	}
+	return 0
+}
+
+func (x *AuditStatus) GetFaultyWitnesses() uint32 {
+	if x != nil {
+		return x.FaultyWitnesses
+	}
+	return 0
+}
+
+func (x *AuditStatus) GetRecentVerdicts() uint32 {
+	if x != nil {
+		return x.RecentVerdicts
+	}
+	return 0
+}
+
+func (x *AuditStatus) GetMassVerdict() bool {
+	if x != nil {
+		return x.MassVerdict
+	}
+	return false
+}
+
+func (x *AuditStatus) GetUncoveredNodes() uint32 {
+	if x != nil {
+		return x.UncoveredNodes
+	}
+	return 0
+}
+
+func (x *AuditStatus) GetCoverageLow() bool {
+	if x != nil {
+		return x.CoverageLow
+	}
+	return false
+}
+
+func (x *AuditStatus) GetUnreachableRegions() uint32 {
+	if x != nil {
+		return x.UnreachableRegions
+	}
+	return 0
+}
+
+func (x *AuditStatus) GetMassUnserving() bool {
+	if x != nil {
+		return x.MassUnserving
+	}
+	return false
 }
 
 type ListNodeAuditsRequest struct {
@@ -1307,12 +1394,14 @@ type NodeAudit struct {
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Region  string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// fleet.Facts.
-	Facts         uint32    `protobuf:"varint,5,opt,name=facts,proto3" json:"facts,omitempty"`
-	PieceCount    int64     `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
-	Counters      *Counters `protobuf:"bytes,7,opt,name=counters,proto3" json:"counters,omitempty"`
-	History       *History  `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Facts             uint32    `protobuf:"varint,5,opt,name=facts,proto3" json:"facts,omitempty"`
+	PieceCount        int64     `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	Counters          *Counters `protobuf:"bytes,7,opt,name=counters,proto3" json:"counters,omitempty"`
+	History           *History  `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
+	ServiceScore      float64   `protobuf:"fixed64,9,opt,name=service_score,json=serviceScore,proto3" json:"service_score,omitempty"`
+	ServiceScoreLimit float64   `protobuf:"fixed64,10,opt,name=service_score_limit,json=serviceScoreLimit,proto3" json:"service_score_limit,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeAudit) Reset() {
@@ -1401,6 +1490,20 @@ func (x *NodeAudit) GetHistory() *History {
 	return nil
 }
 
+func (x *NodeAudit) GetServiceScore() float64 {
+	if x != nil {
+		return x.ServiceScore
+	}
+	return 0
+}
+
+func (x *NodeAudit) GetServiceScoreLimit() float64 {
+	if x != nil {
+		return x.ServiceScoreLimit
+	}
+	return 0
+}
+
 type ListNodeAuditsResponse_Node struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Alias  uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -1408,6 +1511,7 @@ type ListNodeAuditsResponse_Node struct {
 	Failed uint64                 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The number of owed challenges.
 	Pending       uint32 `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	LastPassAt    int64  `protobuf:"varint,5,opt,name=last_pass_at,json=lastPassAt,proto3" json:"last_pass_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1574,13 @@ func (x *ListNodeAuditsResponse_Node) GetPending() uint32 {
 	return 0
 }
 
+func (x *ListNodeAuditsResponse_Node) GetLastPassAt() int64 {
+	if x != nil {
+		return x.LastPassAt
+	}
+	return 0
+}
+
 var File_auditpb_services_proto protoreflect.FileDescriptor
 
 const file_auditpb_services_proto_rawDesc = "" +
@@ -1484,14 +1595,15 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x12LeaseRoundResponse\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12,\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x16.nimbara.audit.v1.TaskR\x05tasks\x12!\n" +
-	"\fcontrol_time\x18\x03 \x01(\x03R\vcontrolTime\"\xd9\x01\n" +
+	"\fcontrol_time\x18\x03 \x01(\x03R\vcontrolTime\"\x87\x02\n" +
 	"\x12ReportRoundRequest\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\x12#\n" +
 	"\rchallenge_ids\x18\x03 \x03(\x04R\fchallengeIds\x12\x1a\n" +
 	"\boutcomes\x18\x04 \x03(\rR\boutcomes\x12\x18\n" +
 	"\aoffline\x18\x05 \x03(\bR\aoffline\x123\n" +
-	"\x15inconsistent_segments\x18\x06 \x03(\fR\x14inconsistentSegments\"\x15\n" +
+	"\x15inconsistent_segments\x18\x06 \x03(\fR\x14inconsistentSegments\x12,\n" +
+	"\x12late_challenge_ids\x18\a \x03(\x04R\x10lateChallengeIds\"\x15\n" +
 	"\x13ReportRoundResponse\"f\n" +
 	"\x13AttemptTasksRequest\x12,\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x16.nimbara.audit.v1.TaskR\x05tasks\x12!\n" +
@@ -1521,9 +1633,10 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\astripes\x18\x01 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"^\n" +
 	"\x12CheckPiecesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
-	"\astripes\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"-\n" +
+	"\astripes\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"P\n" +
 	"\x13CheckPiecesResponse\x12\x16\n" +
-	"\x06listed\x18\x01 \x03(\bR\x06listed\"\xc0\x01\n" +
+	"\x06listed\x18\x01 \x03(\bR\x06listed\x12!\n" +
+	"\fstored_again\x18\x02 \x03(\bR\vstoredAgain\"\xc0\x01\n" +
 	"\x11MarkPiecesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x04lost\x18\x02 \x03(\v2\x17.nimbara.audit.v1.PieceR\x04lost\x123\n" +
@@ -1535,7 +1648,7 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\"\x16\n" +
 	"\x14ReportDamageResponse\"\x17\n" +
-	"\x15GetAuditStatusRequest\"\xd6\x02\n" +
+	"\x15GetAuditStatusRequest\"\x9a\x05\n" +
 	"\vAuditStatus\x12#\n" +
 	"\rbrake_engaged\x18\x01 \x01(\bR\fbrakeEngaged\x12)\n" +
 	"\x10challenged_nodes\x18\x02 \x01(\rR\x0fchallengedNodes\x12#\n" +
@@ -1545,17 +1658,28 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x11issued_challenges\x18\x06 \x01(\x04R\x10issuedChallenges\x12'\n" +
 	"\x0fowed_challenges\x18\a \x01(\x04R\x0eowedChallenges\x12\x16\n" +
 	"\x06alerts\x18\b \x03(\tR\x06alerts\x12%\n" +
-	"\x0eunrouted_nodes\x18\t \x01(\rR\runroutedNodes\"\x17\n" +
-	"\x15ListNodeAuditsRequest\"\xc5\x01\n" +
+	"\x0eunrouted_nodes\x18\t \x01(\rR\runroutedNodes\x12'\n" +
+	"\x0funserving_nodes\x18\n" +
+	" \x01(\rR\x0eunservingNodes\x12)\n" +
+	"\x10faulty_witnesses\x18\v \x01(\rR\x0ffaultyWitnesses\x12'\n" +
+	"\x0frecent_verdicts\x18\f \x01(\rR\x0erecentVerdicts\x12!\n" +
+	"\fmass_verdict\x18\r \x01(\bR\vmassVerdict\x12'\n" +
+	"\x0funcovered_nodes\x18\x0e \x01(\rR\x0euncoveredNodes\x12!\n" +
+	"\fcoverage_low\x18\x0f \x01(\bR\vcoverageLow\x12/\n" +
+	"\x13unreachable_regions\x18\x10 \x01(\rR\x12unreachableRegions\x12%\n" +
+	"\x0emass_unserving\x18\x11 \x01(\bR\rmassUnserving\"\x17\n" +
+	"\x15ListNodeAuditsRequest\"\xe8\x01\n" +
 	"\x16ListNodeAuditsResponse\x12C\n" +
-	"\x05nodes\x18\x01 \x03(\v2-.nimbara.audit.v1.ListNodeAuditsResponse.NodeR\x05nodes\x1af\n" +
+	"\x05nodes\x18\x01 \x03(\v2-.nimbara.audit.v1.ListNodeAuditsResponse.NodeR\x05nodes\x1a\x88\x01\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\x04R\x06failed\x12\x18\n" +
-	"\apending\x18\x04 \x01(\rR\apending\")\n" +
+	"\apending\x18\x04 \x01(\rR\apending\x12 \n" +
+	"\flast_pass_at\x18\x05 \x01(\x03R\n" +
+	"lastPassAt\")\n" +
 	"\x13GetNodeAuditRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x90\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xe5\x02\n" +
 	"\tNodeAudit\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\rR\x05alias\x12\x18\n" +
@@ -1565,7 +1689,10 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\vpiece_count\x18\x06 \x01(\x03R\n" +
 	"pieceCount\x126\n" +
 	"\bcounters\x18\a \x01(\v2\x1a.nimbara.audit.v1.CountersR\bcounters\x123\n" +
-	"\ahistory\x18\b \x01(\v2\x19.nimbara.audit.v1.HistoryR\ahistory2\xc0\x01\n" +
+	"\ahistory\x18\b \x01(\v2\x19.nimbara.audit.v1.HistoryR\ahistory\x12#\n" +
+	"\rservice_score\x18\t \x01(\x01R\fserviceScore\x12.\n" +
+	"\x13service_score_limit\x18\n" +
+	" \x01(\x01R\x11serviceScoreLimit2\xc0\x01\n" +
 	"\tAuditWork\x12W\n" +
 	"\n" +
 	"LeaseRound\x12#.nimbara.audit.v1.LeaseRoundRequest\x1a$.nimbara.audit.v1.LeaseRoundResponse\x12Z\n" +

@@ -699,6 +699,7 @@ type AuditAdminClient interface {
 	// ListNodeAudits omits nodes that have never been challenged.
 	ListNodeAudits(ctx context.Context, in *ListNodeAuditsRequest, opts ...grpc.CallOption) (*ListNodeAuditsResponse, error)
 	GetNodeAudit(ctx context.Context, in *GetNodeAuditRequest, opts ...grpc.CallOption) (*NodeAudit, error)
+	// SetSuspension reinstates a disqualified node only if it proves its pieces.
 	SetSuspension(ctx context.Context, in *ChangeSuspension, opts ...grpc.CallOption) (*NodeAudit, error)
 }
 
@@ -760,6 +761,7 @@ type AuditAdminServer interface {
 	// ListNodeAudits omits nodes that have never been challenged.
 	ListNodeAudits(context.Context, *ListNodeAuditsRequest) (*ListNodeAuditsResponse, error)
 	GetNodeAudit(context.Context, *GetNodeAuditRequest) (*NodeAudit, error)
+	// SetSuspension reinstates a disqualified node only if it proves its pieces.
 	SetSuspension(context.Context, *ChangeSuspension) (*NodeAudit, error)
 	mustEmbedUnimplementedAuditAdminServer()
 }

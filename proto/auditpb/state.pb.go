@@ -186,6 +186,9 @@ type Command struct {
 	//	*Command_RecordAttempts
 	//	*Command_AcceptScrubReports
 	//	*Command_ChangeSuspension
+	//	*Command_UpdateService
+	//	*Command_JudgeExits
+	//	*Command_OverturnDisqualification
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -264,6 +267,33 @@ func (x *Command) GetChangeSuspension() *ChangeSuspension {
 	return nil
 }
 
+func (x *Command) GetUpdateService() *UpdateService {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UpdateService); ok {
+			return x.UpdateService
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetJudgeExits() *JudgeExits {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_JudgeExits); ok {
+			return x.JudgeExits
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetOverturnDisqualification() *OverturnDisqualification {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_OverturnDisqualification); ok {
+			return x.OverturnDisqualification
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -284,6 +314,18 @@ type Command_ChangeSuspension struct {
 	ChangeSuspension *ChangeSuspension `protobuf:"bytes,4,opt,name=change_suspension,json=changeSuspension,proto3,oneof"`
 }
 
+type Command_UpdateService struct {
+	UpdateService *UpdateService `protobuf:"bytes,5,opt,name=update_service,json=updateService,proto3,oneof"`
+}
+
+type Command_JudgeExits struct {
+	JudgeExits *JudgeExits `protobuf:"bytes,6,opt,name=judge_exits,json=judgeExits,proto3,oneof"`
+}
+
+type Command_OverturnDisqualification struct {
+	OverturnDisqualification *OverturnDisqualification `protobuf:"bytes,7,opt,name=overturn_disqualification,json=overturnDisqualification,proto3,oneof"`
+}
+
 func (*Command_IssueRound) isCommand_Operation() {}
 
 func (*Command_RecordAttempts) isCommand_Operation() {}
@@ -291,6 +333,12 @@ func (*Command_RecordAttempts) isCommand_Operation() {}
 func (*Command_AcceptScrubReports) isCommand_Operation() {}
 
 func (*Command_ChangeSuspension) isCommand_Operation() {}
+
+func (*Command_UpdateService) isCommand_Operation() {}
+
+func (*Command_JudgeExits) isCommand_Operation() {}
+
+func (*Command_OverturnDisqualification) isCommand_Operation() {}
 
 // RecordAttempts closes a round, and records retries and rechecks. The lists are
 // parallel. A challenge of the round that is not listed is void.
@@ -517,6 +565,157 @@ func (x *ChangeSuspension) GetReason() string {
 	return ""
 }
 
+// UpdateService sets and clears the fact Unserving.
+type UpdateService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unserving     []uint32               `protobuf:"varint,1,rep,packed,name=unserving,proto3" json:"unserving,omitempty"`
+	Serving       []uint32               `protobuf:"varint,2,rep,packed,name=serving,proto3" json:"serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateService) Reset() {
+	*x = UpdateService{}
+	mi := &file_auditpb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateService) ProtoMessage() {}
+
+func (x *UpdateService) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateService.ProtoReflect.Descriptor instead.
+func (*UpdateService) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UpdateService) GetUnserving() []uint32 {
+	if x != nil {
+		return x.Unserving
+	}
+	return nil
+}
+
+func (x *UpdateService) GetServing() []uint32 {
+	if x != nil {
+		return x.Serving
+	}
+	return nil
+}
+
+// JudgeExits suspends those of the exiting nodes whose failures need a verdict.
+type JudgeExits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JudgeExits) Reset() {
+	*x = JudgeExits{}
+	mi := &file_auditpb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgeExits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgeExits) ProtoMessage() {}
+
+func (x *JudgeExits) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgeExits.ProtoReflect.Descriptor instead.
+func (*JudgeExits) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *JudgeExits) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+// OverturnDisqualification is proposed after the node has proven its pieces.
+type OverturnDisqualification struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverturnDisqualification) Reset() {
+	*x = OverturnDisqualification{}
+	mi := &file_auditpb_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverturnDisqualification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverturnDisqualification) ProtoMessage() {}
+
+func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverturnDisqualification.ProtoReflect.Descriptor instead.
+func (*OverturnDisqualification) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OverturnDisqualification) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *OverturnDisqualification) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Counters is the part that a passed challenge changes.
 type Counters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -525,13 +724,14 @@ type Counters struct {
 	RandomPassed  uint64                 `protobuf:"varint,3,opt,name=random_passed,json=randomPassed,proto3" json:"random_passed,omitempty"`
 	FirstPassAt   int64                  `protobuf:"varint,4,opt,name=first_pass_at,json=firstPassAt,proto3" json:"first_pass_at,omitempty"`
 	Vetted        bool                   `protobuf:"varint,5,opt,name=vetted,proto3" json:"vetted,omitempty"`
+	LastPassAt    int64                  `protobuf:"varint,6,opt,name=last_pass_at,json=lastPassAt,proto3" json:"last_pass_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_auditpb_state_proto_msgTypes[6]
+	mi := &file_auditpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +743,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[6]
+	mi := &file_auditpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +756,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{6}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Counters) GetScore() int64 {
@@ -594,6 +794,13 @@ func (x *Counters) GetVetted() bool {
 	return false
 }
 
+func (x *Counters) GetLastPassAt() int64 {
+	if x != nil {
+		return x.LastPassAt
+	}
+	return 0
+}
+
 // History is the part that changes rarely.
 type History struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -611,7 +818,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_auditpb_state_proto_msgTypes[7]
+	mi := &file_auditpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +830,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[7]
+	mi := &file_auditpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +843,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{7}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *History) GetFailed() uint64 {
@@ -712,7 +919,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_auditpb_state_proto_msgTypes[8]
+	mi := &file_auditpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +931,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[8]
+	mi := &file_auditpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +944,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{8}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Challenge) GetId() uint64 {
@@ -803,6 +1010,7 @@ func (x *Challenge) GetDirected() bool {
 	return false
 }
 
+// Debt is a reputation.PendingChallenge.
 type Debt struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Challenge           *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -821,7 +1029,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_auditpb_state_proto_msgTypes[9]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +1041,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[9]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +1054,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{9}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Debt) GetChallenge() *Challenge {
@@ -933,7 +1141,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1153,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1166,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failure) GetChallenge() *Challenge {
@@ -1022,13 +1230,17 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rpiece_numbers\x18\b \x03(\rR\fpieceNumbers\x12 \n" +
 	"\vgenerations\x18\t \x03(\rR\vgenerations\";\n" +
 	"\x05Round\x122\n" +
-	"\astripes\x18\x01 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"\xcc\x02\n" +
+	"\astripes\x18\x01 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"\xc2\x04\n" +
 	"\aCommand\x12:\n" +
 	"\vissue_round\x18\x01 \x01(\v2\x17.nimbara.audit.v1.RoundH\x00R\n" +
 	"issueRound\x12K\n" +
 	"\x0frecord_attempts\x18\x02 \x01(\v2 .nimbara.audit.v1.RecordAttemptsH\x00R\x0erecordAttempts\x12X\n" +
 	"\x14accept_scrub_reports\x18\x03 \x01(\v2$.nimbara.audit.v1.AcceptScrubReportsH\x00R\x12acceptScrubReports\x12Q\n" +
-	"\x11change_suspension\x18\x04 \x01(\v2\".nimbara.audit.v1.ChangeSuspensionH\x00R\x10changeSuspensionB\v\n" +
+	"\x11change_suspension\x18\x04 \x01(\v2\".nimbara.audit.v1.ChangeSuspensionH\x00R\x10changeSuspension\x12H\n" +
+	"\x0eupdate_service\x18\x05 \x01(\v2\x1f.nimbara.audit.v1.UpdateServiceH\x00R\rupdateService\x12?\n" +
+	"\vjudge_exits\x18\x06 \x01(\v2\x1c.nimbara.audit.v1.JudgeExitsH\x00R\n" +
+	"judgeExits\x12i\n" +
+	"\x19overturn_disqualification\x18\a \x01(\v2*.nimbara.audit.v1.OverturnDisqualificationH\x00R\x18overturnDisqualificationB\v\n" +
 	"\toperation\"\xfd\x01\n" +
 	"\x0eRecordAttempts\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x16\n" +
@@ -1047,13 +1259,24 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x10ChangeSuspension\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x18\n" +
 	"\asuspend\x18\x02 \x01(\bR\asuspend\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x99\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"G\n" +
+	"\rUpdateService\x12\x1c\n" +
+	"\tunserving\x18\x01 \x03(\rR\tunserving\x12\x18\n" +
+	"\aserving\x18\x02 \x03(\rR\aserving\"&\n" +
+	"\n" +
+	"JudgeExits\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"H\n" +
+	"\x18OverturnDisqualification\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xbb\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x03R\x05score\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\x04R\x06passed\x12#\n" +
 	"\rrandom_passed\x18\x03 \x01(\x04R\frandomPassed\x12\"\n" +
 	"\rfirst_pass_at\x18\x04 \x01(\x03R\vfirstPassAt\x12\x16\n" +
-	"\x06vetted\x18\x05 \x01(\bR\x06vetted\"\xcb\x02\n" +
+	"\x06vetted\x18\x05 \x01(\bR\x06vetted\x12 \n" +
+	"\flast_pass_at\x18\x06 \x01(\x03R\n" +
+	"lastPassAt\"\xcb\x02\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12*\n" +
@@ -1115,19 +1338,22 @@ func file_auditpb_state_proto_rawDescGZIP() []byte {
 	return file_auditpb_state_proto_rawDescData
 }
 
-var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_auditpb_state_proto_goTypes = []any{
-	(*Stripe)(nil),             // 0: nimbara.audit.v1.Stripe
-	(*Round)(nil),              // 1: nimbara.audit.v1.Round
-	(*Command)(nil),            // 2: nimbara.audit.v1.Command
-	(*RecordAttempts)(nil),     // 3: nimbara.audit.v1.RecordAttempts
-	(*AcceptScrubReports)(nil), // 4: nimbara.audit.v1.AcceptScrubReports
-	(*ChangeSuspension)(nil),   // 5: nimbara.audit.v1.ChangeSuspension
-	(*Counters)(nil),           // 6: nimbara.audit.v1.Counters
-	(*History)(nil),            // 7: nimbara.audit.v1.History
-	(*Challenge)(nil),          // 8: nimbara.audit.v1.Challenge
-	(*Debt)(nil),               // 9: nimbara.audit.v1.Debt
-	(*Failure)(nil),            // 10: nimbara.audit.v1.Failure
+	(*Stripe)(nil),                   // 0: nimbara.audit.v1.Stripe
+	(*Round)(nil),                    // 1: nimbara.audit.v1.Round
+	(*Command)(nil),                  // 2: nimbara.audit.v1.Command
+	(*RecordAttempts)(nil),           // 3: nimbara.audit.v1.RecordAttempts
+	(*AcceptScrubReports)(nil),       // 4: nimbara.audit.v1.AcceptScrubReports
+	(*ChangeSuspension)(nil),         // 5: nimbara.audit.v1.ChangeSuspension
+	(*UpdateService)(nil),            // 6: nimbara.audit.v1.UpdateService
+	(*JudgeExits)(nil),               // 7: nimbara.audit.v1.JudgeExits
+	(*OverturnDisqualification)(nil), // 8: nimbara.audit.v1.OverturnDisqualification
+	(*Counters)(nil),                 // 9: nimbara.audit.v1.Counters
+	(*History)(nil),                  // 10: nimbara.audit.v1.History
+	(*Challenge)(nil),                // 11: nimbara.audit.v1.Challenge
+	(*Debt)(nil),                     // 12: nimbara.audit.v1.Debt
+	(*Failure)(nil),                  // 13: nimbara.audit.v1.Failure
 }
 var file_auditpb_state_proto_depIdxs = []int32{
 	0,  // 0: nimbara.audit.v1.Round.stripes:type_name -> nimbara.audit.v1.Stripe
@@ -1135,15 +1361,18 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	3,  // 2: nimbara.audit.v1.Command.record_attempts:type_name -> nimbara.audit.v1.RecordAttempts
 	4,  // 3: nimbara.audit.v1.Command.accept_scrub_reports:type_name -> nimbara.audit.v1.AcceptScrubReports
 	5,  // 4: nimbara.audit.v1.Command.change_suspension:type_name -> nimbara.audit.v1.ChangeSuspension
-	9,  // 5: nimbara.audit.v1.History.debts:type_name -> nimbara.audit.v1.Debt
-	10, // 6: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	8,  // 7: nimbara.audit.v1.Debt.challenge:type_name -> nimbara.audit.v1.Challenge
-	8,  // 8: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 5: nimbara.audit.v1.Command.update_service:type_name -> nimbara.audit.v1.UpdateService
+	7,  // 6: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
+	8,  // 7: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
+	12, // 8: nimbara.audit.v1.History.debts:type_name -> nimbara.audit.v1.Debt
+	13, // 9: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
+	11, // 10: nimbara.audit.v1.Debt.challenge:type_name -> nimbara.audit.v1.Challenge
+	11, // 11: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_state_proto_init() }
@@ -1156,6 +1385,9 @@ func file_auditpb_state_proto_init() {
 		(*Command_RecordAttempts)(nil),
 		(*Command_AcceptScrubReports)(nil),
 		(*Command_ChangeSuspension)(nil),
+		(*Command_UpdateService)(nil),
+		(*Command_JudgeExits)(nil),
+		(*Command_OverturnDisqualification)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1163,7 +1395,7 @@ func file_auditpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_state_proto_rawDesc), len(file_auditpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,7 +36,11 @@ type auditCluster struct {
 }
 
 func startAuditCluster(t *testing.T, settings map[string]string) *auditCluster {
-	cluster := &auditCluster{Cluster: devtest.Start(t, devtest.NewShape(auditNodeCount), settings), t: t}
+	return fillAuditCluster(t, devtest.Start(t, devtest.NewShape(auditNodeCount), settings))
+}
+
+func fillAuditCluster(t *testing.T, empty *devtest.Cluster) *auditCluster {
+	cluster := &auditCluster{Cluster: empty, t: t}
 	var err error
 	cluster.nodes, err = cluster.ListProcesses(devcluster.RoleNode)
 	testcheck.RequireNoError(t, err)

@@ -70,12 +70,14 @@ func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
 
 	unreachable := cluster.listNames(auditNodeCount/10, auditNodeCount)
 	testcheck.RequireNoError(t, cluster.Pause(unreachable...))
-	cluster.WaitForStatus(t, "the brake alert", func(status admin.Status) bool { return hasAlert(status, "brake") })
+	cluster.WaitForStatus(t, "the circuit breaker alert", func(status admin.Status) bool { return hasAlert(status, "circuit breaker") })
 	testcheck.RequireNoError(t, cluster.Kill("worker-0"))
 	cluster.WaitForStatus(t, "the alert about workers", func(status admin.Status) bool { return hasAlert(status, "no worker") })
 	testcheck.RequireNoError(t, errors.Join(cluster.Resume(unreachable...), cluster.Start("worker-0")))
 	cluster.requireNoPenalty()
-	cluster.WaitForStatus(t, "no audit alert", func(status admin.Status) bool { return !hasAlert(status, "brake") && !hasAlert(status, "no worker") })
+	cluster.WaitForStatus(t, "no audit alert", func(status admin.Status) bool {
+		return !hasAlert(status, "circuit breaker") && !hasAlert(status, "no worker")
+	})
 
 	testcheck.RequireNoError(t, cluster.Down())
 	services, err := cluster.ListNames(func(process devcluster.Process) bool { return process.Role != devcluster.RoleNode })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -31,8 +32,7 @@ func (service *Service) getCurrentTerm(ctx context.Context) (*term, error) {
 
 // GetAuditStatus implements auditpb.AuditAdminServer.
 func (service *Service) GetAuditStatus(
-	ctx context.Context,
-	_ *auditpb.GetAuditStatusRequest,
+	ctx context.Context, _ *auditpb.GetAuditStatusRequest,
 ) (*auditpb.AuditStatus, error) {
 	current, err := service.getCurrentTerm(ctx)
 	if err != nil {
@@ -43,8 +43,7 @@ func (service *Service) GetAuditStatus(
 
 // ListNodeAudits implements auditpb.AuditAdminServer.
 func (service *Service) ListNodeAudits(
-	ctx context.Context,
-	_ *auditpb.ListNodeAuditsRequest,
+	ctx context.Context, _ *auditpb.ListNodeAuditsRequest,
 ) (*auditpb.ListNodeAuditsResponse, error) {
 	if _, err := service.getCurrentTerm(ctx); err != nil {
 		return nil, err
@@ -57,12 +56,11 @@ func (service *Service) ListNodeAudits(
 		); nodeReputation.Passed+nodeReputation.Failed > 0 ||
 			len(nodeReputation.Pending) > 0 {
 			response.Nodes = append(response.Nodes, &auditpb.ListNodeAuditsResponse_Node{
-				Alias: uint32(
-					node.Alias,
-				),
-				Passed:  nodeReputation.Passed,
-				Failed:  nodeReputation.Failed,
-				Pending: uint32(len(nodeReputation.Pending)),
+				Alias:      uint32(node.Alias),
+				Passed:     nodeReputation.Passed,
+				Failed:     nodeReputation.Failed,
+				Pending:    uint32(len(nodeReputation.Pending)),
+				LastPassAt: int64(nodeReputation.LastPassAt),
 			})
 		}
 	}
@@ -71,8 +69,7 @@ func (service *Service) ListNodeAudits(
 
 // GetNodeAudit implements auditpb.AuditAdminServer.
 func (service *Service) GetNodeAudit(
-	ctx context.Context,
-	request *auditpb.GetNodeAuditRequest,
+	ctx context.Context, request *auditpb.GetNodeAuditRequest,
 ) (*auditpb.NodeAudit, error) {
 	current, err := service.getCurrentTerm(ctx)
 	if err != nil {
@@ -103,48 +100,50 @@ func (service *Service) GetNodeAudit(
 
 // SetSuspension implements auditpb.AuditAdminServer.
 func (service *Service) SetSuspension(
-	ctx context.Context,
-	request *auditpb.ChangeSuspension,
+	ctx context.Context, request *auditpb.ChangeSuspension,
 ) (*auditpb.NodeAudit, error) {
 	current, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
 	if len(request.Reason) > maxReasonSize {
-		return nil, fmt.Errorf(
-			"reason has %d bytes, expected at most %d: %w",
-			len(request.Reason),
-			maxReasonSize,
-			rpcerror.ErrInvalidArgument,
-		)
+		return nil, fmt.Errorf("reason has %d bytes, expected at most %d: %w", len(request.Reason), maxReasonSize,
+			rpcerror.ErrInvalidArgument)
 	}
-	if err := service.proposer.ChangeSuspension(ctx, request); err != nil {
+	if err := service.changeSuspension(ctx, current, request); err != nil {
 		return nil, err
 	}
 	view, _ := service.config.Control.GetView()
 	node := view.Nodes.GetNode(ids.NodeAlias(request.Alias))
-	service.config.Logger.Info(
-		"an operator changed a suspension",
-		"node",
-		node.ID,
-		"suspend",
-		request.Suspend,
-		"reason",
-		request.Reason,
-	)
+	service.config.Logger.Info("an operator changed a suspension", "node", node.ID, "suspend", request.Suspend, "reason",
+		request.Reason)
 	return service.describeNode(current, node), nil
 }
 
+func (service *Service) changeSuspension(ctx context.Context, current *term, request *auditpb.ChangeSuspension) error {
+	view, _ := service.config.Control.GetView()
+	node := view.Nodes.GetNode(ids.NodeAlias(request.Alias))
+	if node != nil && node.Facts.HasAny(fleet.Disqualified) && !request.Suspend {
+		return service.overturnDisqualification(ctx, current, node, request.Reason)
+	}
+	return service.proposer.ChangeSuspension(ctx, request)
+}
+
 func (service *Service) describeNode(current *term, node *fleet.Node) *auditpb.NodeAudit {
+	current.mutex.Lock()
+	serviceScore := current.scores.GetScore(node)
+	current.mutex.Unlock()
 	nodeReputation := service.config.State.GetReputation(node.Alias)
 	return &auditpb.NodeAudit{
-		NodeId:     node.ID[:],
-		Alias:      uint32(node.Alias),
-		Address:    node.Address,
-		Region:     service.config.Control.GetRegionName(node.Region),
-		Facts:      uint32(node.Facts),
-		PieceCount: current.usage.Load().getPieceCount(node.Alias),
-		Counters:   auditpb.NewCounters(nodeReputation),
-		History:    auditpb.NewHistory(nodeReputation),
+		NodeId:            node.ID[:],
+		Alias:             uint32(node.Alias),
+		Address:           node.Address,
+		Region:            service.config.Control.GetRegionName(node.Region),
+		Facts:             uint32(node.Facts),
+		PieceCount:        current.usage.Load().getPieceCount(node.Alias),
+		Counters:          auditpb.NewCounters(nodeReputation),
+		History:           auditpb.NewHistory(nodeReputation),
+		ServiceScore:      serviceScore,
+		ServiceScoreLimit: servicescore.ScoreLimit,
 	}
 }

@@ -38,9 +38,7 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 			}
 			h.deleteSegment(owed.Piece.Segment)
 			h.runFor(30 * time.Minute)
-			if count := len(
-				h.getReputation().Pending,
-			); count != reputation.MaxOpenChallenges ||
+			if count := len(h.getReputation().Pending); count != reputation.MaxOpenChallenges ||
 				h.state.AllowsGarbageCollection(subject) {
 				t.Fatalf("node owes %d challenges, expected %d and no garbage collection", count, reputation.MaxOpenChallenges)
 			}
@@ -88,12 +86,8 @@ func TestAnsweringOnePendingChallengeDoesNotExcuseAnother(t *testing.T) {
 			}
 			h.runUntil("one pending challenge", time.Minute, func() bool { return len(h.getReputation().Pending) == 1 })
 			if !h.getFacts(subject).HasAny(fleet.Contained) || h.getReputation().Pending[0].ID != lost.ID {
-				t.Fatalf(
-					"facts are %b and pending challenges %+v, expected containment for %+v",
-					h.getFacts(subject),
-					h.getReputation().Pending,
-					lost,
-				)
+				t.Fatalf("facts are %b and pending challenges %+v, expected containment for %+v", h.getFacts(subject),
+					h.getReputation().Pending, lost)
 			}
 			h.runUntil("a failure", 12*time.Minute, func() bool { return h.getReputation().Failed == 1 })
 			lostPieces, _ := h.listPieces(subject)
@@ -257,8 +251,7 @@ func TestUnreportedRoundIsLeasedAgain(t *testing.T) {
 		h.reportRound(h.answerRound(next))
 		if next.RoundId == lease.RoundId {
 			if !slices.ContainsFunc(
-				next.Tasks,
-				func(task *auditpb.Task) bool { return task.ChallengeIds[0] == uint64(challenge.ID) },
+				next.Tasks, func(task *auditpb.Task) bool { return task.ChallengeIds[0] == uint64(challenge.ID) },
 			) {
 				t.Fatalf("the new lease lacks challenge %d", challenge.ID)
 			}
@@ -293,11 +286,8 @@ func TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit(t *testing.T) {
 				subject,
 			); nodeReputation.Failed != 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified) ||
 				facts.IsHealthy() {
-				t.Fatalf(
-					"facts are %b after %d failures, expected no failure, no verdict and unhealthy pieces",
-					facts,
-					nodeReputation.Failed,
-				)
+				t.Fatalf("facts are %b after %d failures, expected no failure, no verdict and unhealthy pieces", facts,
+					nodeReputation.Failed)
 			}
 			if alerts := h.getStatus().Alerts; len(alerts) != 1 || !strings.Contains(alerts[0], `"unreachable"`) {
 				t.Fatalf("alerts are %q, expected one that names the region", alerts)

@@ -10,14 +10,14 @@ import (
 )
 
 // A worker cannot distinguish its own broken route from a node that refuses it. An online
-// node has a route to a coordinator, because its heartbeats arrive. So silence counts as a
+// node has a route to a coordinator, because its heartbeats arrive. So a timeout counts as a
 // failure only after the coordinators have attempted the same challenge.
 //
 // A proof to a coordinator stops the clocks of the pending challenge and does not close it. A node
 // that refuses only the workers therefore stays unpaid, and its pieces are repaired.
 const (
 	// fallbackAttemptLimit is the number of unanswered attempts, one per retry interval,
-	// that confirm a silence. One could coincide with a restart of the node.
+	// that confirm a timeout. One could coincide with a restart of the node.
 	fallbackAttemptLimit = 3
 	// fallbackConcurrency bounds the nodes that are being asked, each for up to
 	// audit.timeout, and fallbackQueueLength those that wait. A node that finds the
@@ -43,46 +43,18 @@ type fallbackKey struct {
 type fallbackResult struct {
 	// answer is a pass or a failure, or void while there is neither.
 	answer reputation.Outcome
-	// isPending is set while an attempt is queued or in progress.
-	isPending    bool
+	// isRunning is set while an attempt is queued or in progress.
+	isRunning    bool
 	hasAttempted bool
-	// silentCount counts the unanswered attempts that began after the pending challenge had expired.
-	silentCount int
+	// timeoutCount counts the unanswered attempts that began after the pending challenge had expired.
+	timeoutCount int
 }
 
 type fallbackAttempt struct {
 	key       fallbackKey
 	challenge reputation.Challenge
-	isDue     bool
-}
-
-// consultFallback sets the outcome of an attributable attempt that an online node left
-// unanswered, and returns the fallback attempt to start, if any. expired is the outcome
-// of a confirmed silence. It requires current.mutex.
-func (current *term) consultFallback(
-	attempt *reportedAttempt,
-	expired reputation.Outcome,
-	isDue bool,
-) *fallbackAttempt {
-	key := fallbackKey{attempt.alias, attempt.challenge.ID, attempt.kind}
-	result := current.fallbackResults[key]
-	switch {
-	case result.answer == reputation.OutcomePassed && attempt.kind == kindPending:
-		attempt.Attributable = false
-		return nil
-	case result.answer != reputation.OutcomeVoid:
-		attempt.Outcome = result.answer
-		return nil
-	case isDue && result.silentCount >= fallbackAttemptLimit:
-		attempt.Outcome = expired
-		return nil
-	}
-	attempt.Attributable = attempt.kind == kindPending
-	// The attempt before the pending challenge is due shows the operator a broken route early.
-	if result.isPending || result.hasAttempted && !isDue {
-		return nil
-	}
-	return &fallbackAttempt{key, attempt.challenge, isDue}
+	// isDue is set if a timeout counts toward fallbackAttemptLimit.
+	isDue bool
 }
 
 // queueFallback takes the attempts of one node. It requires current.mutex.
@@ -91,7 +63,7 @@ func (current *term) queueFallback(attempts []fallbackAttempt) {
 	case current.fallbackQueue <- attempts:
 		for _, attempt := range attempts {
 			result := current.fallbackResults[attempt.key]
-			result.isPending = true
+			result.isRunning = true
 			current.fallbackResults[attempt.key] = result
 		}
 	default:
@@ -118,12 +90,14 @@ func (current *term) recordFallback(attempts []fallbackAttempt, outcomes []reput
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	for index, attempt := range attempts {
-		result, outcome := current.fallbackResults[attempt.key], outcomes[index]
-		result.isPending, result.hasAttempted = false, result.hasAttempted || outcome != reputation.OutcomeVoid
+		outcome := outcomes[index]
+		result := current.fallbackResults[attempt.key]
+		result.isRunning = false
+		result.hasAttempted = result.hasAttempted || outcome != reputation.OutcomeVoid
 		if outcome != reputation.OutcomeUnanswered {
 			result.answer = outcome
 		} else if attempt.isDue {
-			result.silentCount++
+			result.timeoutCount++
 		}
 		current.fallbackResults[attempt.key] = result
 	}
@@ -141,11 +115,11 @@ func (service *Service) countUnroutedNodes(current *term, policy *reputation.Pol
 		if key.kind == kindRecheck {
 			return len(nodeReputation.ListDueRechecks(policy, now)) == 0
 		}
-		isOwed := nodeReputation.FindPending(key.id) != nil
-		if isOwed && result.answer == reputation.OutcomePassed {
+		isPending := nodeReputation.FindPending(key.id) != nil
+		if isPending && result.answer == reputation.OutcomePassed {
 			unrouted[key.alias] = true
 		}
-		return !isOwed
+		return !isPending
 	})
 	return len(unrouted)
 }

@@ -36,11 +36,8 @@ func TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails(t *testing.T) {
 				subject,
 			), h.getReputation(); nodeReputation.Failed > 0 || nodeReputation.Status != reputation.StatusGood ||
 				!facts.HasAny(fleet.ContainmentOverdue) {
-				t.Fatalf(
-					"facts are %b and the reputation is %+v, expected an overdue pending challenge and no failure",
-					facts,
-					nodeReputation,
-				)
+				t.Fatalf("facts are %b and the reputation is %+v, expected an overdue pending challenge and no failure", facts,
+					nodeReputation)
 			}
 		}
 	}

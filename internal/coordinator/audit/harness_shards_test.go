@@ -41,8 +41,7 @@ type localShards struct {
 }
 
 func (shards *localShards) DrawStripes(
-	ctx context.Context,
-	request *auditpb.DrawStripesRequest,
+	ctx context.Context, request *auditpb.DrawStripesRequest,
 ) (*auditpb.DrawStripesResponse, error) {
 	response, err := shards.Server.DrawStripes(ctx, request)
 	if shards.afterDraw != nil {
@@ -52,8 +51,7 @@ func (shards *localShards) DrawStripes(
 }
 
 func (shards *localShards) MarkPieces(
-	ctx context.Context,
-	request *auditpb.MarkPiecesRequest,
+	ctx context.Context, request *auditpb.MarkPiecesRequest,
 ) (*auditpb.MarkPiecesResponse, error) {
 	response, err := shards.Server.MarkPieces(ctx, request)
 	if shards.afterMark != nil {

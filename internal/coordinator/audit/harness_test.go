@@ -65,8 +65,7 @@ type harness struct {
 
 // AttemptTasks implements Fallback. reportRound waits for it.
 func (h *harness) AttemptTasks(
-	_ context.Context,
-	request *auditpb.AttemptTasksRequest,
+	_ context.Context, request *auditpb.AttemptTasksRequest,
 ) (outcomes []reputation.Outcome) {
 	for _, task := range request.Tasks {
 		alias, outcome := ids.NodeAlias(task.Stripe.Aliases[0]), reputation.OutcomePassed
@@ -87,7 +86,7 @@ func (h *harness) waitForFallbackAttempts() {
 		current.mutex.Lock()
 		defer current.mutex.Unlock()
 		for key, result := range current.fallbackResults {
-			if result.isPending {
+			if result.isRunning {
 				return fmt.Errorf("the attempt at %+v is pending", key)
 			}
 		}
@@ -206,10 +205,7 @@ func (h *harness) setOffline(isOffline bool) {
 func (h *harness) writeRow(id ids.SegmentID, row []byte) {
 	if _, err := h.groups.GetGroup(
 		id.Shard().Group(),
-	).Propose(
-		h.t.Context(),
-		slices.Concat([]byte{recordCommand}, id[:], row),
-	); err != nil {
+	).Propose(h.t.Context(), slices.Concat([]byte{recordCommand}, id[:], row)); err != nil {
 		h.t.Error(err)
 	}
 }
@@ -305,13 +301,8 @@ func (h *harness) runUntil(description string, limit time.Duration, condition fu
 	h.t.Helper()
 	for elapsed := time.Duration(0); !condition(); elapsed += stepDuration {
 		if elapsed > limit {
-			h.t.Fatalf(
-				"%s: not reached within %s; facts %b, reputation %+v",
-				description,
-				limit,
-				h.getFacts(subject),
-				h.getReputation(),
-			)
+			h.t.Fatalf("%s: not reached within %s; facts %b, reputation %+v", description, limit, h.getFacts(subject),
+				h.getReputation())
 		}
 		h.runFor(stepDuration)
 	}

@@ -3,12 +3,12 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
@@ -33,8 +33,7 @@ func getLeaseExpiry(policy *reputation.Policy, now clustertime.Time) clustertime
 // LeaseRound implements auditpb.AuditWorkServer. Rounds are planned only on request,
 // so nothing is issued and no pending challenge ages while the workers are down.
 func (service *Service) LeaseRound(
-	ctx context.Context,
-	_ *auditpb.LeaseRoundRequest,
+	ctx context.Context, _ *auditpb.LeaseRoundRequest,
 ) (*auditpb.LeaseRoundResponse, error) {
 	current, err := service.getTerm()
 	if err != nil {
@@ -43,10 +42,9 @@ func (service *Service) LeaseRound(
 	policy, isPaused := service.getPolicy()
 	now := service.getTime(current)
 	response := &auditpb.LeaseRoundResponse{ControlTime: int64(now)}
-	current.mutex.Lock()
-	current.lastLeaseAt = now
-	current.mutex.Unlock()
-	if isPaused {
+	worker := peerauth.GetPeer(ctx).Name
+	regions := service.recordLease(current, policy, worker, now)
+	if isPaused || regions.isEmpty() {
 		return response, nil
 	}
 	if round := service.claimExpiredRound(current, policy, now); round != nil {
@@ -58,7 +56,7 @@ func (service *Service) LeaseRound(
 		}
 	}
 
-	plan, requests := service.planRound(current, policy, now)
+	plan, requests := service.planRound(current, policy, worker, regions, now)
 	for _, repeat := range plan.Repeats {
 		response.Tasks = append(response.Tasks, service.newRepeatTask(repeat.Alias, repeat.Challenge))
 	}
@@ -66,6 +64,7 @@ func (service *Service) LeaseRound(
 	if err != nil {
 		service.config.Logger.Debug("some shards drew no challenges", "error", err)
 	}
+	stripes = service.restrictStripes(stripes, regions)
 	current.recordDraws(plan, stripes, now)
 	if len(stripes) == 0 {
 		return response, nil
@@ -88,9 +87,7 @@ func (service *Service) LeaseRound(
 // claimExpiredRound renews and returns a round whose lease has expired, or nil. A
 // round of an earlier term gets a full lease, in which its worker can still report.
 func (service *Service) claimExpiredRound(
-	current *term,
-	policy *reputation.Policy,
-	now clustertime.Time,
+	current *term, policy *reputation.Policy, now clustertime.Time,
 ) *auditstate.Round {
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
@@ -120,10 +117,18 @@ func (requests drawRequests) getRequest(shard ids.ShardID) *auditpb.DrawStripesR
 	return requests[shard]
 }
 
+// addDraw adds the draw of a random piece of alias to requests. It requires current.mutex.
+func (current *term) addDraw(
+	requests drawRequests, usage *usageTable, alias ids.NodeAlias, weighting schedule.Weighting,
+) {
+	if shard, found := current.drawer.drawShard(usage, alias, weighting); found {
+		request := requests.getRequest(shard)
+		request.Draws = append(request.Draws, &auditpb.Draw{Alias: uint32(alias), Weighting: uint32(weighting)})
+	}
+}
+
 func (service *Service) planRound(
-	current *term,
-	policy *reputation.Policy,
-	now clustertime.Time,
+	current *term, policy *reputation.Policy, worker string, regions auditedRegions, now clustertime.Time,
 ) (schedule.Round, drawRequests) {
 	view, _ := service.config.Control.GetView()
 	usage := current.usage.Load()
@@ -136,34 +141,31 @@ func (service *Service) planRound(
 	maps.DeleteFunc(current.repeatExpiries, func(_ ids.NodeAlias, expiry clustertime.Time) bool { return now >= expiry })
 	nodes := make([]schedule.Node, 0, view.Nodes.GetAliasLimit())
 	for member := range view.Nodes.AllNodes() {
-		if member.Facts.IsFinal() {
+		if member.Facts.IsFinal() || !regions[member.Region] {
 			continue
 		}
 		node := schedule.Node{Alias: member.Alias, Facts: member.Facts, PieceCount: usage.getPieceCount(member.Alias)}
 		node.Reputation, node.IssuedCount = service.config.State.GetNode(member.Alias)
-		_, node.IsRepeating = current.repeatExpiries[member.Alias]
+		_, isLeased := current.repeatExpiries[member.Alias]
+		node.IsRepeating = isLeased || current.workers.defersRetries(worker, member)
 		nodes = append(nodes, node)
 	}
 	plan := current.planner.PlanRound(policy, nodes, now)
 	for _, repeat := range plan.Repeats {
 		current.repeatExpiries[repeat.Alias] = getLeaseExpiry(policy, now)
 	}
-	addDraw := func(alias ids.NodeAlias, weighting schedule.Weighting) {
-		shard, found := current.drawer.drawShard(usage, alias, weighting)
-		if !found {
-			return
-		}
-		request := requests.getRequest(shard)
-		request.Draws = append(request.Draws, &auditpb.Draw{Alias: uint32(alias), Weighting: uint32(weighting)})
-		if nodeReputation := service.config.State.GetReputation(alias); nodeReputation.Score > 0 {
-			request.EscalatedAliases = append(request.EscalatedAliases, uint32(alias))
-		}
-	}
 	for _, draw := range plan.Draws {
-		addDraw(draw.Alias, draw.Weighting)
+		current.addDraw(requests, usage, draw.Alias, draw.Weighting)
+	}
+	for _, request := range requests {
+		for _, draw := range request.Draws {
+			if service.config.State.GetReputation(ids.NodeAlias(draw.Alias)).Score > 0 {
+				request.EscalatedAliases = append(request.EscalatedAliases, draw.Alias)
+			}
+		}
 	}
 	for _, weighting := range plan.Stripes {
-		addDraw(sample.AnyNode, weighting)
+		current.addDraw(requests, usage, sample.AnyNode, weighting)
 	}
 	for alias, piece := range current.suspects.takePieces(now) {
 		request := requests.getRequest(piece.Segment.Shard())
@@ -217,48 +219,24 @@ func (current *term) recordDraws(plan schedule.Round, stripes []*auditpb.Stripe,
 
 // checkRound reads the records of an issued round, and returns tasks for the
 // challenges whose pieces are still listed in a shard that answered.
-func (service *Service) checkRound(ctx context.Context, round *auditstate.Round) ([]*auditpb.Task, error) {
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
-	defer cancel()
-	requests := map[ids.ShardID]*auditpb.CheckPiecesRequest{}
-	for _, stripe := range round.Stripes {
-		shard := stripe.GetShard()
-		if requests[shard] == nil {
-			requests[shard] = &auditpb.CheckPiecesRequest{Shard: uint32(shard)}
-		}
-		requests[shard].Stripes = append(requests[shard].Stripes, stripe)
-	}
-	var mutex sync.Mutex
-	listed := map[ids.ShardID][]bool{}
-	failures := callShards(requests, func(request *auditpb.CheckPiecesRequest) error {
-		response, err := service.config.Shards.CheckPieces(ctx, request)
-		if err != nil {
-			return fmt.Errorf("check pieces of round %d: %w", round.ID, err)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		listed[ids.ShardID(request.Shard)] = response.Listed
-		return nil
-	})
-	var tasks []*auditpb.Task
+func (service *Service) checkRound(ctx context.Context, round *auditstate.Round) (tasks []*auditpb.Task, err error) {
+	checks, err := service.checkStripes(ctx, round.Stripes)
 	firstIndex := 0
-	for _, stripe := range round.Stripes {
-		remaining := listed[stripe.GetShard()]
+	for stripeIndex, stripe := range round.Stripes {
 		var challengeIDs []uint64
 		kept := stripe.FilterHolders(func(index int) bool {
-			isListed := index < len(remaining) && remaining[index]
+			isListed := checks[stripeIndex][index] == slotListed
 			if isListed {
 				challengeIDs = append(challengeIDs, uint64(round.ID.GetChallengeID(firstIndex+index)))
 			}
 			return isListed
 		})
-		listed[stripe.GetShard()] = remaining[min(len(remaining), len(stripe.Aliases)):]
 		firstIndex += len(stripe.Aliases)
 		if len(challengeIDs) > 0 {
 			tasks = append(tasks, service.newTask(kept, challengeIDs))
 		}
 	}
-	return tasks, joinFailures(failures)
+	return tasks, err
 }
 
 func (service *Service) newRepeatTask(alias ids.NodeAlias, challenge reputation.Challenge) *auditpb.Task {

@@ -28,21 +28,14 @@ func (service *Service) ReportDamagedPieces(ctx context.Context, alias ids.NodeA
 	}
 	ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
 	defer cancel()
-	_, err := router.CallMethod(
-		ctx,
-		service.config.Router,
-		ids.ControlGroup,
-		auditpb.NewAuditScrubClient,
-		auditpb.AuditScrubClient.ReportDamage,
-		request,
-	)
+	_, err := router.CallMethod(ctx, service.config.Router, ids.ControlGroup, auditpb.NewAuditScrubClient,
+		auditpb.AuditScrubClient.ReportDamage, request)
 	return err
 }
 
 // ReportDamage implements auditpb.AuditScrubServer.
 func (service *Service) ReportDamage(
-	ctx context.Context,
-	request *auditpb.ReportDamageRequest,
+	ctx context.Context, request *auditpb.ReportDamageRequest,
 ) (*auditpb.ReportDamageResponse, error) {
 	current, err := service.getTerm()
 	if err != nil {
@@ -78,26 +71,18 @@ func (service *Service) ReportDamage(
 	current.planner.StartProbe(policy, alias, service.getTime(current))
 	return nil, fmt.Errorf(
 		"%d of %d damaged pieces are deferred, because audits of the node are in progress or its daily allowance is used: %w",
-		len(listed)-int(acceptedCount),
-		len(listed),
-		rpcerror.ErrResourceExhausted,
+		len(listed)-int(acceptedCount), len(listed), rpcerror.ErrResourceExhausted,
 	)
 }
 
 // findListedPieces returns a stripe for each distinct piece that alias holds and that
 // is not lost.
 func (service *Service) findListedPieces(
-	ctx context.Context,
-	alias ids.NodeAlias,
-	pieces []*auditpb.Piece,
+	ctx context.Context, alias ids.NodeAlias, pieces []*auditpb.Piece,
 ) ([]*auditpb.Stripe, error) {
 	if len(pieces) > maxScrubReportPieces {
-		return nil, fmt.Errorf(
-			"report has %d pieces, expected at most %d: %w",
-			len(pieces),
-			maxScrubReportPieces,
-			rpcerror.ErrInvalidArgument,
-		)
+		return nil, fmt.Errorf("report has %d pieces, expected at most %d: %w", len(pieces), maxScrubReportPieces,
+			rpcerror.ErrInvalidArgument)
 	}
 	requests, seen := drawRequests{}, map[ids.PieceID]bool{}
 	for _, piece := range pieces {

@@ -24,9 +24,12 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -57,6 +60,8 @@ type Config struct {
 	State    *auditstate.State
 	Shards   Shards
 	Fallback Fallback
+	// Keys signs the orders of piece challenges.
+	Keys *order.Keyring
 	// Router forwards scrub reports to the control leader.
 	Router *router.Router
 	Logger *slog.Logger
@@ -69,6 +74,7 @@ type Service struct {
 	auditpb.UnimplementedAuditSuspectsServer
 	auditpb.UnimplementedAuditScrubServer
 	auditpb.UnimplementedAuditAdminServer
+	auditpb.UnimplementedServiceReportsServer
 
 	config   Config
 	group    replication.Group
@@ -96,6 +102,35 @@ type term struct {
 	fallbackResults map[fallbackKey]fallbackResult
 	suspects        suspectQueue
 	lastLeaseAt     clustertime.Time
+	workers         *workerSet
+	// auditableSince has the nodes that are online and hold pieces.
+	auditableSince map[ids.NodeAlias]clustertime.Time
+
+	scores            *servicescore.Tracker
+	intervalStartedAt clustertime.Time
+	lastReports       map[reporterID]lastReport
+}
+
+func newTerm(now clustertime.Time) *term {
+	scores := servicescore.NewTracker(sample.NewSecureRandom(), now)
+	current := &term{
+		startTime:         now,
+		startMonotonic:    time.Now(),
+		fallbackQueue:     make(chan []fallbackAttempt, fallbackQueueLength),
+		planner:           schedule.NewPlanner(sample.NewSecureRandom(), now),
+		drawer:            shardDrawer{sample.NewSecureRandom()},
+		roundExpiries:     map[auditstate.RoundID]clustertime.Time{},
+		repeatExpiries:    map[ids.NodeAlias]clustertime.Time{},
+		fallbackResults:   map[fallbackKey]fallbackResult{},
+		lastLeaseAt:       now,
+		workers:           newWorkerSet(scores),
+		auditableSince:    map[ids.NodeAlias]clustertime.Time{},
+		scores:            scores,
+		intervalStartedAt: now,
+		lastReports:       map[reporterID]lastReport{},
+	}
+	current.usage.Store(&usageTable{})
+	return current
 }
 
 // NewService returns a service that starts with Run.
@@ -116,19 +151,14 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 func (service *Service) Run(ctx context.Context) error {
 	service.group.RunWhileLeader(ctx, func(ctx context.Context) {
 		now := service.group.GetTime()
-		current := &term{
-			startTime: now, startMonotonic: time.Now(), lastLeaseAt: now,
-			planner: schedule.NewPlanner(sample.NewSecureRandom(), now), drawer: shardDrawer{sample.NewSecureRandom()},
-			roundExpiries: map[auditstate.RoundID]clustertime.Time{}, repeatExpiries: map[ids.NodeAlias]clustertime.Time{},
-			fallbackQueue: make(chan []fallbackAttempt, fallbackQueueLength), fallbackResults: map[fallbackKey]fallbackResult{},
-		}
-		current.usage.Store(&usageTable{})
+		current := newTerm(now)
 		service.inheritPasses(&current.breaker, now)
 		service.term.Store(current)
 		defer service.term.Store(nil)
 		var loops sync.WaitGroup
 		loops.Go(func() { service.refreshUsage(ctx, current) })
 		loops.Go(func() { service.monitorStatus(ctx, current) })
+		loops.Go(func() { service.runVerdicts(ctx, current) })
 		for range fallbackConcurrency {
 			loops.Go(func() { service.runFallbackAttempts(ctx, current) })
 		}
@@ -137,7 +167,18 @@ func (service *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// inheritPasses gives circuit breaker the online nodes that the replicated state does not suspect.
+// runVerdicts replicates the verdicts that no report of a round triggers, until ctx ends.
+func (service *Service) runVerdicts(ctx context.Context, current *term) {
+	// This is the smallest service.interval.
+	const tickInterval = 100 * time.Millisecond
+	poll.RunAtEachTick(ctx, tickInterval, func() {
+		if err := service.closeInterval(ctx, current); err != nil && ctx.Err() == nil {
+			service.config.Logger.Warn("verdicts were not replicated", "error", err)
+		}
+	})
+}
+
+// inheritPasses gives breaker the online nodes that the replicated state does not suspect.
 func (service *Service) inheritPasses(breaker *schedule.CircuitBreaker, now clustertime.Time) {
 	view, _ := service.config.Control.GetView()
 	for node := range view.Nodes.AllNodes() {

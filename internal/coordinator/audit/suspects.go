@@ -52,20 +52,15 @@ func (queue *suspectQueue) takePieces(now clustertime.Time) map[ids.NodeAlias]id
 
 // ReportSuspects implements auditpb.AuditSuspectsServer.
 func (service *Service) ReportSuspects(
-	_ context.Context,
-	request *auditpb.ReportSuspectsRequest,
+	_ context.Context, request *auditpb.ReportSuspectsRequest,
 ) (*auditpb.ReportSuspectsResponse, error) {
 	current, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
 	if len(request.Pieces) > suspect.MaxBatchSize {
-		return nil, fmt.Errorf(
-			"report has %d pieces, expected at most %d: %w",
-			len(request.Pieces),
-			suspect.MaxBatchSize,
-			rpcerror.ErrInvalidArgument,
-		)
+		return nil, fmt.Errorf("report has %d pieces, expected at most %d: %w", len(request.Pieces), suspect.MaxBatchSize,
+			rpcerror.ErrInvalidArgument)
 	}
 	view, _ := service.config.Control.GetView()
 	policy, _ := service.getPolicy()

@@ -95,9 +95,7 @@ type shardDrawer struct{ random *rand.Rand }
 // drawShard returns each shard in proportion to what alias holds there, so that the
 // draw within the shard is uniform over all the node's pieces or bytes.
 func (drawer shardDrawer) drawShard(
-	table *usageTable,
-	alias ids.NodeAlias,
-	weighting schedule.Weighting,
+	table *usageTable, alias ids.NodeAlias, weighting schedule.Weighting,
 ) (ids.ShardID, bool) {
 	shard := sample.DrawIndex(drawer.random, len(table.weights), func(shard int) float64 {
 		if weights := table.weights[shard][weighting]; int(alias) < len(weights) {

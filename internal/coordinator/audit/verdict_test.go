@@ -64,15 +64,10 @@ func TestRottedPieceFailsOnce(t *testing.T) {
 	h.behaviors[subject] = dropSegments(19, reputation.OutcomeInvalidProof)
 	h.runUntil("a failure", 12*time.Hour, func() bool { return h.getReputation().Failed > 0 })
 	h.runUntil("a score of 0", time.Hour, func() bool { return h.getReputation().Score == 0 })
-	if lost, _ := h.listPieces(
-		subject,
-	); len(lost) != 1 || h.getReputation().Failed != 1 ||
+	if lost, _ := h.listPieces(subject); len(lost) != 1 || h.getReputation().Failed != 1 ||
 		!h.getFacts(subject).IsEligible() {
-		t.Fatalf(
-			"%d pieces are lost and the reputation is %+v, expected one failure and no verdict",
-			len(lost),
-			h.getReputation(),
-		)
+		t.Fatalf("%d pieces are lost and the reputation is %+v, expected one failure and no verdict", len(lost),
+			h.getReputation())
 	}
 }
 
@@ -159,12 +154,8 @@ func TestFailureCountsOnceAcrossACrash(t *testing.T) {
 	if nodeReputation := h.getReputation(); nodeReputation.Failed != 1 ||
 		nodeReputation.Score != reputation.FailureWeight ||
 		!slices.Equal(lost, []ids.PieceID{challenge.Piece}) {
-		t.Fatalf(
-			"reputation is %+v and lost pieces are %v, expected one failure of %v",
-			nodeReputation,
-			lost,
-			challenge.Piece,
-		)
+		t.Fatalf("reputation is %+v and lost pieces are %v, expected one failure of %v", nodeReputation, lost,
+			challenge.Piece)
 	}
 }
 
@@ -188,11 +179,7 @@ func TestInconsistentSegmentIsFlagged(t *testing.T) {
 	report := h.answerRound(h.leaseRound())
 	report.InconsistentSegments = [][]byte{h.segments[1][:]}
 	h.reportRound(report)
-	if first, second := h.getSegment(
-		h.segments[0],
-	).Flags, h.getSegment(
-		h.segments[1],
-	).Flags; first != 0 ||
+	if first, second := h.getSegment(h.segments[0]).Flags, h.getSegment(h.segments[1]).Flags; first != 0 ||
 		second != record.InconsistentCoding {
 		t.Fatalf("flags are %b and %b, expected 0 and %b", first, second, record.InconsistentCoding)
 	}
@@ -205,11 +192,8 @@ func TestPauseStopsChallengesAndKeepsPendingChallenges(t *testing.T) {
 	h.setSetting("audit.paused", "true")
 	h.groups.AdvanceTime(time.Hour)
 	if lease := h.leaseRound(); len(lease.Tasks) != 0 || !h.hasPending() || h.service.AllowsDisqualification() {
-		t.Fatalf(
-			"lease has %d tasks and the reputation is %+v, expected no task and a pending challenge",
-			len(lease.Tasks),
-			h.getReputation(),
-		)
+		t.Fatalf("lease has %d tasks and the reputation is %+v, expected no task and a pending challenge", len(lease.Tasks),
+			h.getReputation())
 	}
 }
 
@@ -249,12 +233,8 @@ func TestScrubReportDoesNotCancelAChallenge(t *testing.T) {
 	h.reportRound(h.answerRound(lease))
 	_, held := h.listPieces(subject)
 	if err := h.reportDamage(held[:1]); !errors.Is(err, rpcerror.ErrResourceExhausted) || h.getReputation().Failed != 1 {
-		t.Fatalf(
-			"a report after a failure returned %v with %d failures, expected %v and 1",
-			err,
-			h.getReputation().Failed,
-			rpcerror.ErrResourceExhausted,
-		)
+		t.Fatalf("a report after a failure returned %v with %d failures, expected %v and 1", err, h.getReputation().Failed,
+			rpcerror.ErrResourceExhausted)
 	}
 }
 
@@ -269,11 +249,7 @@ func TestReportedPieceIsChallengedWithoutChangingTheScore(t *testing.T) {
 		return reputation.OutcomePassed
 	}
 	_, err := h.service.ReportSuspects(t.Context(), &auditpb.ReportSuspectsRequest{Pieces: []*auditpb.Piece{
-		auditpb.NewPiece(
-			subject,
-			held[0],
-			0,
-		),
+		auditpb.NewPiece(subject, held[0], 0),
 		auditpb.NewPiece(subject+1, framed[0], 0),
 		{Alias: 1 << 30},
 		{Alias: 1, Number: 200},
@@ -283,12 +259,8 @@ func TestReportedPieceIsChallengedWithoutChangingTheScore(t *testing.T) {
 	lost, _ := h.listPieces(subject)
 	if nodeReputation := h.getReputation(); !slices.Equal(lost, held[:1]) || nodeReputation.Score != 0 ||
 		nodeReputation.RandomPassed < 9 {
-		t.Fatalf(
-			"lost pieces are %v and the reputation is %+v, expected %v, a score of 0 and a random challenge per round",
-			lost,
-			nodeReputation,
-			held[0],
-		)
+		t.Fatalf("lost pieces are %v and the reputation is %+v, expected %v, a score of 0 and a random challenge per round",
+			lost, nodeReputation, held[0])
 	}
 	h.requireNoPenalty(subject)
 }
@@ -297,17 +269,13 @@ func TestOperatorSuspensionLastsUntilReinstatement(t *testing.T) {
 	h := newHarness(t, 20)
 	h.setSetting("reputation.disqualify_delay", "1m")
 	for _, suspend := range []bool{true, false} {
-		_, err := h.service.SetSuspension(
-			t.Context(),
-			&auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: suspend, Reason: "ticket 1"},
-		)
+		_, err := h.service.SetSuspension(t.Context(),
+			&auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: suspend, Reason: "ticket 1"})
 		testcheck.RequireNoError(h.t, err)
 		h.runFor(5 * time.Minute)
 		node, err := h.service.GetNodeAudit(t.Context(), &auditpb.GetNodeAuditRequest{Node: "070000"})
 		testcheck.RequireNoError(h.t, err)
-		if facts := fleet.Facts(
-			node.Facts,
-		); facts.HasAny(fleet.Suspended) != suspend || facts.IsFinal() ||
+		if facts := fleet.Facts(node.Facts); facts.HasAny(fleet.Suspended) != suspend || facts.IsFinal() ||
 			node.History.StatusReason != "ticket 1" {
 			t.Fatalf("node is %v after suspend=%t", node, suspend)
 		}

@@ -143,6 +143,12 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 	}
 	response := service.newHeartbeatResponse(node)
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
+	if answersNoAudit := service.NodeHooks.AnswersNoAudit; isReachable && answersNoAudit != nil && answersNoAudit(alias) {
+		if err := service.reachability.checkNode(node); err != nil {
+			isReachable = false
+			addressErr = err
+		}
+	}
 	if addressErr != nil {
 		response.AddressError = addressErr.Error()
 	}

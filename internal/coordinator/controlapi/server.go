@@ -50,6 +50,8 @@ type NodeHooks struct {
 	MarkPiecesLost func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error
 	// AllowsDisqualification suspends the disqualification of offline nodes while it is false.
 	AllowsDisqualification func() bool
+	// AnswersNoAudit reports whether the node has pending challenges and has passed none recently.
+	AnswersNoAudit func(alias ids.NodeAlias) bool
 	// GetFilterGeneration changes when the node has new garbage collection filters.
 	GetFilterGeneration func(alias ids.NodeAlias) uint64
 }
@@ -68,6 +70,8 @@ type Server struct {
 	forwarder  *heartbeatForwarder
 	addresses  *addressVerifier
 	deleter    *bucketDeleter
+
+	reachability *reachabilityChecker
 }
 
 // New returns a server, which needs both Register and Run.
@@ -96,6 +100,7 @@ func New(config Config) *Server {
 		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),
 		deleter:    &bucketDeleter{replica: local, setSeal: config.SetSeal, shardCount: config.Groups.GetShardCount(), logger: config.Logger},
 	}
+	server.reachability = newReachabilityChecker(server.addresses)
 	leader.hooks = &server.NodeHooks
 	return server
 }
@@ -128,6 +133,7 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 func (server *Server) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
+	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })

@@ -32,8 +32,12 @@ var behaviors = []Behavior{BehaviorCorrupt, BehaviorStall, BehaviorStallMissing,
 // NewHandlerWrapper returns the value of storagenode.Options.WrapHandler for
 // behavior. delay applies to BehaviorSlow.
 func NewHandlerWrapper(behavior Behavior, delay time.Duration) (func(piecerpc.Handler) piecerpc.Handler, error) {
+	if slices.Contains(SelectiveBehaviors, behavior) {
+		return func(honest piecerpc.Handler) piecerpc.Handler { return newSelectiveHandler(honest, behavior) }, nil
+	}
 	if !slices.Contains(behaviors, behavior) {
-		return nil, fmt.Errorf("behavior is %q, expected one of %v", behavior, behaviors)
+		known := slices.Concat(behaviors, SelectiveBehaviors)
+		return nil, fmt.Errorf("behavior is %q, expected one of %v", behavior, known)
 	}
 	return func(honest piecerpc.Handler) piecerpc.Handler {
 		return &faultyHandler{honest: honest, behavior: behavior, delay: delay}
@@ -56,16 +60,13 @@ func (h *faultyHandler) admitRequest(ctx context.Context) bool {
 		<-ctx.Done()
 	case BehaviorSlow:
 		_ = poll.SleepFor(ctx, h.delay)
-	case BehaviorCorrupt, BehaviorStallMissing:
+	default:
 	}
 	return ctx.Err() == nil
 }
 
 func (h *faultyHandler) Get(
-	ctx context.Context,
-	priority piecerpc.Priority,
-	item *piecerpc.GetItem,
-	output piecerpc.Output,
+	ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output,
 ) piecerpc.Status {
 	if !h.admitRequest(ctx) {
 		return piecerpc.StatusInternal
@@ -85,10 +86,7 @@ func (h *faultyHandler) Get(
 }
 
 func (h *faultyHandler) Put(
-	ctx context.Context,
-	priority piecerpc.Priority,
-	items []piecerpc.PutItem,
-	results []piecerpc.PutResult,
+	ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult,
 ) {
 	if h.admitRequest(ctx) {
 		h.honest.Put(ctx, priority, items, results)

@@ -87,7 +87,8 @@ func newNodeCommand() *cobra.Command {
 		},
 	}
 	addDataDirectoryFlag(command, &dataDirectory)
-	command.Flags().StringVar(&behavior, "behavior", "", "corrupt, stall, stall-missing, error or slow")
+	command.Flags().StringVar(&behavior, "behavior", "",
+		"corrupt, stall, stall-missing, error, slow, audit-only, trickle, workers-only, retries-only or intermittent")
 	command.Flags().DurationVar(&delay, "delay", 500*time.Millisecond, "delay of each answer with --behavior slow")
 	cobra.CheckErr(command.MarkFlagRequired("behavior"))
 	return command

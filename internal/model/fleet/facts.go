@@ -18,7 +18,7 @@ const (
 	Exiting
 	// Suspended holds after an audit verdict or an operator's command.
 	Suspended
-	// Disqualified is final.
+	// Disqualified is final, unless an operator overturns it.
 	Disqualified
 	// Exited is final.
 	Exited

@@ -9,6 +9,7 @@ package reputation
 import (
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -58,6 +59,9 @@ var pieceRules = [...]struct{ minimumCount, divisor int64 }{
 // Policy holds the settings that audits depend on. The settings package
 // documents each.
 type Policy struct {
+	// FeatureVersion selects the rules. NewPolicy sets feature.Latest.
+	FeatureVersion uint32
+
 	CoverageInterval  time.Duration
 	EscalatedInterval time.Duration
 	StripesPerMinute  int
@@ -76,6 +80,7 @@ type Policy struct {
 // defaults.
 func NewPolicy(values settings.Values) *Policy {
 	return &Policy{
+		FeatureVersion:    feature.Latest,
 		CoverageInterval:  24 * time.Hour / time.Duration(settings.AuditChallengesPerDay.Get(values)),
 		EscalatedInterval: settings.AuditEscalatedInterval.Get(values),
 		StripesPerMinute:  settings.AuditStripesPerMinute.Get(values),

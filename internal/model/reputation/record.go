@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
@@ -18,7 +19,7 @@ const (
 	StatusSuspended
 	// StatusSuspendedByOperator ends only by Reinstate.
 	StatusSuspendedByOperator
-	// StatusDisqualified is final.
+	// StatusDisqualified ends only by Overturn.
 	StatusDisqualified
 )
 
@@ -30,6 +31,8 @@ type Record struct {
 	Score Score
 	// Passed and Failed count closed challenges.
 	Passed, Failed uint64
+	// LastPassAt is 0 until the first pass at feature.Version2.
+	LastPassAt clustertime.Time
 	// RandomPassed counts the passes of randomly drawn challenges, the first of
 	// which was at FirstPassAt.
 	RandomPassed uint64
@@ -145,11 +148,8 @@ func (record *Record) RecordRepeat(policy *Policy, id ChallengeID, attempt Attem
 	// Exit and repair can remove a silent node's pieces before it owes enough
 	// challenges to violate another rule.
 	if attempt.Outcome == OutcomeDeadlineExceeded && passedNothing && record.Status == StatusGood {
-		record.setStatus(
-			StatusSuspended,
-			attempt.Time,
-			"no challenge was answered during "+policy.Deadline.String()+" online",
-		)
+		record.setStatus(StatusSuspended, attempt.Time,
+			"no challenge was answered during "+policy.Deadline.String()+" online")
 	}
 }
 
@@ -184,8 +184,15 @@ func (record *Record) closeChallenge(policy *Policy, challenge Challenge, attemp
 	}
 }
 
-func (record *Record) recordPass(policy *Policy, challenge Challenge, now clustertime.Time) {
+func (record *Record) countPass(policy *Policy, now clustertime.Time) {
 	record.Passed++
+	if policy.FeatureVersion >= feature.Version2 {
+		record.LastPassAt = now
+	}
+}
+
+func (record *Record) recordPass(policy *Policy, challenge Challenge, now clustertime.Time) {
+	record.countPass(policy, now)
 	if challenge.Directed || record.Status != StatusGood {
 		return
 	}

@@ -43,12 +43,8 @@ func TestFailuresNeededForSuspension(t *testing.T) {
 			node.recordOutcomes(OutcomeNotFound, 1)
 		}
 		if node.Failed != uint64(expectedCount) {
-			t.Errorf(
-				"a node with %d pieces was suspended after %d failures, expected %d",
-				pieceCount,
-				node.Failed,
-				expectedCount,
-			)
+			t.Errorf("a node with %d pieces was suspended after %d failures, expected %d", pieceCount, node.Failed,
+				expectedCount)
 		}
 	}
 }

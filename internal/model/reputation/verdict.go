@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 )
 
 // The pieces that a node may report as damaged in one FailureWindow: the larger of
@@ -79,7 +80,7 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 	for index := range record.Failures {
 		failure := &record.Failures[index]
 		if failure.ID == id && failure.needsRecheck() {
-			record.applyRecheck(failure, attempt)
+			record.applyRecheck(policy, failure, attempt)
 		}
 		if failure.needsRecheck() {
 			remainingCount++
@@ -92,6 +93,8 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 	switch reason := record.findViolation(ScoreLimit/2, record.StatusChangedAt); {
 	case !slices.ContainsFunc(record.Failures, func(failure Failure) bool { return failure.Cleared && failure.RecheckAttempts > 0 }):
 		record.Disqualify(attempt.Time, record.StatusReason+", and no piece passed the recheck")
+	case policy.FeatureVersion >= feature.Version2 && !record.hasClearedMostFailures():
+		record.Disqualify(attempt.Time, record.StatusReason+", and at most half of them passed the recheck")
 	case reason != "":
 		record.Disqualify(attempt.Time, reason+" after the recheck")
 	default:
@@ -99,12 +102,43 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 	}
 }
 
-func (record *Record) applyRecheck(failure *Failure, attempt Attempt) {
+// hasClearedMostFailures reports whether over half of the failures that led to the
+// suspension have passed their recheck. Otherwise one piece, such as that of a repair that
+// was not committed, would take a node from 6 failures to 5 and clear it.
+func (record *Record) hasClearedMostFailures() bool {
+	var recheckedCount, clearedCount int
+	for _, failure := range record.Failures {
+		if failure.RecheckAttempts == 0 || record.StatusChangedAt.Sub(failure.Time) > FailureWindow {
+			continue
+		}
+		recheckedCount++
+		if failure.Cleared {
+			clearedCount++
+		}
+	}
+	return recheckedCount == 0 || 2*clearedCount > recheckedCount
+}
+
+// NeedsExitVerdict reports whether the node has too many recent failures to exit without
+// a recheck. An exit removes the pieces from which further challenges would be drawn. At
+// 0.01% loss, this score needs three failures within 255 challenges.
+func (record *Record) NeedsExitVerdict() bool {
+	return record.Status == StatusGood && record.Score > 2*FailureWeight
+}
+
+// JudgeExit suspends a node that has no pieces left, if it NeedsExitVerdict.
+func (record *Record) JudgeExit(now clustertime.Time) {
+	if record.NeedsExitVerdict() {
+		record.setStatus(StatusSuspended, now, fmt.Sprintf("audit score is %.1f at its exit", record.Score.ToFloat()))
+	}
+}
+
+func (record *Record) applyRecheck(policy *Policy, failure *Failure, attempt Attempt) {
 	switch {
 	case attempt.Outcome == OutcomePassed:
 		failure.Cleared = true
 		failure.RecheckAttempts++
-		record.Passed++
+		record.countPass(policy, attempt.Time)
 		if !failure.Directed {
 			record.Score = max(0, record.Score-FailureWeight)
 		}
@@ -140,9 +174,19 @@ func (record *Record) IsSuspended() bool {
 // Reinstate ends a suspension and resets the score. Pending and evidence remain. It
 // has no effect on a node that is not suspended.
 func (record *Record) Reinstate(now clustertime.Time, reason string) {
-	if !record.IsSuspended() {
-		return
+	if record.IsSuspended() {
+		record.clearVerdict(now, reason)
 	}
+}
+
+// Overturn ends a disqualification and resets the score. It has no effect on another node.
+func (record *Record) Overturn(now clustertime.Time, reason string) {
+	if record.Status == StatusDisqualified {
+		record.clearVerdict(now, reason)
+	}
+}
+
+func (record *Record) clearVerdict(now clustertime.Time, reason string) {
 	record.setStatus(StatusGood, now, reason)
 	record.Score = 0
 	for index := range record.Failures {

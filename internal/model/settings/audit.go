@@ -9,10 +9,10 @@ import (
 var (
 	AuditPaused = defineBool(Definition{
 		Name: "audit.paused", Default: "false",
-		Help: "Stops challenges, containment deadlines and verdicts. Debts remain.",
+		Help: "Stops challenges, containment deadlines and verdicts. Pending challenges remain.",
 	})
 	AuditChallengesPerDay = defineInt(Definition{
-		Name: "audit.challenges_per_day", Default: "1500", Development: "14400",
+		Name: "audit.challenges_per_day", Default: "4500", Development: "14400",
 		Help: "Minimum number of challenges a day for every node that holds a piece.",
 	}, 1, 864_000)
 	AuditEscalatedInterval = defineDuration(Definition{
@@ -29,15 +29,15 @@ var (
 	})
 	AuditTimeout = defineDuration(Definition{
 		Name: "audit.timeout", Default: "15s", Development: "4s",
-		Help: "A node that has not answered a challenge after this long owes it.",
+		Help: "A challenge that is unanswered after this long becomes pending.",
 	}, 100*time.Millisecond)
 	ContainmentRetryInterval = defineDuration(Definition{
 		Name: "containment.retry_interval", Default: "30s", Development: "1s",
-		Help: "Interval between the attempts at a challenge that an online node owes.",
+		Help: "Interval between the attempts at a pending challenge of an online node.",
 	}, 100*time.Millisecond)
 	ContainmentOverdue = defineDuration(Definition{
 		Name: "containment.overdue", Default: "10m", Development: "15s",
-		Help: "A node that owes a challenge for this long is not paid, and its pieces are not healthy.",
+		Help: "A node with a challenge pending for this long is not paid, and its pieces are not healthy.",
 	}, time.Second)
 	ContainmentDeadline = defineDuration(Definition{
 		Name: "containment.deadline", Default: "24h", Development: "60s",

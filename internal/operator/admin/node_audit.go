@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
@@ -26,6 +27,12 @@ type NodeAudit struct {
 	AuditsPending int           `json:"audits_pending"`
 	Score         float64       `json:"score"`
 	ScoreLimit    float64       `json:"score_limit"`
+	// LastAuditPassedAt is nil if no pass is recorded.
+	LastAuditPassedAt *time.Time `json:"last_audit_passed_at"`
+	// Serving is false from ServiceScoreLimit until the node has recovered.
+	Serving           bool    `json:"serving"`
+	ServiceScore      float64 `json:"service_score"`
+	ServiceScoreLimit float64 `json:"service_score_limit"`
 	// Verdict is nil if the node was never suspended or disqualified.
 	Verdict  *AuditVerdict  `json:"verdict"`
 	Owed     []PendingAudit `json:"owed"`
@@ -70,6 +77,13 @@ func newChallengedShare(challenge reputation.Challenge, at time.Time) Challenged
 	}
 }
 
+func convertPassTime(passedAt clustertime.Time) *time.Time {
+	if passedAt == 0 {
+		return nil
+	}
+	return new(passedAt.ToUTC())
+}
+
 func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 	id, err := ids.NodeIDFromBytes(node.NodeId)
 	var record reputation.Record
@@ -93,6 +107,10 @@ func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 		Owed:          []PendingAudit{},
 		Failures:      []AuditFailure{},
 	}
+	report.LastAuditPassedAt = convertPassTime(record.LastPassAt)
+	report.Serving = !facts.HasAny(fleet.Unserving)
+	report.ServiceScore = node.ServiceScore
+	report.ServiceScoreLimit = node.ServiceScoreLimit
 	if record.StatusChangedAt != 0 {
 		report.Verdict = &AuditVerdict{Time: record.StatusChangedAt.ToUTC(), Reason: record.StatusReason}
 	}
@@ -107,10 +125,8 @@ func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 		)
 	}
 	for _, failure := range record.Failures {
-		report.Failures = append(
-			report.Failures,
-			AuditFailure{newChallengedShare(failure.Challenge, failure.Time.ToUTC()), failure.Cause.String(), failure.Cleared},
-		)
+		report.Failures = append(report.Failures,
+			AuditFailure{newChallengedShare(failure.Challenge, failure.Time.ToUTC()), failure.Cause.String(), failure.Cleared})
 	}
 	return report, err
 }
@@ -125,22 +141,14 @@ func (client *Client) GetNodeAudit(ctx context.Context, idPrefix string) (NodeAu
 	return convertNodeAudit(node)
 }
 
-// SetNodeSuspension suspends or reinstates a node, and returns its new audit record.
+// SetNodeSuspension suspends or reinstates a node, and returns its new audit record. A
+// disqualified node is reinstated only if it proves its pieces.
 func (client *Client) SetNodeSuspension(
-	ctx context.Context,
-	alias ids.NodeAlias,
-	suspend bool,
-	reason string,
+	ctx context.Context, alias ids.NodeAlias, suspend bool, reason string,
 ) (NodeAudit, error) {
 	request := &auditpb.ChangeSuspension{Alias: uint32(alias), Suspend: suspend, Reason: reason}
-	node, err := router.CallMethod(
-		ctx,
-		client.router,
-		ids.ControlGroup,
-		auditpb.NewAuditAdminClient,
-		auditpb.AuditAdminClient.SetSuspension,
-		request,
-	)
+	node, err := router.CallMethod(ctx, client.router, ids.ControlGroup, auditpb.NewAuditAdminClient,
+		auditpb.AuditAdminClient.SetSuspension, request)
 	if err != nil {
 		return NodeAudit{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/adminpb"
@@ -20,15 +21,17 @@ const maxReportAge = time.Second
 
 // Member is the control group's record of a storage node.
 type Member struct {
-	NodeID  ids.NodeID    `json:"node_id"`
-	Alias   ids.NodeAlias `json:"alias"`
-	State   fleet.State   `json:"state"`
-	Facts   fleet.Facts   `json:"-"`
-	Region  string        `json:"region"`
-	Owner   string        `json:"owner"`
-	Vetted  bool          `json:"vetted"`
-	Full    bool          `json:"full"`
-	Address string        `json:"address"`
+	NodeID ids.NodeID    `json:"node_id"`
+	Alias  ids.NodeAlias `json:"alias"`
+	State  fleet.State   `json:"state"`
+	Facts  fleet.Facts   `json:"-"`
+	Region string        `json:"region"`
+	Owner  string        `json:"owner"`
+	Vetted bool          `json:"vetted"`
+	Full   bool          `json:"full"`
+	// Serving is false while the node leaves too many reads unserved.
+	Serving bool   `json:"serving"`
+	Address string `json:"address"`
 	// Heartbeat is nil if the current control leader has received none.
 	Heartbeat *Heartbeat `json:"heartbeat"`
 	JoinedAt  time.Time  `json:"joined_at"`
@@ -53,6 +56,8 @@ type Node struct {
 	AuditsPassed  uint64 `json:"audits_passed"`
 	AuditsFailed  uint64 `json:"audits_failed"`
 	AuditsPending uint32 `json:"audits_pending"`
+	// LastAuditPassedAt is nil if no pass is recorded.
+	LastAuditPassedAt *time.Time `json:"last_audit_passed_at"`
 }
 
 // ListMembers returns every node in order of joining. It needs only the control group,
@@ -77,7 +82,8 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 		members[index] = Member{
 			NodeID: node.ID, Alias: node.Alias, State: node.Facts.Summarize(), Facts: node.Facts, Region: regionNames[status.Record.Region],
 			Vetted: !node.Facts.HasAny(fleet.Unvetted), Full: node.Facts.HasAny(fleet.Full),
-			Owner: status.Record.Owner, Address: node.Address, JoinedAt: convertTime(status.Record.JoinedAt),
+			Serving: !node.Facts.HasAny(fleet.Unserving),
+			Owner:   status.Record.Owner, Address: node.Address, JoinedAt: convertTime(status.Record.JoinedAt),
 		}
 		if status.HasHeartbeat {
 			members[index].Heartbeat = &Heartbeat{
@@ -129,6 +135,7 @@ func composeNodes(members []Member, reports []*repairpb.ShardReport, audits *aud
 	for index, member := range members {
 		audit := auditsByAlias[member.Alias]
 		node := Node{Member: member, AuditsPassed: audit.GetPassed(), AuditsFailed: audit.GetFailed(), AuditsPending: audit.GetPending()}
+		node.LastAuditPassedAt = convertPassTime(clustertime.Time(audit.GetLastPassAt()))
 		for _, report := range reports {
 			if usage := report.GetNodes(); int(member.Alias) < min(len(usage.GetPieceCounts()), len(usage.GetPieceBytes())) {
 				node.PieceCount += usage.PieceCounts[member.Alias]

@@ -1,5 +1,5 @@
-// Package challenge asks storage nodes for shares and verifies the answers. It is the
-// worker's side of audits.
+// Package challenge asks storage nodes for shares and pieces, and verifies the answers. It
+// is the side of audits that runs in workers and gateways.
 package challenge
 
 import (
@@ -43,6 +43,8 @@ type Stripe struct {
 type Result struct {
 	// Outcomes is parallel to Stripe.Holders.
 	Outcomes []reputation.Outcome
+	// LateAliases lists the holders that passed after service.response_timeout.
+	LateAliases []ids.NodeAlias
 	// WrongShares lists the shares that the code's redundancy located as wrong. It is
 	// not evidence: a majority of colluding nodes can present another codeword.
 	WrongShares []ids.PieceNumber
@@ -74,23 +76,25 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 	gets := make([]piecerpc.GetItem, len(stripe.Holders))
 	done := make(chan *piecerpc.Call, len(calls))
 	startedCount := 0
+	startedAt := time.Now()
 	for index, holder := range stripe.Holders {
 		node := view.Nodes.GetNode(holder.Alias)
 		if node == nil {
 			calls[index].Err = piecerpc.ErrLocal
 			continue
 		}
-		gets[index] = piecerpc.GetItem{FirstStripe: uint32(stripe.Index), StripeCount: 1, Order: order.Order{
-			Action: order.ActionGet, Piece: ids.PieceID{Segment: stripe.Segment, Number: holder.Number},
-			SizeLimit: uint32(stripe.Geometry.PieceLength), Expiry: now.Add(orderLifetime), KeyVersion: node.KeyVersion,
-		}}
-		auditor.Keys.SignOrder(node.ID, &gets[index].Order)
+		piece := ids.PieceID{Segment: stripe.Segment, Number: holder.Number}
+		getOrder := SignGetOrder(auditor.Keys, node, piece, uint32(stripe.Geometry.PieceLength), now)
+		gets[index] = piecerpc.GetItem{FirstStripe: uint32(stripe.Index), StripeCount: 1, Order: getOrder}
+		calls[index].Tag = index
 		calls[index].Node, calls[index].Gets = piecerpc.Node{ID: node.ID, Address: node.Address}, gets[index:index+1]
 		auditor.Pool.Start(ctx, &calls[index], done)
 		startedCount++
 	}
+	isLate := make([]bool, len(calls))
 	for range startedCount {
-		<-done
+		call := <-done
+		isLate[call.Tag] = time.Since(startedAt) > settings.ServiceResponseTimeout.Get(view.Settings)
 	}
 	answers := make([]Answer, len(calls))
 	for index := range calls {
@@ -99,7 +103,25 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 			defer calls[index].Release()
 		}
 	}
-	return judgeStripe(stripe, answers)
+	result := judgeStripe(stripe, answers)
+	for index, outcome := range result.Outcomes {
+		if isLate[index] && outcome == reputation.OutcomePassed {
+			result.LateAliases = append(result.LateAliases, stripe.Holders[index].Alias)
+		}
+	}
+	return result
+}
+
+// SignGetOrder returns an order for piece that node cannot distinguish from a download's.
+func SignGetOrder(
+	keys *order.Keyring, node *fleet.Node, piece ids.PieceID, pieceSize uint32, now clustertime.Time,
+) order.Order {
+	getOrder := order.Order{
+		Action: order.ActionGet, Piece: piece, SizeLimit: pieceSize,
+		Expiry: now.Add(orderLifetime), KeyVersion: node.KeyVersion,
+	}
+	keys.SignOrder(node.ID, &getOrder)
+	return getOrder
 }
 
 // Answer is what one holder returned: a GetResult, or the error of the call.

@@ -2,6 +2,7 @@ package challenge
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/nimbara/nimbara/internal/coding/merkle"
@@ -13,8 +14,7 @@ import (
 
 // ExecuteRound audits the tasks of lease concurrently and returns their report.
 func (auditor *Auditor) ExecuteRound(
-	ctx context.Context,
-	lease *auditpb.LeaseRoundResponse,
+	ctx context.Context, lease *auditpb.LeaseRoundResponse,
 ) *auditpb.ReportRoundRequest {
 	results := make([]Result, len(lease.Tasks))
 	var tasks sync.WaitGroup
@@ -29,6 +29,11 @@ func (auditor *Auditor) ExecuteRound(
 		report.Offline = append(report.Offline, task.Offline...)
 		for _, outcome := range results[index].Outcomes {
 			report.Outcomes = append(report.Outcomes, uint32(outcome))
+		}
+		for holderIndex, alias := range task.Stripe.Aliases {
+			if slices.Contains(results[index].LateAliases, ids.NodeAlias(alias)) {
+				report.LateChallengeIds = append(report.LateChallengeIds, task.ChallengeIds[holderIndex])
+			}
 		}
 		if results[index].Inconsistent {
 			report.InconsistentSegments = append(report.InconsistentSegments, task.Stripe.SegmentId)
@@ -50,10 +55,8 @@ func (auditor *Auditor) executeTask(ctx context.Context, task *auditpb.Task, now
 		outcomes[index] = reputation.OutcomeUnanswered
 		if task.IsRepeat || !task.Offline[index] {
 			askedIndexes = append(askedIndexes, index)
-			stripe.Holders = append(
-				stripe.Holders,
-				Holder{Alias: ids.NodeAlias(alias), Number: ids.PieceNumber(task.Stripe.PieceNumbers[index])},
-			)
+			stripe.Holders = append(stripe.Holders,
+				Holder{Alias: ids.NodeAlias(alias), Number: ids.PieceNumber(task.Stripe.PieceNumbers[index])})
 		}
 	}
 	result := auditor.AuditStripe(ctx, stripe, now)

@@ -18,41 +18,30 @@ type Client struct {
 }
 
 func callShard[Request interface{ GetShard() uint32 }, Response any](
-	ctx context.Context,
-	client Client,
-	request Request,
+	ctx context.Context, client Client, request Request,
 	method func(auditpb.AuditShardClient, context.Context, Request, ...grpc.CallOption) (Response, error),
 ) (Response, error) {
-	return router.CallMethod(
-		ctx,
-		client.Router,
-		ids.ShardID(request.GetShard()).Group(),
-		auditpb.NewAuditShardClient,
-		method,
-		request,
-	)
+	return router.CallMethod(ctx, client.Router, ids.ShardID(request.GetShard()).Group(), auditpb.NewAuditShardClient,
+		method, request)
 }
 
 // DrawStripes calls Server.DrawStripes.
 func (client Client) DrawStripes(
-	ctx context.Context,
-	request *auditpb.DrawStripesRequest,
+	ctx context.Context, request *auditpb.DrawStripesRequest,
 ) (*auditpb.DrawStripesResponse, error) {
 	return callShard(ctx, client, request, auditpb.AuditShardClient.DrawStripes)
 }
 
 // CheckPieces calls Server.CheckPieces.
 func (client Client) CheckPieces(
-	ctx context.Context,
-	request *auditpb.CheckPiecesRequest,
+	ctx context.Context, request *auditpb.CheckPiecesRequest,
 ) (*auditpb.CheckPiecesResponse, error) {
 	return callShard(ctx, client, request, auditpb.AuditShardClient.CheckPieces)
 }
 
 // MarkPieces calls Server.MarkPieces.
 func (client Client) MarkPieces(
-	ctx context.Context,
-	request *auditpb.MarkPiecesRequest,
+	ctx context.Context, request *auditpb.MarkPiecesRequest,
 ) (*auditpb.MarkPiecesResponse, error) {
 	return callShard(ctx, client, request, auditpb.AuditShardClient.MarkPieces)
 }

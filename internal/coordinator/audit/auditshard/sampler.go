@@ -40,11 +40,8 @@ func (server *Server) BeginScan(scan checker.Scan) checker.Pass {
 	if shard.samples != nil && scan.Time.Sub(shard.sampledAt) < maxAge {
 		return nil
 	}
-	samples := sample.NewSet(
-		sample.NewSecureRandom(),
-		scan.Fleet.Nodes.GetAliasLimit(),
-		slices.Collect(maps.Keys(shard.escalated)),
-	)
+	samples := sample.NewSet(sample.NewSecureRandom(), scan.Fleet.Nodes.GetAliasLimit(),
+		slices.Collect(maps.Keys(shard.escalated)))
 	if shard.samples != nil {
 		samples.InheritThresholds(shard.samples)
 	}

@@ -85,8 +85,7 @@ func readSegment(store kv.Reader, id ids.SegmentID) (*record.Segment, error) {
 
 // DrawStripes implements auditpb.AuditShardServer.
 func (server *Server) DrawStripes(
-	ctx context.Context,
-	request *auditpb.DrawStripesRequest,
+	ctx context.Context, request *auditpb.DrawStripesRequest,
 ) (*auditpb.DrawStripesResponse, error) {
 	response := &auditpb.DrawStripesResponse{}
 	err := server.readShard(ctx, request.Shard, func(store kv.Reader) error {
@@ -97,11 +96,8 @@ func (server *Server) DrawStripes(
 			shard.escalated[ids.NodeAlias(alias)] = true
 		}
 		for _, draw := range request.Draws {
-			stripe, err := shard.drawStripe(
-				store,
-				ids.NodeAlias(draw.Alias),
-				schedule.Weighting(draw.Weighting)%schedule.WeightingCount,
-			)
+			stripe, err := shard.drawStripe(store, ids.NodeAlias(draw.Alias),
+				schedule.Weighting(draw.Weighting)%schedule.WeightingCount)
 			if err != nil {
 				return err
 			}
@@ -122,20 +118,15 @@ func (server *Server) DrawStripes(
 
 // drawStripe returns nil if the sample of alias has no piece that is still listed.
 func (shard *sampler) drawStripe(
-	store kv.Reader,
-	alias ids.NodeAlias,
-	weighting schedule.Weighting,
+	store kv.Reader, alias ids.NodeAlias, weighting schedule.Weighting,
 ) (*auditpb.Stripe, error) {
 	for attempt := 0; attempt < maxDrawAttempts && shard.samples != nil; attempt++ {
 		id, found := shard.samples.DrawSegment(alias, weighting)
 		if !found {
 			break
 		}
-		stripe, err := shard.newStripe(
-			store,
-			id,
-			func(_ int, holder ids.NodeAlias) bool { return alias == sample.AnyNode || holder == alias },
-		)
+		stripe, err := shard.newStripe(store, id,
+			func(_ int, holder ids.NodeAlias) bool { return alias == sample.AnyNode || holder == alias })
 		if stripe != nil || err != nil {
 			return stripe, err
 		}
@@ -161,9 +152,7 @@ func (shard *sampler) drawDirectedStripe(store kv.Reader, piece *auditpb.Piece) 
 // newStripe returns a uniformly drawn stripe of segment id with those holders of slots
 // that are not lost for which includes returns true, or nil if there is none.
 func (shard *sampler) newStripe(
-	store kv.Reader,
-	id ids.SegmentID,
-	includes func(number int, holder ids.NodeAlias) bool,
+	store kv.Reader, id ids.SegmentID, includes func(number int, holder ids.NodeAlias) bool,
 ) (*auditpb.Stripe, error) {
 	segment, err := readSegment(store, id)
 	if segment == nil {
@@ -187,8 +176,7 @@ func (shard *sampler) newStripe(
 
 // CheckPieces implements auditpb.AuditShardServer.
 func (server *Server) CheckPieces(
-	ctx context.Context,
-	request *auditpb.CheckPiecesRequest,
+	ctx context.Context, request *auditpb.CheckPiecesRequest,
 ) (*auditpb.CheckPiecesResponse, error) {
 	response := &auditpb.CheckPiecesResponse{}
 	err := server.readShard(ctx, request.Shard, func(store kv.Reader) error {
@@ -201,10 +189,16 @@ func (server *Server) CheckPieces(
 				return err
 			}
 			for index, number := range stripe.PieceNumbers {
-				response.Listed = append(response.Listed, segment != nil &&
-					uint32(
-						segment.Slots[number].Alias,
-					) == stripe.Aliases[index] && uint32(segment.Slots[number].Generation) == stripe.Generations[index])
+				var slot record.Slot
+				if segment != nil {
+					slot = segment.Slots[number]
+				}
+				isHolder := segment != nil && uint32(slot.Alias) == stripe.Aliases[index]
+				replacementCount := int64(slot.Generation) - int64(stripe.Generations[index])
+				response.Listed = append(response.Listed, isHolder && replacementCount == 0)
+				// After two replacements, the record does not show who received the first.
+				isStoredAgain := isHolder && replacementCount > 0 || replacementCount > 1
+				response.StoredAgain = append(response.StoredAgain, isStoredAgain)
 			}
 		}
 		return nil
@@ -214,8 +208,7 @@ func (server *Server) CheckPieces(
 
 // MarkPieces implements auditpb.AuditShardServer.
 func (server *Server) MarkPieces(
-	ctx context.Context,
-	request *auditpb.MarkPiecesRequest,
+	ctx context.Context, request *auditpb.MarkPiecesRequest,
 ) (*auditpb.MarkPiecesResponse, error) {
 	group, err := server.getGroup(request.Shard)
 	if err != nil {

@@ -31,10 +31,8 @@ func (proposer Proposer) propose(ctx context.Context, command *auditpb.Command) 
 // IssueRound issues the challenges of stripes, except those for nodes that are at
 // reputation.MaxOpenChallenges or no longer audited. It returns nil if none is left.
 func (proposer Proposer) IssueRound(ctx context.Context, stripes []*auditpb.Stripe) (*Round, error) {
-	result, err := proposer.propose(
-		ctx,
-		&auditpb.Command{Operation: &auditpb.Command_IssueRound{IssueRound: &auditpb.Round{Stripes: stripes}}},
-	)
+	result, err := proposer.propose(ctx,
+		&auditpb.Command{Operation: &auditpb.Command_IssueRound{IssueRound: &auditpb.Round{Stripes: stripes}}})
 	round, _ := result.(*Round)
 	return round, err
 }
@@ -42,13 +40,10 @@ func (proposer Proposer) IssueRound(ctx context.Context, stripes []*auditpb.Stri
 // RecordAttempts closes a round and records attempts. It returns the nodes whose
 // reputation.Status changed.
 func (proposer Proposer) RecordAttempts(
-	ctx context.Context,
-	attempts *auditpb.RecordAttempts,
+	ctx context.Context, attempts *auditpb.RecordAttempts,
 ) ([]ids.NodeAlias, error) {
-	result, err := proposer.propose(
-		ctx,
-		&auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: attempts}},
-	)
+	result, err := proposer.propose(ctx,
+		&auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: attempts}})
 	aliases, _ := result.([]ids.NodeAlias)
 	return aliases, err
 }
@@ -57,20 +52,16 @@ func (proposer Proposer) RecordAttempts(
 // returns rpcerror.ErrUnavailable while the node has an issued challenge, so that
 // the answer to a challenge is recorded before a report that it prompted.
 func (proposer Proposer) AcceptScrubReports(ctx context.Context, reports *auditpb.AcceptScrubReports) (int64, error) {
-	result, err := proposer.propose(
-		ctx,
-		&auditpb.Command{Operation: &auditpb.Command_AcceptScrubReports{AcceptScrubReports: reports}},
-	)
+	result, err := proposer.propose(ctx,
+		&auditpb.Command{Operation: &auditpb.Command_AcceptScrubReports{AcceptScrubReports: reports}})
 	acceptedCount, _ := result.(int64)
 	return acceptedCount, err
 }
 
 // ChangeSuspension executes an operator's command.
 func (proposer Proposer) ChangeSuspension(ctx context.Context, command *auditpb.ChangeSuspension) error {
-	_, err := proposer.propose(
-		ctx,
-		&auditpb.Command{Operation: &auditpb.Command_ChangeSuspension{ChangeSuspension: command}},
-	)
+	_, err := proposer.propose(ctx,
+		&auditpb.Command{Operation: &auditpb.Command_ChangeSuspension{ChangeSuspension: command}})
 	return err
 }
 
@@ -130,6 +121,14 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 		return update.acceptScrubReports(operation.AcceptScrubReports)
 	case *auditpb.Command_ChangeSuspension:
 		return nil, update.changeSuspension(operation.ChangeSuspension)
+	case *auditpb.Command_UpdateService:
+		update.updateService(operation.UpdateService)
+		return nil, nil
+	case *auditpb.Command_JudgeExits:
+		update.judgeExits(operation.JudgeExits)
+		return nil, nil
+	case *auditpb.Command_OverturnDisqualification:
+		return nil, update.overturnDisqualification(operation.OverturnDisqualification)
 	default:
 		return nil, fmt.Errorf("audit command has no known operation: %w", rpcerror.ErrInvalidArgument)
 	}
@@ -185,14 +184,11 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 		len(command.GetPieceCounts()),
 	}
 	if slices.Min(lengths) != count || slices.Max(lengths) != count {
-		return nil, fmt.Errorf(
-			"record attempts: lists have lengths %v, expected %d: %w",
-			lengths,
-			count,
-			rpcerror.ErrInvalidArgument,
-		)
+		return nil, fmt.Errorf("record attempts: lists have lengths %v, expected %d: %w", lengths, count,
+			rpcerror.ErrInvalidArgument)
 	}
 	policy := reputation.NewPolicy(update.change.GetSettings())
+	policy.FeatureVersion = update.change.FeatureVersion
 	roundID := RoundID(command.GetRoundId())
 	update.closedRound = update.state.GetRound(roundID)
 	recorded := make(map[reputation.ChallengeID]bool, count)
@@ -209,14 +205,8 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 		if GetRoundID(id) != roundID {
 			update.editReputation(alias, true).RecordRepeat(policy, id, attempt)
 		} else if challenge, found := update.closedRound.FindChallenge(alias, id); found {
-			update.editReputation(
-				alias,
-				attempt.Outcome != reputation.OutcomePassed,
-			).RecordFirstAttempt(
-				policy,
-				challenge,
-				attempt,
-			)
+			update.editReputation(alias,
+				attempt.Outcome != reputation.OutcomePassed).RecordFirstAttempt(policy, challenge, attempt)
 		}
 	}
 	for _, alias := range slices.Sorted(maps.Keys(update.reputations)) {
@@ -236,14 +226,8 @@ func (update *update) acceptScrubReports(command *auditpb.AcceptScrubReports) (i
 	if issuedCount > 0 && record.Score == 0 && len(record.Pending) == 0 {
 		return 0, fmt.Errorf("node %d has %d issued challenges: %w", alias, issuedCount, rpcerror.ErrUnavailable)
 	}
-	return update.editReputation(
-		alias,
-		true,
-	).AcceptScrubReports(
-		command.ReportCount,
-		command.PieceCount,
-		update.change.Time,
-	), nil
+	return update.editReputation(alias,
+		true).AcceptScrubReports(command.ReportCount, command.PieceCount, update.change.Time), nil
 }
 
 func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error {

@@ -37,10 +37,8 @@ func newTestGroup(t testing.TB) (*replicationtest.Group, *State) {
 
 func newStripes(alias ids.NodeAlias, count int) (stripes []*auditpb.Stripe) {
 	for index := range count {
-		stripes = append(
-			stripes,
-			auditpb.NewStripe(alias, reputation.Challenge{Piece: ids.PieceID{Segment: ids.SegmentID{15: byte(index)}}}),
-		)
+		stripes = append(stripes,
+			auditpb.NewStripe(alias, reputation.Challenge{Piece: ids.PieceID{Segment: ids.SegmentID{15: byte(index)}}}))
 	}
 	return stripes
 }
@@ -49,8 +47,7 @@ func TestIssueRoundEnforcesTheLimitOfOpenChallenges(t *testing.T) {
 	group, state := newTestGroup(t)
 	for range 3 {
 		if _, err := (Proposer{group}).IssueRound(
-			t.Context(),
-			append(newStripes(testAlias, 20), newStripes(testAlias+1, 1)...),
+			t.Context(), append(newStripes(testAlias, 20), newStripes(testAlias+1, 1)...),
 		); err != nil {
 			t.Fatal(err)
 		}
@@ -58,13 +55,8 @@ func TestIssueRoundEnforcesTheLimitOfOpenChallenges(t *testing.T) {
 	_, issuedCount := state.GetNode(testAlias)
 	_, unknownCount := state.GetNode(testAlias + 1)
 	if rounds := state.ListRounds(); issuedCount != reputation.MaxOpenChallenges || unknownCount != 0 || len(rounds) != 2 {
-		t.Fatalf(
-			"%d and %d challenges in rounds %v, expected %d and 0 in two rounds",
-			issuedCount,
-			unknownCount,
-			rounds,
-			reputation.MaxOpenChallenges,
-		)
+		t.Fatalf("%d and %d challenges in rounds %v, expected %d and 0 in two rounds", issuedCount, unknownCount, rounds,
+			reputation.MaxOpenChallenges)
 	}
 }
 
@@ -74,9 +66,7 @@ func FuzzApply(f *testing.F) {
 	for outcome := range uint32(reputation.OutcomeWithheld) + 1 {
 		encoded, err := proto.Marshal(
 			&auditpb.Command{Operation: &auditpb.Command_RecordAttempts{RecordAttempts: &auditpb.RecordAttempts{
-				RoundId: uint64(
-					roundID,
-				),
+				RoundId:      uint64(roundID),
 				Aliases:      []uint32{uint32(testAlias)},
 				ChallengeIds: []uint64{uint64(roundID.GetChallengeID(1))},
 				Outcomes:     []uint32{outcome},
@@ -95,10 +85,7 @@ func FuzzApply(f *testing.F) {
 			return // No leader proposes it.
 		}
 		group, state := newTestGroup(t)
-		if round, err := (Proposer{group}).IssueRound(
-			t.Context(),
-			newStripes(testAlias, 2),
-		); err != nil ||
+		if round, err := (Proposer{group}).IssueRound(t.Context(), newStripes(testAlias, 2)); err != nil ||
 			round.ID != roundID {
 			t.Fatalf("IssueRound returned %v and %v, expected round %d", round, err, roundID)
 		}

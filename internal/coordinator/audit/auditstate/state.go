@@ -142,10 +142,11 @@ func (state *State) GetNode(alias ids.NodeAlias) (record *reputation.Record, iss
 	return record, state.issuedCounts[alias]
 }
 
-// HasOpenChallenge reports whether a challenge of alias is issued or owed.
+// HasOpenChallenge reports whether a challenge of alias is issued or pending, or its
+// failures need a recheck before it exits.
 func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 	record, issuedCount := state.GetNode(alias)
-	return issuedCount > 0 || len(record.Pending) > 0
+	return issuedCount > 0 || len(record.Pending) > 0 || record.NeedsExitVerdict()
 }
 
 // AllowsGarbageCollection reports whether alias may be sent a filter: no challenge

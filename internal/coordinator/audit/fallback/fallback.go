@@ -102,13 +102,7 @@ func mergeOutcomes(taskCount int, responses []*auditpb.AttemptTasksResponse) []r
 		for index, encoded := range response.GetOutcomes()[:min(taskCount, len(response.GetOutcomes()))] {
 			if outcome := reputation.Outcome(
 				encoded,
-			); slices.Index(
-				outcomePrecedence,
-				outcome,
-			) > slices.Index(
-				outcomePrecedence,
-				merged[index],
-			) {
+			); slices.Index(outcomePrecedence, outcome) > slices.Index(outcomePrecedence, merged[index]) {
 				merged[index] = outcome
 			}
 		}
@@ -122,17 +116,14 @@ type server struct {
 }
 
 func (server server) AttemptTasks(
-	ctx context.Context,
-	request *auditpb.AttemptTasksRequest,
+	ctx context.Context, request *auditpb.AttemptTasksRequest,
 ) (*auditpb.AttemptTasksResponse, error) {
 	for index, task := range request.Tasks {
 		if err := task.Stripe.Validate(); err != nil || len(task.Stripe.Aliases) != 1 || !task.IsRepeat {
 			return nil, fmt.Errorf("task %d is not a valid repeat for one holder: %w", index, rpcerror.ErrInvalidArgument)
 		}
 	}
-	report := server.auditor.ExecuteRound(
-		ctx,
-		&auditpb.LeaseRoundResponse{Tasks: request.Tasks, ControlTime: request.ControlTime},
-	)
+	report := server.auditor.ExecuteRound(ctx,
+		&auditpb.LeaseRoundResponse{Tasks: request.Tasks, ControlTime: request.ControlTime})
 	return &auditpb.AttemptTasksResponse{Outcomes: report.Outcomes}, ctx.Err()
 }

@@ -18,13 +18,7 @@ func TestBestOutcomeOfAnyCoordinatorDecides(t *testing.T) {
 		return response
 	}
 	merged := mergeOutcomes(5, []*auditpb.AttemptTasksResponse{
-		newResponse(
-			unanswered,
-			passed,
-			unanswered,
-			unanswered,
-			void,
-		),
+		newResponse(unanswered, passed, unanswered, unanswered, void),
 		nil,
 		newResponse(passed, notFound, notFound, void, void),
 	})

@@ -201,11 +201,8 @@ func (set *Set) DrawSegment(alias ids.NodeAlias, weighting schedule.Weighting) (
 		return set.entries[members[set.random.IntN(len(members))]].id, true
 	}
 	minimumWeight := math.Ldexp(1, int(set.thresholds[alias][weighting]))
-	index := DrawIndex(
-		set.random,
-		len(members),
-		func(index int) float64 { return max(float64(set.entries[members[index]].pieceSize), minimumWeight) },
-	)
+	index := DrawIndex(set.random, len(members),
+		func(index int) float64 { return max(float64(set.entries[members[index]].pieceSize), minimumWeight) })
 	return set.entries[members[index]].id, true
 }
 
@@ -215,10 +212,8 @@ func (set *Set) RemoveSegment(alias ids.NodeAlias, id ids.SegmentID) {
 		return
 	}
 	for weighting := range schedule.WeightingCount {
-		set.removeMembers(
-			&set.windows[alias][weighting],
-			func(member uint32) bool { return set.entries[set.entryIndexes[member]].id == id },
-		)
+		set.removeMembers(&set.windows[alias][weighting],
+			func(member uint32) bool { return set.entries[set.entryIndexes[member]].id == id })
 	}
 }
 

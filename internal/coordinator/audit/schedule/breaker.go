@@ -61,10 +61,7 @@ func (breaker *CircuitBreaker) InheritPass(alias ids.NodeAlias, now clustertime.
 // RecordOutcome records an attempt. wasSuspect is whether the node had a pending challenge or a
 // score above zero before it, or its silence was expected.
 func (breaker *CircuitBreaker) RecordOutcome(
-	alias ids.NodeAlias,
-	outcome reputation.Outcome,
-	wasSuspect bool,
-	now clustertime.Time,
+	alias ids.NodeAlias, outcome reputation.Outcome, wasSuspect bool, now clustertime.Time,
 ) {
 	if outcome == reputation.OutcomeVoid {
 		return

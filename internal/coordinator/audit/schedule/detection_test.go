@@ -71,10 +71,8 @@ func (node *modelNode) measureTimeUntil(facts fleet.Facts, limit time.Duration) 
 			node.answerChallenge(id, clustertime.Time(elapsed))
 		}
 		// Rounds are a second apart.
-		nextChallenge += max(
-			time.Second,
-			time.Duration(DrawJitter(node.random)*float64(node.GetChallengeInterval(node.policy, false))),
-		)
+		nextChallenge += max(time.Second,
+			time.Duration(DrawJitter(node.random)*float64(node.GetChallengeInterval(node.policy, false))))
 	}
 	return min(elapsed, limit)
 }
@@ -102,15 +100,8 @@ func TestCheatersAreDetectedWithinTheTargets(t *testing.T) {
 					}
 					times := make([]time.Duration, trialCount)
 					for trial := range times {
-						times[trial] = newModelNode(
-							uint64(trial),
-							pieceCount,
-							pieceCount*lossPercent/100,
-							outcome,
-						).measureTimeUntil(
-							facts,
-							2*target,
-						)
+						times[trial] = newModelNode(uint64(trial), pieceCount, pieceCount*lossPercent/100,
+							outcome).measureTimeUntil(facts, 2*target)
 					}
 					slices.Sort(times)
 					median, p99 := times[trialCount/2].Round(time.Second), times[trialCount*99/100].Round(time.Second)
@@ -130,13 +121,8 @@ func TestBitRotDoesNotSuspend(t *testing.T) {
 		for seed := range uint64(50) {
 			node := newModelNode(seed, pieceCount, rottedCount, reputation.OutcomeInvalidProof)
 			if elapsed := node.measureTimeUntil(fleet.Suspended, duration); elapsed < duration {
-				t.Errorf(
-					"seed %d: a node with %d of %d pieces rotted was suspended after %s",
-					seed,
-					rottedCount,
-					pieceCount,
-					elapsed,
-				)
+				t.Errorf("seed %d: a node with %d of %d pieces rotted was suspended after %s", seed, rottedCount, pieceCount,
+					elapsed)
 			}
 		}
 	}

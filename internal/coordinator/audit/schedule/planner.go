@@ -16,9 +16,11 @@ const (
 	MaxRoundChallenges = 4096
 	// burstPeriod is the longest time over which unused budget accumulates.
 	burstPeriod = 2 * time.Second
-	// witnessCount is the number of nodes without pending challenges that a round with retries
+	// controlDrawCount is the number of nodes without pending challenges that a round with retries
 	// includes, to show that the worker can reach the network.
-	witnessCount = 3
+	controlDrawCount = 3
+	// exitBurstCount exceeds the 11 consecutive failures that suspend a node.
+	exitBurstCount = 16
 )
 
 // Draw asks for a random piece of a node.
@@ -101,15 +103,14 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 		if timer.jitter == 0 && node.PieceCount > 0 {
 			timer.lastChallengeAt, timer.jitter = now, 1-planner.random.Float64()
 		}
-		// An exit can remove all of a small node's pieces within one coverage interval.
 		if node.Facts.HasAny(fleet.Exiting) && !timer.wasExiting {
-			timer.wasExiting, timer.probeCount = true, ProbeChallengeCount
+			planner.startExitAudit(&round, node, now)
 		}
 		planner.drawIfDue(&round, node, policy.CoverageInterval, now)
 	})
 	visitNodes(func(node *Node, timer *nodeTimer) { planner.repeatIfDue(&round, policy, node, timer, now) })
 	if len(round.Repeats) > 0 {
-		planner.addWitnesses(&round, nodes, now)
+		planner.addControlDraws(&round, nodes, now)
 	}
 	visitNodes(func(node *Node, timer *nodeTimer) {
 		planner.drawIfDue(&round, node, node.GetChallengeInterval(policy, timer.probeCount > 0), now)
@@ -121,6 +122,24 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 	return round
 }
 
+// startExitAudit challenges a node that has requested an exit. The exit can remove all
+// pieces of a small node within a second, so the first challenges are drawn together.
+func (planner *Planner) startExitAudit(round *Round, node *Node, now clustertime.Time) {
+	timer := planner.getTimer(node.Alias)
+	timer.wasExiting = true
+	timer.probeCount = ProbeChallengeCount
+	for range exitBurstCount {
+		if node.PieceCount > 0 && node.AcceptsChallenge() {
+			planner.addDraw(round, node, now)
+		}
+	}
+}
+
+// ChargeBytes takes the traffic of piece challenges from the budget.
+func (planner *Planner) ChargeBytes(byteCount float64) {
+	planner.challengeCredit -= byteCount / ChallengeBytes
+}
+
 func (planner *Planner) accrueBudget(policy *reputation.Policy, now clustertime.Time) {
 	elapsed := max(0, now.Sub(planner.plannedAt))
 	planner.plannedAt = now
@@ -128,17 +147,12 @@ func (planner *Planner) accrueBudget(policy *reputation.Policy, now clustertime.
 		planner.challengeCredit = MaxRoundChallenges
 	} else {
 		rate := float64(policy.BytesPerSecond) / ChallengeBytes
-		planner.challengeCredit = min(
-			planner.challengeCredit+rate*elapsed.Seconds(),
-			rate*burstPeriod.Seconds(),
-			MaxRoundChallenges,
-		)
+		planner.challengeCredit = min(planner.challengeCredit+rate*elapsed.Seconds(), rate*burstPeriod.Seconds(),
+			MaxRoundChallenges)
 	}
 	stripeRate := float64(policy.StripesPerMinute)
-	planner.stripeCredit = min(
-		planner.stripeCredit+stripeRate*elapsed.Minutes(),
-		math.Ceil(stripeRate*burstPeriod.Minutes()),
-	)
+	planner.stripeCredit = min(planner.stripeCredit+stripeRate*elapsed.Minutes(),
+		math.Ceil(stripeRate*burstPeriod.Minutes()))
 }
 
 func (planner *Planner) drawIfDue(round *Round, node *Node, interval time.Duration, now clustertime.Time) {
@@ -157,11 +171,7 @@ func (planner *Planner) addDraw(round *Round, node *Node, now clustertime.Time) 
 }
 
 func (planner *Planner) repeatIfDue(
-	round *Round,
-	policy *reputation.Policy,
-	node *Node,
-	timer *nodeTimer,
-	now clustertime.Time,
+	round *Round, policy *reputation.Policy, node *Node, timer *nodeTimer, now clustertime.Time,
 ) {
 	if node.IsRepeating {
 		return
@@ -187,9 +197,9 @@ func (planner *Planner) repeatIfDue(
 	}
 }
 
-func (planner *Planner) addWitnesses(round *Round, nodes []Node, now clustertime.Time) {
+func (planner *Planner) addControlDraws(round *Round, nodes []Node, now clustertime.Time) {
 	firstIndex := planner.random.IntN(len(nodes))
-	for offset, addedCount := 0, 0; offset < len(nodes) && addedCount < witnessCount; offset++ {
+	for offset, addedCount := 0, 0; offset < len(nodes) && addedCount < controlDrawCount; offset++ {
 		node := &nodes[(firstIndex+offset)%len(nodes)]
 		if node.PieceCount > 0 && node.IsOnline() && len(node.Reputation.Pending) == 0 && node.AcceptsChallenge() {
 			planner.addDraw(round, node, now)

@@ -40,7 +40,7 @@ func TestEveryNodeWithAPieceGetsTheCoverageFloor(t *testing.T) {
 	nodes[0].PieceCount = 0
 	drawCounts, _ := planFor(reputation.NewPolicy(settings.Values{}), nodes, 24*time.Hour)
 	for _, node := range nodes {
-		if count := drawCounts[node.Alias]; (node.PieceCount > 0) != (count >= 1500) || count > 1800 {
+		if count := drawCounts[node.Alias]; (node.PieceCount > 0) != (count >= 4500) || count > 5400 {
 			t.Errorf("node %d with %d pieces received %d challenges in a day", node.Alias, node.PieceCount, count)
 		}
 	}
@@ -81,10 +81,7 @@ func TestCircuitBreakerNeedsAMajorityAndReleasesItself(t *testing.T) {
 			}
 			breaker.RecordOutcome(alias, outcome, false, 0)
 		}
-		if state := breaker.GetState(
-			policy,
-			0,
-		); state.Open != (failingPercent > 50) ||
+		if state := breaker.GetState(policy, 0); state.Open != (failingPercent > 50) ||
 			state.AllowsDeadlines() == state.Open {
 			t.Errorf("state is %+v with %d%% of the nodes failing", state, failingPercent)
 		}

@@ -50,7 +50,7 @@ type Node struct {
 	Reputation *reputation.Record
 	// IssuedCount is the number of its challenges that await a first attempt.
 	IssuedCount int
-	// IsRepeating is set while a worker has its retries or rechecks.
+	// IsRepeating is set while its retries and rechecks are leased, or left to another worker.
 	IsRepeating bool
 	// PieceCount is the number of pieces that can be sampled.
 	PieceCount int64

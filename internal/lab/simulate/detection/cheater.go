@@ -73,13 +73,8 @@ type Detection struct {
 }
 
 func (model *Model) newCheaterNode(cheater Cheater, random *rand.Rand) *modelNode {
-	pieces := newInventory(
-		random,
-		model.weights,
-		cheater.PieceCount,
-		cheater.PieceCount*cheater.DroppedPercent/100,
-		cheater.Selection,
-	)
+	pieces := newInventory(random, model.weights, cheater.PieceCount, cheater.PieceCount*cheater.DroppedPercent/100,
+		cheater.Selection)
 	return &modelNode{
 		response:  cheater.Response,
 		drawPiece: func(weighting schedule.Weighting) bool { return pieces.drawPiece(random, weighting) },
@@ -132,9 +127,7 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 func (model *Model) MeasureNaiveDetection(cheater Cheater, trialCount int, random *rand.Rand) Quantiles {
 	challengesPerSecond := naiveBytesPerSecond / schedule.ChallengeBytes * float64(
 		cheater.PieceCount,
-	) / float64(
-		model.totalPieceCount,
-	)
+	) / float64(model.totalPieceCount)
 	meanInterval := time.Duration(min(float64(time.Second)/challengesPerSecond, float64(NaiveTrialLimit)))
 	seconds := make([]float64, trialCount)
 	for trial := range seconds {
@@ -150,8 +143,6 @@ func (model *Model) MeasureNaiveDetection(cheater Cheater, trialCount int, rando
 }
 
 func (model *Model) drawPieceCount(random *rand.Rand) int64 {
-	return max(
-		NewNodePieceCount,
-		int64(population.DrawNodeSize(random, float64(model.totalPieceCount)/float64(model.nodeCount))),
-	)
+	return max(NewNodePieceCount,
+		int64(population.DrawNodeSize(random, float64(model.totalPieceCount)/float64(model.nodeCount))))
 }

@@ -31,13 +31,8 @@ func TestSamplerDrawsByCountAndByBytes(t *testing.T) {
 	} {
 		weights := model.weights[test.weighting]
 		if ratio := weights[test.group] / weights[reference]; math.Abs(ratio/test.expected-1) > 0.15 {
-			t.Errorf(
-				"weighting %d draws a piece of group %d at %.3f times the reference, expected %.3f",
-				test.weighting,
-				test.group,
-				ratio,
-				test.expected,
-			)
+			t.Errorf("weighting %d draws a piece of group %d at %.3f times the reference, expected %.3f", test.weighting,
+				test.group, ratio, test.expected)
 		}
 	}
 }
@@ -55,12 +50,8 @@ func TestEvasionEndsPayWithinTheTarget(t *testing.T) {
 	for _, response := range []Response{RespondNotFound, RespondStall, RespondOffline} {
 		result := model.MeasureDetection(Cheater{360_000, 10, SelectRandom, response}, 100, random)
 		if result.PaidSeconds.P99 > (3*time.Hour).Seconds() || result.SecondsToSuspension.P99 >= TrialLimit.Seconds() {
-			t.Errorf(
-				"response %s gives %+v, expected at most 3 hours of pay and a suspension within %s",
-				response,
-				result,
-				TrialLimit,
-			)
+			t.Errorf("response %s gives %+v, expected at most 3 hours of pay and a suspension within %s", response, result,
+				TrialLimit)
 		}
 	}
 }
@@ -70,12 +61,8 @@ func TestNaiveSamplingMatchesItsChallengeRate(t *testing.T) {
 	// 23.4 challenges a day, of which the sixth suspends: the median of Gamma(6) is 5.67.
 	expected := 5.67 / 23.4 * population.Day.Seconds()
 	if median := model.MeasureNaiveDetection(
-		Cheater{1000, 100, SelectRandom, RespondNotFound},
-		1000,
-		random,
-	).P50; math.Abs(
-		median/expected-1,
-	) > 0.1 {
+		Cheater{1000, 100, SelectRandom, RespondNotFound}, 1000, random,
+	).P50; math.Abs(median/expected-1) > 0.1 {
 		t.Errorf("median is %.0f s, expected %.0f s", median, expected)
 	}
 }

@@ -36,9 +36,7 @@ func (result *HonestResult) Add(other HonestResult) {
 // While the node is online with no score and no pending challenge, a pass changes nothing that a
 // verdict reads. The clock then advances directly to the next failure or outage.
 func (model *Model) SimulateHonestNode(
-	duration time.Duration,
-	bitRotFraction float64,
-	random *rand.Rand,
+	duration time.Duration, bitRotFraction float64, random *rand.Rand,
 ) (result HonestResult) {
 	drawPassCount := func() int64 { return int64(random.ExpFloat64() / bitRotFraction) }
 	passesUntilFailure := drawPassCount()

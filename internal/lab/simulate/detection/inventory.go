@@ -93,10 +93,7 @@ type inventory struct {
 
 // newInventory drops missingCount pieces, or all that selection includes.
 func newInventory(
-	random *rand.Rand,
-	weights *drawWeights,
-	pieceCount, missingCount int64,
-	selection Selection,
+	random *rand.Rand, weights *drawWeights, pieceCount, missingCount int64, selection Selection,
 ) *inventory {
 	// Above this count the variance between groups is negligible, so pieces are
 	// dropped in blocks.

@@ -82,10 +82,8 @@ func newAuditor(random *rand.Rand, values settings.Values) *auditor {
 }
 
 func (audits *auditor) addNode(model *modelNode, pieceCount int64) {
-	audits.nodes = append(
-		audits.nodes,
-		schedule.Node{Alias: ids.NodeAlias(len(audits.nodes)), Reputation: &reputation.Record{}, PieceCount: pieceCount},
-	)
+	audits.nodes = append(audits.nodes,
+		schedule.Node{Alias: ids.NodeAlias(len(audits.nodes)), Reputation: &reputation.Record{}, PieceCount: pieceCount})
 	audits.models = append(audits.models, model)
 }
 
@@ -121,9 +119,7 @@ func (audits *auditor) challengeNode(alias ids.NodeAlias, weighting schedule.Wei
 }
 
 func (audits *auditor) makeAttempt(
-	alias ids.NodeAlias,
-	challenge *reputation.Challenge,
-	now clustertime.Time,
+	alias ids.NodeAlias, challenge *reputation.Challenge, now clustertime.Time,
 ) reputation.Attempt {
 	audits.attemptCount++
 	node := &audits.nodes[alias]

@@ -24,7 +24,7 @@ func NewCommand() *cobra.Command {
 	return cli.NewGroup("node", "Inspect, suspend or reinstate one storage node", show, newRotateKeyCommand(),
 		newAssignCommand(),
 		newSuspensionCommand("suspend", "Stop a node's uploads and pay, and repair its pieces, until it is reinstated", true),
-		newSuspensionCommand("reinstate", "End a node's suspension and reset its audit score", false))
+		newSuspensionCommand("reinstate", "End a suspension, or a disqualification if the node proves its pieces", false))
 }
 
 func newNodeCommand(name, description string) *cobra.Command {

@@ -21,6 +21,11 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 	cli.WriteRow(output, "Pieces", report.PieceCount)
 	cli.WriteRow(output, "Audits", fmt.Sprintf("%d passed, %d failed, %d owed", report.AuditsPassed, report.AuditsFailed, report.AuditsPending))
 	cli.WriteRow(output, "Score", fmt.Sprintf("%.1f (suspension at %.0f)", report.Score, report.ScoreLimit))
+	if passedAt := report.LastAuditPassedAt; passedAt != nil {
+		cli.WriteRow(output, "Last passed", passedAt.Format(time.RFC3339))
+	}
+	cli.WriteRow(output, "Service score",
+		fmt.Sprintf("%.1f (unserving at %.0f; serving: %t)", report.ServiceScore, report.ServiceScoreLimit, report.Serving))
 	if len(report.Owed)+len(report.Failures) > 0 {
 		cli.WriteRow(output, "\nTIME", "SEGMENT", "PIECE", "STRIPE", "RESULT")
 	}
@@ -33,7 +38,7 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 		}
 		writeShare(failure.ChallengedShare, failure.Cause)
 	}
-	for _, debt := range report.Owed {
-		writeShare(debt.ChallengedShare, fmt.Sprintf("owed (%.0f s online)", debt.OnlineSeconds))
+	for _, pending := range report.Owed {
+		writeShare(pending.ChallengedShare, fmt.Sprintf("owed (%.0f s online)", pending.OnlineSeconds))
 	}
 }

@@ -1,0 +1,139 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+)
+
+// roundConditions is what all attempts of one report have in common.
+type roundConditions struct {
+	breaker            schedule.BreakerState
+	reachedAliases     map[ids.NodeAlias]bool
+	unreachableRegions []fleet.RegionID
+}
+
+// findCause returns the first cause that applies to attempt.
+func (conditions *roundConditions) findCause(policy *reputation.Policy, attempt *reportedAttempt) timeoutCause {
+	otherReachedCount := len(conditions.reachedAliases)
+	if conditions.reachedAliases[attempt.node.Alias] {
+		otherReachedCount--
+	}
+	// Load excuses a challenge for a limited time, or a busy node could withhold a piece for ever.
+	pending := attempt.nodeReputation.FindPending(attempt.challenge.ID)
+	isRecent := pending == nil || attempt.Time.Sub(pending.OpenedAt) < policy.Overdue
+	switch {
+	case !conditions.breaker.AllowsDeadlines():
+		return causeCluster
+	case otherReachedCount == 0:
+		return causeWorker
+	case !attempt.NodeOnline:
+		return causeOffline
+	case attempt.confirmation == unconfirmed:
+		return causeRoute
+	case attempt.isNodeLoaded && isRecent:
+		return causeLoad
+	case slices.Contains(conditions.unreachableRegions, attempt.node.Region):
+		return causeRegion
+	default:
+		return causeNode
+	}
+}
+
+// attributeAttempts sets the Outcome and Attributable of each attempt of worker, queues
+// the attempts of the coordinators, and returns whether the circuit breaker is open.
+func (service *Service) attributeAttempts(
+	current *term, policy *reputation.Policy, worker string, attempts []reportedAttempt,
+) (isBreakerOpen bool) {
+	view, _ := service.config.Control.GetView()
+	servicePolicy := servicescore.NewPolicy(view.Settings)
+	conditions := roundConditions{
+		reachedAliases:     map[ids.NodeAlias]bool{},
+		unreachableRegions: schedule.ListUnreachableRegions(view.Nodes),
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	for index := range attempts {
+		attempt := &attempts[index]
+		current.observeAttempt(worker, attempt)
+		current.scoreAttempt(servicePolicy, worker, attempt)
+		if attempt.Outcome == reputation.OutcomePassed {
+			conditions.reachedAliases[attempt.node.Alias] = true
+		}
+	}
+	conditions.breaker = current.breaker.GetState(policy, service.getTime(current))
+
+	fallbacks := map[ids.NodeAlias][]fallbackAttempt{}
+	for index := range attempts {
+		attempt := &attempts[index]
+		key := fallbackKey{attempt.node.Alias, attempt.challenge.ID, attempt.kind}
+		known := attempt.collectEvidence(policy, conditions.findCause(policy, attempt), current.fallbackResults[key])
+		result := decideAttempt(known)
+		attempt.Outcome, attempt.Attributable = applyDecision(result, known)
+		if result == decisionNeedsRouteCheck || result == decisionNeedsConfirmation {
+			fallback := fallbackAttempt{key, attempt.challenge, result == decisionNeedsConfirmation}
+			fallbacks[key.alias] = append(fallbacks[key.alias], fallback)
+		}
+	}
+	for _, nodeAttempts := range fallbacks {
+		current.queueFallback(nodeAttempts)
+	}
+	return conditions.breaker.Open
+}
+
+// observeAttempt feeds the worker set and the circuit breaker, and completes attempt from
+// the term's state. It requires current.mutex.
+func (current *term) observeAttempt(worker string, attempt *reportedAttempt) {
+	alias := attempt.node.Alias
+	attempt.isNodeLoaded = current.scores.IsLoaded(attempt.node, attempt.Time)
+	isTimeout := attempt.Outcome == reputation.OutcomeUnanswered
+	if isTimeout && attempt.NodeOnline {
+		attempt.confirmation = current.workers.recordTimeout(worker, attempt.node, attempt.challenge.ID, attempt.Time)
+	}
+	if attempt.confirmation == unconfirmed {
+		return
+	}
+	hadTimeout := len(attempt.nodeReputation.Pending) > 0
+	// The breaker has not seen the unconfirmed timeout that made this challenge pending.
+	if attempt.kind == kindPending && attempt.confirmation == newlyConfirmed {
+		hadTimeout = len(attempt.nodeReputation.Pending) > 1 || attempt.node.Facts.HasAny(fleet.Contained)
+	}
+	wasSuspect := hadTimeout || attempt.kind == kindRecheck || attempt.challenge.Directed ||
+		attempt.nodeReputation.Score > 0
+	// Repair reports many nodes of a lost region at once, and their probes time out together.
+	isExpectedTimeout := isTimeout && (!attempt.NodeOnline || current.planner.WasReported(alias, attempt.Time))
+	// The challenges that start an exit arrive together, and would dominate the recent results.
+	isExiting := attempt.node.Facts.HasAny(fleet.Exiting)
+	current.breaker.RecordOutcome(alias, attempt.Outcome, wasSuspect || isExpectedTimeout || isExiting, attempt.Time)
+}
+
+// scoreAttempt adds the first attempt at a random challenge to the service score. A
+// failure concerns possession, and counts in the audit score instead. It requires current.mutex.
+func (current *term) scoreAttempt(policy *servicescore.Policy, worker string, attempt *reportedAttempt) {
+	if attempt.kind != kindIssued || attempt.challenge.Directed || !attempt.NodeOnline || attempt.Outcome.IsFailure() {
+		return
+	}
+	isServed := attempt.Outcome == reputation.OutcomePassed && !attempt.isLate
+	shareBytes := min(attempt.challenge.ShareSize, attempt.challenge.PieceSize)
+	reads := servicescore.NewSingleRead(uint64(shareBytes), isServed)
+	current.scores.RecordReads(policy, newWorkerWitness(worker), attempt.node, reads, attempt.Time)
+}
+
+func (attempt *reportedAttempt) collectEvidence(
+	policy *reputation.Policy, cause timeoutCause, fallback fallbackResult,
+) evidence {
+	timeout := reputation.Attempt{Outcome: reputation.OutcomeUnanswered, NodeOnline: true, Attributable: true}
+	pending := attempt.nodeReputation.FindPending(attempt.challenge.ID)
+	return evidence{
+		kind:      attempt.kind,
+		answer:    attempt.Outcome,
+		cause:     cause,
+		isOverdue: pending != nil && pending.Overdue,
+		expiry:    attempt.nodeReputation.ClassifyRetry(policy, attempt.challenge.ID, timeout),
+		fallback:  fallback,
+	}
+}

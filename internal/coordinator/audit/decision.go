@@ -1,0 +1,123 @@
+package audit
+
+import "github.com/nimbara/nimbara/internal/model/reputation"
+
+// challengeKind says which state a reported challenge is in.
+type challengeKind int
+
+const (
+	kindIssued challengeKind = iota
+	kindPending
+	kindRecheck
+)
+
+// timeoutCause is the most likely reason why a worker would receive no answer from a node.
+type timeoutCause int
+
+const (
+	// causeNode is left when no other cause applies.
+	causeNode timeoutCause = iota
+	// causeCluster means that the circuit breaker is open, or has too few results.
+	causeCluster
+	// causeWorker means that the worker reached no other node in the round.
+	causeWorker
+	// causeOffline means that the node sends no heartbeats.
+	causeOffline
+	// causeRoute means that another worker has yet to attempt the challenge.
+	causeRoute
+	// causeLoad means that the node delivers at least service.minimum_rate to other readers.
+	causeLoad
+	// causeRegion means that most online nodes of the node's region are contained.
+	causeRegion
+)
+
+// evidence is everything that the decision about one attempt depends on.
+type evidence struct {
+	kind challengeKind
+	// answer is the outcome that the worker reported.
+	answer reputation.Outcome
+	cause  timeoutCause
+	// isOverdue is reputation.PendingChallenge.Overdue.
+	isOverdue bool
+	// expiry is the failure with which an expired pending challenge ends, and otherwise
+	// reputation.OutcomeUnanswered.
+	expiry   reputation.Outcome
+	fallback fallbackResult
+}
+
+// decision is what one attempt means for its challenge.
+type decision int
+
+const (
+	// decisionAnswered records the node's answer to the worker.
+	decisionAnswered decision = iota + 1
+	// decisionExcused keeps the challenge open, contains no node and advances no clock.
+	decisionExcused
+	// decisionTimedOut keeps the challenge open, contains the node and advances the clocks.
+	decisionTimedOut
+	// decisionNeedsRouteCheck is decisionTimedOut, and has the coordinators make one
+	// attempt, which shows the operator a broken route before anything fails.
+	decisionNeedsRouteCheck
+	// decisionNeedsConfirmation is decisionTimedOut, and has the coordinators make an
+	// attempt that counts toward fallbackAttemptLimit.
+	decisionNeedsConfirmation
+	// decisionAnsweredToCoordinator records the node's answer to a coordinator.
+	decisionAnsweredToCoordinator
+	// decisionExpired fails a pending challenge, or counts an unanswered recheck.
+	decisionExpired
+)
+
+// decideAttempt has no side effects. applyDecision executes its result.
+func decideAttempt(known evidence) decision {
+	if known.answer != reputation.OutcomeUnanswered {
+		return decisionAnswered
+	}
+	switch known.cause {
+	case causeCluster, causeWorker, causeRoute, causeLoad:
+		return decisionExcused
+	case causeOffline:
+		return decisionTimedOut
+	case causeNode, causeRegion:
+	}
+	isExpired := known.expiry.IsFailure() || known.kind == kindRecheck
+	// While most of a region is unreachable, a timeout fails nothing. The age of a pending
+	// challenge still counts toward containment.overdue.
+	canFail := isExpired && known.cause != causeRegion
+	switch {
+	case !isExpired && !known.isOverdue:
+		return decisionTimedOut
+	case known.fallback.answer == reputation.OutcomePassed && known.kind == kindPending:
+		// The challenge stays open, so a node that refuses only the workers stays unpaid.
+		return decisionExcused
+	case known.fallback.answer != reputation.OutcomeVoid:
+		return decisionAnsweredToCoordinator
+	case canFail && known.fallback.timeoutCount >= fallbackAttemptLimit:
+		return decisionExpired
+	case known.fallback.isRunning:
+		return decisionTimedOut
+	case canFail:
+		return decisionNeedsConfirmation
+	case !known.fallback.hasAttempted:
+		return decisionNeedsRouteCheck
+	default:
+		return decisionTimedOut
+	}
+}
+
+// applyDecision returns the Outcome and the Attributable flag of the reputation.Attempt to record.
+func applyDecision(result decision, known evidence) (outcome reputation.Outcome, isAttributable bool) {
+	switch result {
+	case decisionAnswered:
+		// A recheck leads to a verdict, so it counts only if the worker's results are plausible.
+		return known.answer, known.cause != causeCluster && known.cause != causeWorker
+	case decisionTimedOut, decisionNeedsRouteCheck, decisionNeedsConfirmation:
+		// A recheck has no clock to advance.
+		return reputation.OutcomeUnanswered, known.kind != kindRecheck
+	case decisionAnsweredToCoordinator:
+		return known.fallback.answer, true
+	case decisionExpired:
+		return known.expiry, true
+	default:
+		return reputation.OutcomeUnanswered, false
+	}
+}

@@ -1,0 +1,85 @@
+package audit
+
+import (
+	"context"
+	"sync"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+type markRequests map[ids.ShardID]*auditpb.MarkPiecesRequest
+
+func (requests markRequests) getRequest(segment ids.SegmentID) *auditpb.MarkPiecesRequest {
+	shard := segment.Shard()
+	if requests[shard] == nil {
+		requests[shard] = &auditpb.MarkPiecesRequest{Shard: uint32(shard)}
+	}
+	return requests[shard]
+}
+
+// markPieces sets the lost flag for failures and clears it for later valid proofs. It
+// voids a failed first attempt whose segment has been deleted since it was checked.
+func (service *Service) markPieces(
+	ctx context.Context, attempts []reportedAttempt, inconsistentSegments [][]byte, isBreakerOpen bool,
+) error {
+	requests := markRequests{}
+	for _, segment := range inconsistentSegments {
+		request := requests.getRequest(ids.SegmentID(segment))
+		request.InconsistentSegments = append(request.InconsistentSegments, segment)
+		service.config.Logger.Warn("the uploader of a segment stored pieces that are not one codeword", "segment",
+			ids.SegmentID(segment))
+	}
+	for _, attempt := range attempts {
+		isLost, isRestored := attempt.Outcome.IsFailure() && attempt.kind != kindRecheck, attempt.restoresPiece()
+		// A second mark would keep the proof that closes the pending challenge from clearing the slot.
+		isRepeated := isLost && isBreakerOpen && attempt.hasMarkedLost()
+		if !isLost && !isRestored || isRepeated {
+			continue
+		}
+		request := requests.getRequest(attempt.challenge.Piece.Segment)
+		piece := auditpb.NewPiece(attempt.node.Alias, attempt.challenge.Piece, attempt.challenge.Generation)
+		if isLost {
+			request.Lost = append(request.Lost, piece)
+		} else {
+			request.Restored = append(request.Restored, piece)
+		}
+	}
+	deletedSegments, err := service.sendMarks(ctx, requests)
+	for index := range attempts {
+		if attempt := &attempts[index]; attempt.kind == kindIssued && attempt.Outcome.IsFailure() &&
+			deletedSegments[attempt.challenge.Piece.Segment] {
+			attempt.Outcome = reputation.OutcomeVoid
+		}
+	}
+	return err
+}
+
+// restoresPiece reports whether the attempt proves the share whose failure marked the
+// slot lost. A proof of another share says nothing about that one.
+func (attempt *reportedAttempt) restoresPiece() bool {
+	return attempt.Outcome == reputation.OutcomePassed && (attempt.kind == kindRecheck || attempt.hasMarkedLost())
+}
+
+// hasMarkedLost reports whether an earlier attempt at the same pending challenge failed under an open circuit breaker.
+func (attempt *reportedAttempt) hasMarkedLost() bool {
+	return attempt.kind == kindPending && attempt.nodeReputation.FindPending(attempt.challenge.ID).MarkedLost
+}
+
+func (service *Service) sendMarks(
+	ctx context.Context, requests markRequests,
+) (deletedSegments map[ids.SegmentID]bool, err error) {
+	var mutex sync.Mutex
+	deletedSegments = map[ids.SegmentID]bool{}
+	failures := callShards(requests, func(request *auditpb.MarkPiecesRequest) error {
+		response, err := service.config.Shards.MarkPieces(ctx, request)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, segment := range response.GetDeletedSegments() {
+			deletedSegments[ids.SegmentID(segment)] = true
+		}
+		return err
+	})
+	return deletedSegments, joinFailures(failures)
+}

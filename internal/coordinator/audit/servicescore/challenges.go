@@ -1,0 +1,169 @@
+package servicescore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+const (
+	// maxPieceChallenges and maxRouteChecks bound the answer to one report. The other
+	// nodes and regions are candidates for the next.
+	maxPieceChallenges = 256
+	maxRouteChecks     = 32
+)
+
+// Challenge asks a witness to read from a random piece of a node.
+type Challenge struct {
+	Alias ids.NodeAlias
+	// IsRouteCheck is set for the read of one share from a random node of a region, which
+	// tests the witness. Otherwise the whole piece is read, which tests the node.
+	IsRouteCheck bool
+}
+
+// ChallengeResult is how a node served a Challenge.
+type ChallengeResult struct {
+	IsRouteCheck                  bool
+	RequestedBytes, VerifiedBytes uint64
+}
+
+// PlanChallenges returns the challenges that witness is to execute, and their expected traffic.
+func (tracker *Tracker) PlanChallenges(
+	policy *Policy, witness Witness, members Fleet, now clustertime.Time,
+) (challenges []Challenge, expectedBytes float64) {
+	reporter := tracker.findWitness(witness)
+	if reporter == nil {
+		return nil, 0
+	}
+	tracker.accrueCredit(policy, now)
+	challenges = tracker.planRouteChecks(policy, reporter, members, now)
+	expectedBytes = float64(len(challenges)) * schedule.ChallengeBytes
+	candidates := tracker.listCandidates(policy, reporter, members, now)
+	for _, node := range candidates[:min(len(candidates), maxPieceChallenges)] {
+		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= tracker.challengeCredit {
+			break
+		}
+		state := tracker.getNode(node)
+		if state.refusedChallenge {
+			expectedBytes += schedule.ChallengeBytes
+		} else {
+			expectedBytes += tracker.meanPieceBytes
+		}
+		// The result ends this wait. It runs out only if the witness stops.
+		timeout := policy.ResponseTimeout + policy.GetTransferTime(uint64(tracker.meanPieceBytes)) + policy.Interval
+		state.challengedUntil = now.Add(timeout)
+		challenges = append(challenges, Challenge{Alias: node.Alias})
+	}
+	tracker.challengeCredit -= expectedBytes
+	return challenges, expectedBytes
+}
+
+func (tracker *Tracker) accrueCredit(policy *Policy, now clustertime.Time) {
+	accrued := policy.ChallengeBytesPerSecond * max(0, now.Sub(tracker.creditedAt)).Seconds()
+	limit := policy.ChallengeBytesPerSecond * policy.GetReportInterval().Seconds()
+	tracker.challengeCredit = min(tracker.challengeCredit+accrued, limit)
+	if policy.ChallengeBytesPerSecond == 0 {
+		tracker.challengeCredit = 0
+	}
+	tracker.creditedAt = now
+}
+
+// listCandidates returns the nodes whose piece challenge is due: first those whose last
+// interval was failing, then the others, each in random order.
+func (tracker *Tracker) listCandidates(
+	policy *Policy, witness *witnessState, members Fleet, now clustertime.Time,
+) []*fleet.Node {
+	var failing, others []*fleet.Node
+	for node := range members.Nodes.AllNodes() {
+		if !isComparable(node.Facts&^fleet.Unserving) || members.GetPieceCount(node.Alias) == 0 {
+			continue
+		}
+		state := tracker.getNode(node)
+		score := &state.scores[witness.Role]
+		if score.routineChallengeAt == 0 {
+			score.routineChallengeAt = now.Add(time.Duration(tracker.random.Float64() * float64(policy.ChallengeInterval)))
+		}
+		isAllowed := now >= max(score.earliestChallengeAt, state.challengedUntil)
+		isDue := isAllowed && (score.needsFollowUp() || now >= score.routineChallengeAt)
+		switch {
+		case !isDue || !witness.hasRouteTo(node.Region) || tracker.awaitsSecondWitness(witness, node, score):
+		case score.needsFollowUp() && score.servedStreak == 0:
+			failing = append(failing, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	tracker.shuffleNodes(failing)
+	tracker.shuffleNodes(others)
+	return append(failing, others...)
+}
+
+// awaitsSecondWitness reports whether witness is the node's only accuser, and another
+// witness of its role can challenge the node instead.
+func (tracker *Tracker) awaitsSecondWitness(witness *witnessState, node *fleet.Node, score *roleScore) bool {
+	if score.firstAccuser != witness.Name || score.hasSecondAccuser {
+		return false
+	}
+	return slices.ContainsFunc(tracker.witnesses, func(other *witnessState) bool {
+		return other != witness && other.Role == witness.Role && other.hasRouteTo(node.Region)
+	})
+}
+
+// planRouteChecks returns a check of each region once per interval, while any witness has
+// failures. A witness with few reads then still shows which regions it reaches.
+func (tracker *Tracker) planRouteChecks(
+	policy *Policy, witness *witnessState, members Fleet, now clustertime.Time,
+) (checks []Challenge) {
+	hasFailures := func(other *witnessState) bool { return len(other.failedAt) > 0 || other.faultyIntervalCount > 0 }
+	if now < witness.nextRouteCheckAt || !slices.ContainsFunc(tracker.witnesses, hasFailures) {
+		return nil
+	}
+	// Reports arrive twice per interval, and the margin selects every second one.
+	witness.nextRouteCheckAt = now.Add(policy.Interval * 3 / 4)
+	var nodes []*fleet.Node
+	for node := range members.Nodes.AllNodes() {
+		if isComparable(node.Facts) && members.GetPieceCount(node.Alias) > 0 {
+			nodes = append(nodes, node)
+		}
+	}
+	tracker.shuffleNodes(nodes)
+	isChecked := map[fleet.RegionID]bool{}
+	for _, node := range nodes {
+		if !isChecked[node.Region] && len(checks) < maxRouteChecks {
+			isChecked[node.Region] = true
+			checks = append(checks, Challenge{Alias: node.Alias, IsRouteCheck: true})
+		}
+	}
+	return checks
+}
+
+func (tracker *Tracker) shuffleNodes(nodes []*fleet.Node) {
+	tracker.random.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+}
+
+// RecordChallenge records the result of a challenge that witness has executed. Its bytes
+// are not load: a node cannot excuse unserved reads by serving challenges.
+func (tracker *Tracker) RecordChallenge(
+	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
+) {
+	isServed := result.VerifiedBytes == result.RequestedBytes
+	score := tracker.addReads(policy, witness, node, NewSingleRead(result.RequestedBytes, isServed), now)
+	if result.IsRouteCheck {
+		return
+	}
+	if score != nil && isServed {
+		tracker.recordLargeRead(policy, score, now)
+	}
+	const smoothingFactor = 0.25
+	pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
+	tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)
+	state := tracker.getNode(node)
+	state.challengedUntil = now
+	state.refusedChallenge = result.VerifiedBytes == 0
+	// The next report gets the next challenge, whose result then falls into the next interval.
+	state.scores[witness.Role].earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
+}

@@ -1,0 +1,218 @@
+package servicescore
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// maxLoadCredit is the longest time for which past bytes show that a node is loaded. Bytes
+// are reported when a read ends, and 30 readers of 128 KiB take this long at 1 Mbit/s.
+const maxLoadCredit = 32 * time.Second
+
+// Fleet is the nodes as the control leader knows them.
+type Fleet struct {
+	Nodes         *fleet.Table
+	GetPieceCount func(ids.NodeAlias) int64
+}
+
+type nodeState struct {
+	isKnown bool
+	scores  [roleCount]roleScore
+	// loadedUntil is the time until which the bytes of the node's real reads would have
+	// occupied a link of the minimum rate.
+	loadedUntil clustertime.Time
+	// gatewayServedAt is the time of the last bytes that a gateway received.
+	gatewayServedAt clustertime.Time
+	// challengedUntil keeps two piece challenges from competing for the node's link.
+	challengedUntil clustertime.Time
+	// refusedChallenge is set if the last piece challenge received no byte.
+	refusedChallenge bool
+}
+
+// Tracker holds the service scores and the state of the witnesses. Its state is soft: a
+// new leader starts with a new Tracker, and knows only the fact fleet.Unserving. It is not
+// safe for concurrent use.
+type Tracker struct {
+	random *rand.Rand
+	// nodes is indexed by alias.
+	nodes     []nodeState
+	witnesses []*witnessState
+	// challengeCredit is the unspent budget of piece challenges in bytes, as of creditedAt.
+	challengeCredit float64
+	creditedAt      clustertime.Time
+	// meanPieceBytes is a moving average of the sizes of the challenged pieces.
+	meanPieceBytes float64
+}
+
+// NewTracker returns a tracker that knows no witness.
+func NewTracker(random *rand.Rand, now clustertime.Time) *Tracker {
+	return &Tracker{random: random, creditedAt: now, meanPieceBytes: ids.MaxSegmentSize / ids.RequiredPieces}
+}
+
+// getNode returns a pointer that is valid until the next call.
+func (tracker *Tracker) getNode(node *fleet.Node) *nodeState {
+	if missingCount := int(node.Alias) + 1 - len(tracker.nodes); missingCount > 0 {
+		tracker.nodes = append(tracker.nodes, make([]nodeState, missingCount)...)
+	}
+	state := &tracker.nodes[node.Alias]
+	if !state.isKnown && node.Facts.HasAny(fleet.Unserving) {
+		for role := range state.scores {
+			state.scores[role] = roleScore{value: ScoreLimit, isUnserving: true}
+		}
+	}
+	state.isKnown = true
+	return state
+}
+
+func (tracker *Tracker) findWitness(witness Witness) *witnessState {
+	for _, state := range tracker.witnesses {
+		if state.Witness == witness {
+			return state
+		}
+	}
+	return nil
+}
+
+// RecordReport records that witness runs and executes piece challenges. The other methods
+// ignore the reads of a witness without a recent report.
+func (tracker *Tracker) RecordReport(witness Witness, now clustertime.Time) {
+	state := tracker.findWitness(witness)
+	if state == nil {
+		state = &witnessState{
+			Witness: witness, failedAt: map[ids.NodeAlias]clustertime.Time{}, routes: map[fleet.RegionID]*route{},
+		}
+		tracker.witnesses = append(tracker.witnesses, state)
+	}
+	state.reportedAt = now
+}
+
+// RecordLoad records the verified bytes of real reads that a witness of role has reported.
+func (tracker *Tracker) RecordLoad(
+	policy *Policy, role Role, node *fleet.Node, byteCount uint64, now clustertime.Time,
+) {
+	if byteCount == 0 {
+		return
+	}
+	state := tracker.getNode(node)
+	start := max(state.loadedUntil, now.Add(-policy.GetReportInterval()))
+	state.loadedUntil = min(start.Add(policy.GetTransferTime(byteCount)), now.Add(maxLoadCredit))
+	if role == RoleGateway {
+		state.gatewayServedAt = now
+	}
+}
+
+// IsLoaded reports whether node delivers at least the minimum rate to all readers together.
+func (tracker *Tracker) IsLoaded(node *fleet.Node, now clustertime.Time) bool {
+	return now < tracker.getNode(node).loadedUntil
+}
+
+// isExcused reports whether the node's load explains a read of role that it left unserved.
+// No load explains that the gateways receive nothing.
+func (state *nodeState) isExcused(role Role, now clustertime.Time) bool {
+	servesGateways := state.gatewayServedAt != 0 && now.Sub(state.gatewayServedAt) <= maxLoadCredit
+	return now < state.loadedUntil && (role != RoleGateway || servesGateways)
+}
+
+// RecordReads records first attempts of witness at node, after RecordLoad for their bytes.
+func (tracker *Tracker) RecordReads(
+	policy *Policy, witness Witness, node *fleet.Node, reads Reads, now clustertime.Time,
+) {
+	isLarge := reads.ServedCount > 0 && reads.ServedBytes/reads.ServedCount >= largeReadBytes
+	if score := tracker.addReads(policy, witness, node, reads, now); score != nil && isLarge {
+		tracker.recordLargeRead(policy, score, now)
+		score.earliestChallengeAt = max(score.earliestChallengeAt, now.Add(policy.Interval))
+	}
+}
+
+// addReads returns the score to which it has added reads, or nil if they do not count.
+func (tracker *Tracker) addReads(
+	policy *Policy, witness Witness, node *fleet.Node, reads Reads, now clustertime.Time,
+) *roleScore {
+	reporter := tracker.findWitness(witness)
+	state := tracker.getNode(node)
+	if state.isExcused(witness.Role, now) {
+		reads.UnservedCount = 0
+		reads.UnservedBytes = 0
+	}
+	if reporter == nil || reads == (Reads{}) || node.Facts.HasAny(fleet.Offline) {
+		return nil
+	}
+	reporter.recordReads(node, reads, now)
+	if !reporter.canTestify(policy, node.Region, now) {
+		return nil
+	}
+	score := &state.scores[witness.Role]
+	score.reads.addReads(reads)
+	if reads.isFailing() {
+		score.addAccuser(witness.Name)
+	}
+	return score
+}
+
+func (tracker *Tracker) recordLargeRead(policy *Policy, score *roleScore, now clustertime.Time) {
+	score.hasLargeRead = true
+	// The jitter keeps a node from predicting its next challenge.
+	jitter := 0.8 + 0.2*tracker.random.Float64()
+	score.routineChallengeAt = now.Add(time.Duration(jitter * float64(policy.ChallengeInterval)))
+}
+
+// GetScore returns the higher of the node's scores with workers and with gateways.
+func (tracker *Tracker) GetScore(node *fleet.Node) float64 {
+	scores := &tracker.getNode(node).scores
+	return max(scores[RoleWorker].value, scores[RoleGateway].value)
+}
+
+// Changes lists the nodes whose fact fleet.Unserving differs from their scores.
+type Changes struct {
+	Unserving, Serving []ids.NodeAlias
+}
+
+// CloseInterval updates the scores and the faults of the witnesses. The caller calls it
+// once per Policy.Interval.
+func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now clustertime.Time) (changes Changes) {
+	nodeCounts := map[fleet.RegionID]int{}
+	for node := range members.Nodes.AllNodes() {
+		if isComparable(node.Facts) && members.GetPieceCount(node.Alias) > 0 {
+			nodeCounts[node.Region]++
+		}
+	}
+	tracker.compareWitnesses(policy, members.Nodes, nodeCounts, now)
+	for node := range members.Nodes.AllNodes() {
+		if node.Facts.IsFinal() {
+			continue
+		}
+		isUnserving := tracker.closeNodeInterval(node, members.GetPieceCount(node.Alias))
+		switch {
+		case isUnserving == node.Facts.HasAny(fleet.Unserving):
+		case isUnserving:
+			changes.Unserving = append(changes.Unserving, node.Alias)
+		default:
+			changes.Serving = append(changes.Serving, node.Alias)
+		}
+	}
+	return changes
+}
+
+func (tracker *Tracker) closeNodeInterval(node *fleet.Node, pieceCount int64) (isUnserving bool) {
+	var runningCounts, routedCounts [roleCount]int
+	for _, witness := range tracker.witnesses {
+		runningCounts[witness.Role]++
+		if witness.hasRouteTo(node.Region) {
+			routedCounts[witness.Role]++
+		}
+	}
+	for role := range roleCount {
+		score := &tracker.getNode(node).scores[role]
+		// A node without a piece to serve, or without a reader, cannot improve by itself.
+		if pieceCount == 0 || runningCounts[role] == 0 {
+			score.hasLargeRead = true
+		}
+		score.closeInterval(routedCounts[role])
+		isUnserving = isUnserving || score.isUnserving
+	}
+	return isUnserving
+}

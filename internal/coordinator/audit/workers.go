@@ -1,0 +1,165 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+// workerSet decides which worker audits which node, so that one worker's broken route
+// contains no node that another reaches. It is not safe for concurrent use.
+type workerSet struct {
+	witnesses *servicescore.Tracker
+	// leasedAt has the time of the last lease of each running worker, by name.
+	leasedAt map[string]clustertime.Time
+	// lastTimeouts names, for each node with an unanswered challenge, the worker that
+	// timed out last.
+	lastTimeouts map[ids.NodeAlias]string
+	timeouts     map[reputation.ChallengeID]challengeTimeout
+}
+
+type challengeTimeout struct {
+	alias       ids.NodeAlias
+	firstWorker string
+	isConfirmed bool
+	reportedAt  clustertime.Time
+}
+
+// confirmation says whether a timeout is known not to depend on the worker.
+type confirmation int
+
+const (
+	unconfirmed confirmation = iota + 1
+	newlyConfirmed
+	alreadyConfirmed
+)
+
+func newWorkerSet(witnesses *servicescore.Tracker) *workerSet {
+	return &workerSet{
+		witnesses:    witnesses,
+		leasedAt:     map[string]clustertime.Time{},
+		lastTimeouts: map[ids.NodeAlias]string{},
+		timeouts:     map[reputation.ChallengeID]challengeTimeout{},
+	}
+}
+
+func newWorkerWitness(name string) servicescore.Witness {
+	return servicescore.Witness{Role: servicescore.RoleWorker, Name: name}
+}
+
+func (workers *workerSet) recordLease(policy *reputation.Policy, worker string, now clustertime.Time) {
+	workers.leasedAt[worker] = now
+	maps.DeleteFunc(workers.leasedAt, func(_ string, leasedAt clustertime.Time) bool {
+		return now >= getLeaseExpiry(policy, leasedAt)
+	})
+}
+
+// hasAlternative reports whether a running worker other than worker has a route to region.
+func (workers *workerSet) hasAlternative(worker string, region fleet.RegionID) bool {
+	for other := range workers.leasedAt {
+		if other != worker && workers.witnesses.HasRoute(newWorkerWitness(other), region) {
+			return true
+		}
+	}
+	return false
+}
+
+// isExcluded reports whether another worker audits region instead of worker.
+func (workers *workerSet) isExcluded(worker string, region fleet.RegionID) bool {
+	return !workers.witnesses.HasRoute(newWorkerWitness(worker), region) && workers.hasAlternative(worker, region)
+}
+
+// defersRetries reports whether the next retries of node are left to another worker.
+func (workers *workerSet) defersRetries(worker string, node *fleet.Node) bool {
+	lastWorker, found := workers.lastTimeouts[node.Alias]
+	return found && lastWorker == worker && workers.hasAlternative(worker, node.Region)
+}
+
+// recordTimeout records that the online node left the challenge id of worker unanswered. A
+// second worker confirms that, and so does the only worker with a route.
+func (workers *workerSet) recordTimeout(
+	worker string, node *fleet.Node, id reputation.ChallengeID, now clustertime.Time,
+) confirmation {
+	if workers.isExcluded(worker, node.Region) {
+		return unconfirmed
+	}
+	workers.lastTimeouts[node.Alias] = worker
+	timeout, found := workers.timeouts[id]
+	if !found {
+		timeout = challengeTimeout{alias: node.Alias, firstWorker: worker}
+	}
+	result := unconfirmed
+	switch {
+	case timeout.isConfirmed:
+		result = alreadyConfirmed
+	case timeout.firstWorker != worker || !workers.hasAlternative(worker, node.Region):
+		result = newlyConfirmed
+		timeout.isConfirmed = true
+	}
+	timeout.reportedAt = now
+	workers.timeouts[id] = timeout
+	return result
+}
+
+// dropOldTimeouts forgets the challenges that have missed several retries, because they
+// are closed or their node is offline.
+func (workers *workerSet) dropOldTimeouts(policy *reputation.Policy, now clustertime.Time) {
+	retention := 3 * (policy.RetryInterval + getLeaseExpiry(policy, now).Sub(now))
+	hasTimeout := map[ids.NodeAlias]bool{}
+	for id, timeout := range workers.timeouts {
+		if now.Sub(timeout.reportedAt) > retention {
+			delete(workers.timeouts, id)
+		} else {
+			hasTimeout[timeout.alias] = true
+		}
+	}
+	maps.DeleteFunc(workers.lastTimeouts, func(alias ids.NodeAlias, _ string) bool { return !hasTimeout[alias] })
+}
+
+// auditedRegions says for each region whether one worker audits it.
+type auditedRegions map[fleet.RegionID]bool
+
+func (regions auditedRegions) isEmpty() bool {
+	return !slices.Contains(slices.Collect(maps.Values(regions)), true)
+}
+
+// recordLease records that worker runs, and returns the regions that it audits.
+func (service *Service) recordLease(
+	current *term, policy *reputation.Policy, worker string, now clustertime.Time,
+) auditedRegions {
+	view, _ := service.config.Control.GetView()
+	regions := auditedRegions{}
+	for node := range view.Nodes.AllNodes() {
+		regions[node.Region] = true
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.lastLeaseAt = now
+	current.workers.recordLease(policy, worker, now)
+	current.workers.dropOldTimeouts(policy, now)
+	for region := range regions {
+		regions[region] = !current.workers.isExcluded(worker, region)
+	}
+	return regions
+}
+
+// restrictStripes removes the holders outside regions, which stripe audits and reports draw too.
+func (service *Service) restrictStripes(stripes []*auditpb.Stripe, regions auditedRegions) (kept []*auditpb.Stripe) {
+	view, _ := service.config.Control.GetView()
+	for _, stripe := range stripes {
+		restricted := stripe.FilterHolders(func(index int) bool {
+			node := view.Nodes.GetNode(ids.NodeAlias(stripe.Aliases[index]))
+			return node != nil && regions[node.Region]
+		})
+		if len(restricted.Aliases) > 0 {
+			kept = append(kept, restricted)
+		}
+	}
+	return kept
+}
