@@ -40,6 +40,7 @@ var audiences = map[string]audience{
 	"nimbara.audit.v1.AuditFallback":     forRoles(pki.RoleCoordinator),
 	"nimbara.audit.v1.AuditScrub":        forRoles(pki.RoleCoordinator),
 	"nimbara.audit.v1.AuditShard":        forRoles(pki.RoleCoordinator),
+	"nimbara.cluster.v1.Fencing":         forRoles(pki.RoleCoordinator),
 	"nimbara.control.v1.ControlPeer":     forRoles(pki.RoleCoordinator),
 	"nimbara.replication.v1.Replication": forRoles(pki.RoleCoordinator),
 	"nimbara.gc.v1.FilterBuilder":        forRoles(pki.RoleCoordinator),

@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/coordinatormetrics"
 	"github.com/nimbara/nimbara/internal/coordinator/exit"
+	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/coordinator/gc"
 	"github.com/nimbara/nimbara/internal/coordinator/objectapi"
 	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
@@ -33,6 +34,7 @@ import (
 type dependencies struct {
 	machines      *stateMachines
 	host          *replication.Host
+	fence         *fence.Fence
 	peers         *router.Router
 	masterKey     [32]byte
 	dataDirectory string
@@ -50,7 +52,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	suspects := suspect.NewReporter(peers, logger)
 	objectServer := objectapi.NewServer(objectapi.Config{
 		Groups: host, Fleet: state, Authorizer: controlServer.GetAuthorizer(), MasterKey: with.masterKey, Logger: logger,
-		Catalog: state, ReportSuspect: suspects.ReportPiece,
+		Catalog: state, GetIncarnation: state.GetIncarnation, ReportSuspect: suspects.ReportPiece,
 	})
 	auditShards := auditshard.NewServer(host)
 	keys := order.NewKeyring(order.DeriveRootKey(with.masterKey))
@@ -76,7 +78,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	ledger := accounting.NewService(accounting.Config{Groups: host, State: with.machines.ledger, FetchReports: fetchReports, Logger: logger})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
-		AllowsCollection: with.machines.audits.AllowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
+		AllowsCollection: with.machines.allowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
 		SpoolDirectory: with.dataDirectory, Logger: logger,
 	})
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
@@ -85,9 +87,10 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		GetReplicationStatus: host.GetStatus, Fleet: state, GetShardReport: repairService.GetShardReport,
 		ListNodes: controlServer.ListNodes, GetGarbageStatus: collector.GetStatus,
 	})
-	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host})
+	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host, state: state, fence: with.fence})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
-		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, &reconciliation.Server{Groups: host, Fleet: state},
+		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, &reconciliation.Server{Groups: host, Control: state},
+		with.fence,
 	} {
 		component.Register(registrar)
 	}

@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/monitoring"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -29,13 +31,25 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	if err != nil {
 		return err
 	}
+	machines := newStateMachines()
+	var host *replication.Host
+	incarnationFence, err := fence.New(fence.Config{
+		State:         machines.control,
+		DataDirectory: settings.DataDirectory,
+		TLS:           routerConfig.TLS,
+		GetClusterID:  func() uint64 { return host.GetClusterID() },
+		ListAddresses: func() []string { return listPeerAddresses(settings, host) },
+	})
+	if err != nil {
+		return err
+	}
+	routerConfig.DialOptions = append(routerConfig.DialOptions, incarnationFence.NewDialOption())
 	peers, err := router.New(routerConfig)
 	if err != nil {
 		return err
 	}
 	defer peers.Close()
-	machines := newStateMachines()
-	grpcServer, err := newServer(settings, machines.control)
+	grpcServer, err := newServer(settings, machines.control, incarnationFence)
 	if err != nil {
 		return err
 	}
@@ -45,7 +59,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	}
 	defer listener.Close()
 
-	host, err := replication.Open(replication.Config{
+	host, err = replication.Open(replication.Config{
 		Directory: settings.DataDirectory, Name: settings.Name, Members: replication.ListMembers(settings.Members),
 		ShardCount: settings.ShardCount, TLS: routerConfig.TLS, NewStateMachine: machines.getStateMachine, Logger: logger,
 		FeatureVersion: feature.Latest,
@@ -54,18 +68,23 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
-	loops := registerComponents(grpcServer, dependencies{machines: machines, host: host, peers: peers, masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger})
+	loops := registerComponents(grpcServer, dependencies{
+		machines: machines, host: host, peers: peers, fence: incarnationFence,
+		masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
+	})
 
 	// The loops outlive ctx, because draining needs replication and the server.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, runContext := errgroup.WithContext(runContext)
-	for _, run := range append(loops, host.Run, processlimit.PaceCollector) {
+	for _, run := range append(loops, host.Run, incarnationFence.Run, processlimit.PaceCollector) {
 		group.Go(func() error { return run(runContext) })
 	}
 	group.Go(func() error { return grpcServer.Serve(runContext, listener) })
 	group.Go(func() error {
-		return monitoring.Serve(runContext, settings.MetricsListen, func(context.Context) error { return checkReady(host.GetStatus()) })
+		return monitoring.Serve(runContext, settings.MetricsListen, func(context.Context) error {
+			return cmp.Or(incarnationFence.CheckCurrent(), checkReady(host.GetStatus()))
+		})
 	})
 	logger.Info("coordinator started", "name", settings.Name, "listen", listener.Addr().String())
 
@@ -83,6 +102,20 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	}
 	stop()
 	return group.Wait()
+}
+
+// listPeerAddresses returns the configured and the replicated addresses of the other coordinators.
+func listPeerAddresses(settings *config.Coordinator, host *replication.Host) (addresses []string) {
+	members := replication.ListMembers(settings.Members)
+	for _, member := range host.GetStatus().Members {
+		members = append(members, member.Member)
+	}
+	for _, member := range members {
+		if member.Name != settings.Name {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
 }
 
 // checkReady returns nil once every group has a leader and no local replica is passive.

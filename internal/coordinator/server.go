@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -49,7 +50,7 @@ type server struct {
 	*grpcserver.Server
 }
 
-func newServer(settings *config.Coordinator, state *control.State) (server, error) {
+func newServer(settings *config.Coordinator, state *control.State, incarnationFence *fence.Fence) (server, error) {
 	credentials, err := peerauth.NewServerCredentials(settings.AuthorityPEM, *settings.Certificate)
 	if err != nil {
 		return server{}, err
@@ -59,7 +60,11 @@ func newServer(settings *config.Coordinator, state *control.State) (server, erro
 		Limits:      grpcserver.NewDefaultLimits(processlimit.GetDescriptorLimit()),
 		HasJoined:   func(id ids.NodeID) bool { return state.FindNode(id) != nil },
 		Authorize:   authorizeRequest,
-		Options:     []grpc.ServerOption{grpc.ChainUnaryInterceptor(interceptUnary, newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0))), grpc.StreamInterceptor(interceptStream)},
+		Options: []grpc.ServerOption{
+			grpc.ChainUnaryInterceptor(interceptUnary, incarnationFence.InterceptUnary,
+				newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0))),
+			grpc.ChainStreamInterceptor(interceptStream, incarnationFence.InterceptStream),
+		},
 	})}, nil
 }
 

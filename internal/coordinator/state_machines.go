@@ -39,3 +39,8 @@ func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.St
 		}
 	}})
 }
+
+// allowsGarbageCollection reports whether the node alias may get filters.
+func (machines *stateMachines) allowsGarbageCollection(alias ids.NodeAlias) bool {
+	return machines.audits.AllowsGarbageCollection(alias)
+}

@@ -3,6 +3,8 @@ package coordinator
 import (
 	"context"
 
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/clusterpb"
@@ -11,14 +13,17 @@ import (
 // topologyService reports to routers which coordinator leads each group.
 type topologyService struct {
 	clusterpb.UnimplementedTopologyServer
-	host *replication.Host
+	host  *replication.Host
+	state *control.State
+	fence *fence.Fence
 }
 
 func (service topologyService) GetTopology(context.Context, *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
 	status := service.host.GetStatus()
 	response := &clusterpb.GetTopologyResponse{
-		Name:    status.Name,
-		Current: service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil,
+		Name:        status.Name,
+		Current:     service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil && service.fence.CheckCurrent() == nil,
+		Incarnation: uint64(service.state.GetIncarnation()),
 	}
 	for _, member := range status.Members {
 		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Identity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replication cluster ID, or 0 if the coordinator has no replica yet.
+	ClusterId     uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Identity) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Identity) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type GetTopologyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +82,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[0]
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +94,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[0]
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +107,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 type GetTopologyResponse struct {
@@ -65,14 +118,16 @@ type GetTopologyResponse struct {
 	Current bool      `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
 	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// Indexed by group ID: the control group, then the shards.
-	Groups        []*Leadership `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*Leadership `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The cluster incarnation of its control replica.
+	Incarnation   uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -84,7 +139,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -97,7 +152,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetTopologyResponse) GetName() string {
@@ -128,6 +183,13 @@ func (x *GetTopologyResponse) GetGroups() []*Leadership {
 	return nil
 }
 
+func (x *GetTopologyResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -138,7 +200,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +212,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +225,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetName() string {
@@ -191,7 +253,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +265,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +278,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -237,13 +299,19 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\x14\n" +
-	"\x12GetTopologyRequest\"\xb1\x01\n" +
+	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"K\n" +
+	"\bIdentity\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\x14\n" +
+	"\x12GetTopologyRequest\"\xd3\x01\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x124\n" +
 	"\amembers\x18\x03 \x03(\v2\x1a.nimbara.cluster.v1.MemberR\amembers\x126\n" +
-	"\x06groups\x18\x04 \x03(\v2\x1e.nimbara.cluster.v1.LeadershipR\x06groups\"6\n" +
+	"\x06groups\x18\x04 \x03(\v2\x1e.nimbara.cluster.v1.LeadershipR\x06groups\x12 \n" +
+	"\vincarnation\x18\n" +
+	" \x01(\x04R\vincarnation\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +
@@ -252,7 +320,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term2j\n" +
 	"\bTopology\x12^\n" +
-	"\vGetTopology\x12&.nimbara.cluster.v1.GetTopologyRequest\x1a'.nimbara.cluster.v1.GetTopologyResponseB,Z*github.com/nimbara/nimbara/proto/clusterpbb\x06proto3"
+	"\vGetTopology\x12&.nimbara.cluster.v1.GetTopologyRequest\x1a'.nimbara.cluster.v1.GetTopologyResponse2Y\n" +
+	"\aFencing\x12N\n" +
+	"\x10ExchangeIdentity\x12\x1c.nimbara.cluster.v1.Identity\x1a\x1c.nimbara.cluster.v1.IdentityB,Z*github.com/nimbara/nimbara/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_cluster_proto_rawDescOnce sync.Once
@@ -266,20 +336,23 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_clusterpb_cluster_proto_rawDescData
 }
 
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_clusterpb_cluster_proto_goTypes = []any{
-	(*GetTopologyRequest)(nil),  // 0: nimbara.cluster.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil), // 1: nimbara.cluster.v1.GetTopologyResponse
-	(*Member)(nil),              // 2: nimbara.cluster.v1.Member
-	(*Leadership)(nil),          // 3: nimbara.cluster.v1.Leadership
+	(*Identity)(nil),            // 0: nimbara.cluster.v1.Identity
+	(*GetTopologyRequest)(nil),  // 1: nimbara.cluster.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil), // 2: nimbara.cluster.v1.GetTopologyResponse
+	(*Member)(nil),              // 3: nimbara.cluster.v1.Member
+	(*Leadership)(nil),          // 4: nimbara.cluster.v1.Leadership
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
-	2, // 0: nimbara.cluster.v1.GetTopologyResponse.members:type_name -> nimbara.cluster.v1.Member
-	3, // 1: nimbara.cluster.v1.GetTopologyResponse.groups:type_name -> nimbara.cluster.v1.Leadership
-	0, // 2: nimbara.cluster.v1.Topology.GetTopology:input_type -> nimbara.cluster.v1.GetTopologyRequest
-	1, // 3: nimbara.cluster.v1.Topology.GetTopology:output_type -> nimbara.cluster.v1.GetTopologyResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	3, // 0: nimbara.cluster.v1.GetTopologyResponse.members:type_name -> nimbara.cluster.v1.Member
+	4, // 1: nimbara.cluster.v1.GetTopologyResponse.groups:type_name -> nimbara.cluster.v1.Leadership
+	1, // 2: nimbara.cluster.v1.Topology.GetTopology:input_type -> nimbara.cluster.v1.GetTopologyRequest
+	0, // 3: nimbara.cluster.v1.Fencing.ExchangeIdentity:input_type -> nimbara.cluster.v1.Identity
+	2, // 4: nimbara.cluster.v1.Topology.GetTopology:output_type -> nimbara.cluster.v1.GetTopologyResponse
+	0, // 5: nimbara.cluster.v1.Fencing.ExchangeIdentity:output_type -> nimbara.cluster.v1.Identity
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -296,9 +369,9 @@ func file_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_clusterpb_cluster_proto_goTypes,
 		DependencyIndexes: file_clusterpb_cluster_proto_depIdxs,

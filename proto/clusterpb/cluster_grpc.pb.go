@@ -125,3 +125,111 @@ var Topology_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "clusterpb/cluster.proto",
 }
+
+const (
+	Fencing_ExchangeIdentity_FullMethodName = "/nimbara.cluster.v1.Fencing/ExchangeIdentity"
+)
+
+// FencingClient is the client API for Fencing service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Fencing is called by coordinators, also by those of another cluster incarnation.
+type FencingClient interface {
+	// ExchangeIdentity takes the side with the lower incarnation out of service.
+	ExchangeIdentity(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Identity, error)
+}
+
+type fencingClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewFencingClient(cc grpc.ClientConnInterface) FencingClient {
+	return &fencingClient{cc}
+}
+
+func (c *fencingClient) ExchangeIdentity(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Identity, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Identity)
+	err := c.cc.Invoke(ctx, Fencing_ExchangeIdentity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// FencingServer is the server API for Fencing service.
+// All implementations must embed UnimplementedFencingServer
+// for forward compatibility.
+//
+// Fencing is called by coordinators, also by those of another cluster incarnation.
+type FencingServer interface {
+	// ExchangeIdentity takes the side with the lower incarnation out of service.
+	ExchangeIdentity(context.Context, *Identity) (*Identity, error)
+	mustEmbedUnimplementedFencingServer()
+}
+
+// UnimplementedFencingServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedFencingServer struct{}
+
+func (UnimplementedFencingServer) ExchangeIdentity(context.Context, *Identity) (*Identity, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeIdentity not implemented")
+}
+func (UnimplementedFencingServer) mustEmbedUnimplementedFencingServer() {}
+func (UnimplementedFencingServer) testEmbeddedByValue()                 {}
+
+// UnsafeFencingServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to FencingServer will
+// result in compilation errors.
+type UnsafeFencingServer interface {
+	mustEmbedUnimplementedFencingServer()
+}
+
+func RegisterFencingServer(s grpc.ServiceRegistrar, srv FencingServer) {
+	// If the following call panics, it indicates UnimplementedFencingServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Fencing_ServiceDesc, srv)
+}
+
+func _Fencing_ExchangeIdentity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Identity)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FencingServer).ExchangeIdentity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fencing_ExchangeIdentity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FencingServer).ExchangeIdentity(ctx, req.(*Identity))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Fencing_ServiceDesc is the grpc.ServiceDesc for Fencing service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Fencing_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "nimbara.cluster.v1.Fencing",
+	HandlerType: (*FencingServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ExchangeIdentity",
+			Handler:    _Fencing_ExchangeIdentity_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "clusterpb/cluster.proto",
+}

@@ -21,6 +21,132 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExecuteCommandResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteCommandResponse) Reset() {
+	*x = ExecuteCommandResponse{}
+	mi := &file_restorepb_restore_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteCommandResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteCommandResponse) ProtoMessage() {}
+
+func (x *ExecuteCommandResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteCommandResponse.ProtoReflect.Descriptor instead.
+func (*ExecuteCommandResponse) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{0}
+}
+
+type GetProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetProgressRequest) Reset() {
+	*x = GetProgressRequest{}
+	mi := &file_restorepb_restore_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetProgressRequest) ProtoMessage() {}
+
+func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
+func (*GetProgressRequest) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{1}
+}
+
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent in incarnation 0.
+	Incarnation *Incarnation `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The nodes that get no garbage collection filter until RecordListedNodes names them.
+	UnlistedAliases []uint32 `protobuf:"varint,2,rep,packed,name=unlisted_aliases,json=unlistedAliases,proto3" json:"unlisted_aliases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_restorepb_restore_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Progress) GetIncarnation() *Incarnation {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
+}
+
+func (x *Progress) GetUnlistedAliases() []uint32 {
+	if x != nil {
+		return x.UnlistedAliases
+	}
+	return nil
+}
+
 type MarkSlotsLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -31,7 +157,7 @@ type MarkSlotsLostRequest struct {
 
 func (x *MarkSlotsLostRequest) Reset() {
 	*x = MarkSlotsLostRequest{}
-	mi := &file_restorepb_restore_proto_msgTypes[0]
+	mi := &file_restorepb_restore_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +169,7 @@ func (x *MarkSlotsLostRequest) String() string {
 func (*MarkSlotsLostRequest) ProtoMessage() {}
 
 func (x *MarkSlotsLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[0]
+	mi := &file_restorepb_restore_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +182,7 @@ func (x *MarkSlotsLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSlotsLostRequest.ProtoReflect.Descriptor instead.
 func (*MarkSlotsLostRequest) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{0}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MarkSlotsLostRequest) GetShard() uint32 {
@@ -86,7 +212,7 @@ type SegmentSlots struct {
 
 func (x *SegmentSlots) Reset() {
 	*x = SegmentSlots{}
-	mi := &file_restorepb_restore_proto_msgTypes[1]
+	mi := &file_restorepb_restore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +224,7 @@ func (x *SegmentSlots) String() string {
 func (*SegmentSlots) ProtoMessage() {}
 
 func (x *SegmentSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[1]
+	mi := &file_restorepb_restore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +237,7 @@ func (x *SegmentSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentSlots.ProtoReflect.Descriptor instead.
 func (*SegmentSlots) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{1}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SegmentSlots) GetSegmentId() []byte {
@@ -150,7 +276,7 @@ type MarkSlotsLostResponse struct {
 
 func (x *MarkSlotsLostResponse) Reset() {
 	*x = MarkSlotsLostResponse{}
-	mi := &file_restorepb_restore_proto_msgTypes[2]
+	mi := &file_restorepb_restore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +288,7 @@ func (x *MarkSlotsLostResponse) String() string {
 func (*MarkSlotsLostResponse) ProtoMessage() {}
 
 func (x *MarkSlotsLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_restore_proto_msgTypes[2]
+	mi := &file_restorepb_restore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,14 +301,19 @@ func (x *MarkSlotsLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSlotsLostResponse.ProtoReflect.Descriptor instead.
 func (*MarkSlotsLostResponse) Descriptor() ([]byte, []int) {
-	return file_restorepb_restore_proto_rawDescGZIP(), []int{2}
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{5}
 }
 
 var File_restorepb_restore_proto protoreflect.FileDescriptor
 
 const file_restorepb_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\"j\n" +
+	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\x1a\x1brestorepb/incarnation.proto\"\x18\n" +
+	"\x16ExecuteCommandResponse\"\x14\n" +
+	"\x12GetProgressRequest\"x\n" +
+	"\bProgress\x12A\n" +
+	"\vincarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationR\vincarnation\x12)\n" +
+	"\x10unlisted_aliases\x18\x02 \x03(\rR\x0funlistedAliases\"j\n" +
 	"\x14MarkSlotsLostRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
 	"\bsegments\x18\x02 \x03(\v2 .nimbara.restore.v1.SegmentSlotsR\bsegments\"\x8e\x01\n" +
@@ -192,8 +323,10 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\rpiece_numbers\x18\x02 \x03(\rR\fpieceNumbers\x12\x18\n" +
 	"\aaliases\x18\x03 \x03(\rR\aaliases\x12 \n" +
 	"\vgenerations\x18\x04 \x03(\rR\vgenerations\"\x17\n" +
-	"\x15MarkSlotsLostResponse2v\n" +
-	"\x0eReconciliation\x12d\n" +
+	"\x15MarkSlotsLostResponse2\xa6\x02\n" +
+	"\x0eReconciliation\x12Y\n" +
+	"\x0eExecuteCommand\x12\x1b.nimbara.restore.v1.Command\x1a*.nimbara.restore.v1.ExecuteCommandResponse\x12S\n" +
+	"\vGetProgress\x12&.nimbara.restore.v1.GetProgressRequest\x1a\x1c.nimbara.restore.v1.Progress\x12d\n" +
 	"\rMarkSlotsLost\x12(.nimbara.restore.v1.MarkSlotsLostRequest\x1a).nimbara.restore.v1.MarkSlotsLostResponseB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
 
 var (
@@ -208,21 +341,31 @@ func file_restorepb_restore_proto_rawDescGZIP() []byte {
 	return file_restorepb_restore_proto_rawDescData
 }
 
-var file_restorepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_restorepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_restorepb_restore_proto_goTypes = []any{
-	(*MarkSlotsLostRequest)(nil),  // 0: nimbara.restore.v1.MarkSlotsLostRequest
-	(*SegmentSlots)(nil),          // 1: nimbara.restore.v1.SegmentSlots
-	(*MarkSlotsLostResponse)(nil), // 2: nimbara.restore.v1.MarkSlotsLostResponse
+	(*ExecuteCommandResponse)(nil), // 0: nimbara.restore.v1.ExecuteCommandResponse
+	(*GetProgressRequest)(nil),     // 1: nimbara.restore.v1.GetProgressRequest
+	(*Progress)(nil),               // 2: nimbara.restore.v1.Progress
+	(*MarkSlotsLostRequest)(nil),   // 3: nimbara.restore.v1.MarkSlotsLostRequest
+	(*SegmentSlots)(nil),           // 4: nimbara.restore.v1.SegmentSlots
+	(*MarkSlotsLostResponse)(nil),  // 5: nimbara.restore.v1.MarkSlotsLostResponse
+	(*Incarnation)(nil),            // 6: nimbara.restore.v1.Incarnation
+	(*Command)(nil),                // 7: nimbara.restore.v1.Command
 }
 var file_restorepb_restore_proto_depIdxs = []int32{
-	1, // 0: nimbara.restore.v1.MarkSlotsLostRequest.segments:type_name -> nimbara.restore.v1.SegmentSlots
-	0, // 1: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
-	2, // 2: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: nimbara.restore.v1.Progress.incarnation:type_name -> nimbara.restore.v1.Incarnation
+	4, // 1: nimbara.restore.v1.MarkSlotsLostRequest.segments:type_name -> nimbara.restore.v1.SegmentSlots
+	7, // 2: nimbara.restore.v1.Reconciliation.ExecuteCommand:input_type -> nimbara.restore.v1.Command
+	1, // 3: nimbara.restore.v1.Reconciliation.GetProgress:input_type -> nimbara.restore.v1.GetProgressRequest
+	3, // 4: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
+	0, // 5: nimbara.restore.v1.Reconciliation.ExecuteCommand:output_type -> nimbara.restore.v1.ExecuteCommandResponse
+	2, // 6: nimbara.restore.v1.Reconciliation.GetProgress:output_type -> nimbara.restore.v1.Progress
+	5, // 7: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_restorepb_restore_proto_init() }
@@ -230,13 +373,14 @@ func file_restorepb_restore_proto_init() {
 	if File_restorepb_restore_proto != nil {
 		return
 	}
+	file_restorepb_incarnation_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_restore_proto_rawDesc), len(file_restorepb_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,15 +19,20 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Reconciliation_MarkSlotsLost_FullMethodName = "/nimbara.restore.v1.Reconciliation/MarkSlotsLost"
+	Reconciliation_ExecuteCommand_FullMethodName = "/nimbara.restore.v1.Reconciliation/ExecuteCommand"
+	Reconciliation_GetProgress_FullMethodName    = "/nimbara.restore.v1.Reconciliation/GetProgress"
+	Reconciliation_MarkSlotsLost_FullMethodName  = "/nimbara.restore.v1.Reconciliation/MarkSlotsLost"
 )
 
 // ReconciliationClient is the client API for Reconciliation service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Reconciliation is served by a shard's leader. Role: admin.
+// Reconciliation follows a restore or a recovery override. A request that names a shard goes
+// to its leader, and any other to the control leader. Role: admin.
 type ReconciliationClient interface {
+	ExecuteCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ExecuteCommandResponse, error)
+	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error)
 	// MarkSlotsLost penalizes no node. It skips a slot whose holder or generation has changed.
 	MarkSlotsLost(ctx context.Context, in *MarkSlotsLostRequest, opts ...grpc.CallOption) (*MarkSlotsLostResponse, error)
 }
@@ -38,6 +43,26 @@ type reconciliationClient struct {
 
 func NewReconciliationClient(cc grpc.ClientConnInterface) ReconciliationClient {
 	return &reconciliationClient{cc}
+}
+
+func (c *reconciliationClient) ExecuteCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ExecuteCommandResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExecuteCommandResponse)
+	err := c.cc.Invoke(ctx, Reconciliation_ExecuteCommand_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *reconciliationClient) GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Reconciliation_GetProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *reconciliationClient) MarkSlotsLost(ctx context.Context, in *MarkSlotsLostRequest, opts ...grpc.CallOption) (*MarkSlotsLostResponse, error) {
@@ -54,8 +79,11 @@ func (c *reconciliationClient) MarkSlotsLost(ctx context.Context, in *MarkSlotsL
 // All implementations must embed UnimplementedReconciliationServer
 // for forward compatibility.
 //
-// Reconciliation is served by a shard's leader. Role: admin.
+// Reconciliation follows a restore or a recovery override. A request that names a shard goes
+// to its leader, and any other to the control leader. Role: admin.
 type ReconciliationServer interface {
+	ExecuteCommand(context.Context, *Command) (*ExecuteCommandResponse, error)
+	GetProgress(context.Context, *GetProgressRequest) (*Progress, error)
 	// MarkSlotsLost penalizes no node. It skips a slot whose holder or generation has changed.
 	MarkSlotsLost(context.Context, *MarkSlotsLostRequest) (*MarkSlotsLostResponse, error)
 	mustEmbedUnimplementedReconciliationServer()
@@ -68,6 +96,12 @@ type ReconciliationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedReconciliationServer struct{}
 
+func (UnimplementedReconciliationServer) ExecuteCommand(context.Context, *Command) (*ExecuteCommandResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExecuteCommand not implemented")
+}
+func (UnimplementedReconciliationServer) GetProgress(context.Context, *GetProgressRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetProgress not implemented")
+}
 func (UnimplementedReconciliationServer) MarkSlotsLost(context.Context, *MarkSlotsLostRequest) (*MarkSlotsLostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MarkSlotsLost not implemented")
 }
@@ -90,6 +124,42 @@ func RegisterReconciliationServer(s grpc.ServiceRegistrar, srv ReconciliationSer
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Reconciliation_ServiceDesc, srv)
+}
+
+func _Reconciliation_ExecuteCommand_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Command)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReconciliationServer).ExecuteCommand(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reconciliation_ExecuteCommand_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReconciliationServer).ExecuteCommand(ctx, req.(*Command))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Reconciliation_GetProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetProgressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReconciliationServer).GetProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reconciliation_GetProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReconciliationServer).GetProgress(ctx, req.(*GetProgressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Reconciliation_MarkSlotsLost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -117,6 +187,14 @@ var Reconciliation_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "nimbara.restore.v1.Reconciliation",
 	HandlerType: (*ReconciliationServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ExecuteCommand",
+			Handler:    _Reconciliation_ExecuteCommand_Handler,
+		},
+		{
+			MethodName: "GetProgress",
+			Handler:    _Reconciliation_GetProgress_Handler,
+		},
 		{
 			MethodName: "MarkSlotsLost",
 			Handler:    _Reconciliation_MarkSlotsLost_Handler,

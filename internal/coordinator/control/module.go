@@ -23,10 +23,11 @@ type Tag byte
 
 // The tags of the modules.
 const (
-	TagCore       Tag = 'c'
-	TagAudit      Tag = 'a'
-	TagAccounting Tag = 'p'
-	TagGC         Tag = 'g'
+	TagCore        Tag = 'c'
+	TagAudit       Tag = 'a'
+	TagAccounting  Tag = 'p'
+	TagIncarnation Tag = 'i'
+	TagGC          Tag = 'g'
 )
 
 // Module is a deterministic part of the control state machine. Load and Apply are
@@ -194,5 +195,6 @@ func (change *Change) putNode(node *controlpb.NodeRecord) {
 		change.factsBefore[alias], _ = change.GetFacts(alias)
 	}
 	node.ChangedAt = change.getNextEpoch()
+	node.AddressVersion = max(node.AddressVersion, getAddressVersionFloor(change.state.GetIncarnation()))
 	change.state.nodes.put(change.Store, node)
 }

@@ -36,8 +36,8 @@ func TestOverrideReusesNoIdentifierOfTheLostEntries(t *testing.T) {
 	if alias <= lostAlias || survivor.GetNode(ids.NodeAlias(lostAlias)) != nil {
 		t.Errorf("the first node after the override has alias %d, expected one above the lost alias %d", alias, lostAlias)
 	}
-	if counters := survivor.counters; min(counters.LastBucketId, counters.LastAccountId) < restoreCounterGap {
-		t.Errorf("counters are %v, expected bucket and account IDs to skip %d", counters, restoreCounterGap)
+	if counters := survivor.counters; min(counters.LastBucketId, counters.LastAccountId) < version1CounterGap {
+		t.Errorf("counters are %v, expected bucket and account IDs to skip %d", counters, version1CounterGap)
 	}
 	if changes := view.Nodes.ListChanges(lost.Nodes.GetEpoch()); len(changes) != 2 {
 		t.Errorf("a shard at the lost fleet epoch would receive %v, expected both nodes", changes)

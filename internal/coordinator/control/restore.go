@@ -6,20 +6,31 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-// A restore or a recovery override adds these to the counters, which puts them above
-// every value that the lost entries can have issued.
 const (
-	restoreCounterGap        = 1 << 32
-	restoreAddressVersionGap = 1 << 16
 	// DefaultAliasGap is two years of joins at 400 nodes a month.
 	DefaultAliasGap = 10_000
+
+	// An incarnation starts the counters at its number times counterRate. No counter grows by
+	// that much in a second, so it exceeds the values of every earlier incarnation, known or not.
+	counterRate = 1 << 20
+	// MaxIncarnation keeps the counters exact in JSON, and the address versions within 32 bits.
+	MaxIncarnation ids.Incarnation = 1<<32 - 1<<24
+
+	// An overridden control group adds these until the operator's command starts an
+	// incarnation. The values of feature.Version1 would pass the floors of later incarnations.
+	overrideCounterGap        = counterRate
+	version1CounterGap        = 1 << 32
+	version1AddressVersionGap = 1 << 16
 )
 
 // FrozenSettings are the switches that a restore or a recovery override sets, and the
@@ -38,67 +49,106 @@ func NewFreezeOverrides() map[string]string {
 // Restoration holds the parameters of State.ApplyRestoration.
 type Restoration struct {
 	// Time is the control time at which the restored cluster starts.
-	Time clustertime.Time
+	Time        clustertime.Time
+	Incarnation *restorepb.Incarnation
 	// AliasGap is at least the number of nodes that joined after the backup. Arrays are
-	// indexed by alias, so it is much smaller than restoreCounterGap.
+	// indexed by alias, so aliases cannot start at a floor as the counters do.
 	AliasGap uint32
 	// AmendModules makes the changes that a LossObserver does not.
 	AmendModules func(*Change)
 }
 
 // ApplyRestoration loads the state from store, a backup of the control group, and
-// amends it for a new cluster. It is deterministic.
+// amends it for a new cluster at feature.Latest. It is deterministic.
 func (state *State) ApplyRestoration(store kv.Transaction, restoration Restoration) error {
 	if err := state.Load(store); err != nil {
 		return err
 	}
-	if lastAlias := state.counters.LastAlias; uint64(lastAlias)+uint64(restoration.AliasGap) > uint64(record.MaxAlias)/2 {
-		return fmt.Errorf("alias gap %d after alias %d would use over half of the %d aliases", restoration.AliasGap, lastAlias, record.MaxAlias)
+	lastAlias := state.counters.LastAlias
+	if uint64(lastAlias)+uint64(restoration.AliasGap) > uint64(record.MaxAlias)/2 {
+		return fmt.Errorf("alias gap %d after alias %d would use over half of the %d aliases",
+			restoration.AliasGap, lastAlias, record.MaxAlias)
 	}
-	// The dumps of the shards may precede a deletion's seals, so it cannot be resumed.
-	for _, bucket := range state.ListBucketsInDeletion() {
-		bucket = proto.CloneOf(bucket)
-		bucket.Phase = controlpb.BucketPhase_BUCKET_PHASE_ACTIVE
-		state.buckets.put(store, bucket)
-	}
-	change, err := state.newChange(store, replication.Entry{Time: restoration.Time})
+	view, _ := state.GetView()
+	change, err := state.newChange(store, replication.Entry{Time: restoration.Time, FeatureVersion: feature.Latest})
 	if err != nil {
 		return err
 	}
 	restoration.AmendModules(change)
 	state.counters.RecoveryEpoch = 0
-	err = state.amendAfterLoss(change, restoration.AliasGap)
+	state.counters.LastAlias += restoration.AliasGap
+	if err := change.startIncarnation(restoration.Incarnation); err != nil {
+		return err
+	}
+	if err := state.advanceEpoch(change, view.Nodes); err != nil {
+		return err
+	}
 	store.Set(countersKey, encodeRecord(state.counters))
-	return err
+	return nil
+}
+
+// startIncarnation is the procedure that a restore and a recovery override share. Other
+// processes may still use the identifiers that the lost entries issued: a reused bucket ID
+// would give a new bucket the objects of another account, and a reused fleet epoch or
+// address version would leave their caches stale.
+func (change *Change) startIncarnation(incarnation *restorepb.Incarnation) error {
+	state := change.state
+	state.incarnation.replaceRecord(change, incarnation)
+	floor := incarnation.Number * counterRate
+	for _, counter := range state.listUniqueCounters() {
+		*counter = max(*counter, floor)
+	}
+	// The shards may lack a deletion's seals, or have those of a lost attempt.
+	for _, bucket := range state.buckets.listAll() {
+		bucket = proto.CloneOf(bucket)
+		bucket.Phase = controlpb.BucketPhase_BUCKET_PHASE_ACTIVE
+		bucket.DeletionAttempt = max(bucket.DeletionAttempt, floor)
+		state.buckets.put(change.Store, bucket)
+	}
+	return change.amendAfterLoss(1)
+}
+
+// getAddressVersionFloor allows each node one change of address a second.
+func getAddressVersionFloor(incarnation ids.Incarnation) uint32 { return uint32(incarnation) }
+
+func (state *State) listUniqueCounters() []*uint64 {
+	counters := state.counters
+	return []*uint64{&counters.LastAccountId, &counters.LastBucketId, &counters.Epoch, &counters.AppliedIndex}
 }
 
 // amendAfterOverride precedes entry, the first command of a new recovery epoch.
 func (state *State) amendAfterOverride(store kv.Transaction, entry replication.Entry) error {
-	state.counters.RecoveryEpoch = entry.RecoveryEpoch
-	unusedAliasCount := uint32(record.MaxAlias) - min(state.counters.LastAlias, uint32(record.MaxAlias))
+	view, _ := state.GetView()
 	change, err := state.newChange(store, entry)
 	if err != nil {
 		return err
 	}
-	return state.amendAfterLoss(change, min(DefaultAliasGap, unusedAliasCount/2))
+	state.counters.RecoveryEpoch = entry.RecoveryEpoch
+	unusedAliasCount := uint32(record.MaxAlias) - min(state.counters.LastAlias, uint32(record.MaxAlias))
+	state.counters.LastAlias += min(DefaultAliasGap, unusedAliasCount/2)
+	counterGap, addressVersionGap := uint64(overrideCounterGap), uint32(1)
+	if entry.FeatureVersion < feature.Version2 {
+		counterGap, addressVersionGap = version1CounterGap, version1AddressVersionGap
+	}
+	for _, counter := range state.listUniqueCounters() {
+		*counter += counterGap
+	}
+	if err := change.amendAfterLoss(addressVersionGap); err != nil {
+		return err
+	}
+	return state.advanceEpoch(change, view.Nodes)
 }
 
-// amendAfterLoss completes change as one fleet epoch. Shards and nodes may still use the
-// identifiers that the lost entries issued: a reused bucket ID would give a new bucket
-// the objects of another account.
-func (state *State) amendAfterLoss(change *Change, aliasGap uint32) error {
-	counters := state.counters
-	counters.LastAlias += aliasGap
-	for _, counter := range []*uint64{&counters.LastAccountId, &counters.LastBucketId, &counters.Epoch, &counters.AppliedIndex} {
-		*counter += restoreCounterGap
-	}
+// amendAfterLoss freezes the actions that would judge nodes by outdated metadata.
+func (change *Change) amendAfterLoss(addressVersionGap uint32) error {
+	state := change.state
 	if err := change.setSettings(NewFreezeOverrides()); err != nil {
 		return err
 	}
 	// Every node changes in the new epoch, so shards and workers replace all their rows.
 	for _, node := range state.ListNodes() {
 		node = proto.CloneOf(node)
-		node.AddressVersion += restoreAddressVersionGap
+		node.AddressVersion += addressVersionGap
 		// The time of the lost entries does not count toward a disqualification.
 		node.OfflineSince = int64(change.Time)
 		change.putNode(node)
@@ -110,6 +160,5 @@ func (state *State) amendAfterLoss(change *Change, aliasGap uint32) error {
 			}
 		}
 	}
-	view, _ := state.GetView()
-	return state.advanceEpoch(change, view.Nodes)
+	return nil
 }

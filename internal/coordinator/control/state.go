@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -40,6 +41,8 @@ type State struct {
 	buckets     recordTable[uint64, *controlpb.Bucket]
 	overrides   recordTable[string, *controlpb.SettingOverride]
 
+	incarnation incarnationModule
+
 	view         broadcast[fleet.View]
 	appliedIndex broadcast[uint64]
 }
@@ -63,6 +66,9 @@ func NewState() *State {
 	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
 	state.appliedIndex.publish(0)
 	AddModule(state, TagCore, &coreModule{state: state})
+	state.incarnation.unlistedNodes.keyType = 'u'
+	state.incarnation.unlistedNodes.getKey = (*wrapperspb.UInt32Value).GetValue
+	AddModule(state, TagIncarnation, &state.incarnation)
 	return state
 }
 

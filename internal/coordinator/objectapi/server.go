@@ -49,6 +49,8 @@ type Config struct {
 	Catalog    Catalog
 	MasterKey  [32]byte
 	Logger     *slog.Logger
+	// GetIncarnation, if not nil, returns the cluster incarnation, to which tickets are bound.
+	GetIncarnation func() ids.Incarnation
 	// ReportSuspect, if not nil, receives the pieces that customers report, within a
 	// rate limit per account. It must not block.
 	ReportSuspect func(ids.NodeAlias, ids.PieceID)
@@ -74,7 +76,7 @@ func NewServer(config Config) *Server {
 		maintainer:   metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger),
 		nodeKeys:     newNodeKeyCache(order.NewKeyring(order.DeriveRootKey(config.MasterKey))),
 		keyWrapper:   segment.NewKeyWrapper(config.MasterKey),
-		tickets:      newTicketSigner(config.MasterKey),
+		tickets:      newTicketSigner(config.MasterKey, config.GetIncarnation),
 		selectors:    newSelectorCache(config.Fleet),
 		reportLimits: newReportLimiter(),
 	}

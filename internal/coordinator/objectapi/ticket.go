@@ -1,6 +1,7 @@
 package objectapi
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -38,21 +39,34 @@ type ticket struct {
 
 // Byte offsets of the fields in an encoded ticket.
 const (
-	ticketOffsetID         = 1
-	ticketOffsetDeadline   = ticketOffsetID + len(ids.SegmentID{})
-	ticketOffsetMaxSize    = ticketOffsetDeadline + 8
-	ticketOffsetWrappedKey = ticketOffsetMaxSize + 4
-	ticketOffsetMAC        = ticketOffsetWrappedKey + segment.WrappedKeySize
-	ticketSize             = ticketOffsetMAC + ticketMACSize
+	ticketOffsetID          = 1
+	ticketOffsetDeadline    = ticketOffsetID + len(ids.SegmentID{})
+	ticketOffsetMaxSize     = ticketOffsetDeadline + 8
+	ticketOffsetWrappedKey  = ticketOffsetMaxSize + 4
+	ticketOffsetIncarnation = ticketOffsetWrappedKey + segment.WrappedKeySize
+	maxTicketSize           = ticketOffsetIncarnation + 8 + ticketMACSize
 )
 
 // ticketSigner authenticates tickets. The MAC also covers the account, bucket and
 // keys of the scope, which the ticket does not carry.
-type ticketSigner struct{ key []byte }
+type ticketSigner struct {
+	key []byte
+	// getIncarnation may be nil, for incarnation 0.
+	getIncarnation func() ids.Incarnation
+}
 
-func newTicketSigner(masterKey [32]byte) ticketSigner {
+func newTicketSigner(masterKey [32]byte, getIncarnation func() ids.Incarnation) ticketSigner {
 	key := masterkey.DeriveSubkey(masterKey, masterkey.Tickets)
-	return ticketSigner{key: key[:]}
+	return ticketSigner{key: key[:], getIncarnation: getIncarnation}
+}
+
+// encodeIncarnation returns the bytes between the fields and the MAC of a ticket. They are
+// empty in incarnation 0, which keeps the format of feature.Version1.
+func (signer ticketSigner) encodeIncarnation() []byte {
+	if signer.getIncarnation == nil || signer.getIncarnation() == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(nil, uint64(signer.getIncarnation()))
 }
 
 // appendScope appends an unambiguous encoding of the scope's account, bucket and keys.
@@ -73,18 +87,24 @@ func (signer ticketSigner) computeMAC(fields []byte, scope scope) []byte {
 }
 
 func (signer ticketSigner) signTicket(issued ticket, scope scope) []byte {
-	encoded := append(append(make([]byte, 0, ticketSize), byte(issued.Kind)), issued.ID[:]...)
+	encoded := append(append(make([]byte, 0, maxTicketSize), byte(issued.Kind)), issued.ID[:]...)
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(issued.Deadline))
 	encoded = append(binary.BigEndian.AppendUint32(encoded, issued.MaxSize), issued.WrappedKey[:]...)
+	encoded = append(encoded, signer.encodeIncarnation()...)
 	return append(encoded, signer.computeMAC(encoded, scope)...)
 }
 
 // verifyTicket returns a ticket of kind that was issued for scope and has not
 // expired on this replica. The state machine checks the deadline again.
 func (signer ticketSigner) verifyTicket(encoded []byte, kind ticketKind, scope scope) (ticket, error) {
-	if len(encoded) != ticketSize || ticketKind(encoded[0]) != kind ||
-		!hmac.Equal(encoded[ticketOffsetMAC:], signer.computeMAC(encoded[:ticketOffsetMAC], scope)) {
+	macOffset := len(encoded) - ticketMACSize
+	if macOffset < ticketOffsetIncarnation || len(encoded) > maxTicketSize || ticketKind(encoded[0]) != kind ||
+		!hmac.Equal(encoded[macOffset:], signer.computeMAC(encoded[:macOffset], scope)) {
 		return ticket{}, fmt.Errorf("the ticket was not issued for this account, bucket, key and kind of write: %w", objecterror.ErrInvalidTicket)
+	}
+	// The lost entries of an earlier incarnation may have used the ticket.
+	if !bytes.Equal(encoded[ticketOffsetIncarnation:macOffset], signer.encodeIncarnation()) {
+		return ticket{}, fmt.Errorf("the ticket is from another cluster incarnation: %w", objecterror.ErrTicketExpired)
 	}
 	verified := ticket{
 		Kind:       kind,

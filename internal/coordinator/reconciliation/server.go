@@ -1,4 +1,4 @@
-// Package reconciliation serves the slot changes that follow a restore from a backup.
+// Package reconciliation serves the steps that follow a restore or a recovery override.
 package reconciliation
 
 import (
@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -25,8 +25,8 @@ var ErrAuditsRunning = rpcerror.Define(codes.FailedPrecondition, "AUDITS_RUNNING
 // Server implements restorepb.ReconciliationServer.
 type Server struct {
 	restorepb.UnimplementedReconciliationServer
-	Groups replication.Groups
-	Fleet  fleet.Source
+	Groups  replication.Groups
+	Control *control.State
 }
 
 // Register adds the Reconciliation service.
@@ -40,7 +40,7 @@ func (server *Server) MarkSlotsLost(ctx context.Context, request *restorepb.Mark
 		return nil, fmt.Errorf("request has shard %d and %d segments, expected a shard below %d and at most %d: %w",
 			request.Shard, len(request.Segments), shardCount, metadata.MaxBatchSegments, rpcerror.ErrInvalidArgument)
 	}
-	if view, _ := server.Fleet.GetView(); !settings.AuditPaused.Get(view.Settings) {
+	if view, _ := server.Control.GetView(); !settings.AuditPaused.Get(view.Settings) {
 		return nil, ErrAuditsRunning
 	}
 	var batch metadata.ChangeBatch

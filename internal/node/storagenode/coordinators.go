@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/jointoken"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -37,6 +38,8 @@ type member struct {
 	id            ids.NodeID
 	certificate   tls.Certificate
 	clientTLS     *tls.Config
+	// incarnations refuses superseded coordinators, whose filters lack the newer pieces.
+	incarnations incarnation.Tracker
 }
 
 func loadMember(dataDirectory string) (*member, error) {
@@ -55,6 +58,10 @@ func loadMember(dataDirectory string) (*member, error) {
 		return nil, err
 	}
 	if loaded.certificate, err = pki.NewNodeCertificate(key); err != nil {
+		return nil, err
+	}
+	saved, _ := loadSession(loaded.getPath(sessionFileName)) // Run reports an unusable file.
+	if err := loaded.incarnations.Observe(saved.Incarnation); err != nil {
 		return nil, err
 	}
 	loaded.clientTLS, err = pki.NewClientTLS(loaded.token.AuthorityPEM, &loaded.certificate)
@@ -79,6 +86,7 @@ func (m *member) listCoordinators(current *session) []string {
 
 func (m *member) dialCoordinator(address string) (*grpc.ClientConn, error) {
 	options := append(router.NewDialOptions(m.clientTLS), grpc.WithReadBufferSize(connectionBufferSize), grpc.WithWriteBufferSize(connectionBufferSize))
+	options = append(options, m.incarnations.NewDialOptions()...)
 	return grpc.NewClient("passthrough:///"+address, options...)
 }
 

@@ -93,6 +93,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		next.Incarnation = n.incarnations.GetHighest()
 		n.session.Store(next)
 		if next.filterGeneration != current.filterGeneration || next.filterPollInterval != current.filterPollInterval {
 			signalChannel(n.filtersChanged)

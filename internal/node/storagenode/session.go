@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -40,6 +41,8 @@ type session struct {
 	// ControlTime is the control group's time at receivedAt. A saved value is too
 	// early, which accepts some expired orders but refuses no valid one.
 	ControlTime clustertime.Time `json:"control_time"`
+	// Incarnation is the highest cluster incarnation that the node has seen.
+	Incarnation ids.Incarnation `json:"incarnation,omitempty"`
 
 	// receivedAt is used only for its monotonic reading.
 	receivedAt         time.Time
@@ -97,7 +100,7 @@ func selectInterval(nanos int64, defaultInterval time.Duration) time.Duration {
 // hasSameSettings compares the saved fields other than ControlTime.
 func (current *session) hasSameSettings(other *session) bool {
 	return slices.Equal(current.OrderKeys, other.OrderKeys) && current.OfflineTimeout == other.OfflineTimeout &&
-		slices.Equal(current.CoordinatorAddresses, other.CoordinatorAddresses)
+		slices.Equal(current.CoordinatorAddresses, other.CoordinatorAddresses) && current.Incarnation == other.Incarnation
 }
 
 // checkOrder returns StatusOK for a valid order.

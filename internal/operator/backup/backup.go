@@ -35,6 +35,8 @@ type Manifest struct {
 	CreatedAt time.Time `json:"created_at"`
 	// AuthorityDigest identifies the cluster's secrets by the SHA-256 of its CA certificate.
 	AuthorityDigest string `json:"authority_digest"`
+	// Addresses maps each coordinator to its address. Backups of feature.Version1 lack it.
+	Addresses map[string]string `json:"addresses,omitempty"`
 	// Dumps is indexed by group.
 	Dumps []replication.DumpInfo `json:"dumps"`
 }
@@ -50,16 +52,20 @@ func getDumpPath(directory string, group ids.GroupID) string {
 
 // Create writes a backup to directory, which must be empty or new. The router needs role admin.
 func Create(ctx context.Context, coordinators *router.Router, authorityPEM []byte, directory string) (Manifest, error) {
-	shardCount, err := coordinators.GetShardCount(ctx)
+	topology, err := coordinators.GetTopology(ctx)
 	if err != nil {
 		return Manifest{}, err
 	}
+	shardCount := len(topology.Leaders) - 1
 	if err := clustersetup.CreateEmptyDirectory(directory); err != nil {
 		return Manifest{}, err
 	}
 	manifest := Manifest{
 		FormatVersion: formatVersion, CreatedAt: time.Now().UTC(), AuthorityDigest: digestAuthority(authorityPEM),
-		Dumps: make([]replication.DumpInfo, shardCount+1),
+		Dumps: make([]replication.DumpInfo, shardCount+1), Addresses: map[string]string{},
+	}
+	for _, coordinator := range topology.Coordinators {
+		manifest.Addresses[coordinator.Name] = coordinator.Address
 	}
 	// The control group is last, so that it has every node, account and bucket that a shard names.
 	for index := shardCount; index >= 0; index-- {

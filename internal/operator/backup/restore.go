@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
@@ -17,10 +20,11 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 const (
-	// DefaultAliasGap is the default of NewRestorer's aliasGap.
+	// DefaultAliasGap is the default of RestoreOptions.AliasGap.
 	DefaultAliasGap = control.DefaultAliasGap
 	// startTimeMargin covers the skew between the wall clocks of the backup and the restore.
 	startTimeMargin = 10 * time.Second
@@ -28,14 +32,26 @@ const (
 
 // Restorer writes the data directories of the founders of one restored cluster.
 type Restorer struct {
-	directory string
-	bootstrap replication.BootstrapConfig
-	aliasGap  uint32
+	directory   string
+	bootstrap   replication.BootstrapConfig
+	aliasGap    uint32
+	incarnation *restorepb.Incarnation
 }
 
-// NewRestorer verifies the backup in directory against authority, and sets
-// authority.StartTime to that of the restored cluster. now is the wall clock time.
-func NewRestorer(directory string, authority *clustersetup.Authority, aliasGap uint32, now time.Time) (*Restorer, error) {
+// RestoreOptions configures NewRestorer.
+type RestoreOptions struct {
+	// Members maps the new coordinators to their addresses. If it is empty, they are those of the backup.
+	Members  map[string]string
+	AliasGap uint32
+	// PreviousIncarnation is one that the new incarnation must exceed although the clock does not.
+	PreviousIncarnation ids.Incarnation
+	// WallTime is the current time.
+	WallTime time.Time
+}
+
+// NewRestorer verifies the backup in directory against authority, and changes
+// authority to describe the restored cluster.
+func NewRestorer(directory string, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {
 	manifest, err := Verify(directory)
 	if err != nil {
 		return nil, err
@@ -43,10 +59,46 @@ func NewRestorer(directory string, authority *clustersetup.Authority, aliasGap u
 	if digest := digestAuthority([]byte(authority.CertificatePEM)); digest != manifest.AuthorityDigest {
 		return nil, fmt.Errorf("backup %s is of the cluster with authority %.12s, but the secrets are those of %.12s", directory, manifest.AuthorityDigest, digest)
 	}
-	if authority.StartTime, err = chooseStartTime(manifest, now); err != nil {
+	if authority.StartTime, err = chooseStartTime(manifest, options.WallTime); err != nil {
 		return nil, err
 	}
-	return &Restorer{directory: directory, bootstrap: authority.GetBootstrapConfig(), aliasGap: aliasGap}, nil
+	summary, err := readControlSummary(directory)
+	if err != nil {
+		return nil, err
+	}
+	authority.Incarnation = max(authority.Incarnation, summary.incarnation, options.PreviousIncarnation)
+	if max(authority.Incarnation, authority.Incarnation.GetNext(options.WallTime)) > control.MaxIncarnation {
+		return nil, fmt.Errorf("the incarnation after %d would exceed %d", authority.Incarnation, control.MaxIncarnation)
+	}
+	authority.Incarnation = authority.Incarnation.GetNext(options.WallTime)
+
+	members := summary.listMembers(manifest, authority.Members)
+	previousAddresses := slices.AppendSeq(slices.Collect(maps.Values(members)), maps.Values(authority.Members))
+	slices.Sort(previousAddresses)
+	if len(options.Members) > 0 {
+		members = options.Members
+	}
+	authority.Members = map[string]string{}
+	for _, member := range replication.ListMembers(members) {
+		if err := authority.SetMember(member.Name, member.Address); err != nil {
+			return nil, err
+		}
+	}
+	authority.ReplicaCount = int(summary.membership.GetReplicaCount())
+	return &Restorer{
+		directory: directory,
+		bootstrap: authority.GetBootstrapConfig(),
+		aliasGap:  options.AliasGap,
+		incarnation: &restorepb.Incarnation{
+			Number:            uint64(authority.Incarnation),
+			LostSince:         int64(slices.MinFunc(manifest.Dumps, compareDumpTimes).Time),
+			PreviousAddresses: slices.Compact(previousAddresses),
+		},
+	}, nil
+}
+
+func compareDumpTimes(left, right replication.DumpInfo) int {
+	return cmp.Compare(left.Time, right.Time)
 }
 
 // chooseStartTime returns a time that no group of the lost cluster can have reached,
@@ -57,11 +109,7 @@ func chooseStartTime(manifest Manifest, now time.Time) (clustertime.Time, error)
 	if age < 0 {
 		return 0, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first", now.UTC().Format(time.RFC3339), manifest.CreatedAt.Format(time.RFC3339))
 	}
-	var latest clustertime.Time
-	for _, dump := range manifest.Dumps {
-		latest = max(latest, dump.Time)
-	}
-	return latest.Add(age + startTimeMargin), nil
+	return slices.MaxFunc(manifest.Dumps, compareDumpTimes).Time.Add(age + startTimeMargin), nil
 }
 
 // RestoreCoordinator creates dataDirectory for the founder name.
@@ -76,7 +124,7 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 		// The control group is amended first.
 		Amend: func(group ids.GroupID, store kv.Transaction, now clustertime.Time) error {
 			if group == ids.ControlGroup {
-				return amendControl(core, store, now, restorer.aliasGap)
+				return restorer.amendControl(core, store, now)
 			}
 			bucketExists := func(bucket ids.BucketID) bool { return core.GetBucket(bucket) != nil }
 			return errors.Join(metadata.RemoveSeals(store, bucketExists), metadata.PurgeDeletedBuckets(store, bucketExists))
@@ -85,11 +133,11 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 }
 
 // amendControl loads store into the new state core.
-func amendControl(core *control.State, store kv.Transaction, now clustertime.Time, aliasGap uint32) error {
+func (restorer *Restorer) amendControl(core *control.State, store kv.Transaction, now clustertime.Time) error {
 	auditstate.Register(core)
 	ledger := accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{
-		Time: now, AliasGap: aliasGap,
+		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation,
 		AmendModules: ledger.RestartLedger,
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 // writeEmptyBackup returns the directory of a backup of a control group and one shard.
@@ -45,7 +46,7 @@ func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt
 func TestNewRestorerChecksTheBackup(t *testing.T) {
 	createdAt := time.Unix(1_900_000_000, 0)
 	authority := &clustersetup.Authority{CertificatePEM: "first"}
-	_, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), authority, 0, createdAt.Add(time.Hour))
+	_, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)})
 	if advance := authority.StartTime.Sub(replicationtest.StartTime); err != nil || advance != time.Hour+startTimeMargin {
 		t.Fatalf("a backup of age 1h advanced the time by %s with error %v, expected its age and the margin", advance, err)
 	}
@@ -57,11 +58,11 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 	} {
 		directory := writeEmptyBackup(t, authority, createdAt)
 		testcheck.RequireNoError(t, damage(directory))
-		if _, err := NewRestorer(directory, authority, 0, createdAt.Add(-time.Second)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := NewRestorer(directory, authority, RestoreOptions{WallTime: createdAt.Add(-time.Second)}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("NewRestorer returned %v, expected an error with %q", err, expected)
 		}
 	}
-	if _, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), &clustersetup.Authority{CertificatePEM: "second"}, 0, createdAt); err == nil {
+	if _, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), &clustersetup.Authority{CertificatePEM: "second"}, RestoreOptions{WallTime: createdAt}); err == nil {
 		t.Error("NewRestorer accepted the secrets of another cluster")
 	}
 }
@@ -98,7 +99,8 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 	before, _ := core.GetView()
 
 	store := group.CloneStore()
-	testcheck.RequireNoError(t, amendControl(control.NewState(), store, group.GetTime().Add(time.Hour), DefaultAliasGap))
+	restorer := Restorer{aliasGap: DefaultAliasGap, incarnation: &restorepb.Incarnation{Number: 1_900_000_000}}
+	testcheck.RequireNoError(t, restorer.amendControl(control.NewState(), store, group.GetTime().Add(time.Hour)))
 	restored := control.NewState()
 	audits := auditstate.Register(restored)
 	testcheck.RequireNoError(t, restored.Load(store))

@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
@@ -35,6 +36,8 @@ var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 type Authority struct {
 	ShardCount   int `toml:"shard_count"`
 	ReplicaCount int `toml:"replica_count"`
+	// Incarnation is that of the restore that wrote this file.
+	Incarnation ids.Incarnation `toml:"incarnation,omitempty"`
 	// StartTime is the initial replicated time.
 	StartTime      clustertime.Time  `toml:"start_time"`
 	MasterKey      string            `toml:"master_key" comment:"No object can be decrypted without this key. Keep a copy offline."`

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -36,6 +37,7 @@ type Watcher struct {
 
 	mutex       sync.RWMutex
 	view        fleet.View
+	incarnation ids.Incarnation
 	changed     chan struct{}
 	regionNames map[fleet.RegionID]string
 	// controlTime was received at receivedAt.
@@ -116,23 +118,42 @@ func repeatCall(ctx context.Context, logger *slog.Logger, operation string, call
 }
 
 func (watcher *Watcher) fetchChanges(ctx context.Context, maxWait time.Duration) (*controlpb.WatchFleetResponse, error) {
-	view, _ := watcher.GetView()
-	request := &controlpb.WatchFleetRequest{SinceEpoch: uint64(view.Nodes.GetEpoch()), MaxWait: int64(maxWait)}
+	incarnation := watcher.router.GetIncarnation()
+	watcher.mutex.RLock()
+	sinceEpoch := watcher.getBaseTable(incarnation).GetEpoch()
+	watcher.mutex.RUnlock()
+	request := &controlpb.WatchFleetRequest{SinceEpoch: uint64(sinceEpoch), MaxWait: int64(maxWait)}
 	response, err := router.CallAny(ctx, watcher.router, func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.WatchFleetResponse, error) {
 		return controlpb.NewFleetClient(connection).WatchFleet(ctx, request)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("fetch the fleet after epoch %d: %w", request.SinceEpoch, err)
 	}
-	return response, watcher.applyChanges(response)
+	if watcher.router.GetIncarnation() != incarnation {
+		return watcher.fetchChanges(ctx, 0)
+	}
+	return response, watcher.applyChanges(response, incarnation)
+}
+
+// getBaseTable returns the table to which the changes of incarnation apply. A new one
+// starts empty, because it lacks the nodes of the lost entries. It requires mutex.
+func (watcher *Watcher) getBaseTable(incarnation ids.Incarnation) *fleet.Table {
+	if incarnation > watcher.incarnation {
+		return &fleet.Table{}
+	}
+	return watcher.view.Nodes
 }
 
 // applyChanges never moves the view back, so concurrent fetches and lagging
 // coordinators are harmless.
-func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse) error {
+func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, incarnation ids.Incarnation) error {
 	watcher.mutex.Lock()
 	defer watcher.mutex.Unlock()
-	epoch, currentEpoch := fleet.Epoch(response.Epoch), watcher.view.Nodes.GetEpoch()
+	if incarnation < watcher.incarnation {
+		return nil
+	}
+	baseTable := watcher.getBaseTable(incarnation)
+	epoch, currentEpoch := fleet.Epoch(response.Epoch), baseTable.GetEpoch()
 	if epoch >= currentEpoch {
 		watcher.controlTime, watcher.receivedAt = clustertime.Time(response.ControlTime), time.Now()
 	}
@@ -151,7 +172,8 @@ func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse) err
 	for _, region := range response.Regions {
 		watcher.regionNames[fleet.RegionID(region.Id)] = region.Name
 	}
-	watcher.view = fleet.View{Nodes: watcher.view.Nodes.WithChanges(epoch, nodes), Settings: values}
+	watcher.incarnation = incarnation
+	watcher.view = fleet.View{Nodes: baseTable.WithChanges(epoch, nodes), Settings: values}
 	close(watcher.changed)
 	watcher.changed = make(chan struct{})
 	return nil

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,8 +77,9 @@ func callWithRetry[R any](ctx context.Context, router *Router,
 			err = fmt.Errorf("%w (%s)", err, router.pollError.Error())
 		}
 		var replaced <-chan struct{}
-		if len(router.leaders) == 0 && router.pollError == nil {
-			replaced = router.updated // The first call of a process waits only for the first poll.
+		if !router.hasPolledAll {
+			err = cmp.Or(err, errors.New("not every coordinator has been asked for its cluster incarnation yet"))
+			replaced = router.updated
 		}
 		router.mutex.RUnlock()
 

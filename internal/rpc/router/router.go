@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 )
 
 const (
@@ -35,6 +38,8 @@ type Config struct {
 	// Addresses lists at least one coordinator. The others are discovered.
 	Addresses []string
 	TLS       *tls.Config
+	// DialOptions are added to those of NewDialOptions.
+	DialOptions []grpc.DialOption
 }
 
 // Router is safe for concurrent use.
@@ -47,6 +52,7 @@ type Router struct {
 	goroutines      sync.WaitGroup
 	refreshRequests chan struct{}
 	overloadRetries retryBudget
+	incarnations    incarnation.Tracker
 
 	// mutex guards the fields below and the mutable fields of each endpoint.
 	mutex sync.RWMutex
@@ -62,6 +68,11 @@ type Router struct {
 	updated chan struct{}
 	// pollError is the last failure of a topology poll.
 	pollError error
+	// routedIncarnation is the cluster incarnation from which members and the routes were learned.
+	routedIncarnation ids.Incarnation
+	// hasPolledAll is set once every known coordinator has answered or failed. Until then
+	// no call is routed, because the first answer may come from a superseded incarnation.
+	hasPolledAll bool
 }
 
 // endpoint is the connection to one coordinator address.
@@ -71,6 +82,7 @@ type endpoint struct {
 	// rank orders the endpoints at random, which spreads CallAny across processes.
 	rank      uint64
 	isPolling bool
+	wasPolled bool
 	// isCurrent holds if the last poll succeeded and the coordinator was current.
 	isCurrent bool
 }
@@ -91,11 +103,11 @@ func New(config Config) (*Router, error) {
 	}
 	router := &Router{
 		seedAddresses:   config.Addresses,
-		dialOptions:     NewDialOptions(config.TLS),
 		refreshRequests: make(chan struct{}, 1),
 		endpoints:       map[string]*endpoint{},
 		updated:         make(chan struct{}),
 	}
+	router.dialOptions = slices.Concat(NewDialOptions(config.TLS), router.incarnations.NewDialOptions(), config.DialOptions)
 	router.ctx, router.cancel = context.WithCancel(context.Background())
 	for _, address := range config.Addresses {
 		if err := router.openEndpoint(address); err != nil {
@@ -123,6 +135,10 @@ func NewDialOptions(config *tls.Config) []grpc.DialOption {
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 	}
 }
+
+// GetIncarnation returns the highest cluster incarnation that a reply has carried. No later
+// call returns a reply from a lower one.
+func (router *Router) GetIncarnation() ids.Incarnation { return router.incarnations.GetHighest() }
 
 // Close ends the calls in progress and closes the connections.
 func (router *Router) Close() error {

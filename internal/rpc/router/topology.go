@@ -191,7 +191,11 @@ func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clust
 	if ctx.Err() != nil || router.ctx.Err() != nil {
 		return nil
 	}
+	if err == nil {
+		err = router.observeIncarnation(answer)
+	}
 	target.isCurrent = answer.GetCurrent()
+	target.wasPolled = true
 	if err != nil {
 		router.pollError = fmt.Errorf("coordinator %s: %s", target.address, status.Convert(err).Message())
 	} else {
@@ -199,9 +203,43 @@ func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clust
 		router.updateLeaders(target, answer)
 	}
 	router.updateAnyRoute()
+	router.hasPolledAll = router.hasPolledAll || router.isEveryEndpointPolled()
 	close(router.updated)
 	router.updated = make(chan struct{})
 	return answer
+}
+
+// observeIncarnation requires mutex. It discards the routes if answer starts a new cluster
+// incarnation, and removes the claims from an answer of a superseded one.
+func (router *Router) observeIncarnation(answer *clusterpb.GetTopologyResponse) error {
+	answerIncarnation := ids.Incarnation(answer.GetIncarnation())
+	if err := router.incarnations.Observe(answerIncarnation); err != nil {
+		answer.Current = false
+		answer.Groups = nil
+		return err
+	}
+	if answerIncarnation == router.routedIncarnation {
+		return nil
+	}
+	router.routedIncarnation = answerIncarnation
+	router.members = nil
+	for group := range router.leaders {
+		router.replaceRoute(&router.leaders[group], nil, 0)
+	}
+	for _, target := range router.endpoints {
+		target.isCurrent = false
+	}
+	return nil
+}
+
+// isEveryEndpointPolled requires mutex.
+func (router *Router) isEveryEndpointPolled() bool {
+	for _, target := range router.endpoints {
+		if !target.wasPolled {
+			return false
+		}
+	}
+	return true
 }
 
 // updateMembers requires mutex. Only a current coordinator may replace a known member list.

@@ -22,8 +22,7 @@ const restoreInstructions = `Garbage collection, audits and accounting are pause
 
 type restoreOptions struct {
 	backupDirectory, outputDirectory string
-	members                          map[string]string
-	aliasGap                         uint32
+	backup.RestoreOptions
 }
 
 func newRestoreCommand(directory *string) *cobra.Command {
@@ -32,14 +31,17 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		Use:   "restore --backup BACKUP --output OUTPUT",
 		Short: "Write a new bundle for each coordinator, with the metadata of a backup",
 		Long: "Write a new bundle for each coordinator, with the metadata of a backup and the secrets in --dir.\n\n" +
-			"Stop every coordinator of the old cluster first. Changes after the backup are lost. --dir and the backup are not modified.",
+			"Changes after the backup are lost, and the old coordinators stop once they learn of the new ones.\n" +
+			"--dir and the backup are not modified.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.restoreCluster(command, *directory) },
 	}
 	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
 	command.Flags().StringVar(&options.outputDirectory, "output", "", "empty or new directory for the secrets and the bundles; it replaces --dir in later commands")
-	command.Flags().StringToStringVar(&options.members, "coordinator", nil, "NAME=HOST:PORT of a coordinator (repeat; default: those in --dir)")
-	command.Flags().Uint32Var(&options.aliasGap, "alias-gap", backup.DefaultAliasGap, "node aliases to skip; at least the number of nodes that joined after the backup")
+	command.Flags().StringToStringVar(&options.Members, "coordinator", nil, "NAME=HOST:PORT of a coordinator (repeat; default: those of the backup)")
+	command.Flags().Uint32Var(&options.AliasGap, "alias-gap", backup.DefaultAliasGap, "node aliases to skip; at least the number of nodes that joined after the backup")
+	command.Flags().Uint64Var((*uint64)(&options.PreviousIncarnation), "after-incarnation", 0,
+		"cluster incarnation to supersede, if an earlier restore or override ran with a clock that was ahead")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("backup"), command.MarkFlagRequired("output")))
 	return command
 }
@@ -49,15 +51,8 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	if err != nil {
 		return err
 	}
-	if len(options.members) > 0 {
-		authority.Members = map[string]string{}
-		for name, address := range options.members {
-			if err := authority.SetMember(name, address); err != nil {
-				return fmt.Errorf("--coordinator: %w", err)
-			}
-		}
-	}
-	restorer, err := backup.NewRestorer(options.backupDirectory, authority, options.aliasGap, time.Now())
+	options.WallTime = time.Now()
+	restorer, err := backup.NewRestorer(options.backupDirectory, authority, options.RestoreOptions)
 	if err != nil {
 		return err
 	}

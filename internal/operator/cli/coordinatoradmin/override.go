@@ -4,15 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 const overrideConfirmation = `Every group has a leader again. Restart, replace or remove the excluded coordinators.
@@ -29,7 +34,7 @@ Writes that only those coordinators hold are lost, so prefer restarting them. Th
 must be stopped, not merely cut off from the network. Every other member must run.
 Give no name if all members run but most of them have lost their disks.
 
-Like a restore, it pauses audits, garbage collection and accounting.`,
+Like a restore, it starts a new cluster incarnation and pauses audits, garbage collection and accounting.`,
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
@@ -62,10 +67,28 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if err := run.Client.SetSettings(ctx, control.NewFreezeOverrides()); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err)
 	}
+	if err := current.startIncarnation(ctx, run.Router); err != nil {
+		return "", fmt.Errorf("no shard was overridden, because no cluster incarnation could be started: %w", err)
+	}
 	if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments}); err != nil {
 		return "", err
 	}
 	return overrideConfirmation, waitUntil(ctx, run.Router, clusterReport.checkLeaders)
+}
+
+// startIncarnation fences the excluded coordinators, as a restore does.
+func (cluster clusterReport) startIncarnation(ctx context.Context, coordinators *router.Router) error {
+	incarnation := &restorepb.Incarnation{
+		Number: uint64(coordinators.GetIncarnation().GetNext(time.Now())),
+	}
+	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup,
+		restorepb.NewReconciliationClient, restorepb.ReconciliationClient.ExecuteCommand,
+		&restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}})
+	// An upgrade cannot finish while members are missing, so it must not block their override.
+	if errors.Is(err, feature.ErrUnsupported) || status.Code(err) == codes.Unimplemented {
+		return nil
+	}
+	return err
 }
 
 // sendOverride sends request to every coordinator that has a report.

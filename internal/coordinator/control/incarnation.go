@@ -1,0 +1,122 @@
+package control
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+var incarnationKey = []byte{byte(TagIncarnation), '#'}
+
+// incarnationModule holds the cluster incarnation and the progress of its reconciliation.
+type incarnationModule struct {
+	// record is nil in incarnation 0.
+	record atomic.Pointer[restorepb.Incarnation]
+	// unlistedNodes has the alias of each node that may hold pieces which only the lost
+	// entries listed. It is stored among the core tables.
+	unlistedNodes recordTable[uint32, *wrapperspb.UInt32Value]
+}
+
+func (module *incarnationModule) Load(store kv.Reader) error {
+	encoded, found, err := store.Get(incarnationKey)
+	if err != nil {
+		return err
+	}
+	var record *restorepb.Incarnation
+	if found {
+		record = &restorepb.Incarnation{}
+		if err := proto.Unmarshal(encoded, record); err != nil {
+			return fmt.Errorf("decode the cluster incarnation: %w", err)
+		}
+	}
+	module.record.Store(record)
+	return module.unlistedNodes.load(store)
+}
+
+func (module *incarnationModule) Apply(change *Change, command *restorepb.Command) (any, error) {
+	currentNumber := module.record.Load().GetNumber()
+	switch operation := command.Operation.(type) {
+	case *restorepb.Command_StartIncarnation:
+		switch number := operation.StartIncarnation.GetNumber(); {
+		case number == currentNumber:
+			return nil, nil
+		case number < currentNumber || number > uint64(MaxIncarnation):
+			return newInvalidArgument("incarnation is %d, expected %d to %d", number, currentNumber, MaxIncarnation), nil
+		}
+		// A control group that has lost entries has already skipped aliases.
+		return nil, change.startIncarnation(operation.StartIncarnation)
+	case *restorepb.Command_RecordListedNodes:
+		if number := operation.RecordListedNodes.GetIncarnation(); number != currentNumber {
+			return fmt.Errorf("the nodes were listed in incarnation %d, expected %d: %w",
+				number, currentNumber, controlerror.ErrConflict), nil
+		}
+		for _, alias := range operation.RecordListedNodes.GetAliases() {
+			if row := module.unlistedNodes.get(alias); row != nil {
+				module.unlistedNodes.remove(change.Store, row)
+			}
+		}
+		return nil, nil
+	default:
+		return newInvalidArgument("incarnation command has no operation"), nil
+	}
+}
+
+// ObserveFacts implements FactObserver. A node that the backup lacks joins again with its
+// pieces, so each node that joins before garbage collection resumes must be listed too.
+func (module *incarnationModule) ObserveFacts(change *Change, alias ids.NodeAlias, _, _ fleet.Facts) error {
+	hasJustJoined := change.GetNode(alias).GetJoinedAt() == int64(change.Time)
+	if module.record.Load() != nil && hasJustJoined && settings.GCPaused.Get(change.settings) {
+		module.unlistedNodes.put(change.Store, wrapperspb.UInt32(uint32(alias)))
+	}
+	return nil
+}
+
+// replaceRecord stores record and requires a new listing from every node.
+func (module *incarnationModule) replaceRecord(change *Change, record *restorepb.Incarnation) {
+	record = proto.CloneOf(record)
+	record.StartedAt = int64(change.Time)
+	if len(change.state.ListUnlistedNodes()) > 0 {
+		record.LostSince = min(record.LostSince, module.record.Load().GetLostSince())
+	}
+	for _, node := range change.state.ListNodes() {
+		module.unlistedNodes.put(change.Store, wrapperspb.UInt32(node.Alias))
+	}
+	change.Store.Set(incarnationKey, encodeRecord(record))
+	module.record.Store(record)
+}
+
+// GetIncarnation returns the cluster incarnation of the local replica.
+func (state *State) GetIncarnation() ids.Incarnation {
+	return ids.Incarnation(state.GetIncarnationRecord().GetNumber())
+}
+
+// GetIncarnationRecord returns nil in incarnation 0.
+func (state *State) GetIncarnationRecord() *restorepb.Incarnation {
+	return state.incarnation.record.Load()
+}
+
+// IsUnlisted reports whether reconciliation has yet to list the pieces of alias. Such a
+// node must get no filter. The pieces of a node with a final fact are never adopted.
+func (state *State) IsUnlisted(alias ids.NodeAlias) bool {
+	isFinal := fleet.Facts(state.GetNode(alias).GetFacts()).IsFinal()
+	return !isFinal && state.incarnation.unlistedNodes.get(uint32(alias)) != nil
+}
+
+// ListUnlistedNodes returns the aliases for which IsUnlisted holds.
+func (state *State) ListUnlistedNodes() (aliases []ids.NodeAlias) {
+	for _, row := range state.incarnation.unlistedNodes.listAll() {
+		if alias := ids.NodeAlias(row.Value); state.IsUnlisted(alias) {
+			aliases = append(aliases, alias)
+		}
+	}
+	return aliases
+}

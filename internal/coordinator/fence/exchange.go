@@ -1,0 +1,112 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/base/atomicfile"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+const (
+	// exchangeInterval is the time for which a reconnected coordinator may still serve
+	// the clients that know no other.
+	exchangeInterval = 500 * time.Millisecond
+	exchangeTimeout  = 5 * time.Second
+	// takeoverDivisor is such that one coordinator of five hears from its share of the nodes
+	// even after the loss of three quarters of them.
+	takeoverDivisor = 20
+)
+
+// Run exchanges identities with the other coordinators until ctx is canceled. It returns
+// an error, which must stop the process, once a restore has superseded the data directory.
+func (fence *Fence) Run(ctx context.Context) error {
+	var exchanges sync.WaitGroup
+	defer exchanges.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cancelByAddress := map[string]context.CancelFunc{}
+	for {
+		addresses := fence.listAddresses()
+		for _, address := range addresses {
+			if cancelByAddress[address] == nil {
+				exchangeContext, cancelExchange := context.WithCancel(ctx)
+				cancelByAddress[address] = cancelExchange
+				exchanges.Go(func() { fence.runExchanges(exchangeContext, address) })
+			}
+		}
+		for address, cancelExchange := range cancelByAddress {
+			if !slices.Contains(addresses, address) {
+				cancelExchange()
+				delete(cancelByAddress, address)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case reason := <-fence.supersession:
+			markerPath := filepath.Join(fence.config.DataDirectory, markerFileName)
+			return errors.Join(reason, atomicfile.Write(markerPath, []byte(reason.Error())))
+		case <-time.After(exchangeInterval):
+		}
+	}
+}
+
+// listAddresses includes the coordinators of the previous incarnation only after its nodes
+// have moved here, so that a trial restore on other hosts does not stop the live cluster.
+func (fence *Fence) listAddresses() []string {
+	addresses := fence.config.ListAddresses()
+	previousAddresses := fence.config.State.GetIncarnationRecord().GetPreviousAddresses()
+	if len(previousAddresses) > 0 && fence.hasTakenOverNodes() {
+		return slices.Concat(addresses, previousAddresses)
+	}
+	return addresses
+}
+
+func (fence *Fence) hasTakenOverNodes() bool {
+	view, _ := fence.config.State.GetView()
+	nodeCount := 0
+	for node := range view.Nodes.AllNodes() {
+		if !node.Facts.IsFinal() {
+			nodeCount++
+		}
+	}
+	fence.mutex.Lock()
+	defer fence.mutex.Unlock()
+	return len(fence.returnedNodes) > nodeCount/takeoverDivisor
+}
+
+func (fence *Fence) runExchanges(ctx context.Context, address string) {
+	connection, err := grpc.NewClient("passthrough:///"+address, router.NewDialOptions(fence.config.TLS)...)
+	if err != nil {
+		return // No coordinator can have a malformed address.
+	}
+	defer connection.Close()
+	client := clusterpb.NewFencingClient(connection)
+	poll.RunNowAndAtEachTick(ctx, exchangeInterval, func() {
+		callContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		defer cancel()
+		if peer, err := client.ExchangeIdentity(callContext, fence.getIdentity()); err == nil {
+			fence.observePeer(peer)
+		}
+	})
+}
+
+// Register adds the Fencing service.
+func (fence *Fence) Register(registrar grpc.ServiceRegistrar) {
+	clusterpb.RegisterFencingServer(registrar, fence)
+}
+
+// ExchangeIdentity implements clusterpb.FencingServer.
+func (fence *Fence) ExchangeIdentity(_ context.Context, peer *clusterpb.Identity) (*clusterpb.Identity, error) {
+	fence.observePeer(peer)
+	return fence.getIdentity(), nil
+}

@@ -1,0 +1,133 @@
+// Package fence takes a coordinator out of service once a restore or a recovery override
+// has superseded its cluster incarnation. docs/backup.md describes the rules.
+package fence
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+// markerFileName is the file that keeps the data directory of a restored cluster's
+// predecessor from starting. It holds the reason.
+const markerFileName = "SUPERSEDED"
+
+// Config holds the dependencies of a Fence.
+type Config struct {
+	State         *control.State
+	DataDirectory string
+	TLS           *tls.Config
+	// GetClusterID returns the replication cluster ID, which a restore changes and an
+	// override keeps. It is 0 while the data directory is empty.
+	GetClusterID func() uint64
+	// ListAddresses returns the addresses at which other coordinators may run.
+	ListAddresses func() []string
+}
+
+// Fence is safe for concurrent use.
+type Fence struct {
+	clusterpb.UnimplementedFencingServer
+
+	config Config
+	// peers has the highest incarnation that another coordinator has stated.
+	peers incarnation.Tracker
+	// supersession receives the reason for which Run stops the process.
+	supersession chan error
+
+	// mutex guards returnedNodes.
+	mutex sync.Mutex
+	// returnedNodes has the nodes of the previous incarnation that have called this process.
+	returnedNodes map[ids.NodeID]bool
+}
+
+// New fails if an earlier process has marked config.DataDirectory as superseded.
+func New(config Config) (*Fence, error) {
+	path := filepath.Join(config.DataDirectory, markerFileName)
+	reason, err := os.ReadFile(path)
+	if err == nil {
+		return nil, fmt.Errorf("%s: %s", path, reason)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return &Fence{config: config, supersession: make(chan error, 1), returnedNodes: map[ids.NodeID]bool{}}, nil
+}
+
+// getIdentity returns what this coordinator states to others.
+func (fence *Fence) getIdentity() *clusterpb.Identity {
+	return &clusterpb.Identity{
+		ClusterId:   fence.config.GetClusterID(),
+		Incarnation: uint64(fence.config.State.GetIncarnation()),
+	}
+}
+
+// observePeer records the identity of an authenticated coordinator.
+func (fence *Fence) observePeer(peer *clusterpb.Identity) {
+	local := fence.getIdentity()
+	if peer.GetIncarnation() <= local.Incarnation {
+		return
+	}
+	_ = fence.peers.Observe(ids.Incarnation(peer.Incarnation)) // Only the highest value matters.
+	// Within one replication cluster, the local replicas catch up by themselves.
+	if local.ClusterId == 0 || peer.ClusterId == 0 || peer.ClusterId == local.ClusterId {
+		return
+	}
+	reason := fmt.Errorf("the cluster was restored as incarnation %d, and this data directory has incarnation %d; "+
+		"to join the restored cluster, start with an empty data directory", peer.Incarnation, local.Incarnation)
+	select {
+	case fence.supersession <- reason:
+	default:
+	}
+}
+
+// CheckCurrent returns rpcerror.ErrUnavailable while a higher incarnation is known.
+func (fence *Fence) CheckCurrent() error {
+	if highest, local := fence.peers.GetHighest(), fence.config.State.GetIncarnation(); local < highest {
+		return fmt.Errorf("this coordinator has cluster incarnation %d, which %d has superseded: %w",
+			local, highest, rpcerror.ErrUnavailable)
+	}
+	return nil
+}
+
+// CheckRequest is CheckCurrent, and also refuses a coordinator of a lower incarnation.
+func (fence *Fence) CheckRequest(ctx context.Context) error {
+	local := fence.config.State.GetIncarnation()
+	if err := fence.CheckCurrent(); err != nil || local == 0 {
+		return err
+	}
+	caller := peerauth.GetPeer(ctx)
+	if caller.IsNode {
+		fence.recordNodeCall(caller.NodeID)
+	}
+	if caller.Role != pki.RoleCoordinator {
+		return nil
+	}
+	if stated := incarnation.GetRequestValue(ctx); stated < local {
+		return fmt.Errorf("the caller has cluster incarnation %d, which %d has superseded: %w",
+			stated, local, rpcerror.ErrUnavailable)
+	}
+	return nil
+}
+
+func (fence *Fence) recordNodeCall(id ids.NodeID) {
+	state := fence.config.State
+	if node := state.FindNode(id); node == nil || node.JoinedAt >= state.GetIncarnationRecord().GetStartedAt() {
+		return
+	}
+	fence.mutex.Lock()
+	defer fence.mutex.Unlock()
+	fence.returnedNodes[id] = true
+}

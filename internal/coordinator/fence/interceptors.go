@@ -1,0 +1,43 @@
+package fence
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+)
+
+// InterceptUnary applies CheckRequest, and attaches the incarnation to the reply.
+func (fence *Fence) InterceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo,
+	handler grpc.UnaryHandler,
+) (any, error) {
+	if incarnation.IsExempt(info.FullMethod) {
+		return handler(ctx, request)
+	}
+	if err := fence.CheckRequest(ctx); err != nil {
+		return nil, err
+	}
+	response, err := handler(ctx, request)
+	incarnation.SetReplyValue(ctx, fence.config.State.GetIncarnation())
+	return response, err
+}
+
+// InterceptStream is InterceptUnary for a stream.
+func (fence *Fence) InterceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo,
+	handler grpc.StreamHandler,
+) error {
+	if incarnation.IsExempt(info.FullMethod) {
+		return handler(service, stream)
+	}
+	if err := fence.CheckRequest(stream.Context()); err != nil {
+		return err
+	}
+	incarnation.SetStreamValue(stream, fence.config.State.GetIncarnation())
+	return handler(service, stream)
+}
+
+// NewDialOption returns the option by which this coordinator states its incarnation to others.
+func (fence *Fence) NewDialOption() grpc.DialOption {
+	return incarnation.NewRequestOption(fence.config.State.GetIncarnation)
+}

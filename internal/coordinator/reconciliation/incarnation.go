@@ -1,0 +1,31 @@
+package reconciliation
+
+import (
+	"context"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+// ExecuteCommand implements restorepb.ReconciliationServer.
+func (server *Server) ExecuteCommand(ctx context.Context, command *restorepb.Command,
+) (*restorepb.ExecuteCommandResponse, error) {
+	_, err := control.Propose(ctx, server.Groups.GetGroup(ids.ControlGroup), control.TagIncarnation, command)
+	return &restorepb.ExecuteCommandResponse{}, err
+}
+
+// GetProgress implements restorepb.ReconciliationServer.
+func (server *Server) GetProgress(ctx context.Context, _ *restorepb.GetProgressRequest) (*restorepb.Progress, error) {
+	progress := &restorepb.Progress{}
+	err := server.Groups.GetGroup(ids.ControlGroup).Read(ctx, func(kv.Reader, clustertime.Time) error {
+		progress.Incarnation = server.Control.GetIncarnationRecord()
+		for _, alias := range server.Control.ListUnlistedNodes() {
+			progress.UnlistedAliases = append(progress.UnlistedAliases, uint32(alias))
+		}
+		return nil
+	})
+	return progress, err
+}

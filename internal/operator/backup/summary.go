@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"os"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/replication/storage"
+	"github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// controlSummary is what a restore needs from the control group's dump before it writes anything.
+type controlSummary struct {
+	membership  *replicationpb.Membership
+	incarnation ids.Incarnation
+}
+
+func readControlSummary(directory string) (controlSummary, error) {
+	file, err := os.Open(getDumpPath(directory, ids.ControlGroup))
+	if err != nil {
+		return controlSummary{}, err
+	}
+	defer file.Close()
+	dump, err := storage.NewDumpReader(file)
+	if err != nil {
+		return controlSummary{}, err
+	}
+	incarnationRows := kv.NewMemory()
+	for dump.Next() {
+		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) {
+			incarnationRows.Set(bytes.Clone(dump.Key()), bytes.Clone(dump.Value()))
+		}
+	}
+	if err := dump.GetError(); err != nil {
+		return controlSummary{}, err
+	}
+	state := control.NewState()
+	if err := state.Load(incarnationRows); err != nil {
+		return controlSummary{}, err
+	}
+	return controlSummary{membership: dump.Header.State.GetMembership(), incarnation: state.GetIncarnation()}, nil
+}
+
+// listMembers returns the address of each coordinator that had not been removed at the time
+// of the backup. A founder may have moved without a replicated change, so the manifest and
+// then secretAddresses, from the secrets file, take precedence.
+func (summary controlSummary) listMembers(manifest Manifest, secretAddresses map[string]string) map[string]string {
+	members := map[string]string{}
+	for _, member := range summary.membership.GetMembers() {
+		if member.IsLeaving {
+			continue
+		}
+		address := member.Address
+		if !member.OverridesConfiguredAddress {
+			address = cmp.Or(secretAddresses[member.Name], address)
+		}
+		members[member.Name] = cmp.Or(manifest.Addresses[member.Name], address)
+	}
+	return members
+}
