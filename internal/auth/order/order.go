@@ -59,7 +59,7 @@ type Order struct {
 	SizeLimit uint32
 	// Expiry is in the control group's time.
 	Expiry clustertime.Time
-	// CommitDeadline is in the time of the segment's shard. It is zero for a get.
+	// CommitDeadline is in the time of the segment's shard. It is zero for the get of a piece.
 	CommitDeadline clustertime.Time
 	KeyVersion     uint16
 	MAC            MAC

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
@@ -35,6 +36,9 @@ type handler struct {
 func (h *handler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
 	if status := h.getSession().checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
 		return status
+	}
+	if piecelist.IsListOrder(&item.Order) {
+		return h.listPieces(&item.Order, output)
 	}
 	h.gate.enterRequest(ctx, priority)
 	defer h.gate.leaveRequest(priority)
