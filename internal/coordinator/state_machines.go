@@ -44,3 +44,9 @@ func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.St
 func (machines *stateMachines) allowsGarbageCollection(alias ids.NodeAlias) bool {
 	return machines.audits.AllowsGarbageCollection(alias)
 }
+
+// NewStateMachineFactory returns the replication.Config.NewStateMachine of a coordinator
+// without components, which can replay a recorded log.
+func NewStateMachineFactory() func(ids.GroupID) replication.StateMachine {
+	return newStateMachines().getStateMachine
+}

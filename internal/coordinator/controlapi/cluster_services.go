@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -59,7 +60,7 @@ func (service fleetService) WatchFleet(ctx context.Context, request *controlpb.W
 	}
 	rootKey := service.keyring.GetRootKey()
 	response := &controlpb.WatchFleetResponse{
-		Epoch: uint64(view.Nodes.GetEpoch()), Settings: view.Settings.GetOverrides(),
+		Epoch: uint64(view.Nodes.GetEpoch()), Settings: view.Settings.GetOverridesOf(feature.GetCallerVersion(ctx)),
 		ControlTime: int64(service.replica.group.GetTime()), OrderRootKey: rootKey[:], Regions: state.ListRegions(),
 	}
 	for _, node := range view.Nodes.ListChanges(since) {

@@ -43,3 +43,10 @@ func (values Values) WithDefaultsOf(featureVersion uint32) (Values, error) {
 	maps.Copy(result.parsed, values.parsed)
 	return result, nil
 }
+
+// GetOverridesOf is GetOverrides for a program of featureVersion, which refuses newer names.
+func (values Values) GetOverridesOf(featureVersion uint32) map[string]string {
+	overrides := values.GetOverrides()
+	maps.DeleteFunc(overrides, func(name, _ string) bool { return feature.GetSettingVersion(name) > featureVersion })
+	return overrides
+}
