@@ -29,6 +29,13 @@ func (request *request) parseAttributes(userMetadata map[string]string) (client.
 	}
 	headers["Content-Encoding"] = removeTransferEncoding(headers["Content-Encoding"])
 	maps.DeleteFunc(headers, func(_, value string) bool { return value == "" })
+	// versitygw reads the headers as received, without those of a presigned URL.
+	for name, value := range request.http.Request.Header.All() {
+		key, isMetadata := strings.CutPrefix(string(name), "X-Amz-Meta-")
+		if isMetadata && userMetadata[strings.ToLower(key)] == "" {
+			userMetadata[strings.ToLower(key)] = string(value)
+		}
+	}
 	tags, err := backend.ParseObjectTags(request.getHeader("X-Amz-Tagging"))
 	return client.Attributes{ContentHeaders: headers, UserMetadata: userMetadata, Tags: tags}, err
 }

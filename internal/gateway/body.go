@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"io"
-	"net"
 	"os"
 	"time"
 
@@ -13,8 +12,15 @@ import (
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
 
-// responseChunkSize is the most that one write of a response body carries.
-const responseChunkSize = 256 << 10
+const (
+	// chunkedContentLength is fasthttp's content length for Transfer-Encoding: chunked.
+	chunkedContentLength = -1
+	// An unread body is discarded to keep its connection if it ends within both of these.
+	maxDrainSize = 256 << 10
+	drainTimeout = time.Second
+	// responseChunkSize is the most that one write of a response body carries.
+	responseChunkSize = 256 << 10
+)
 
 // stallTimer moves a connection's deadline forward as a transfer progresses.
 type stallTimer struct {
@@ -24,10 +30,14 @@ type stallTimer struct {
 }
 
 func (timer *stallTimer) extend() {
-	if now := time.Now(); now.Sub(timer.extendedAt) > timer.timeout/8 {
-		timer.extendedAt = now
-		_ = timer.setDeadline(now.Add(timer.timeout)) // The transfer reports a closed connection.
+	if time.Since(timer.extendedAt) > timer.timeout/progressCheckCount {
+		timer.expireAfter(timer.timeout)
 	}
+}
+
+func (timer *stallTimer) expireAfter(duration time.Duration) {
+	timer.extendedAt = time.Now()
+	_ = timer.setDeadline(timer.extendedAt.Add(duration)) // The transfer reports a closed connection.
 }
 
 // wireBody is a request body as it arrives. It reports truncation, which fasthttp
@@ -35,19 +45,24 @@ func (timer *stallTimer) extend() {
 // request.
 type wireBody struct {
 	stream io.Reader
+	// continueWriter is the connection while the client waits for continueResponse, and otherwise nil.
+	continueWriter io.Writer
 	// declaredSize is negative for Transfer-Encoding: chunked.
 	declaredSize int64
 	readCount    int64
 	timer        stallTimer
+	isDraining   bool
 	err          error
 }
 
 func newWireBody(exchange *fasthttp.RequestCtx, stallTimeout time.Duration) *wireBody {
-	const chunkedContentLength = -1
+	expectsContinue := restoreExpectation(&exchange.Request.Header)
 	body := &wireBody{stream: exchange.Request.BodyStream(), declaredSize: int64(exchange.Request.Header.ContentLength())}
 	if body.stream == nil || (body.declaredSize <= 0 && body.declaredSize != chunkedContentLength) {
-		body.declaredSize, body.err = 0, io.EOF
-		return body
+		return &wireBody{err: io.EOF}
+	}
+	if expectsContinue {
+		body.continueWriter = exchange.Conn()
 	}
 	body.timer = stallTimer{timeout: stallTimeout, setDeadline: exchange.Conn().SetReadDeadline}
 	return body
@@ -57,7 +72,13 @@ func (body *wireBody) Read(destination []byte) (int, error) {
 	if body.err != nil || len(destination) == 0 {
 		return 0, body.err
 	}
-	body.timer.extend()
+	if body.isWithheld() {
+		_, _ = io.WriteString(body.continueWriter, continueResponse) // The read reports a closed connection.
+		body.continueWriter = nil
+	}
+	if !body.isDraining {
+		body.timer.extend()
+	}
 	readCount, err := body.stream.Read(destination)
 	body.readCount += int64(readCount)
 	switch {
@@ -71,51 +92,40 @@ func (body *wireBody) Read(destination []byte) (int, error) {
 	return readCount, body.err
 }
 
-// prepareForReuse reports whether the connection can carry another request.
-// versitygw drains a body of declared size, but not a chunked one.
-func (body *wireBody) prepareForReuse(isSuccess bool) bool {
-	if body.declaredSize < 0 && isSuccess {
-		_, _ = io.CopyN(io.Discard, body, maxDrainSize) // body.err keeps the outcome.
-	}
-	return errors.Is(body.err, io.EOF) || (body.err == nil && body.declaredSize > 0)
-}
+// isWithheld reports whether the client waits for continueResponse before it sends the body.
+func (body *wireBody) isWithheld() bool { return body.continueWriter != nil }
 
-// signedChunkSource never returns io.EOF, so that only a verified final chunk ends
-// the data. versitygw's decoder checks a chunk's signature when the next chunk
-// starts, and would accept a body that ends with an unverified one.
-type signedChunkSource struct{ body *wireBody }
+// isComplete reports whether the connection's next byte begins another request.
+func (body *wireBody) isComplete() bool { return errors.Is(body.err, io.EOF) }
 
-func (source signedChunkSource) Read(destination []byte) (int, error) {
-	readCount, err := source.body.Read(destination)
-	switch {
-	case !errors.Is(err, io.EOF):
-		return readCount, err
-	case readCount > 0:
-		return readCount, nil
-	default:
-		return 0, errIncompleteBody
+// discardRemainder reads a short remainder of the body, so that the connection can be reused.
+func (body *wireBody) discardRemainder() {
+	if body.err != nil || body.isWithheld() || body.declaredSize-body.readCount > maxDrainSize {
+		return
 	}
+	body.isDraining = true
+	body.timer.expireAfter(drainTimeout)
+	_, _ = io.CopyN(io.Discard, body, maxDrainSize+1) // body.err keeps the outcome.
 }
 
 // responseBody streams an object after the handler has returned. fasthttp closes
 // the connection after an error, so the client sees a short body, never wrong bytes.
 type responseBody struct {
-	reader *client.Reader
-	filter *requestFilter
-	timer  stallTimer
+	reader  *client.Reader
+	request *request
 }
 
-func newResponseBody(reader *client.Reader, filter *requestFilter, connection net.Conn) *responseBody {
-	return &responseBody{reader: reader, filter: filter, timer: stallTimer{timeout: filter.stallTimeout, setDeadline: connection.SetWriteDeadline}}
+func newResponseBody(reader *client.Reader, request *request) *responseBody {
+	request.addCleanup(func() { _ = reader.Close() }) // It never fails.
+	return &responseBody{reader: reader, request: request}
 }
 
 func (body *responseBody) Read(destination []byte) (int, error) {
 	readCount, err := body.reader.Read(destination)
 	if err != nil && !errors.Is(err, io.EOF) {
 		abortedResponseCounter.Inc()
-		body.filter.logFailure("response aborted", err)
+		body.request.filter.logFailure("response aborted", err)
 	}
-	body.timer.extend()
 	return readCount, err
 }
 
@@ -127,4 +137,7 @@ func (body *responseBody) WriteTo(destination io.Writer) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{body}, chunk.Bytes)
 }
 
-func (body *responseBody) Close() error { return body.reader.Close() }
+func (body *responseBody) Close() error {
+	body.request.runCleanups()
+	return nil
+}

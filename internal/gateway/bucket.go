@@ -9,27 +9,30 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
-	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 // clusterBackend implements versitygw's backend.Backend. An operation that it
 // does not define is answered with NotImplemented.
 type clusterBackend struct {
 	backend.BackendUnsupported
-	copySlots *semaphore.Weighted
+	copySlots *fairshare.Semaphore
 }
 
 func newBackend() *clusterBackend {
-	return &clusterBackend{copySlots: semaphore.NewWeighted(maxConcurrentCopies)}
+	return &clusterBackend{copySlots: fairshare.NewSemaphore(maxConcurrentCopies)}
 }
 
 func (*clusterBackend) String() string { return "Nimbara" }
 
 func (*clusterBackend) ListBuckets(ctx context.Context, input s3response.ListBucketsInput) (s3response.ListAllMyBucketsResult, error) {
 	request := getRequest(ctx)
+	if err := request.admitAccount(); err != nil {
+		return s3response.ListAllMyBucketsResult{}, err
+	}
 	result := s3response.ListAllMyBucketsResult{Owner: s3response.CanonicalUser{ID: request.getOwnerID()}, Prefix: input.Prefix}
 	buckets, err := request.getClient().ListBuckets(request.ctx)
 	listed := &result.Buckets.Bucket
@@ -57,6 +60,9 @@ func (*clusterBackend) CreateBucket(ctx context.Context, input *s3.CreateBucketI
 		return newNotImplementedError("Bucket tagging")
 	}
 	request := getRequest(ctx)
+	if err := request.admitAccount(); err != nil {
+		return err
+	}
 	_, err := request.getClient().CreateBucket(request.ctx, strings.Clone(*input.Bucket))
 	return request.convertError(err)
 }
@@ -70,12 +76,8 @@ func (*clusterBackend) DeleteBucket(ctx context.Context, bucket string) error {
 // only for the configuration reads below, which make no call of their own.
 func (cluster *clusterBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
 	request := getRequest(ctx)
-	if request.presignedAccount.Access != "" {
-		// versitygw clears the account after requestFilter, and first reads it after this call.
-		request.http.SetUserValue(string(utils.ContextKeyAccount), request.presignedAccount)
-	}
-	if request.getAccount().Access == "" {
-		return nil, errAccessDenied
+	if err := request.admitAccount(); err != nil {
+		return nil, err
 	}
 	if request.route.readsBucketConfiguration {
 		if _, err := cluster.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: input.Bucket}); err != nil {

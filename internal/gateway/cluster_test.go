@@ -55,6 +55,12 @@ func TestGateway(t *testing.T) {
 				"DamagedBodyStoresNoObject":          testDamagedBodyStoresNoObject,
 				"TruncatedBodyStoresNoObject":        testTruncatedBodyStoresNoObject,
 				"BatchDeleteVerifiesEitherChecksum":  testBatchDeleteVerifiesEitherChecksum,
+				"MalformedChunksCloseTheConnection":  testMalformedChunksCloseTheConnection,
+				"UnreadBodyIsNotASecondRequest":      testUnreadBodyIsNotASecondRequest,
+				"PresignedParametersActAsHeaders":    testPresignedParametersActAsHeaders,
+				"RefusalReplacesContinue":            testRefusalReplacesContinue,
+				"RequestsNeverActOnAnotherTarget":    testRequestsNeverActOnAnotherTarget,
+				"ResponsesHaveTheTrueKey":            testResponsesHaveTheTrueKey,
 				"KeysAndLimitsOfAccountsAreEnforced": testKeysAndLimitsOfAccountsAreEnforced,
 			} {
 				t.Run(name, func(t *testing.T) {
@@ -64,6 +70,9 @@ func TestGateway(t *testing.T) {
 			}
 		})
 	}
+	t.Run("SlowClientsAreServed", func(t *testing.T) { testSlowClientsAreServed(t, cluster) })
+	t.Run("AbandonedWritesAreDropped", func(t *testing.T) { testAbandonedWritesAreDropped(t, cluster) })
+	t.Run("SlowCopyKeepsItsConnectionAlive", func(t *testing.T) { testSlowCopyKeepsItsConnectionAlive(t, cluster) })
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
 	t.Run("UnreachableDataIsUnavailable", func(t *testing.T) {

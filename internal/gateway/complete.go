@@ -34,7 +34,9 @@ func (*clusterBackend) CompleteMultipartUpload(ctx context.Context, input *s3.Co
 	}
 	object, err := request.getClient().CompleteUpload(request.ctx, name.bucket, name.key, name.uploadID, parts,
 		client.CompleteOptions{Checksum: checksum, Conditions: conditions, ExpectedSize: input.MpuObjectSize})
-	output = s3response.CompleteMultipartUploadResult{Bucket: &name.bucket, Key: &name.key, ETag: quoteETag(object.ETag)}
+	output = s3response.CompleteMultipartUploadResult{
+		Bucket: &name.bucket, Key: new(request.escapeKey(name.key)), ETag: quoteETag(object.ETag),
+	}
 	if object.Checksum.Value != "" {
 		output.ChecksumType = new(types.ChecksumType(object.Checksum.Type))
 		setChecksumField(&output, object.Checksum)

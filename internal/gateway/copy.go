@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"net/url"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -18,10 +19,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 )
 
-// maxConcurrentCopies is well below the client's 30 download windows. A copy holds
-// download memory while it waits for upload memory and the reverse, so copies
-// that could take all windows would deadlock.
-const maxConcurrentCopies = 8
+// maxConcurrentCopies lets one account run 9. A copy holds download memory while it waits
+// for upload memory and the reverse, so many of them would mostly evict each other's windows.
+const maxConcurrentCopies = 12
 
 type copySource struct {
 	objectName
@@ -34,8 +34,17 @@ func (request *request) parseCopySource(header, expectedOwner string, conditions
 	if expectedOwner != "" && expectedOwner != request.getOwnerID() {
 		return copySource{}, errAccessDenied
 	}
-	bucket, key, versionID, err := backend.ParseCopySource(header)
-	return copySource{objectName: newObjectName(&bucket, &key), conditions: conditions}, cmp.Or(err, checkVersionID(versionID))
+	// The version is cut off before decoding, because an encoded question mark is part of the key.
+	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	path, err := url.QueryUnescape(escapedPath)
+	if err != nil {
+		return copySource{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
+	}
+	bucket, key, hasKey := strings.Cut(path, "/")
+	if !hasKey {
+		return copySource{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceBucket, path)
+	}
+	return copySource{objectName: newObjectName(&bucket, &key), conditions: conditions}, checkVersionID(versionID)
 }
 
 func (source copySource) checkConditions(object client.Object) error {
@@ -62,10 +71,11 @@ func (cluster *clusterBackend) readSource(request *request, source copySource, c
 		}
 		options.Range = &client.Range{Offset: offset, Length: length}
 	}
-	if err := cluster.copySlots.Acquire(request.ctx, 1); err != nil {
+	slot, err := cluster.copySlots.Acquire(request.ctx, 1)
+	if err != nil {
 		return err
 	}
-	defer cluster.copySlots.Release(1)
+	defer slot.Release()
 	reader, err := request.getClient().Get(request.ctx, source.bucket, source.key, options)
 	if err != nil {
 		return err
@@ -90,20 +100,23 @@ func (cluster *clusterBackend) CopyObject(ctx context.Context, input s3response.
 		Checksum:        client.Checksum{Algorithm: strings.ToUpper(string(input.ChecksumAlgorithm))},
 		Conditions:      conditions,
 	}
-	var object client.Object
-	if source.objectName == destination {
-		object, err = cluster.updateInPlace(request, source, changes)
-	} else {
-		object, err = cluster.copyToOtherKey(request, source, destination, changes)
+	result, err := runWithKeepAlive(request, func() (s3response.CopyObjectResult, error) {
+		if source.objectName == destination {
+			return newCopyResult(cluster.updateInPlace(request, source, changes))
+		}
+		return newCopyResult(cluster.copyToOtherKey(request, source, destination, changes))
+	})
+	return s3response.CopyObjectOutput{CopyObjectResult: &result}, err
+}
+
+func newCopyResult(object client.Object, err error) (s3response.CopyObjectResult, error) {
+	result := s3response.CopyObjectResult{
+		ETag:         quoteETag(object.ETag),
+		LastModified: &object.ModifiedAt,
+		ChecksumType: types.ChecksumType(object.Checksum.Type),
 	}
-	if err != nil {
-		return output, request.convertError(err)
-	}
-	output.CopyObjectResult = &s3response.CopyObjectResult{
-		ETag: quoteETag(object.ETag), LastModified: &object.ModifiedAt, ChecksumType: types.ChecksumType(object.Checksum.Type),
-	}
-	setChecksumField(output.CopyObjectResult, object.Checksum)
-	return output, nil
+	setChecksumField(&result, object.Checksum)
+	return result, err
 }
 
 // copyToOtherKey uploads the bytes again, because an object's segments live in its key's shard.
@@ -165,15 +178,17 @@ func (cluster *clusterBackend) UploadPartCopy(ctx context.Context, input *s3.Upl
 	if err != nil {
 		return output, request.convertError(err)
 	}
-	var part client.Part
-	err = cluster.readSource(request, source, func(reader *client.Reader) error {
-		body, err := newDigestReader(reader, client.Checksum{Algorithm: upload.Checksum.Algorithm}, "")
-		if err == nil {
-			part, err = request.putPart(name, int(*input.PartNumber), body, reader.Length)
-		}
-		return err
+	return runWithKeepAlive(request, func() (s3response.CopyPartResult, error) {
+		var part client.Part
+		err := cluster.readSource(request, source, func(reader *client.Reader) error {
+			body, err := newDigestReader(reader, client.Checksum{Algorithm: upload.Checksum.Algorithm}, "")
+			if err == nil {
+				part, err = request.putPart(name, int(*input.PartNumber), body, reader.Length)
+			}
+			return err
+		})
+		result := s3response.CopyPartResult{ETag: quoteETag(part.ETag), LastModified: part.ModifiedAt}
+		setChecksumField(&result, part.Checksum)
+		return result, err
 	})
-	output = s3response.CopyPartResult{ETag: quoteETag(part.ETag), LastModified: part.ModifiedAt}
-	setChecksumField(&output, part.Checksum)
-	return output, request.convertError(err)
 }

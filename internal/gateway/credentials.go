@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -45,6 +46,8 @@ type credentialCache struct {
 	fetch   credentialFetcher
 	logger  *slog.Logger
 	fetches singleflight.Group
+	// gate bounds the lookups in progress, which anyone can cause.
+	gate *overload.Gate
 
 	mutex   sync.RWMutex
 	entries map[string]cachedCredential
@@ -56,7 +59,9 @@ type cachedCredential struct {
 }
 
 func newCredentialCache(ctx context.Context, fetch credentialFetcher, logger *slog.Logger) *credentialCache {
-	return &credentialCache{ctx: ctx, fetch: fetch, logger: logger, entries: make(map[string]cachedCredential)}
+	return &credentialCache{
+		ctx: ctx, fetch: fetch, logger: logger, gate: newGate(minPermitCount), entries: make(map[string]cachedCredential),
+	}
 }
 
 // GetUserAccount returns the secret of accessKey. UserID is the account ID. Every
@@ -74,10 +79,19 @@ func (cache *credentialCache) GetUserAccount(accessKey string) (auth.Account, er
 	}
 	accessKey = strings.Clone(accessKey)
 	account, err, _ := cache.fetches.Do(accessKey, func() (any, error) { return cache.refresh(accessKey) })
+	if found && err != nil && !errors.Is(err, auth.ErrNoSuchUser) {
+		return entry.account, nil // The secret of a key never changes.
+	}
 	return account.(auth.Account), err
 }
 
 func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
+	releasePermit, err := cache.gate.AcquirePermit(cache.ctx, true)
+	if err != nil {
+		overloadCounter.Inc()
+		return auth.Account{}, errSlowDown
+	}
+	defer releasePermit()
 	ctx, cancel := context.WithTimeout(cache.ctx, credentialFetchTimeout)
 	defer cancel()
 	response, err := cache.fetch(ctx, accessKey)

@@ -3,13 +3,21 @@ package gateway
 import (
 	"errors"
 	"io"
+	"math"
+	"strings"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
-	"golang.org/x/sync/semaphore"
+
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 const (
+	// maxDocumentSize limits a body that is not object data. It holds a completion
+	// of 10,000 parts with checksums, or a deletion of 1,000 keys.
+	maxDocumentSize = 4 << 20
+	// documentMemoryLimit bounds all such bodies above smallDocumentSize.
+	documentMemoryLimit = 64 << 20
 	// smallDocumentSize needs no reservation, because the connection limit bounds its
 	// total. It holds a bucket configuration, tags, or a completion of about 100 parts.
 	smallDocumentSize = 16 << 10
@@ -17,12 +25,35 @@ const (
 	documentTimeoutFactor = 2
 )
 
+// reserveDocumentMemory reserves size bytes until the response is complete. A document is
+// read before its signature is verified, so it is charged to the account that it names.
+func (request *request) reserveDocumentMemory(size int64) (isReserved bool) {
+	ctx := fairshare.WithAccount(request.ctx, request.getClaimedAccountID())
+	grant := request.filter.documentMemory.TryAcquire(ctx, size)
+	if grant != nil {
+		request.addCleanup(grant.Release)
+	}
+	return grant != nil
+}
+
+// getClaimedAccountID returns one common ID for all requests without a known access key.
+func (request *request) getClaimedAccountID() uint64 {
+	account := request.presignedAccount
+	if _, credential, found := strings.Cut(request.getHeader("Authorization"), "Credential="); found {
+		accessKey, _, _ := strings.Cut(credential, "/")
+		account, _ = request.filter.credentials.GetUserAccount(accessKey) // Authentication reports the error.
+	}
+	if account.Access == "" {
+		return math.MaxUint64
+	}
+	return uint64(account.UserID)
+}
+
 // readDocument reads a body that is not object data. It reserves memory as the bytes
-// arrive, so a declared size alone takes nothing from other clients. The caller releases
-// reservedSize, also after an error.
-func readDocument(body *wireBody, memory *semaphore.Weighted) (document []byte, reservedSize int64, err error) {
+// arrive, so a declared size alone takes nothing from other clients.
+func readDocument(body *wireBody, reserveMemory func(size int64) bool) (document []byte, err error) {
 	if body.declaredSize > maxDocumentSize {
-		return nil, 0, s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
+		return nil, s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
 	}
 	// The additional byte detects the end, or an oversized chunked body.
 	maxCapacity := maxDocumentSize + 1
@@ -31,21 +62,22 @@ func readDocument(body *wireBody, memory *semaphore.Weighted) (document []byte, 
 	}
 	deadline := time.Now().Add(documentTimeoutFactor * body.timer.timeout)
 	document = make([]byte, 0, min(maxCapacity, smallDocumentSize))
+	var reservedSize int64
 	for {
 		readCount, err := body.Read(document[len(document):cap(document)])
 		switch document = document[:len(document)+readCount]; {
 		case len(document) == maxCapacity:
-			return nil, reservedSize, s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
+			return nil, s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
 		case errors.Is(err, io.EOF):
-			return document, reservedSize, nil
+			return document, nil
 		case err != nil:
-			return nil, reservedSize, err
+			return nil, err
 		case time.Now().After(deadline):
-			return nil, reservedSize, errRequestTimeout
+			return nil, errRequestTimeout
 		case len(document) == cap(document):
 			capacity := int64(min(maxCapacity, 2*len(document)))
-			if !memory.TryAcquire(capacity - reservedSize) {
-				return nil, reservedSize, errSlowDown
+			if !reserveMemory(capacity - reservedSize) {
+				return nil, errSlowDown
 			}
 			document, reservedSize = append(make([]byte, 0, capacity), document...), capacity
 		}

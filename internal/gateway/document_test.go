@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/versity/versitygw/s3err"
-	"golang.org/x/sync/semaphore"
 )
 
 func newTestBody(stream io.Reader, declaredSize int64) *wireBody {
@@ -28,10 +27,13 @@ func TestReadDocumentEnforcesSizeAndMemory(t *testing.T) {
 		{maxDocumentSize + 1, -1, documentMemoryLimit, s3err.GetMaxMessageLengthExceeded(maxDocumentSize)},
 		{1, maxDocumentSize, 0, errIncompleteBody},
 	} {
-		content, memory := bytes.Repeat([]byte("abc"), int(test.size))[:test.size], semaphore.NewWeighted(test.memorySize)
-		document, reservedSize, err := readDocument(newTestBody(bytes.NewReader(content), test.declaredSize), memory)
-		memory.Release(reservedSize)
-		if !reflect.DeepEqual(err, test.expectedError) || err == nil && !bytes.Equal(document, content) || !memory.TryAcquire(test.memorySize) {
+		content := bytes.Repeat([]byte("abc"), int(test.size))[:test.size]
+		var reservedSize int64
+		document, err := readDocument(newTestBody(bytes.NewReader(content), test.declaredSize), func(size int64) bool {
+			reservedSize += size
+			return reservedSize <= test.memorySize
+		})
+		if !reflect.DeepEqual(err, test.expectedError) || err == nil && !bytes.Equal(document, content) {
 			t.Errorf("%+v: read %d bytes with a reservation of %d and error %v", test, len(document), reservedSize, err)
 		}
 	}
@@ -47,9 +49,9 @@ func (slowReader) Read([]byte) (int, error) {
 
 func TestSlowDocumentTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, reservedSize, err := readDocument(newTestBody(slowReader{}, maxDocumentSize), semaphore.NewWeighted(documentMemoryLimit))
-		if !reflect.DeepEqual(err, error(errRequestTimeout)) || reservedSize != 0 {
-			t.Errorf("readDocument reserved %d bytes and returned %v, expected 0 and %v", reservedSize, err, errRequestTimeout)
+		_, err := readDocument(newTestBody(slowReader{}, maxDocumentSize), func(int64) bool { return false })
+		if !reflect.DeepEqual(err, error(errRequestTimeout)) {
+			t.Errorf("readDocument returned %v, expected %v", err, errRequestTimeout)
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 var (
@@ -23,6 +24,9 @@ var (
 	errIncompleteBody = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	errAccessDenied   = s3err.GetAPIError(s3err.ErrAccessDenied)
 	errSlowDown       = s3err.GetAPIError(s3err.ErrSlowDown)
+
+	errClientDisconnected = newAPIError(http.StatusBadRequest, "ClientDisconnected",
+		"The client closed its side of the connection before the write was committed.")
 )
 
 // errorMappings is searched in order, so specific errors precede general ones.
@@ -30,6 +34,7 @@ var errorMappings = []struct {
 	cause    error
 	response s3err.APIError
 }{
+	{fairshare.ErrTimeout, errSlowDown},
 	{client.ErrUnavailable, errServiceUnavailable},
 	{client.ErrClosed, errServiceUnavailable},
 	{context.DeadlineExceeded, errServiceUnavailable},
@@ -76,6 +81,10 @@ func (request *request) convertError(err error) error {
 		return nil
 	}
 	converted := findS3Error(err)
+	isDisconnected := errors.Is(context.Cause(request.ctx), errClientDisconnected)
+	if isDisconnected && converted.StatusCode() >= http.StatusInternalServerError {
+		return errClientDisconnected
+	}
 	if converted.StatusCode() >= http.StatusInternalServerError && request.failure == nil {
 		request.failure = err
 	}

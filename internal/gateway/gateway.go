@@ -8,7 +8,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,7 +20,6 @@ import (
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api"
-	"github.com/versity/versitygw/s3api/middlewares"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -134,6 +132,7 @@ func startClientTasks(ctx context.Context, tasks *sync.WaitGroup, cluster *clien
 		onWarm = func() {}
 	}
 	tasks.Go(func() { cluster.KeepConnectionsWarm(ctx, onWarm) })
+	tasks.Go(func() { cluster.ReportService(ctx) })
 	if settings.LimitsRuntimeMemory {
 		tasks.Go(func() {
 			processlimit.AdjustMemoryLimit(ctx, settings.Client.GetRuntimeMemoryLimit(), cluster.GetConnectionCount)
@@ -149,9 +148,8 @@ func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {
 		s3api.WithHostStyle(settings.Domain),
 		s3api.WithMiddleware("/", filter.handle),
 	}
-	// versitygw requires a root key. This one is random and never leaves the process.
-	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
-	frontEnd, err := s3api.New(newBackend(), root, settings.Region, filter.credentials, nil, nil, nil, operationRecorder{}, options...)
+	frontEnd, err := s3api.New(newBackend(), filter.rootUser, settings.Region, filter.credentials,
+		nil, nil, nil, operationRecorder{}, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +162,10 @@ func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {
 	app := (*fiber.App)(field.UnsafePointer())
 	server := app.Server()
 	server.Name = "Nimbara"
-	server.ReadTimeout, server.WriteTimeout, server.IdleTimeout = settings.StallTimeout, settings.StallTimeout, idleTimeout
+	server.Handler = filter.wrapHandler(server.Handler)
+	server.HeaderReceived = hideExpectation
+	server.ReadTimeout = settings.StallTimeout // clientConnection times the writes.
+	server.IdleTimeout = idleTimeout
 	server.WriteBufferSize = writeBufferSize
 	// Otherwise a multipart/form-data object would be spooled to temporary files
 	// before authentication.
@@ -174,10 +175,11 @@ func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {
 }
 
 func serve(ctx context.Context, app *fiber.App, settings Config) error {
-	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", settings.Address)
+	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAliveConfig}).Listen(ctx, "tcp", settings.Address)
 	if err != nil {
 		return fmt.Errorf("listen for S3 requests: %w", err)
 	}
+	listener = clientListener{Listener: listener, stallTimeout: settings.StallTimeout}
 	if settings.Certificate != nil {
 		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*settings.Certificate}, MinVersion: tls.VersionTLS12})
 	}

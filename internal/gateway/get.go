@@ -108,7 +108,7 @@ func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) 
 	}
 	object, checksum := selected.object, selected.getChecksum(input.ChecksumMode)
 	output := &s3.GetObjectOutput{
-		Body:               newResponseBody(reader, request.filter, request.http.Conn()),
+		Body:               newResponseBody(reader, request),
 		AcceptRanges:       new("bytes"),
 		ContentLength:      &selected.length,
 		ContentRange:       selected.getContentRange(),

@@ -46,7 +46,8 @@ func (f *fixture) newRequest(t *testing.T, method, path string, body []byte, hea
 		request.Header.Set(header[0], header[1])
 	}
 	testcheck.RequireNoError(t, v4.NewSigner().SignHTTP(t.Context(), aws.Credentials{AccessKeyID: f.key.AccessKey, SecretAccessKey: f.key.SecretKey},
-		request, request.Header.Get(payloadHeader), "s3", config.DefaultRegion, time.Now()))
+		request, request.Header.Get(payloadHeader), "s3", config.DefaultRegion, time.Now(),
+		func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }))
 	setBody(request, body)
 	return request
 }

@@ -17,19 +17,22 @@ import (
 
 // keyEncoding is the encoding-type of a listing, which versitygw does not pass on.
 // Keys can contain characters that XML 1.0 cannot.
-type keyEncoding types.EncodingType
+type keyEncoding struct {
+	name    types.EncodingType
+	escaper *keyEscaper
+}
 
 func (request *request) getKeyEncoding() (keyEncoding, error) {
 	encoding := types.EncodingType(request.http.QueryArgs().Peek("encoding-type"))
 	if encoding != "" && encoding != types.EncodingTypeUrl {
-		return "", newAPIError(http.StatusBadRequest, "InvalidArgument", "encoding-type must be url.")
+		return keyEncoding{}, newAPIError(http.StatusBadRequest, "InvalidArgument", "encoding-type must be url.")
 	}
-	return keyEncoding(encoding), nil
+	return keyEncoding{name: encoding, escaper: &request.keyEscaper}, nil
 }
 
 func (encoding keyEncoding) encode(key string) string {
-	if encoding == "" {
-		return key
+	if encoding.name == "" {
+		return encoding.escaper.escapeKey(key)
 	}
 	// Clients decode %20 correctly whether or not they treat a plus sign as a space.
 	return strings.ReplaceAll(strings.ReplaceAll(url.QueryEscape(key), "%2F", "/"), "+", "%20")
@@ -84,7 +87,7 @@ func (*clusterBackend) ListObjects(ctx context.Context, input *s3.ListObjectsInp
 		client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.Marker, Limit: int(*input.MaxKeys)}, true)
 	encoding := listing.encoding
 	return s3response.ListObjectsResult{
-		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: types.EncodingType(encoding),
+		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: encoding.name,
 		Prefix: new(encoding.encode(*input.Prefix)), Delimiter: encoding.encodeOptional(*input.Delimiter),
 		Marker: new(encoding.encode(*input.Marker)), NextMarker: encoding.encodeOptional(listing.NextStartAfter),
 		IsTruncated: &listing.IsTruncated, Contents: listing.contents, CommonPrefixes: listing.commonPrefixes,
@@ -101,7 +104,7 @@ func (*clusterBackend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV
 	}, *input.FetchOwner)
 	encoding := listing.encoding
 	return s3response.ListObjectsV2Result{
-		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: types.EncodingType(encoding),
+		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: encoding.name,
 		Prefix: new(encoding.encode(*input.Prefix)), Delimiter: encoding.encodeOptional(*input.Delimiter),
 		StartAfter:            encoding.encodeOptional(*input.StartAfter),
 		ContinuationToken:     backend.GetPtrFromString(*input.ContinuationToken),
@@ -119,7 +122,7 @@ func (*clusterBackend) ListObjectVersions(ctx context.Context, input *s3.ListObj
 		client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.KeyMarker, Limit: int(*input.MaxKeys)}, true)
 	encoding := listing.encoding
 	result := s3response.ListVersionsResult{
-		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: types.EncodingType(encoding),
+		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: encoding.name,
 		Prefix: new(encoding.encode(*input.Prefix)), Delimiter: encoding.encodeOptional(*input.Delimiter),
 		KeyMarker: new(encoding.encode(*input.KeyMarker)), NextKeyMarker: encoding.encodeOptional(listing.NextStartAfter),
 		VersionIdMarker: input.VersionIdMarker, IsTruncated: &listing.IsTruncated, CommonPrefixes: listing.commonPrefixes,
@@ -154,7 +157,7 @@ func (*clusterBackend) ListMultipartUploads(ctx context.Context, input *s3.ListM
 			client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.KeyMarker, Limit: int(*input.MaxUploads)}, uploadIDMarker)
 	}
 	result = s3response.ListMultipartUploadsResult{
-		Bucket: bucket, MaxUploads: int(*input.MaxUploads), EncodingType: string(encoding), IsTruncated: page.IsTruncated,
+		Bucket: bucket, MaxUploads: int(*input.MaxUploads), EncodingType: string(encoding.name), IsTruncated: page.IsTruncated,
 		Prefix: encoding.encode(*input.Prefix), Delimiter: encoding.encode(*input.Delimiter),
 		KeyMarker: encoding.encode(*input.KeyMarker), UploadIDMarker: *input.UploadIdMarker,
 		NextKeyMarker: encoding.encode(page.NextStartAfter), NextUploadIDMarker: page.NextStartAfterUploadID,

@@ -33,7 +33,7 @@ var (
 	})
 	abortedResponseCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "nimbara_gateway_aborted_responses_total",
-		Help: "GET responses that were aborted because the object became unreadable after the headers.",
+		Help: "GET and copy requests that failed after their response headers were sent.",
 	})
 )
 

@@ -49,7 +49,10 @@ func (*clusterBackend) CreateMultipartUpload(ctx context.Context, input s3respon
 	}
 	uploadID, err := request.getClient().CreateUpload(request.ctx, name.bucket, name.key, attributes,
 		client.Checksum{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)})
-	return s3response.InitiateMultipartUploadResult{Bucket: name.bucket, Key: name.key, UploadId: uploadID}, request.convertError(err)
+	output = s3response.InitiateMultipartUploadResult{
+		Bucket: name.bucket, Key: request.escapeKey(name.key), UploadId: uploadID,
+	}
+	return output, request.convertError(err)
 }
 
 func (*clusterBackend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
@@ -72,6 +75,9 @@ func (*clusterBackend) UploadPart(ctx context.Context, input *s3.UploadPartInput
 	if err != nil {
 		return nil, err
 	}
+	if err := request.checkUpload(name.objectName, *input.ContentLength, client.Conditions{}); err != nil {
+		return nil, request.convertError(err)
+	}
 	part, err := request.putPart(name, int(*input.PartNumber), body, *input.ContentLength)
 	output := &s3.UploadPartOutput{ETag: quoteETag(part.ETag)}
 	setChecksumField(output, part.Checksum)
@@ -85,7 +91,7 @@ func (*clusterBackend) ListParts(ctx context.Context, input *s3.ListPartsInput) 
 	page, err := request.listParts(name, marker, limit)
 	owner := s3response.Owner{ID: request.getOwnerID()}
 	output := s3response.ListPartsResult{
-		Bucket: name.bucket, Key: name.key, UploadID: name.uploadID,
+		Bucket: name.bucket, Key: request.escapeKey(name.key), UploadID: name.uploadID,
 		Initiator: s3response.Initiator(owner), Owner: owner, StorageClass: storageClass,
 		ChecksumAlgorithm: types.ChecksumAlgorithm(page.Upload.Checksum.Algorithm), ChecksumType: types.ChecksumType(page.Upload.Checksum.Type),
 		PartNumberMarker: marker, MaxParts: limit, IsTruncated: page.IsTruncated,

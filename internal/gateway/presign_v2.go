@@ -43,15 +43,6 @@ type presignedV2 struct {
 	stringToSign         string
 }
 
-// isPresignedV2 reports whether request names an object and has a version 2 signature in its URL.
-func isPresignedV2(request *fasthttp.Request, domain string) bool {
-	if !request.URI().QueryArgs().Has(accessKeyParameter) {
-		return false
-	}
-	key, err := parseKey(string(request.Host()), string(request.URI().PathOriginal()), domain)
-	return err == nil && key != ""
-}
-
 // extractPresignedV2 removes the authentication parameters from request, and turns
 // the parameters that represent signed headers into those headers.
 func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, error) {

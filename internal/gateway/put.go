@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
@@ -24,6 +25,27 @@ func checkBodySize(size int64) error {
 	return nil
 }
 
+// checkUpload finds the foreseeable refusals of an upload of size bytes whose client has
+// asked for them with "Expect: 100-continue". The commit checks everything again.
+func (request *request) checkUpload(name objectName, size int64, conditions client.Conditions) error {
+	if !request.body.isWithheld() || size == 0 {
+		return nil
+	}
+	err := request.getClient().CheckUpload(request.ctx, name.bucket, name.key)
+	if err != nil || conditions == (client.Conditions{}) {
+		return err
+	}
+	object, err := request.getClient().Head(request.ctx, name.bucket, name.key)
+	switch {
+	case conditions.IfNoneMatch != "" && errors.Is(err, client.ErrObjectNotFound):
+		return nil
+	case err == nil && (conditions.IfNoneMatch != "" || !containsETag(conditions.IfMatch, object.ETag)):
+		return client.ErrPreconditionFailed
+	default:
+		return err
+	}
+}
+
 func (*clusterBackend) PutObject(ctx context.Context, input s3response.PutObjectInput) (output s3response.PutObjectOutput, err error) {
 	request := getRequest(ctx)
 	attributes, attributeError := request.parseAttributes(input.Metadata)
@@ -32,7 +54,11 @@ func (*clusterBackend) PutObject(ctx context.Context, input s3response.PutObject
 	if err := cmp.Or(checkBodySize(*input.ContentLength), attributeError, conditionError, bodyError); err != nil {
 		return output, err
 	}
-	object, err := request.putObject(newObjectName(input.Bucket, input.Key), body, *input.ContentLength, attributes, conditions)
+	name := newObjectName(input.Bucket, input.Key)
+	if err := request.checkUpload(name, *input.ContentLength, conditions); err != nil {
+		return output, request.convertError(err)
+	}
+	object, err := request.putObject(name, body, *input.ContentLength, attributes, conditions)
 	if err != nil {
 		return output, request.convertError(err)
 	}

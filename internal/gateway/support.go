@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"iter"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/valyala/fasthttp"
@@ -65,6 +68,9 @@ func parseRoute(request *fasthttp.Request, domain string) (route, error) {
 			return route{}, newNotImplementedError("%s with the query parameter %.64q", target.method, name)
 		}
 	}
+	if err := cmp.Or(checkHeaders(query.All()), checkPartParameters(target, query)); err != nil {
+		return route{}, err
+	}
 	if target == (resource{http.MethodPost, false}) && !query.Has("delete") {
 		return route{}, newNotImplementedError("Uploading with an HTML form")
 	}
@@ -73,6 +79,22 @@ func parseRoute(request *fasthttp.Request, domain string) (route, error) {
 		hasObjectData: target == resource{http.MethodPut, true} && !query.Has("tagging") &&
 			len(request.Header.Peek("X-Amz-Copy-Source")) == 0,
 	}, nil
+}
+
+// checkPartParameters refuses what versitygw would execute as another request: it truncates
+// a part number to 32 bits, and takes a part without its upload for the whole object.
+func checkPartParameters(target resource, query *fasthttp.Args) error {
+	if target.method == http.MethodPut && query.Has("uploadId") != query.Has("partNumber") {
+		return newAPIError(http.StatusBadRequest, "InvalidArgument", "A part needs both uploadId and partNumber.")
+	}
+	if !query.Has("partNumber") {
+		return nil
+	}
+	partNumber := string(query.Peek("partNumber"))
+	if _, err := strconv.ParseInt(partNumber, 10, 32); err != nil {
+		return s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, partNumber)
+	}
+	return nil
 }
 
 // parseKey returns the object key of a request, or "" if it names a bucket.
@@ -112,7 +134,7 @@ func isParameterAccepted(target resource, name string, hasValue bool) bool {
 	}
 	// These carry signatures and annotations, and never select an operation.
 	if strings.HasPrefix(name, "x-") || strings.HasPrefix(name, "X-") {
-		return findUnsupportedHeader(name) == nil
+		return true
 	}
 	// S3 selects operations with empty parameters. Others, such as cache busters
 	// and response overrides, cannot make a read harmful.
@@ -138,7 +160,7 @@ var unsupportedHeaders = []unsupportedHeader{
 	{"x-amz-write-offset-bytes", "Appending to an object", nil},
 }
 
-func findUnsupportedHeader[Name string | []byte](name Name) *unsupportedHeader {
+func findUnsupportedHeader(name []byte) *unsupportedHeader {
 	for index := range unsupportedHeaders {
 		if prefix := unsupportedHeaders[index].prefix; len(name) >= len(prefix) && strings.EqualFold(string(name[:len(prefix)]), prefix) {
 			return &unsupportedHeaders[index]
@@ -147,9 +169,9 @@ func findUnsupportedHeader[Name string | []byte](name Name) *unsupportedHeader {
 	return nil
 }
 
-// checkHeaders returns an S3 error for a header that requests an unsupported feature.
-func checkHeaders(headers *fasthttp.RequestHeader) error {
-	for name, value := range headers.All() {
+// checkHeaders returns an S3 error for a header or a query parameter that requests an unsupported feature.
+func checkHeaders(headers iter.Seq2[[]byte, []byte]) error {
+	for name, value := range headers {
 		rule := findUnsupportedHeader(name)
 		if rule != nil && len(value) > 0 &&
 			!slices.ContainsFunc(rule.acceptedValues, func(accepted string) bool { return bytes.EqualFold(value, []byte(accepted)) }) {

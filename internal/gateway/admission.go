@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/versity/versitygw/s3api/utils"
+
+	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
+)
+
+const (
+	// permitsPerCore small requests keep a core busy at a latency of 200 ms to the nodes.
+	permitsPerCore = 64
+	minPermitCount = 256
+	// burstTimeout exceeds the election of a shard's leader.
+	burstTimeout    = 2 * time.Second
+	overloadTimeout = 100 * time.Millisecond
+)
+
+func newGate(permitCount int) *overload.Gate {
+	limits := overload.Limits{PermitCount: permitCount, BurstTimeout: burstTimeout, OverloadTimeout: overloadTimeout}
+	return overload.NewGate(limits)
+}
+
+// admitAccount runs after authentication and before an operation. It charges the request
+// to its account's share of the connections and the permits. Only its first call has an effect.
+func (request *request) admitAccount() (err error) {
+	if request.releasePermit != nil {
+		return nil
+	}
+	if request.presignedAccount.Access != "" {
+		// versitygw clears the account after requestFilter, and first reads it after this call.
+		request.http.SetUserValue(string(utils.ContextKeyAccount), request.presignedAccount)
+	}
+	request.account = request.getSigningAccount()
+	if request.account.Access == "" {
+		return errAccessDenied
+	}
+	// This context is separate from the request's, whose first grant is to be that of memory.
+	accountID := uint64(request.account.UserID)
+	admissionContext := fairshare.WithAccount(request.ctx, accountID)
+	request.ctx = fairshare.WithAccount(request.ctx, accountID)
+
+	connection := request.filter.busyConnections.TryAcquire(admissionContext, 1)
+	if connection == nil {
+		overloadCounter.Inc()
+		request.http.SetConnectionClose()
+		return errSlowDown
+	}
+	request.addCleanup(connection.Release)
+	if request.releasePermit, err = request.filter.gate.AcquirePermit(admissionContext, true); err != nil {
+		overloadCounter.Inc()
+		return errSlowDown
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// progressCheckCount is the number of times per stall timeout that a transfer is checked for progress.
+	progressCheckCount = 8
+	// lingerDuration lets a client that is still sending read the response. Closing a
+	// socket with unread data resets the connection, which can discard the response.
+	lingerDuration = 500 * time.Millisecond
+)
+
+// keepAliveConfig detects within 20 s a client that has left without its FIN arriving.
+var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 3 * time.Second, Count: 5}
+
+// clientListener accepts TCP connections as *clientConnection.
+type clientListener struct {
+	net.Listener
+	stallTimeout time.Duration
+}
+
+func (listener clientListener) Accept() (net.Conn, error) {
+	accepted, err := listener.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket := accepted.(*net.TCPConn)
+	limitUnsentBytes(socket)
+	return &clientConnection{Conn: socket, socket: socket, stallTimeout: listener.stallTimeout}, nil
+}
+
+// clientConnection is the connection of an S3 client, below TLS.
+type clientConnection struct {
+	// Conn is socket without ReadFrom, which would bypass Write.
+	net.Conn
+	socket       *net.TCPConn
+	stallTimeout time.Duration
+	// isStalled makes the writes after a timeout, such as the closing TLS alert, fail at once.
+	isStalled     atomic.Bool
+	hasUnreadBody atomic.Bool
+}
+
+func getClientConnection(exchange *fasthttp.RequestCtx) *clientConnection {
+	connection := exchange.Conn()
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return connection.(*clientConnection)
+}
+
+// Write fails once the socket has accepted no byte for stallTimeout. A single deadline
+// cannot measure that: the kernel wakes a writer only after much of its buffer has drained.
+func (connection *clientConnection) Write(data []byte) (writtenSize int, err error) {
+	progressAt := time.Now()
+	for !connection.isStalled.Load() {
+		if err := connection.SetWriteDeadline(time.Now().Add(connection.stallTimeout / progressCheckCount)); err != nil {
+			return writtenSize, err
+		}
+		size, err := connection.Conn.Write(data[writtenSize:])
+		writtenSize += size
+		switch {
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return writtenSize, err
+		case size > 0:
+			progressAt = time.Now()
+		case time.Since(progressAt) >= connection.stallTimeout:
+			connection.isStalled.Store(true)
+		}
+	}
+	return writtenSize, os.ErrDeadlineExceeded
+}
+
+func (connection *clientConnection) Close() error {
+	if connection.hasUnreadBody.Load() && connection.socket.CloseWrite() == nil {
+		time.Sleep(lingerDuration)
+	}
+	return connection.Conn.Close()
+}

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/poll"
+)
+
+// disconnectCheckInterval bounds only the wasted work. Each commit checks the socket itself.
+const disconnectCheckInterval = 250 * time.Millisecond
+
+// cancelOnDisconnect makes the request's context end, and its commits fail, once the client
+// has closed its connection (journal/abandoned-writes.md).
+func (request *request) cancelOnDisconnect() {
+	socket := getClientConnection(request.http).socket
+	ctx, cancel := context.WithCancelCause(request.ctx)
+	checkConnection := func() error {
+		if !isPeerClosed(socket) {
+			return nil
+		}
+		cancel(errClientDisconnected)
+		return errClientDisconnected
+	}
+	// A request that ends within the first interval starts no goroutine.
+	timer := time.AfterFunc(disconnectCheckInterval, func() {
+		poll.RunNowAndAtEachTick(ctx, disconnectCheckInterval, func() { _ = checkConnection() })
+	})
+	request.ctx = client.WithCommitCheck(ctx, checkConnection)
+	request.addCleanup(func() {
+		timer.Stop()
+		cancel(nil)
+	})
+}

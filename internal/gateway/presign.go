@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
+)
+
+// signatureParameters belong to a version 4 signature, and do not represent headers.
+var signatureParameters = []string{
+	"x-amz-algorithm", "x-amz-content-sha256", "x-amz-credential", "x-amz-date", "x-amz-expires",
+	"x-amz-security-token", "x-amz-signature", "x-amz-signedheaders",
+}
+
+// authenticatePresigned verifies a presigned URL before routing, and turns its x-amz-
+// parameters into headers. versitygw ignores those parameters, although they can select the
+// operation, and refuses such headers unless they are signed as headers.
+func (request *request) authenticatePresigned(ctx fiber.Ctx) (err error) {
+	filter := request.filter
+	key, err := parseKey(string(request.http.Host()), string(request.http.URI().PathOriginal()), filter.domain)
+	switch {
+	case err != nil:
+		return err
+	case key != "" && request.http.QueryArgs().Has(accessKeyParameter):
+		request.presignedAccount, err = request.verifyPresignedV2()
+	case key == "" && !request.http.IsPost() && !request.http.IsDelete():
+		return nil // versitygw needs its own authentication to create and to list buckets.
+	case utils.IsPresignedURLAuth(ctx):
+		request.presignedAccount, err = request.verifyPresignedV4(ctx)
+	default:
+		return request.refuseHeaderParameters()
+	}
+	switch {
+	case err != nil:
+		return err
+	case strings.HasPrefix(request.getHeader(payloadHeader), "STREAMING-"):
+		return newNotImplementedError("A chunked payload with a presigned URL")
+	case request.body.declaredSize < 0:
+		// The trailers of such a body would add headers that the signature does not cover.
+		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	case request.body.declaredSize > objectlimit.MaxPartSize:
+		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
+	}
+	utils.ContextKeyAuthenticated.Set(ctx, true)
+	return nil
+}
+
+func (request *request) verifyPresignedV2() (auth.Account, error) {
+	presigned, err := extractPresignedV2(&request.http.Request, request.filter.domain)
+	if err != nil {
+		return auth.Account{}, err
+	}
+	return presigned.verify(request.filter.credentials.GetUserAccount, time.Now())
+}
+
+func (request *request) verifyPresignedV4(ctx fiber.Ctx) (auth.Account, error) {
+	// The verification expects the path to be decoded, as it is after versitygw's routing.
+	uri := request.http.URI()
+	escapedPath := string(uri.PathOriginal())
+	path, _ := url.PathUnescape(escapedPath) // parseKey has accepted it.
+	uri.SetPath(path)
+	defer uri.SetPath(escapedPath)
+	if err := request.filter.verifyQuerySignature(ctx); err != nil {
+		return auth.Account{}, err
+	}
+	return request.getSigningAccount(), moveParametersToHeaders(&request.http.Request)
+}
+
+// moveParametersToHeaders removes the x-amz- parameters, and sets the headers that they represent.
+func moveParametersToHeaders(request *fasthttp.Request) error {
+	query := request.URI().QueryArgs()
+	var movedNames []string
+	for name, value := range query.All() {
+		lowerName := strings.ToLower(string(name))
+		if !strings.HasPrefix(lowerName, amazonHeaderPrefix) {
+			continue
+		}
+		movedNames = append(movedNames, string(name))
+		existing := string(request.Header.Peek(lowerName))
+		switch {
+		case slices.Contains(signatureParameters, lowerName):
+		case !httpguts.ValidHeaderFieldName(lowerName) || !httpguts.ValidHeaderFieldValue(string(value)):
+			return newPresignError("The query parameter %.64q is not a valid header.", name)
+		case existing != "" && existing != string(value):
+			return newPresignError("The query parameter %.64q has two different values.", name)
+		default:
+			request.Header.SetBytesV(lowerName, value)
+		}
+	}
+	for _, name := range movedNames {
+		query.Del(name)
+	}
+	return nil
+}
+
+// refuseHeaderParameters refuses a write, not presigned, whose x-amz- parameters would be ignored.
+func (request *request) refuseHeaderParameters() error {
+	for name := range request.http.QueryArgs().All() {
+		if request.isWrite() && strings.HasPrefix(strings.ToLower(string(name)), amazonHeaderPrefix) {
+			return newNotImplementedError("The query parameter %.64q outside a presigned URL", name)
+		}
+	}
+	return nil
+}
