@@ -20,6 +20,7 @@ func newRootCommand() *cobra.Command {
   nimbara-node run --data-dir /mnt/disk/nimbara`,
 	}
 	root.AddCommand(newInitCommand(), newRunCommand(), newStatusCommand(), newConfigureCommand(), newExitCommand())
+	root.AddCommand(newAdoptCommand())
 	return root
 }
 

@@ -37,6 +37,7 @@ type dependencies struct {
 	fence         *fence.Fence
 	peers         *router.Router
 	masterKey     [32]byte
+	clusterID     ids.ClusterID
 	dataDirectory string
 	logger        *slog.Logger
 }
@@ -79,7 +80,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
 		AllowsCollection: with.machines.allowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
-		SpoolDirectory: with.dataDirectory, Logger: logger,
+		ClusterID: with.clusterID, SpoolDirectory: with.dataDirectory, Logger: logger,
 	})
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
 

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/monitoring"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
@@ -28,6 +29,10 @@ const drainTimeout = 5 * time.Second
 // Run serves until ctx is canceled, then hands its leaderships to other members.
 func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger) (err error) {
 	routerConfig, err := settings.GetRouterConfig()
+	if err != nil {
+		return err
+	}
+	clusterID, err := pki.GetClusterID(settings.AuthorityPEM)
 	if err != nil {
 		return err
 	}
@@ -69,7 +74,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
 	loops := registerComponents(grpcServer, dependencies{
-		machines: machines, host: host, peers: peers, fence: incarnationFence,
+		machines: machines, host: host, peers: peers, fence: incarnationFence, clusterID: clusterID,
 		masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
 	})
 

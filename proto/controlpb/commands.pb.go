@@ -99,6 +99,7 @@ type Command struct {
 	//	*Command_MarkExited
 	//	*Command_CreateBucket
 	//	*Command_AdvanceBucketDeletion
+	//	*Command_RaiseStoreCounters
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -220,6 +221,15 @@ func (x *Command) GetAdvanceBucketDeletion() *AdvanceBucketDeletion {
 	return nil
 }
 
+func (x *Command) GetRaiseStoreCounters() *RaiseStoreCounters {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RaiseStoreCounters); ok {
+			return x.RaiseStoreCounters
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -256,6 +266,10 @@ type Command_AdvanceBucketDeletion struct {
 	AdvanceBucketDeletion *AdvanceBucketDeletion `protobuf:"bytes,9,opt,name=advance_bucket_deletion,json=advanceBucketDeletion,proto3,oneof"`
 }
 
+type Command_RaiseStoreCounters struct {
+	RaiseStoreCounters *RaiseStoreCounters `protobuf:"bytes,20,opt,name=raise_store_counters,json=raiseStoreCounters,proto3,oneof"`
+}
+
 func (*Command_Operator) isCommand_Operation() {}
 
 func (*Command_JoinNode) isCommand_Operation() {}
@@ -271,6 +285,8 @@ func (*Command_MarkExited) isCommand_Operation() {}
 func (*Command_CreateBucket) isCommand_Operation() {}
 
 func (*Command_AdvanceBucketDeletion) isCommand_Operation() {}
+
+func (*Command_RaiseStoreCounters) isCommand_Operation() {}
 
 // The commands that the admin service accepts.
 type OperatorCommand struct {
@@ -1399,6 +1415,51 @@ func (x *NodeSpace) GetUsedBytes() int64 {
 	return 0
 }
 
+// Counters that do not exceed the recorded ones are ignored.
+type RaiseStoreCounters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counters      []*StoreCounter        `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseStoreCounters) Reset() {
+	*x = RaiseStoreCounters{}
+	mi := &file_controlpb_commands_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseStoreCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseStoreCounters) ProtoMessage() {}
+
+func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseStoreCounters.ProtoReflect.Descriptor instead.
+func (*RaiseStoreCounters) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RaiseStoreCounters) GetCounters() []*StoreCounter {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
 type RequestExit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -1408,7 +1469,7 @@ type RequestExit struct {
 
 func (x *RequestExit) Reset() {
 	*x = RequestExit{}
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1481,7 @@ func (x *RequestExit) String() string {
 func (*RequestExit) ProtoMessage() {}
 
 func (x *RequestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1494,7 @@ func (x *RequestExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExit.ProtoReflect.Descriptor instead.
 func (*RequestExit) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RequestExit) GetAlias() uint32 {
@@ -1455,7 +1516,7 @@ type MarkExited struct {
 
 func (x *MarkExited) Reset() {
 	*x = MarkExited{}
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1528,7 @@ func (x *MarkExited) String() string {
 func (*MarkExited) ProtoMessage() {}
 
 func (x *MarkExited) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1541,7 @@ func (x *MarkExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkExited.ProtoReflect.Descriptor instead.
 func (*MarkExited) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkExited) GetAlias() uint32 {
@@ -1509,7 +1570,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1582,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1595,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateBucket) GetAccountId() uint64 {
@@ -1570,7 +1631,7 @@ type AdvanceBucketDeletion struct {
 
 func (x *AdvanceBucketDeletion) Reset() {
 	*x = AdvanceBucketDeletion{}
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1643,7 @@ func (x *AdvanceBucketDeletion) String() string {
 func (*AdvanceBucketDeletion) ProtoMessage() {}
 
 func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1656,7 @@ func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketDeletion.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketDeletion) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdvanceBucketDeletion) GetBucketId() uint64 {
@@ -1623,7 +1684,7 @@ var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\x94\x05\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\xf0\x05\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12A\n" +
@@ -1635,7 +1696,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\vmark_exited\x18\a \x01(\v2\x1e.nimbara.control.v1.MarkExitedH\x00R\n" +
 	"markExited\x12G\n" +
 	"\rcreate_bucket\x18\b \x01(\v2 .nimbara.control.v1.CreateBucketH\x00R\fcreateBucket\x12c\n" +
-	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletionB\v\n" +
+	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12Z\n" +
+	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCountersB\v\n" +
 	"\toperation\"\xbf\x06\n" +
 	"\x0fOperatorCommand\x12D\n" +
 	"\fset_settings\x18\x01 \x01(\v2\x1f.nimbara.control.v1.SetSettingsH\x00R\vsetSettings\x12J\n" +
@@ -1730,7 +1792,9 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"#\n" +
+	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"R\n" +
+	"\x12RaiseStoreCounters\x12<\n" +
+	"\bcounters\x18\x01 \x03(\v2 .nimbara.control.v1.StoreCounterR\bcounters\"#\n" +
 	"\vRequestExit\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\"H\n" +
 	"\n" +
@@ -1767,7 +1831,7 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_controlpb_commands_proto_goTypes = []any{
 	(DeletionStep)(0),             // 0: nimbara.control.v1.DeletionStep
 	(*Command)(nil),               // 1: nimbara.control.v1.Command
@@ -1786,41 +1850,45 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*ChangeNodeAddress)(nil),     // 14: nimbara.control.v1.ChangeNodeAddress
 	(*UpdateLiveness)(nil),        // 15: nimbara.control.v1.UpdateLiveness
 	(*NodeSpace)(nil),             // 16: nimbara.control.v1.NodeSpace
-	(*RequestExit)(nil),           // 17: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),            // 18: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),          // 19: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil), // 20: nimbara.control.v1.AdvanceBucketDeletion
-	nil,                           // 21: nimbara.control.v1.SetSettings.OverridesEntry
-	(*RegionRule)(nil),            // 22: nimbara.control.v1.RegionRule
+	(*RaiseStoreCounters)(nil),    // 17: nimbara.control.v1.RaiseStoreCounters
+	(*RequestExit)(nil),           // 18: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),            // 19: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),          // 20: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil), // 21: nimbara.control.v1.AdvanceBucketDeletion
+	nil,                           // 22: nimbara.control.v1.SetSettings.OverridesEntry
+	(*RegionRule)(nil),            // 23: nimbara.control.v1.RegionRule
+	(*StoreCounter)(nil),          // 24: nimbara.control.v1.StoreCounter
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
 	13, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
 	14, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
 	15, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
-	17, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
-	18, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
-	19, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
-	20, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	3,  // 8: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
-	4,  // 9: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
-	5,  // 10: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
-	6,  // 11: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
-	7,  // 12: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
-	8,  // 13: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
-	9,  // 14: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
-	10, // 15: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	22, // 16: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
-	11, // 17: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
-	12, // 18: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
-	21, // 19: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	16, // 20: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	0,  // 21: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
+	19, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
+	20, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
+	21, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
+	17, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	3,  // 9: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
+	4,  // 10: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
+	5,  // 11: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
+	6,  // 12: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
+	7,  // 13: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	8,  // 14: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	9,  // 15: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
+	10, // 16: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
+	23, // 17: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	11, // 18: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
+	12, // 19: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
+	22, // 20: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	16, // 21: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	24, // 22: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	0,  // 23: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -1838,6 +1906,7 @@ func file_controlpb_commands_proto_init() {
 		(*Command_MarkExited)(nil),
 		(*Command_CreateBucket)(nil),
 		(*Command_AdvanceBucketDeletion)(nil),
+		(*Command_RaiseStoreCounters)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*OperatorCommand_SetSettings)(nil),
@@ -1860,7 +1929,7 @@ func file_controlpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -290,6 +290,59 @@ func (x *NodeRecord) GetUsedBytes() int64 {
 	return 0
 }
 
+// The highest counter that a node has reported from its piece store's manifest.
+type StoreCounter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	Value         int64                  `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreCounter) Reset() {
+	*x = StoreCounter{}
+	mi := &file_controlpb_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreCounter) ProtoMessage() {}
+
+func (x *StoreCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreCounter.ProtoReflect.Descriptor instead.
+func (*StoreCounter) Descriptor() ([]byte, []int) {
+	return file_controlpb_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreCounter) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *StoreCounter) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 type Region struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -300,7 +353,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_controlpb_records_proto_msgTypes[1]
+	mi := &file_controlpb_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +365,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[1]
+	mi := &file_controlpb_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +378,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Region) GetId() uint32 {
@@ -353,7 +406,7 @@ type RegionRule struct {
 
 func (x *RegionRule) Reset() {
 	*x = RegionRule{}
-	mi := &file_controlpb_records_proto_msgTypes[2]
+	mi := &file_controlpb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +418,7 @@ func (x *RegionRule) String() string {
 func (*RegionRule) ProtoMessage() {}
 
 func (x *RegionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[2]
+	mi := &file_controlpb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +431,7 @@ func (x *RegionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRule.ProtoReflect.Descriptor instead.
 func (*RegionRule) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegionRule) GetCidr() string {
@@ -415,7 +468,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_controlpb_records_proto_msgTypes[3]
+	mi := &file_controlpb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +480,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[3]
+	mi := &file_controlpb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +493,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JoinToken) GetDigest() string {
@@ -510,7 +563,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_controlpb_records_proto_msgTypes[4]
+	mi := &file_controlpb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +575,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[4]
+	mi := &file_controlpb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +588,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Account) GetId() uint64 {
@@ -606,7 +659,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_controlpb_records_proto_msgTypes[5]
+	mi := &file_controlpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +671,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[5]
+	mi := &file_controlpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +684,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AccessKey) GetId() string {
@@ -698,7 +751,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_controlpb_records_proto_msgTypes[6]
+	mi := &file_controlpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +763,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[6]
+	mi := &file_controlpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +776,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Bucket) GetId() uint64 {
@@ -786,7 +839,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_controlpb_records_proto_msgTypes[7]
+	mi := &file_controlpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +851,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[7]
+	mi := &file_controlpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +864,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Counters) GetAppliedIndex() uint64 {
@@ -873,7 +926,7 @@ type SettingOverride struct {
 
 func (x *SettingOverride) Reset() {
 	*x = SettingOverride{}
-	mi := &file_controlpb_records_proto_msgTypes[8]
+	mi := &file_controlpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +938,7 @@ func (x *SettingOverride) String() string {
 func (*SettingOverride) ProtoMessage() {}
 
 func (x *SettingOverride) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[8]
+	mi := &file_controlpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +951,7 @@ func (x *SettingOverride) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingOverride.ProtoReflect.Descriptor instead.
 func (*SettingOverride) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SettingOverride) GetName() string {
@@ -927,7 +980,7 @@ type RequestResult struct {
 
 func (x *RequestResult) Reset() {
 	*x = RequestResult{}
-	mi := &file_controlpb_records_proto_msgTypes[9]
+	mi := &file_controlpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +992,7 @@ func (x *RequestResult) String() string {
 func (*RequestResult) ProtoMessage() {}
 
 func (x *RequestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[9]
+	mi := &file_controlpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1005,7 @@ func (x *RequestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
 func (*RequestResult) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestResult) GetRequestId() string {
@@ -1010,7 +1063,10 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18  \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18! \x01(\x03R\tusedBytes\",\n" +
+	"used_bytes\x18! \x01(\x03R\tusedBytes\":\n" +
+	"\fStoreCounter\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x10R\x05value\",\n" +
 	"\x06Region\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"8\n" +
@@ -1096,19 +1152,20 @@ func file_controlpb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_controlpb_records_proto_goTypes = []any{
 	(BucketPhase)(0),        // 0: nimbara.control.v1.BucketPhase
 	(*NodeRecord)(nil),      // 1: nimbara.control.v1.NodeRecord
-	(*Region)(nil),          // 2: nimbara.control.v1.Region
-	(*RegionRule)(nil),      // 3: nimbara.control.v1.RegionRule
-	(*JoinToken)(nil),       // 4: nimbara.control.v1.JoinToken
-	(*Account)(nil),         // 5: nimbara.control.v1.Account
-	(*AccessKey)(nil),       // 6: nimbara.control.v1.AccessKey
-	(*Bucket)(nil),          // 7: nimbara.control.v1.Bucket
-	(*Counters)(nil),        // 8: nimbara.control.v1.Counters
-	(*SettingOverride)(nil), // 9: nimbara.control.v1.SettingOverride
-	(*RequestResult)(nil),   // 10: nimbara.control.v1.RequestResult
+	(*StoreCounter)(nil),    // 2: nimbara.control.v1.StoreCounter
+	(*Region)(nil),          // 3: nimbara.control.v1.Region
+	(*RegionRule)(nil),      // 4: nimbara.control.v1.RegionRule
+	(*JoinToken)(nil),       // 5: nimbara.control.v1.JoinToken
+	(*Account)(nil),         // 6: nimbara.control.v1.Account
+	(*AccessKey)(nil),       // 7: nimbara.control.v1.AccessKey
+	(*Bucket)(nil),          // 8: nimbara.control.v1.Bucket
+	(*Counters)(nil),        // 9: nimbara.control.v1.Counters
+	(*SettingOverride)(nil), // 10: nimbara.control.v1.SettingOverride
+	(*RequestResult)(nil),   // 11: nimbara.control.v1.RequestResult
 }
 var file_controlpb_records_proto_depIdxs = []int32{
 	0, // 0: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
@@ -1130,7 +1187,7 @@ func file_controlpb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_records_proto_rawDesc), len(file_controlpb_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,6 +107,9 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 	case *controlpb.Command_UpdateLiveness:
 		change.updateLiveness(operation.UpdateLiveness)
 		return 0, nil
+	case *controlpb.Command_RaiseStoreCounters:
+		change.raiseStoreCounters(operation.RaiseStoreCounters)
+		return 0, nil
 	case *controlpb.Command_RequestExit:
 		return 0, change.requestExit(operation.RequestExit)
 	case *controlpb.Command_MarkExited:

@@ -41,6 +41,8 @@ type State struct {
 	buckets     recordTable[uint64, *controlpb.Bucket]
 	overrides   recordTable[string, *controlpb.SettingOverride]
 
+	storeCounters recordTable[uint32, *controlpb.StoreCounter]
+
 	incarnation incarnationModule
 
 	view         broadcast[fleet.View]
@@ -63,6 +65,8 @@ func NewState() *State {
 	state.buckets.keyType, state.buckets.getKey = 'b', (*controlpb.Bucket).GetId
 	state.buckets.getName, state.buckets.getOwner = (*controlpb.Bucket).GetName, (*controlpb.Bucket).GetAccountId
 	state.overrides.keyType, state.overrides.getKey = 's', (*controlpb.SettingOverride).GetName
+	state.storeCounters.keyType = 'o'
+	state.storeCounters.getKey = (*controlpb.StoreCounter).GetAlias
 	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
 	state.appliedIndex.publish(0)
 	AddModule(state, TagCore, &coreModule{state: state})
@@ -94,7 +98,7 @@ func (state *State) Load(store kv.Reader) error {
 func (state *State) loadRecords(store kv.Reader) error {
 	for _, load := range []func(kv.Reader) error{
 		state.nodes.load, state.regions.load, state.regionRules.load, state.joinTokens.load,
-		state.accounts.load, state.keys.load, state.buckets.load, state.overrides.load,
+		state.accounts.load, state.keys.load, state.buckets.load, state.overrides.load, state.storeCounters.load,
 	} {
 		if err := load(store); err != nil {
 			return err

@@ -68,6 +68,14 @@ func (forwarder *heartbeatForwarder) isDuplicate(alias ids.NodeAlias, instance u
 	return found && duplicate == instance
 }
 
+// hasDuplicate reports whether the leader has identified any second process of alias.
+func (forwarder *heartbeatForwarder) hasDuplicate(alias ids.NodeAlias) bool {
+	forwarder.mutex.Lock()
+	defer forwarder.mutex.Unlock()
+	_, found := forwarder.duplicates[alias]
+	return found
+}
+
 func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 	poll.RunNowAndAtEachTick(ctx, forwardInterval, func() {
 		forwarder.mutex.Lock()

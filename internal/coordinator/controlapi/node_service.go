@@ -133,6 +133,10 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 		return nil, err
 	}
 	alias := ids.NodeAlias(node.Alias)
+	nextStoreCounter, err := service.counters.admitCounter(alias, request.StoreCounter)
+	if err != nil {
+		return nil, err
+	}
 	heartbeat := liveness.Heartbeat{
 		Alias: alias, InstanceID: request.InstanceId, FreeBytes: clampByteCount(request.FreeBytes), UsedBytes: clampByteCount(request.UsedBytes),
 		TrashBytes: clampByteCount(request.TrashBytes),
@@ -142,6 +146,7 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 		return nil, cmp.Or(service.forwarder.enqueueHeartbeat(heartbeat), errDuplicateInstance)
 	}
 	response := service.newHeartbeatResponse(node)
+	response.NextStoreCounter = nextStoreCounter
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
 	if answersNoAudit := service.NodeHooks.AnswersNoAudit; isReachable && answersNoAudit != nil && answersNoAudit(alias) {
 		if err := service.reachability.checkNode(node); err != nil {
@@ -213,6 +218,7 @@ func (service *nodeService) GetStatus(ctx context.Context, _ *nodepb.GetStatusRe
 		Region:  service.replica.state.GetRegionName(fleet.RegionID(node.Region)),
 		Vetting: &nodepb.Vetting{Vetted: !facts.HasAny(fleet.Unvetted)},
 	}
+	status.NextStoreCounter = service.counters.issueCounter(alias, 0)
 	if facts.HasAny(fleet.Exiting) {
 		status.Exit = &nodepb.ExitProgress{RequestedAt: node.ExitRequestedAt}
 	}

@@ -70,6 +70,7 @@ type Server struct {
 	forwarder  *heartbeatForwarder
 	addresses  *addressVerifier
 	deleter    *bucketDeleter
+	counters   *storeCounterGuard
 
 	reachability *reachabilityChecker
 }
@@ -101,6 +102,7 @@ func New(config Config) *Server {
 		deleter:    &bucketDeleter{replica: local, setSeal: config.SetSeal, shardCount: config.Groups.GetShardCount(), logger: config.Logger},
 	}
 	server.reachability = newReachabilityChecker(server.addresses)
+	server.counters = &storeCounterGuard{replica: local, forwarder: server.forwarder, logger: config.Logger}
 	leader.hooks = &server.NodeHooks
 	return server
 }
@@ -136,6 +138,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
+	loops.Go(func() { server.counters.replicateCounters(ctx) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })
 	loops.Go(func() {
 		// Without requests nothing else would record that the replica is current.

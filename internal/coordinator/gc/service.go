@@ -43,6 +43,8 @@ type Config struct {
 	Groups  replication.Groups
 	Control *control.State
 	State   *State
+	// ClusterID is sent with each filter.
+	ClusterID ids.ClusterID
 	// SynchronizeControl returns once Control and its modules reflect every command
 	// that was acknowledged before the call.
 	SynchronizeControl func(ctx context.Context) error

@@ -140,6 +140,15 @@ func TestEachCycleSendsFreshlySeededFiltersOnce(t *testing.T) {
 	}
 }
 
+func TestFiltersNameTheirClusterAndHistory(t *testing.T) {
+	f := newFixture(t)
+	f.config.ClusterID = "cluster"
+	f.requireNoError(f.RunCycle(t.Context(), nil))
+	if filter := f.requireFilterCount(1, nil, 2)[0]; filter.ClusterId != "cluster" || filter.HistoryId != 1 {
+		t.Fatalf("filter has cluster %q and history %d, expected \"cluster\" and 1", filter.ClusterId, filter.HistoryId)
+	}
+}
+
 func TestFailedPassSendsNothing(t *testing.T) {
 	for name, breakShard := range map[string]func(*fixture){
 		"malformed row": func(f *fixture) {

@@ -38,6 +38,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	}
 	defer service.buildLock.Release(1)
 	shard := ids.ShardID(request.Shard)
+	incarnation := service.config.Control.GetIncarnation()
 	snapshot, err := service.config.Groups.GetGroup(shard.Group()).OpenSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -58,6 +59,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	if err != nil {
 		return nil, err
 	}
+	built.incarnation = incarnation
 	pass, err := buildFilters(ctx, snapshot, buildPlan{
 		aliasLimit: max(view.Nodes.GetAliasLimit(), 1), seed: rand.Uint64(),
 		falsePositiveRate: settings.GCFalsePositiveRate.Get(view.Settings), memoryBudget: settings.GCMemoryBudget.Get(view.Settings),
@@ -134,6 +136,8 @@ func (service *Service) sendFilter(stream grpc.ServerStreamingServer[nodepb.Filt
 		return nil
 	}
 	filter.TrashRetentionNanos = int64(retention)
+	filter.ClusterId = string(service.config.ClusterID)
+	filter.HistoryId = uint64(held.incarnation) + 1
 	return stream.Send(filter)
 }
 

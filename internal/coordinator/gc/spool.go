@@ -23,9 +23,11 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type spool struct {
 	shard     ids.ShardID
 	shardTime clustertime.Time
-	file      *os.File
-	writer    *bufio.Writer
-	size      int64
+	// incarnation is not later than that of the snapshot.
+	incarnation ids.Incarnation
+	file        *os.File
+	writer      *bufio.Writer
+	size        int64
 	// filters is indexed by alias.
 	filters []spooledFilter
 }

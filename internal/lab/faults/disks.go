@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
@@ -32,9 +33,24 @@ func (r *run) getDiskCopyPath(name string) string {
 	return filepath.Join(r.environment.directory, name+".disk")
 }
 
+// replaceDisk removes the disk of name and calls create. A node keeps its store's manifest,
+// as a cheater would: without it the node refuses to run, and no audit is needed.
+func (r *run) replaceDisk(name string, create func(path string) error) error {
+	path := r.getDiskPath(name)
+	manifestPath := filepath.Join(path, piecestore.ManifestFileName)
+	manifest, err := os.ReadFile(manifestPath)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(path), create(path)); err != nil || manifest == nil {
+		return err
+	}
+	return os.WriteFile(manifestPath, manifest, 0o600)
+}
+
 func (r *run) wipeDisks(names ...string) (err error) {
 	for _, name := range names {
-		err = errors.Join(err, os.RemoveAll(r.getDiskPath(name)), os.Mkdir(r.getDiskPath(name), 0o700))
+		err = errors.Join(err, r.replaceDisk(name, func(path string) error { return os.Mkdir(path, 0o700) }))
 	}
 	return err
 }
@@ -56,7 +72,9 @@ func (r *run) saveDisks(names ...string) error {
 
 func (r *run) restoreDisks(names ...string) (err error) {
 	for _, name := range names {
-		err = errors.Join(err, os.RemoveAll(r.getDiskPath(name)), os.Rename(r.getDiskCopyPath(name), r.getDiskPath(name)))
+		err = errors.Join(err, r.replaceDisk(name, func(path string) error {
+			return os.Rename(r.getDiskCopyPath(name), path)
+		}))
 	}
 	return err
 }

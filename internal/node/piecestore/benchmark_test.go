@@ -87,3 +87,27 @@ func BenchmarkLargeStore(b *testing.B) {
 	testcheck.RequireNoError(b, store.Compact(b.Context()))
 	b.ReportMetric(time.Since(startedAt).Seconds(), "compaction-seconds")
 }
+
+// BenchmarkCompactManyLogs purges half of a store whose logs hold 235 pieces each, as they
+// do with pieces of the mean size.
+func BenchmarkCompactManyLogs(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		store := openBenchmarkStore(b, b.TempDir())
+		batch := make([]Piece, 235)
+		store.logSizeLimit = int64(len(batch) * headerSize)
+		var purged []ids.PieceID
+		for serial := 0; serial < *benchmarkPieceCount; serial += len(batch) {
+			for index := range batch {
+				batch[index].ID = newPieceID(ids.ShardID(index%16), serial+index)
+				if index%2 == 0 {
+					purged = append(purged, batch[index].ID)
+				}
+			}
+			testcheck.RequireNoError(b, errors.Join(store.Put(batch)...))
+		}
+		testcheck.RequireNoError(b, errors.Join(store.Compact(b.Context()), store.Purge(purged)))
+		b.StartTimer()
+		testcheck.RequireNoError(b, errors.Join(store.Compact(b.Context()), store.Close()))
+	}
+}

@@ -112,6 +112,9 @@ func (store *Store) loadManifest() error {
 	return nil
 }
 
+// GetOwner returns Options.Owner.
+func (store *Store) GetOwner() Owner { return store.owner }
+
 // GetManifest returns the durable manifest, if the store has one.
 func (store *Store) GetManifest() (manifest Manifest, found bool) {
 	store.mutex.RLock()

@@ -18,6 +18,7 @@ import (
 const (
 	configFileName     = "node.toml"
 	identityFileName   = "identity.key"
+	clusterFileName    = "cluster.id"
 	sessionFileName    = "session.json"
 	snapshotFileName   = "status.json"
 	scrubFileName      = "scrub.json"
@@ -126,6 +127,9 @@ func LoadConfig(dataDirectory string) (config Config, err error) {
 // its next start.
 func SaveConfig(dataDirectory string, config Config) error {
 	if err := config.Validate(); err != nil {
+		return err
+	}
+	if _, err := checkTokenCluster(dataDirectory, config); err != nil {
 		return err
 	}
 	return tomlfile.Save(filepath.Join(dataDirectory, configFileName), config)

@@ -159,7 +159,8 @@ func (m *member) callOnce(ctx context.Context, current *session, timeout time.Du
 // isRefusal reports whether err is a coordinator's decision about this node.
 func isRefusal(err error) bool {
 	switch status.Code(err) {
-	case codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.PermissionDenied, codes.InvalidArgument:
+	case codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.PermissionDenied,
+		codes.InvalidArgument, codes.OutOfRange:
 		return true
 	default:
 		return false

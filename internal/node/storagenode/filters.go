@@ -96,6 +96,11 @@ func (n *node) fetchFilters(ctx context.Context, address string) error {
 }
 
 func (n *node) applyFilter(message *nodepb.Filter) error {
+	// A coordinator from before cluster IDs names none, but its certificate has been verified.
+	cluster := ids.ClusterID(message.GetClusterId())
+	if expected := n.store.GetOwner().Cluster; cluster != "" && cluster != expected {
+		return fmt.Errorf("filter is from cluster %s, expected %s", cluster, expected)
+	}
 	filter, err := bloom.Decode(message.GetSeed(), message.GetHashCount(), message.GetBits())
 	if err != nil {
 		return fmt.Errorf("filter of shard %d: %w", message.GetShard(), err)
@@ -107,11 +112,16 @@ func (n *node) applyFilter(message *nodepb.Filter) error {
 		Shard:     ids.ShardID(message.GetShard()),
 		Time:      clustertime.Time(message.GetShardTime()),
 		Retention: time.Duration(message.GetTrashRetentionNanos()),
+		HistoryID: message.GetHistoryId(),
 		Contains:  filter.Contains,
 	})
 	if result != (piecestore.FilterResult{}) {
 		n.logger.Info("applied garbage collection filter", "shard", message.GetShard(),
 			"trashed", result.TrashedCount, "restored", result.RestoredCount, "purged", result.PurgedCount)
 	}
-	return err
+	// The filter is in effect, and a full disk needs those of the other shards too.
+	if err != nil {
+		n.logger.Warn("cannot save the trash; compaction will retry", "error", err)
+	}
+	return nil
 }

@@ -54,6 +54,10 @@ func (n *node) runHeartbeats(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
+		if refusal := getStoreRefusal(err); refusal != nil {
+			n.heartbeatProblem.Store(new(refusal.Error()))
+			return refusal
+		}
 		loop.publishResult(err)
 		current := n.session.Load()
 		if status.Code(err) == codes.PermissionDenied && len(current.OrderKeys) == 0 {
@@ -81,7 +85,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	request := &nodepb.HeartbeatRequest{
 		Address: n.config.Address, InstanceId: loop.instanceID, Version: n.options.Version,
 		FreeBytes: uint64(usage.FreeBytes), UsedBytes: uint64(usage.DiskBytes), PieceCount: uint64(usage.PieceCount),
-		TrashBytes: uint64(usage.TrashBytes),
+		TrashBytes: uint64(usage.TrashBytes), StoreCounter: n.counter.newReport(current.OfflineTimeout),
 	}
 	// One interval and two unresponsive coordinators stay within the offline timeout.
 	return loop.client.callAny(ctx, current, current.OfflineTimeout/4, func(ctx context.Context, service nodepb.NodeServiceClient) error {
@@ -95,6 +99,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		}
 		next.Incarnation = n.incarnations.GetHighest()
 		n.session.Store(next)
+		n.counter.recordReply(reply)
 		if next.filterGeneration != current.filterGeneration || next.filterPollInterval != current.filterPollInterval {
 			signalChannel(n.filtersChanged)
 		}
@@ -109,6 +114,9 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 
 func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
 	n := loop.node
+	if err := n.checkMayJoin(); err != nil {
+		return err
+	}
 	request := &nodepb.JoinRequest{TokenSecret: n.token.Secret, Address: n.config.Address, FreeBytes: uint64(n.store.GetUsage().FreeBytes), Version: n.options.Version}
 	err := loop.client.callAny(ctx, n.session.Load(), joinTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
 		reply, err := service.Join(ctx, request)

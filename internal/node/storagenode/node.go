@@ -44,6 +44,7 @@ type node struct {
 	logger  *slog.Logger
 	store   *piecestore.Store
 	handler *handler
+	counter *storeCounter
 
 	session atomic.Pointer[session]
 	// heartbeatProblem is empty if the last heartbeat was accepted.
@@ -67,7 +68,7 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 	if n.member, err = loadMember(dataDirectory); err != nil {
 		return err
 	}
-	if n.store, err = openStore(dataDirectory, piecestore.Options{Logger: n.logger, WrapFile: options.WrapFile}); err != nil {
+	if n.store, err = n.openStoreWithStatus(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
@@ -76,26 +77,10 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 		n.logger.Warn("serving no piece until the first heartbeat reply", "error", err)
 	}
 	n.session.Store(saved)
+	n.counter = newStoreCounter(n)
 	n.heartbeatProblem.Store(new("no coordinator has answered yet"))
 	n.handler = &handler{nodeID: n.id, store: n.store, session: &n.session, logger: n.logger, storeErrorLog: rate.Sometimes{Interval: storeErrorLogInterval}}
 	return n.serveRequests(ctx)
-}
-
-// OpenStore opens the piece store of the node in dataDirectory, which must be stopped.
-func OpenStore(dataDirectory string, logger *slog.Logger) (*piecestore.Store, error) {
-	return openStore(dataDirectory, piecestore.Options{Logger: logger})
-}
-
-// openStore takes options.Allocation from the node's configuration.
-func openStore(dataDirectory string, options piecestore.Options) (*piecestore.Store, error) {
-	config, err := LoadConfig(dataDirectory)
-	if err != nil {
-		return nil, err
-	}
-	if options.Allocation, err = config.parseAllocation(); err != nil {
-		return nil, err
-	}
-	return piecestore.Open(GetPieceDirectory(dataDirectory), options)
 }
 
 func (n *node) serveRequests(ctx context.Context) error {
@@ -124,7 +109,7 @@ func (n *node) serveRequests(ctx context.Context) error {
 	recorder := newStateRecorder(n)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return n.runHeartbeats(ctx) })
-	loops := []func(context.Context){n.store.RunMaintenance, n.runFilterFetches, recorder.runUpdates}
+	loops := []func(context.Context){n.store.RunMaintenance, n.runFilterFetches, recorder.runUpdates, n.counter.runSaves}
 	if n.options.ScrubInterval >= 0 {
 		loops = append(loops, n.runScrub)
 	}

@@ -25,10 +25,47 @@ type snapshot struct {
 	UpdatedAt        time.Time        `json:"updated_at"`
 	Usage            piecestore.Usage `json:"usage"`
 	HeartbeatProblem string           `json:"heartbeat_problem"`
+	DiskProblem      string           `json:"disk_problem"`
+	Address          string           `json:"address"`
 }
 
 func (n *node) takeSnapshot() snapshot {
-	return snapshot{UpdatedAt: time.Now().UTC(), Usage: n.store.GetUsage(), HeartbeatProblem: *n.heartbeatProblem.Load()}
+	taken := snapshot{
+		UpdatedAt: time.Now().UTC(), Usage: n.store.GetUsage(),
+		HeartbeatProblem: *n.heartbeatProblem.Load(), Address: n.config.Address,
+	}
+	if fault := n.store.GetDiskFault(); fault != nil {
+		taken.DiskProblem = fault.Error()
+	}
+	return taken
+}
+
+// loadSnapshot returns the zero value if the file is absent, or damaged by a power loss.
+func (m *member) loadSnapshot() snapshot {
+	var saved snapshot
+	_ = readJSONFile(m.getPath(snapshotFileName), &saved)
+	return saved
+}
+
+// writeSnapshot does not sync, because the file is rewritten at every start.
+func (m *member) writeSnapshot(value snapshot) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	path := m.getPath(snapshotFileName)
+	temporaryPath := path + ".tmp"
+	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}
+
+// saveStartProblem shows in the status why the node sends no heartbeat yet.
+func (m *member) saveStartProblem(problem string) {
+	saved := m.loadSnapshot()
+	saved.HeartbeatProblem = problem
+	_ = m.writeSnapshot(saved) // The log has the same text.
 }
 
 // stateRecorder saves the session and the snapshot when they change. It has its own
@@ -83,7 +120,6 @@ func (recorder *stateRecorder) saveSession(refresh bool) error {
 	return err
 }
 
-// saveSnapshot does not sync, because the file is rewritten at every start.
 func (recorder *stateRecorder) saveSnapshot(refresh bool) error {
 	current := recorder.node.takeSnapshot()
 	// Other users of the disk change FreeBytes constantly, also on an idle node.
@@ -95,16 +131,7 @@ func (recorder *stateRecorder) saveSnapshot(refresh bool) error {
 	if compared == recorder.savedSnapshot && !refresh {
 		return nil
 	}
-	content, err := json.Marshal(current)
-	if err != nil {
-		return err
-	}
-	path := recorder.node.getPath(snapshotFileName)
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
+	if err := recorder.node.writeSnapshot(current); err != nil {
 		return err
 	}
 	if current.Usage.PieceCount != recorder.savedSnapshot.Usage.PieceCount {

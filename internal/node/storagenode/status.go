@@ -1,8 +1,12 @@
 package storagenode
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -27,6 +31,8 @@ type Status struct {
 	SpaceUpdatedAt time.Time         `json:"space_updated_at,omitzero"`
 	// HeartbeatProblem says why the node's last heartbeat was not accepted.
 	HeartbeatProblem string `json:"heartbeat_problem,omitempty"`
+	// DiskProblem says why the node takes no new pieces, or cannot read stored ones.
+	DiskProblem string `json:"disk_problem,omitempty"`
 	// NetworkStatus is nil, and NetworkError says why, if no coordinator answered.
 	*NetworkStatus
 	NetworkError string `json:"network_error,omitempty"`
@@ -84,17 +90,31 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 	}
 	// Both files may be damaged after a power loss; their figures are then absent.
 	saved, _ := loadSession(loaded.getPath(sessionFileName))
-	var local snapshot
-	_ = readJSONFile(loaded.getPath(snapshotFileName), &local)
+	local := loaded.loadSnapshot()
 	isRunning, err := piecestore.IsLocked(GetPieceDirectory(dataDirectory))
 	if err != nil {
 		return Status{}, err
 	}
+	// A node cannot record a fault of the disk that holds its snapshot.
+	if err := checkWritable(dataDirectory); err != nil && !errors.Is(err, fs.ErrPermission) {
+		local.DiskProblem = fmt.Sprintf("the disk fails writes, so these figures may be outdated: %v", err)
+	}
 	return loaded.buildStatus(ctx, saved, local, isRunning), nil
+}
+
+func checkWritable(directory string) error {
+	file, err := os.CreateTemp(directory, ".write-probe")
+	if err != nil {
+		return err
+	}
+	removalError := os.Remove(file.Name())
+	_, err = file.WriteString("probe")
+	return cmp.Or(err, removalError, file.Close())
 }
 
 func (m *member) buildStatus(ctx context.Context, current *session, local snapshot, isRunning bool) Status {
 	result := Status{NodeID: m.id, Running: isRunning, Address: m.config.Address, SpaceUpdatedAt: local.UpdatedAt, HeartbeatProblem: local.HeartbeatProblem}
+	result.DiskProblem = local.DiskProblem
 	result.AllocationBytes, _ = m.config.parseAllocation() // loadMember has validated it.
 	if !local.UpdatedAt.IsZero() {
 		result.Space = &local.Usage

@@ -42,6 +42,9 @@ func (status Status) listRows() statusRows {
 	if status.HeartbeatProblem != "" {
 		rows.addRow("Problem", "%s", status.HeartbeatProblem)
 	}
+	if status.DiskProblem != "" {
+		rows.addRow("Problem", "%s", status.DiskProblem)
+	}
 	rows.addRow("Allocation", "%s", formatBytes(status.AllocationBytes))
 	if space := status.Space; space != nil {
 		rows.addRow("Disk", "%s used, %s free (at %s)", formatBytes(space.DiskBytes), formatBytes(space.FreeBytes), status.SpaceUpdatedAt.Format(time.RFC3339))

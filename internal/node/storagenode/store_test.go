@@ -1,0 +1,122 @@
+package storagenode_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/base/tomlfile"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+func waitForBinding(t *testing.T, node *nodetest.Node) {
+	t.Helper()
+	nodetest.WaitUntil(t, "the store is bound", func() bool {
+		_, err := os.Stat(filepath.Join(node.DataDirectory, "cluster.id"))
+		return err == nil
+	})
+}
+
+// runWithStoppedNodes calls check for a stopped node with one piece, once with a manifest
+// and once with only the files that releases without manifests wrote.
+func runWithStoppedNodes(t *testing.T, check func(*testing.T, *nodetest.Node, piecerpc.PutItem)) {
+	t.Parallel()
+	removedFiles := map[string][]string{"with manifest": nil, "without manifest": {"cluster.id", "pieces/store.manifest"}}
+	for name, paths := range removedFiles {
+		t.Run(name, func(t *testing.T) {
+			node, stop := startJoinedNode(t, 1)
+			put := node.NewPut(t, 1000)
+			node.StorePieces(t, put)
+			waitForBinding(t, node)
+			stop()
+			for _, path := range paths {
+				testcheck.RequireNoError(t, os.Remove(filepath.Join(node.DataDirectory, path)))
+			}
+			check(t, node, put)
+		})
+	}
+}
+
+func TestRunRefusesEmptyMountPoint(t *testing.T) {
+	runWithStoppedNodes(t, func(t *testing.T, node *nodetest.Node, put piecerpc.PutItem) {
+		path := storagenode.GetPieceDirectory(node.DataDirectory)
+		testcheck.RequireNoError(t, errors.Join(os.Rename(path, path+".unmounted"), os.Mkdir(path, 0o700)))
+		for range 2 {
+			err := storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{})
+			if !errors.Is(err, piecestore.ErrUnidentified) {
+				t.Fatalf("Run returned %v, expected %v", err, piecestore.ErrUnidentified)
+			}
+		}
+		waitForOwnerStatus(t, node, "the reason is shown", func(actual storagenode.Status) bool {
+			return strings.Contains(actual.String(), "mount the node's disk")
+		})
+		testcheck.RequireNoError(t, errors.Join(os.Remove(path), os.Rename(path+".unmounted", path)))
+		node.Start(t, storagenode.Options{})
+		waitForBinding(t, node)
+		testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
+	})
+}
+
+func TestTokenOfAnotherClusterIsRefused(t *testing.T) {
+	runWithStoppedNodes(t, func(t *testing.T, node *nodetest.Node, _ piecerpc.PutItem) {
+		other := nodetest.NewNetwork(t, 1)
+		config, err := storagenode.LoadConfig(node.DataDirectory)
+		testcheck.RequireNoError(t, err)
+		config.JoinToken = other.Token
+		if err := storagenode.SaveConfig(node.DataDirectory, config); !errors.Is(err, storagenode.ErrOtherCluster) {
+			t.Fatalf("SaveConfig returned %v, expected %v", err, storagenode.ErrOtherCluster)
+		}
+		// A node that has never joined may change its cluster.
+		testcheck.RequireNoError(t, storagenode.SaveConfig(node.Network.InitNode(t).DataDirectory, config))
+
+		testcheck.RequireNoError(t, tomlfile.Save(filepath.Join(node.DataDirectory, "node.toml"), config))
+		err = storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{})
+		if !errors.Is(err, storagenode.ErrOtherCluster) && !errors.Is(err, storagenode.ErrUnknownPieces) {
+			t.Fatalf("Run with an edited token returned %v, expected a refusal", err)
+		}
+		other.AccessState(func(state *nodetest.State) {
+			if len(state.Members) != 0 {
+				t.Error("the node has joined the other cluster")
+			}
+		})
+	})
+}
+
+func TestRunRefusesStoreOfAnotherNode(t *testing.T) {
+	runWithStoppedNodes(t, func(t *testing.T, node *nodetest.Node, _ piecerpc.PutItem) {
+		other := node.Network.InitNode(t)
+		pieces := os.DirFS(storagenode.GetPieceDirectory(node.DataDirectory))
+		testcheck.RequireNoError(t, os.CopyFS(storagenode.GetPieceDirectory(other.DataDirectory), pieces))
+		err := storagenode.Run(t.Context(), other.DataDirectory, storagenode.Options{})
+		if !errors.Is(err, piecestore.ErrOtherOwner) && !errors.Is(err, storagenode.ErrUnknownPieces) {
+			t.Fatalf("Run returned %v, expected a refusal", err)
+		}
+	})
+}
+
+type readOnlyFile struct{ piecestore.File }
+
+func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.EROFS }
+
+func TestNodeWithUnwritableDiskServesReadsAndTellsItsOwner(t *testing.T) {
+	runWithStoppedNodes(t, func(t *testing.T, node *nodetest.Node, put piecerpc.PutItem) {
+		node.Start(t, storagenode.Options{
+			WrapFile: func(_ string, opened piecestore.File) piecestore.File { return readOnlyFile{opened} },
+		})
+		node.Network.WaitForState(t, "a heartbeat without free space", func(state *nodetest.State) bool {
+			return state.LastHeartbeat.GetFreeBytes() == 0
+		})
+		waitForOwnerStatus(t, node, "the fault is shown", func(actual storagenode.Status) bool {
+			return strings.Contains(actual.String(), syscall.EROFS.Error())
+		})
+		testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
+	})
+}

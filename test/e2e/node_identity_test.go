@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+// requireRunRefusal runs the node in dataDirectory until it exits with the expected reason.
+func requireRunRefusal(t *testing.T, cluster *devtest.Cluster, dataDirectory, expected string) {
+	t.Helper()
+	var output strings.Builder
+	command := cluster.NewCommand(t, "nimbara-node", "run", "--data-dir", dataDirectory)
+	command.Stderr = &output
+	testcheck.RequireNoError(t, command.Start())
+	timeout := time.AfterFunc(devtest.WaitTimeout, func() { _ = command.Process.Kill() })
+	defer timeout.Stop()
+	if err := command.Wait(); err == nil || !strings.Contains(output.String(), expected) {
+		t.Fatalf("node ended with %v and the log %q, expected a failure with %q", err, output.String(), expected)
+	}
+}
+
+func TestOutdatedCopyOfNodeStaysRefusedUntilAdopted(t *testing.T) {
+	t.Parallel()
+	const reason = "outdated copy"
+	cluster := startSmallCluster(t, nil)
+	original := cluster.nodes[0]
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	testcheck.RequireNoError(t, cluster.Terminate(original.Name))
+	testcheck.RequireNoError(t, os.CopyFS(copyDirectory, os.DirFS(original.DataDirectory)))
+	testcheck.RequireNoError(t, cluster.Start(original.Name))
+	waitForOriginal := func(isRunning bool, problem string) {
+		t.Helper()
+		devtest.WaitUntil(t, func(ctx context.Context) error {
+			status, err := storagenode.GetStatus(ctx, original.DataDirectory)
+			hasProblem := status.HeartbeatProblem != ""
+			if status.Running != isRunning || hasProblem != (problem != "") || !strings.Contains(status.String(), problem) {
+				return errors.Join(err, fmt.Errorf("status is %q, expected running=%t and problem %q", status, isRunning, problem))
+			}
+			return err
+		})
+	}
+	waitForNodeListener(t, original.Address)
+	waitForOriginal(true, "")
+	cluster.Run(t, "nimbara-node", "configure", "--data-dir", copyDirectory, "--address", nodetest.FindFreeAddress(t))
+	requireRunRefusal(t, cluster.Cluster, copyDirectory, reason)
+
+	// The refusal needs neither the original's process nor a coordinator's memory.
+	testcheck.RequireNoError(t, cluster.Kill(original.Name, cluster.coordinator.Name))
+	testcheck.RequireNoError(t, cluster.Start(cluster.coordinator.Name))
+	requireRunRefusal(t, cluster.Cluster, copyDirectory, reason)
+	testcheck.RequireNoError(t, cluster.Start(original.Name))
+	waitForOriginal(true, "")
+	cluster.waitForState(0, fleet.StateOnline)
+
+	if cluster.NewCommand(t, "nimbara-node", "adopt", "--data-dir", copyDirectory).Run() == nil {
+		t.Fatal("adopt succeeded without --yes")
+	}
+	requireRunRefusal(t, cluster.Cluster, copyDirectory, reason)
+	cluster.Run(t, "nimbara-node", "adopt", "--data-dir", copyDirectory, "--yes")
+	adopted := cluster.NewCommand(t, "nimbara-node", "run", "--data-dir", copyDirectory)
+	testcheck.RequireNoError(t, adopted.Start())
+	t.Cleanup(func() { _ = adopted.Wait() }) // The end of the test kills the process.
+	waitForOriginal(false, reason)
+}
+
+func TestCopyOfNodeIsOutdatedByLaterUploads(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, nil)
+	original := cluster.nodes[0]
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	testcheck.RequireNoError(t, cluster.Terminate(original.Name))
+	testcheck.RequireNoError(t, os.CopyFS(copyDirectory, os.DirFS(original.DataDirectory)))
+	testcheck.RequireNoError(t, cluster.Start(original.Name))
+	waitForNodeListener(t, original.Address)
+	for index := range 5 {
+		devtest.WaitUntil(t, func(ctx context.Context) error { return cluster.putObject(ctx, index) })
+	}
+	// Two rounds of audits span the two heartbeats that advance and report the counter.
+	cluster.requireNoPenalty()
+	cluster.requireNoPenalty()
+	testcheck.RequireNoError(t, cluster.Kill(original.Name))
+	requireRunRefusal(t, cluster.Cluster, copyDirectory, "outdated copy")
+}
