@@ -48,6 +48,8 @@ func NewCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "time in which faults begin")
 	flags.DurationVar(&options.HealTimeout, "heal-timeout", options.HealTimeout, "time for the recovery after the last fault")
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprintf("kinds of fault to use, of %v", schedule.ListKinds()))
+	flags.BoolVar(&options.IsPartial, "partial", false, fmt.Sprintf(
+		"degrade one process or link at a time, for --duration each; --only then selects from %v", ListPartialKinds()))
 	flags.IntVar(&seedCount, "count", 1, "number of consecutive seeds to run")
 	flags.IntVar(&parallelCount, "parallel", 1, "number of seeds to run at once; each needs 2 to 3 cores")
 	command.AddCommand(host.NewCommand())

@@ -13,6 +13,8 @@ import (
 // flow is the bytes from one process to another, whichever of them dialed.
 type flow struct{ source, destination string }
 
+func (f flow) reverse() flow { return flow{source: f.destination, destination: f.source} }
+
 // environment keeps the conditions of every process. It is safe for concurrent use.
 type environment struct {
 	cluster   *devcluster.Cluster
@@ -22,7 +24,15 @@ type environment struct {
 	mutex      sync.Mutex
 	conditions map[string]host.Conditions
 	// holdCounts counts the faults that hold each flow.
-	holdCounts map[flow]int
+	holdCounts  map[flow]int
+	impairments map[flow]host.Impairment
+}
+
+func newEnvironment(directory string) *environment {
+	return &environment{
+		directory: directory, conditions: map[string]host.Conditions{},
+		holdCounts: map[flow]int{}, impairments: map[flow]host.Impairment{},
+	}
 }
 
 // updateConditions applies update to the conditions of each named process.
@@ -66,28 +76,47 @@ func (e *environment) releaseFlows(flows []flow, resets bool) error {
 }
 
 func (e *environment) changeHolds(flows []flow, increment int, resets bool) error {
+	return e.changeFlows(flows, resets, func(changed flow) { e.holdCounts[changed] += increment })
+}
+
+// setImpairment replaces the impairment of flows.
+func (e *environment) setImpairment(flows []flow, impairment host.Impairment) error {
+	return e.changeFlows(flows, false, func(changed flow) { e.impairments[changed] = impairment })
+}
+
+// changeFlows calls change for each flow, and publishes the links that carry it.
+func (e *environment) changeFlows(flows []flow, resets bool, change func(flow)) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	changedNames := map[string]bool{}
-	updateLink := func(dialer, listener string) {
-		conditions, address := e.conditions[dialer], e.processes[listener].Address
-		if address == "" {
-			return
-		}
-		if conditions.Links == nil {
-			conditions.Links = map[string]host.Link{}
-		}
-		link := conditions.Links[address]
-		link.HoldsSent, link.HoldsReceived = e.holdCounts[flow{dialer, listener}] > 0, e.holdCounts[flow{listener, dialer}] > 0
-		if resets {
-			link.ResetCount++
-		}
-		conditions.Links[address], e.conditions[dialer], changedNames[dialer] = link, conditions, true
-	}
 	for _, changed := range flows {
-		e.holdCounts[changed] += increment
-		updateLink(changed.source, changed.destination)
-		updateLink(changed.destination, changed.source)
+		change(changed)
+		for _, dialed := range []flow{changed, changed.reverse()} {
+			if e.processes[dialed.destination].Address != "" {
+				e.updateLink(dialed, resets)
+				changedNames[dialed.source] = true
+			}
+		}
 	}
 	return e.publishConditions(slices.Collect(maps.Keys(changedNames)))
+}
+
+// updateLink updates the connections that the source of dialed opens to its destination.
+func (e *environment) updateLink(dialed flow, resets bool) {
+	conditions := e.conditions[dialed.source]
+	if conditions.Links == nil {
+		conditions.Links = map[string]host.Link{}
+		e.conditions[dialed.source] = conditions
+	}
+	listener := e.processes[dialed.destination]
+	link := host.Link{
+		HoldsSent: e.holdCounts[dialed] > 0, HoldsReceived: e.holdCounts[dialed.reverse()] > 0,
+		SentImpairment: e.impairments[dialed], ReceivedImpairment: e.impairments[dialed.reverse()],
+		IsDirect:   e.processes[dialed.source].Role == devcluster.RoleGateway && listener.Role == devcluster.RoleNode,
+		ResetCount: conditions.Links[listener.Address].ResetCount,
+	}
+	if resets {
+		link.ResetCount++
+	}
+	conditions.Links[listener.Address] = link
 }

@@ -75,6 +75,8 @@ type Result struct {
 	HealSeconds float64 `json:"heal_seconds"`
 	// LastToHeal is the last condition of full health that was unmet.
 	LastToHeal string `json:"last_to_heal,omitempty"`
+	// PartialOutcomes has one element for each partial fault.
+	PartialOutcomes []*PartialOutcome `json:"partial_faults,omitempty"`
 	// Directory has the logs, the schedule and the history, if they were kept.
 	Directory string `json:"directory,omitempty"`
 }

@@ -68,6 +68,8 @@ type Options struct {
 	HealTimeout time.Duration
 	// Kinds restricts the faults unless it is empty.
 	Kinds []schedule.Kind
+	// IsPartial replaces the schedule with the partial faults, which run in turn for Duration each.
+	IsPartial bool
 }
 
 // NewOptions returns the defaults.
@@ -86,9 +88,16 @@ func (options Options) validate() error {
 	if options.Duration <= 0 || options.Duration > maxDuration || options.HealTimeout <= 0 {
 		return fmt.Errorf("duration is %s and heal timeout %s, expected positive values and a duration of at most %s", options.Duration, options.HealTimeout, maxDuration)
 	}
+	validKinds := schedule.ListKinds()
+	if options.IsPartial {
+		validKinds = ListPartialKinds()
+		if options.Duration <= adaptationTimeout {
+			return fmt.Errorf("duration of a partial fault is %s, expected more than %s", options.Duration, adaptationTimeout)
+		}
+	}
 	for _, kind := range options.Kinds {
-		if !slices.Contains(schedule.ListKinds(), kind) {
-			return fmt.Errorf("fault kind is %q, expected one of %v", kind, schedule.ListKinds())
+		if !slices.Contains(validKinds, kind) {
+			return fmt.Errorf("fault kind is %q, expected one of %v", kind, validKinds)
 		}
 	}
 	return nil
@@ -135,7 +144,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err := options.validate(); err != nil {
 		return Result{}, err
 	}
-	if err := wallclock.CheckSupport(); err != nil && len(options.Kinds) == 0 {
+	if err := wallclock.CheckSupport(); err != nil && len(options.Kinds) == 0 && !options.IsPartial {
 		_, _ = fmt.Fprintf(options.Progress, "Omitting clock jumps: %v\n", err)
 		options.Kinds = slices.DeleteFunc(schedule.ListKinds(), func(kind schedule.Kind) bool { return kind == schedule.KindClockJump })
 	}
@@ -149,7 +158,10 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	r := &run{
 		options: options, preloadedHealth: map[int]int{},
 		schedule:    schedule.Generate(schedule.Options{Seed: options.Seed, Duration: options.Duration, Shape: options.Shape, Kinds: options.Kinds}),
-		environment: &environment{directory: filepath.Join(directory, "hosts"), conditions: map[string]host.Conditions{}, holdCounts: map[flow]int{}},
+		environment: newEnvironment(filepath.Join(directory, "hosts")),
+	}
+	if options.IsPartial {
+		r.schedule.Lanes = nil
 	}
 	r.report = newReport(func(format string, arguments ...any) { r.Logf(format, arguments...) })
 	startedAt := time.Now()
@@ -254,7 +266,11 @@ func (r *run) runPhases(ctx context.Context) error {
 	stopCustomers := startTasks(ctx, r.runCustomers)
 	err := poll.SleepFor(ctx, calmDuration)
 	r.faultsStartedAt = trace.GetTime()
-	err = errors.Join(err, r.injectFaults(ctx))
+	inject := r.injectFaults
+	if r.options.IsPartial {
+		inject = r.injectPartialFaults
+	}
+	err = errors.Join(err, inject(ctx))
 	stopCustomers()
 	if err != nil {
 		return err
@@ -293,6 +309,9 @@ func (r *run) checkRecords() error {
 	checkDurability(r.report, traces, segmentSizes, r.acknowledgements)
 	checkRepairCap(r.report, listRepairTransfers(traces, r.capRemovedAt, r.releases), repairCap)
 	checkRepairOrder(r.report, listRepairTransfers(traces, r.faultsStartedAt, nil), preloadedHealth)
+	for _, outcome := range r.report.PartialOutcomes {
+		checkPartialOutcome(r.report, outcome, listRepairTransfers(traces, outcome.windowEnd, nil))
+	}
 	r.audits.checkPassedDebts(traces)
 	if len(verdict.UndecidedKeys) > 0 {
 		err = fmt.Errorf("the search for a linearization of keys %v exceeded %s", verdict.UndecidedKeys, linearizationTimeout)

@@ -44,6 +44,7 @@ type hostedProcess struct {
 	role            devcluster.Role
 	network         *network
 	disk            disk
+	packetFilter    packetFilter
 	conditions      Conditions
 }
 
@@ -57,6 +58,12 @@ func (process *hostedProcess) run(ctx context.Context) error {
 	cheat := process.conditions.Cheat
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return process.runComponent(ctx, cheat) })
+	if process.role == devcluster.RoleGateway {
+		group.Go(func() error {
+			process.packetFilter.run(ctx)
+			return nil
+		})
+	}
 	group.Go(func() error {
 		for {
 			select {
@@ -82,7 +89,9 @@ func (process *hostedProcess) reloadConditions() error {
 	}
 	process.conditions = conditions
 	process.disk.isFull.Store(conditions.IsDiskFull)
+	process.disk.syncDelay.Store(int64(conditions.SyncDelay))
 	process.network.setLinks(conditions.Links)
+	process.packetFilter.setLinks(conditions.Links)
 	return nil
 }
 

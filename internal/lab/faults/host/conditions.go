@@ -24,6 +24,8 @@ type Conditions struct {
 	ClockOffset time.Duration
 	// IsDiskFull makes every write that extends a file store a prefix and fail with ENOSPC.
 	IsDiskFull bool
+	// SyncDelay is added to every sync.
+	SyncDelay time.Duration
 	// Links is keyed by the address that the process dials.
 	Links map[string]Link
 	// Cheat is read only when a node starts.
@@ -35,7 +37,10 @@ type Link struct {
 	// HoldsSent and HoldsReceived stop the bytes of one direction until they are cleared.
 	HoldsSent, HoldsReceived bool
 	// An increase of ResetCount closes the connections and discards the bytes held.
-	ResetCount int
+	ResetCount                         int
+	SentImpairment, ReceivedImpairment Impairment
+	// IsDirect marks a link whose connections bypass the proxies. It supports only a hold of both directions.
+	IsDirect bool
 }
 
 // Cheat is a way in which a node is dishonest.

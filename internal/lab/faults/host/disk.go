@@ -23,6 +23,8 @@ const maxSyncDelay = 3 * time.Millisecond
 // represents the stable medium, and no real fsync is issued.
 type disk struct {
 	isFull atomic.Bool
+	// syncDelay is a time.Duration.
+	syncDelay atomic.Int64
 
 	mutex sync.Mutex
 	// unsynced has the write cache of each piece store file, which outlives its handles.
@@ -31,7 +33,7 @@ type disk struct {
 	onSync func(content []byte)
 }
 
-func waitForSync() { time.Sleep(rand.N(maxSyncDelay)) }
+func (d *disk) waitForSync() { time.Sleep(time.Duration(d.syncDelay.Load()) + rand.N(maxSyncDelay)) }
 
 // limitWrite returns the part of content that the disk accepts.
 func (d *disk) limitWrite(content []byte) ([]byte, error) {
@@ -117,7 +119,7 @@ func (file *pieceFile) Truncate(size int64) error {
 }
 
 func (file *pieceFile) SyncData() error {
-	waitForSync()
+	file.disk.waitForSync()
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	for _, write := range file.writes {
@@ -167,7 +169,7 @@ func (file *pebbleFile) Write(content []byte) (int, error) {
 }
 
 func (file *pebbleFile) Sync() error {
-	waitForSync()
+	file.disk.waitForSync()
 	_, err := file.unsynced.WriteTo(file.File)
 	return err
 }

@@ -1,18 +1,20 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc/resolver"
 )
 
 const (
-	copyBufferSize = 16 << 10
+	copyBufferSize    = 16 << 10
+	maxChunksInFlight = 256
 	// refusingAddress has a port on which no socket can listen.
 	refusingAddress = "127.0.0.1:0"
 )
@@ -27,10 +29,13 @@ type network struct {
 	// proxyAddresses and connections are keyed by the dialed address.
 	proxyAddresses map[string]string
 	connections    map[string]map[net.Conn]bool
+	// busyUntil is the state of Impairment.scheduleDelivery.
+	busyUntil map[direction]time.Time
 }
 
 func newNetwork() *network {
 	n := &network{proxyAddresses: map[string]string{}, connections: map[string]map[net.Conn]bool{}}
+	n.busyUntil = map[direction]time.Time{}
 	n.changed = sync.NewCond(&n.mutex)
 	return n
 }
@@ -107,24 +112,8 @@ func (n *network) forwardConnection(local net.Conn, address string) {
 	n.mutex.Unlock()
 
 	var copies sync.WaitGroup
-	copyBytes := func(destination, source net.Conn, isHeld func(Link) bool) {
-		defer destination.Close()
-		buffer := make([]byte, copyBufferSize)
-		for {
-			count, err := source.Read(buffer)
-			// The end of the stream is held too.
-			if !n.waitForLink(address, resetCount, isHeld) {
-				err = io.ErrClosedPipe
-			} else if count > 0 {
-				_, err = destination.Write(buffer[:count])
-			}
-			if err != nil {
-				return
-			}
-		}
-	}
-	copies.Go(func() { copyBytes(remote, local, func(link Link) bool { return link.HoldsSent }) })
-	copyBytes(local, remote, func(link Link) bool { return link.HoldsReceived })
+	copies.Go(func() { n.copyBytes(remote, local, direction{address: address, isSent: true}, resetCount) })
+	n.copyBytes(local, remote, direction{address: address}, resetCount)
 	copies.Wait()
 
 	n.mutex.Lock()
@@ -133,12 +122,69 @@ func (n *network) forwardConnection(local net.Conn, address string) {
 	delete(n.connections[address], remote)
 }
 
-// waitForLink returns true once isHeld is false, and false once the link is reset.
-func (n *network) waitForLink(address string, resetCount int, isHeld func(Link) bool) bool {
+// direction is one half of the link to address.
+type direction struct {
+	address string
+	isSent  bool
+}
+
+func (d direction) getState(link Link) (isHeld bool, impairment Impairment) {
+	if d.isSent {
+		return link.HoldsSent, link.SentImpairment
+	}
+	return link.HoldsReceived, link.ReceivedImpairment
+}
+
+// chunk is the result of one read from a connection.
+type chunk struct {
+	content   []byte
+	deliverAt time.Time
+}
+
+// copyBytes closes both connections when source ends or the link is reset.
+func (n *network) copyBytes(destination, source net.Conn, copied direction, resetCount int) {
+	chunks := make(chan chunk, maxChunksInFlight)
+	go n.readChunks(source, copied, chunks)
+	for next := range chunks {
+		time.Sleep(time.Until(next.deliverAt))
+		if !n.waitForLink(copied, resetCount) {
+			break
+		}
+		if _, err := destination.Write(next.content); err != nil {
+			break
+		}
+	}
+	n.waitForLink(copied, resetCount) // The end of the stream is held too.
+	_ = errors.Join(destination.Close(), source.Close())
+	for range chunks { // Draining lets readChunks return.
+	}
+}
+
+func (n *network) readChunks(source net.Conn, copied direction, chunks chan<- chunk) {
+	defer close(chunks)
+	buffer := make([]byte, copyBufferSize)
+	for {
+		count, err := source.Read(buffer)
+		if err != nil {
+			return
+		}
+		n.mutex.Lock()
+		_, impairment := copied.getState(n.links[copied.address])
+		busyUntil := n.busyUntil[copied]
+		deliverAt := impairment.scheduleDelivery(time.Now(), count, &busyUntil)
+		n.busyUntil[copied] = busyUntil
+		n.mutex.Unlock()
+		chunks <- chunk{content: bytes.Clone(buffer[:count]), deliverAt: deliverAt}
+		time.Sleep(time.Until(busyUntil)) // The connections of a limited link take turns.
+	}
+}
+
+// waitForLink returns true once awaited is not held, and false once its link is reset.
+func (n *network) waitForLink(awaited direction, resetCount int) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for n.links[address].ResetCount == resetCount {
-		if !isHeld(n.links[address]) {
+	for n.links[awaited.address].ResetCount == resetCount {
+		if isHeld, _ := awaited.getState(n.links[awaited.address]); !isHeld {
 			return true
 		}
 		n.changed.Wait()

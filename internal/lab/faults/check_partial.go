@@ -1,0 +1,104 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
+	"github.com/nimbara/nimbara/internal/lab/faults/trace"
+	"github.com/nimbara/nimbara/internal/lab/testbed"
+)
+
+// The checks of a run with partial faults.
+const (
+	CheckPartialRequests   Check = "partial_requests"
+	CheckPartialLatency    Check = "partial_latency"
+	CheckPartialRepair     Check = "partial_repair"
+	CheckPartialAlert      Check = "partial_alert"
+	CheckPartialLeadership Check = "partial_leadership"
+	CheckPartialReadiness  Check = "partial_readiness"
+	CheckObjectTime        Check = "object_time"
+)
+
+// The bounds for any one degraded process or link. Those on requests, repair and leadership apply
+// from adaptationTimeout after the start of the fault.
+const (
+	adaptationTimeout = 10 * time.Second
+	alertTimeout      = time.Minute
+	maxLatencyFactor  = 2
+	minRepairRate     = 0.9
+	// maxLeaderChanges allows one transfer of a group for balance.
+	maxLeaderChanges = 1
+	// maxObjectAge exceeds the duration of any run.
+	maxObjectAge = 24 * time.Hour
+)
+
+// PartialOutcome is what one partial fault did to the cluster.
+type PartialOutcome struct {
+	Kind                   schedule.Kind `json:"kind"`
+	Target                 string        `json:"target"`
+	RequestCount           int           `json:"requests"`
+	FailedRequestCount     int           `json:"failed_requests"`
+	EarlierP99Milliseconds float64       `json:"earlier_p99_ms"`
+	P99Milliseconds        float64       `json:"p99_ms"`
+	// RepairRate is a fraction of the cap.
+	RepairRate   float64 `json:"repair_rate"`
+	Alert        string  `json:"alert,omitempty"`
+	AlertSeconds float64 `json:"alert_seconds,omitempty"`
+	// MaxLeaderChanges is the highest count of any group.
+	MaxLeaderChanges int    `json:"max_leader_changes"`
+	HasTargetLed     bool   `json:"target_led"`
+	UnreadyReason    string `json:"unready_reason,omitempty"`
+
+	// windowStart and windowEnd are the trace.GetTime values between which the bounds apply.
+	windowStart, windowEnd time.Duration
+}
+
+// checkPartialOutcome sets outcome.RepairRate from repairTransfers, and applies the bounds.
+func checkPartialOutcome(report *report, outcome *PartialOutcome, repairTransfers []trace.Event) {
+	byteCount := 0.0
+	for _, transfer := range repairTransfers {
+		if transfer.ArrivedAt >= outcome.windowStart && transfer.ArrivedAt < outcome.windowEnd {
+			byteCount += float64(transfer.ByteCount)
+		}
+	}
+	outcome.RepairRate = byteCount / (outcome.windowEnd - outcome.windowStart).Seconds() / repairCap
+
+	expect := func(check Check, holds bool, format string, arguments ...any) {
+		report.expect(check, holds, "%s of %s: %s", outcome.Kind, outcome.Target, fmt.Sprintf(format, arguments...))
+	}
+	fault := partialFaults[outcome.Kind]
+	expect(CheckPartialRequests, outcome.RequestCount > 0 && outcome.FailedRequestCount == 0,
+		"%d of %d requests failed", outcome.FailedRequestCount, outcome.RequestCount)
+	expect(CheckPartialLatency, outcome.P99Milliseconds <= maxLatencyFactor*outcome.EarlierP99Milliseconds,
+		"p99 rose from %.0f to %.0f ms", outcome.EarlierP99Milliseconds, outcome.P99Milliseconds)
+	expect(CheckPartialRepair, outcome.RepairRate >= minRepairRate,
+		"repair reached %.2f of its cap, expected at least %v", outcome.RepairRate, minRepairRate)
+	expect(CheckPartialLeadership, outcome.MaxLeaderChanges <= maxLeaderChanges,
+		"a group changed its leader %d times", outcome.MaxLeaderChanges)
+	if fault.demotesTarget {
+		expect(CheckPartialLeadership, !outcome.HasTargetLed, "it led a group after %s", adaptationTimeout)
+	}
+	if fault.alertPattern != "" {
+		expect(CheckPartialAlert, outcome.Alert != "", "no alert %q named it within %s", fault.alertPattern, alertTimeout)
+	}
+	if fault.makesTargetUnready {
+		expect(CheckPartialReadiness, outcome.UnreadyReason != "", "it reports that it is ready")
+	}
+}
+
+// checkModificationTimes covers the probes' objects, which are in every shard.
+func (r *run) checkModificationTimes(ctx context.Context) {
+	for page, err := range r.Client.ListPages(ctx, testbed.Bucket, client.ListOptions{Prefix: "probe/"}) {
+		if err != nil {
+			r.report.expect(CheckPartialRequests, false, "the listing of the probes failed: %v", err)
+			return
+		}
+		for _, object := range page.Objects {
+			r.report.expect(CheckObjectTime, time.Since(object.ModifiedAt).Abs() < maxObjectAge,
+				"%s was modified at %s", object.Key, object.ModifiedAt)
+		}
+	}
+}
