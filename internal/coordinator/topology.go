@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -25,6 +26,7 @@ func (service topologyService) GetTopology(context.Context, *clusterpb.GetTopolo
 		Current:     service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil && service.fence.CheckCurrent() == nil,
 		Incarnation: uint64(service.state.GetIncarnation()),
 	}
+	response.Demoted = fitness.IsDemoted(status.Fitness.State)
 	for _, member := range status.Members {
 		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})
 	}

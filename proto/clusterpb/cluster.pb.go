@@ -120,7 +120,9 @@ type GetTopologyResponse struct {
 	// Indexed by group ID: the control group, then the shards.
 	Groups []*Leadership `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The cluster incarnation of its control replica.
-	Incarnation   uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Whether the coordinator is unfit to lead or on probation, so that callers should prefer another.
+	Demoted       bool `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *GetTopologyResponse) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *GetTopologyResponse) GetDemoted() bool {
+	if x != nil {
+		return x.Demoted
+	}
+	return false
 }
 
 type Member struct {
@@ -304,14 +313,15 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\x14\n" +
-	"\x12GetTopologyRequest\"\xd3\x01\n" +
+	"\x12GetTopologyRequest\"\xed\x01\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x124\n" +
 	"\amembers\x18\x03 \x03(\v2\x1a.nimbara.cluster.v1.MemberR\amembers\x126\n" +
 	"\x06groups\x18\x04 \x03(\v2\x1e.nimbara.cluster.v1.LeadershipR\x06groups\x12 \n" +
 	"\vincarnation\x18\n" +
-	" \x01(\x04R\vincarnation\"6\n" +
+	" \x01(\x04R\vincarnation\x12\x18\n" +
+	"\ademoted\x18\x06 \x01(\bR\ademoted\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +

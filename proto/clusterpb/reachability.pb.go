@@ -67,9 +67,7 @@ func (x *ReportLinksRequest) GetUnreachableCoordinators() []string {
 }
 
 type ReportLinksResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The names of all members.
-	Coordinators  []string `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,22 +102,14 @@ func (*ReportLinksResponse) Descriptor() ([]byte, []int) {
 	return file_clusterpb_reachability_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ReportLinksResponse) GetCoordinators() []string {
-	if x != nil {
-		return x.Coordinators
-	}
-	return nil
-}
-
 var File_clusterpb_reachability_proto protoreflect.FileDescriptor
 
 const file_clusterpb_reachability_proto_rawDesc = "" +
 	"\n" +
 	"\x1cclusterpb/reachability.proto\x12\x12nimbara.cluster.v1\"O\n" +
 	"\x12ReportLinksRequest\x129\n" +
-	"\x18unreachable_coordinators\x18\x01 \x03(\tR\x17unreachableCoordinators\"9\n" +
-	"\x13ReportLinksResponse\x12\"\n" +
-	"\fcoordinators\x18\x01 \x03(\tR\fcoordinators2n\n" +
+	"\x18unreachable_coordinators\x18\x01 \x03(\tR\x17unreachableCoordinators\"\x15\n" +
+	"\x13ReportLinksResponse2n\n" +
 	"\fReachability\x12^\n" +
 	"\vReportLinks\x12&.nimbara.cluster.v1.ReportLinksRequest\x1a'.nimbara.cluster.v1.ReportLinksResponseB,Z*github.com/nimbara/nimbara/proto/clusterpbb\x06proto3"
 

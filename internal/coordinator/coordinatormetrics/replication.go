@@ -1,12 +1,22 @@
 package coordinatormetrics
 
-import "github.com/nimbara/nimbara/internal/replication"
+import (
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
+	"github.com/nimbara/nimbara/proto/replicationpb"
+)
 
 var (
 	shardCount       = describeMetric("nimbara_raft_shards", "Number of metadata shards in the cluster.")
 	replicaCount     = describeMetric("nimbara_raft_replicas", "Replicas on this coordinator by state.", "state")
 	leaderlessGroups = describeMetric("nimbara_raft_groups_without_leader", "Groups for which this coordinator knows no leader.")
 	memberReachable  = describeMetric("nimbara_raft_member_reachable", "1 if this coordinator has recently heard from the member.", "member")
+
+	coordinatorProblem = describeMetric("nimbara_coordinator_problem", "1 while this coordinator has the problem.", "cause")
+	coordinatorDemoted = describeMetric("nimbara_coordinator_demoted", "1 while this coordinator is unfit or on probation.")
+	diskFreeBytes      = describeMetric("nimbara_coordinator_disk_free_bytes", "Free space for the data directory.")
 )
 
 func collectReplication(output sink, status replication.Status) {
@@ -27,4 +37,14 @@ func collectReplication(output sink, status replication.Status) {
 	for _, member := range status.Members {
 		output.addFlag(memberReachable, member.IsReachable, member.Name)
 	}
+	collectFitness(output, status)
+}
+
+func collectFitness(output sink, status replication.Status) {
+	for _, cause := range fitness.Causes {
+		hasCause := func(problem *replicationpb.Problem) bool { return problem.Cause == string(cause) }
+		output.addFlag(coordinatorProblem, slices.ContainsFunc(status.Fitness.Problems, hasCause), string(cause))
+	}
+	output.addFlag(coordinatorDemoted, fitness.IsDemoted(status.Fitness.State))
+	output.addGauge(diskFreeBytes, float64(status.DiskSpace.FreeBytes))
 }

@@ -73,6 +73,8 @@ type statusSources struct {
 	auditErr   error
 	// settings is nil if they could not be read.
 	settings *settings.Values
+
+	coordinatorAlerts []Alert
 }
 
 // GetStatus fails only if no coordinator answers. Check IsComplete before reading
@@ -93,7 +95,10 @@ func (client *Client) fetchStatusSources(ctx context.Context, maxAge time.Durati
 		sources statusSources
 		err     error
 	)
-	calls.Go(func() { sources.topology, err = client.router.GetTopology(ctx) })
+	calls.Go(func() {
+		sources.topology, err = client.router.GetTopology(ctx)
+		sources.coordinatorAlerts = client.fetchCoordinatorAlerts(ctx, sources.topology)
+	})
 	calls.Go(func() { sources.nodes, sources.nodesErr = client.fetchNodes(ctx) })
 	calls.Go(func() { sources.reports, sources.reportsErr = client.fetchReports(ctx, maxAge, false) })
 	calls.Go(func() {
@@ -142,6 +147,7 @@ func composeStatus(sources statusSources) Status {
 			status.addAlert("coordinator_down", "coordinator %s is %s", coordinator.Name, coordinator.State)
 		}
 	}
+	status.Alerts = append(status.Alerts, sources.coordinatorAlerts...)
 	return status
 }
 

@@ -85,6 +85,8 @@ type endpoint struct {
 	wasPolled bool
 	// isCurrent holds if the last poll succeeded and the coordinator was current.
 	isCurrent bool
+	// isDemoted holds if the coordinator last reported that it is unfit to lead.
+	isDemoted bool
 }
 
 // route is one choice of endpoint. Its context is canceled when the choice is

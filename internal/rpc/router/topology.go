@@ -195,6 +195,7 @@ func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clust
 		err = router.observeIncarnation(answer)
 	}
 	target.isCurrent = answer.GetCurrent()
+	target.isDemoted = answer.GetDemoted()
 	target.wasPolled = true
 	if err != nil {
 		router.pollError = fmt.Errorf("coordinator %s: %s", target.address, status.Convert(err).Message())
@@ -288,9 +289,16 @@ func (router *Router) updateLeaders(source *endpoint, answer *clusterpb.GetTopol
 func (router *Router) updateAnyRoute() {
 	var best *endpoint
 	for _, candidate := range router.endpoints {
-		if candidate.isCurrent && (best == nil || candidate.rank < best.rank) {
+		if candidate.isCurrent && (best == nil || candidate.isPreferredTo(best)) {
 			best = candidate
 		}
 	}
 	router.replaceRoute(&router.anyRoute, best, 0)
+}
+
+func (target *endpoint) isPreferredTo(other *endpoint) bool {
+	if target.isDemoted != other.isDemoted {
+		return other.isDemoted
+	}
+	return target.rank < other.rank
 }

@@ -2,22 +2,19 @@ package coordinatoradmin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 const (
-	// answerTimeout is the time after which a coordinator counts as down.
-	answerTimeout = 2 * time.Second
-	pollInterval  = 200 * time.Millisecond
+	pollInterval = 200 * time.Millisecond
 )
 
 // clusterReport combines the coordinators' own reports. Each is used only for its sender,
@@ -37,24 +34,9 @@ func fetchClusterReport(ctx context.Context, coordinators *router.Router) (clust
 	if err != nil {
 		return clusterReport{}, err
 	}
-	answers := make([]*pb.ReplicationStatus, len(topology.Coordinators))
-	failures := make([]error, len(topology.Coordinators))
-	var calls sync.WaitGroup
-	for index, coordinator := range topology.Coordinators {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-			defer cancel()
-			connection, err := coordinators.GetConnection(ctx, coordinator.Name)
-			if err == nil {
-				answers[index], err = pb.NewCoordinatorAdminClient(connection).GetReplicationStatus(ctx, &pb.GetReplicationStatusRequest{})
-			}
-			failures[index] = err
-		})
-	}
-	calls.Wait()
-	answers = slices.DeleteFunc(answers, func(answer *pb.ReplicationStatus) bool { return answer == nil })
+	answers, err := admin.FetchCoordinatorStatuses(ctx, coordinators, topology.Coordinators)
 	if len(answers) == 0 {
-		return clusterReport{}, fmt.Errorf("no coordinator answered: %w", errors.Join(failures...))
+		return clusterReport{}, fmt.Errorf("no coordinator answered: %w", err)
 	}
 	return newClusterReport(answers), nil
 }

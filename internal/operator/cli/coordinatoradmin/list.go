@@ -3,6 +3,7 @@ package coordinatoradmin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -25,13 +26,15 @@ type listing struct {
 type coordinatorRow struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// State is active, recovering, leaving or down.
+	// State is active, recovering, unfit, probation, leaving or down.
 	State          string `json:"state"`
 	VoterCount     int    `json:"voting_replicas"`
 	LedCount       int    `json:"groups_led"`
 	FeatureVersion uint32 `json:"feature_version,omitempty"`
 	IsSafeToStop   bool   `json:"safe_to_stop"`
 	WaitReason     string `json:"wait_reason,omitempty"`
+	// Problems has the cause and the description of each alert of the coordinator.
+	Problems []*pb.Problem `json:"problems,omitempty"`
 }
 
 type groupRow struct {
@@ -81,12 +84,17 @@ func buildCoordinatorRow(current clusterReport, member *pb.Member) coordinatorRo
 	report := current.reports[member.Name]
 	if report != nil {
 		row.FeatureVersion, row.WaitReason = report.FeatureVersion, findWaitReason(report)
+		row.Problems = report.Problems
 	}
 	switch {
 	case member.IsLeaving:
 		row.State = "leaving"
 	case report == nil:
 		row.State = "down"
+	case report.Fitness == pb.FitnessState_FITNESS_STATE_UNFIT:
+		row.State = "unfit"
+	case report.Fitness == pb.FitnessState_FITNESS_STATE_PROBATION:
+		row.State = "probation"
 	case row.WaitReason != "":
 		row.State = "recovering"
 	default:
@@ -111,6 +119,11 @@ func writeCoordinators(output io.Writer, rows []coordinatorRow) {
 			safety = "yes"
 		}
 		cli.WriteRow(output, row.Name, row.Address, row.State, row.VoterCount, row.LedCount, safety, cmp.Or(row.WaitReason, "-"))
+	}
+	for _, row := range rows {
+		for _, problem := range row.Problems {
+			cli.WriteRow(output, fmt.Sprintf("%s (%s): %s", row.Name, problem.Cause, problem.Detail))
+		}
 	}
 }
 

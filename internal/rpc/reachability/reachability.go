@@ -1,0 +1,125 @@
+// Package reachability tells the coordinators to which of them a gateway or a worker has a bad link,
+// so that they move their leaderships to the others.
+package reachability
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/base/latency"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+const (
+	reportInterval = 250 * time.Millisecond
+	reportTimeout  = 2 * time.Second
+	// delayTolerance is passed to latency.IsOutlier. A report shares its connection with requests, so
+	// this is higher than the tolerance between coordinators.
+	delayTolerance = 50 * time.Millisecond
+)
+
+// Coordinators is implemented by router.Router.
+type Coordinators interface {
+	ListMembers() []string
+	GetConnection(ctx context.Context, name string) (grpc.ClientConnInterface, error)
+}
+
+// link is the state of the calls to one coordinator, of which one is in progress at a time.
+type link struct {
+	latency.Link
+	// callStart is zero between calls.
+	callStart         time.Time
+	hasLastCallFailed bool
+}
+
+type reporter struct {
+	coordinators Coordinators
+	startTime    time.Time
+
+	// mutex guards links and its elements.
+	mutex sync.Mutex
+	links map[string]*link
+}
+
+// ReportLinks measures the link to every coordinator, and reports the bad ones to all, until ctx ends.
+func ReportLinks(ctx context.Context, coordinators Coordinators) {
+	r := &reporter{coordinators: coordinators, startTime: time.Now(), links: map[string]*link{}}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	poll.RunAtEachTick(ctx, reportInterval, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.sampleLinks()
+		request := &clusterpb.ReportLinksRequest{UnreachableCoordinators: r.listBadLinks()}
+		for name, measured := range r.links {
+			if measured.callStart.IsZero() {
+				measured.callStart = time.Now()
+				calls.Go(func() { r.recordCall(measured, r.sendReport(ctx, name, request)) })
+			}
+		}
+	})
+}
+
+func (r *reporter) sampleLinks() {
+	names := r.coordinators.ListMembers()
+	maps.DeleteFunc(r.links, func(name string, _ *link) bool { return !slices.Contains(names, name) })
+	for _, name := range names {
+		if r.links[name] == nil {
+			r.links[name] = &link{}
+		}
+		var pendingAge time.Duration
+		if callStart := r.links[name].callStart; !callStart.IsZero() {
+			pendingAge = time.Since(callStart)
+		}
+		r.links[name].TakeSample(time.Since(r.startTime), pendingAge)
+	}
+}
+
+func (r *reporter) listBadLinks() (names []string) {
+	var delays []time.Duration
+	for _, measured := range r.links {
+		delays = append(delays, measured.GetExcessDelay())
+	}
+	if len(delays) == 0 {
+		return nil
+	}
+	typicalDelay := latency.FindUpperMedian(delays)
+	for name, measured := range r.links {
+		if measured.hasLastCallFailed || latency.IsOutlier(measured.GetExcessDelay(), typicalDelay, delayTolerance) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (r *reporter) sendReport(ctx context.Context, name string, request *clusterpb.ReportLinksRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	connection, err := r.coordinators.GetConnection(ctx, name)
+	if err != nil {
+		return err
+	}
+	_, err = clusterpb.NewReachabilityClient(connection).ReportLinks(ctx, request)
+	if status.Code(err) == codes.Unimplemented { // A coordinator of feature version 1 has answered.
+		return nil
+	}
+	return err
+}
+
+func (r *reporter) recordCall(measured *link, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		measured.RecordRoundTrip(time.Since(measured.callStart))
+	}
+	measured.hasLastCallFailed = err != nil
+	measured.callStart = time.Time{}
+}

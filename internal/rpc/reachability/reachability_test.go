@@ -1,0 +1,90 @@
+package reachability
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+type linkFault struct {
+	delay time.Duration
+	err   error
+}
+
+// fakeCluster has the coordinators a, b and c.
+type fakeCluster struct {
+	mutex      sync.Mutex
+	faults     map[string]linkFault
+	lastReport []string
+}
+
+type fakeConnection struct {
+	grpc.ClientConnInterface
+	cluster *fakeCluster
+	name    string
+}
+
+func (*fakeCluster) ListMembers() []string { return []string{"a", "b", "c"} }
+
+func (c *fakeCluster) GetConnection(_ context.Context, name string) (grpc.ClientConnInterface, error) {
+	return fakeConnection{cluster: c, name: name}, nil
+}
+
+func (c fakeConnection) Invoke(ctx context.Context, _ string, request, _ any, _ ...grpc.CallOption) error {
+	c.cluster.mutex.Lock()
+	c.cluster.lastReport = request.(*clusterpb.ReportLinksRequest).UnreachableCoordinators
+	fault := c.cluster.faults[c.name]
+	c.cluster.mutex.Unlock()
+	if err := poll.SleepFor(ctx, time.Millisecond+fault.delay); err != nil {
+		return err
+	}
+	return fault.err
+}
+
+// getReportAfterFaults returns the last report 5 s after faults have replaced the earlier ones.
+func (c *fakeCluster) getReportAfterFaults(faults map[string]linkFault) []string {
+	c.mutex.Lock()
+	c.faults = faults
+	c.mutex.Unlock()
+	time.Sleep(5 * time.Second)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastReport
+}
+
+func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
+	slow := linkFault{delay: 300 * time.Millisecond}
+	for name, test := range map[string]struct {
+		faults   map[string]linkFault
+		expected []string
+	}{
+		"silent":        {map[string]linkFault{"b": {delay: time.Hour}}, []string{"b"}},
+		"refusing":      {map[string]linkFault{"b": {err: status.Error(codes.Unavailable, "")}}, []string{"b"}},
+		"slow":          {map[string]linkFault{"b": slow}, []string{"b"}},
+		"all slow":      {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
+		"older program": {map[string]linkFault{"b": {err: status.Error(codes.Unimplemented, "")}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := &fakeCluster{}
+				go ReportLinks(t.Context(), cluster)
+				before := cluster.getReportAfterFaults(nil)
+				during := cluster.getReportAfterFaults(test.faults)
+				after := cluster.getReportAfterFaults(nil)
+				if before != nil || after != nil || !slices.Equal(during, test.expected) {
+					t.Errorf("reports were %v, %v and %v, expected [], %v and []", before, during, after, test.expected)
+				}
+			})
+		})
+	}
+}
