@@ -118,8 +118,10 @@ type ShardReport struct {
 	// Segments with fewer than 29 retrievable pieces.
 	Unrecoverable uint64 `protobuf:"varint,9,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
 	// Segments that the uploader coded inconsistently. They are never repaired.
-	Inconsistent uint64        `protobuf:"varint,10,opt,name=inconsistent,proto3" json:"inconsistent,omitempty"`
-	Repair       *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
+	Inconsistent uint64 `protobuf:"varint,10,opt,name=inconsistent,proto3" json:"inconsistent,omitempty"`
+	// Segments that keep fewer than 31 healthy pieces without some two regions.
+	BelowTwoRegionGuarantee uint64        `protobuf:"varint,15,opt,name=below_two_region_guarantee,json=belowTwoRegionGuarantee,proto3" json:"below_two_region_guarantee,omitempty"`
+	Repair                  *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Exiting nodes that the snapshot names in at least one slot.
 	Exits []*ExitBacklog `protobuf:"bytes,12,rep,name=exits,proto3" json:"exits,omitempty"`
 	// Present if include_nodes is set.
@@ -226,6 +228,13 @@ func (x *ShardReport) GetUnrecoverable() uint64 {
 func (x *ShardReport) GetInconsistent() uint64 {
 	if x != nil {
 		return x.Inconsistent
+	}
+	return 0
+}
+
+func (x *ShardReport) GetBelowTwoRegionGuarantee() uint64 {
+	if x != nil {
+		return x.BelowTwoRegionGuarantee
 	}
 	return 0
 }
@@ -542,7 +551,7 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\n" +
 	"max_age_ms\x18\x03 \x01(\rR\bmaxAgeMs\x12#\n" +
 	"\rinclude_nodes\x18\x04 \x01(\bR\fincludeNodes\x12)\n" +
-	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\"\xce\x04\n" +
+	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\"\x8b\x05\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tscan_time\x18\x02 \x01(\x03R\bscanTime\x12\x1f\n" +
@@ -555,7 +564,8 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\x0fbelow_threshold\x18\b \x01(\x04R\x0ebelowThreshold\x12$\n" +
 	"\runrecoverable\x18\t \x01(\x04R\runrecoverable\x12\"\n" +
 	"\finconsistent\x18\n" +
-	" \x01(\x04R\finconsistent\x127\n" +
+	" \x01(\x04R\finconsistent\x12;\n" +
+	"\x1abelow_two_region_guarantee\x18\x0f \x01(\x04R\x17belowTwoRegionGuarantee\x127\n" +
 	"\x06repair\x18\v \x01(\v2\x1f.nimbara.repair.v1.RepairStatusR\x06repair\x124\n" +
 	"\x05exits\x18\f \x03(\v2\x1e.nimbara.repair.v1.ExitBacklogR\x05exits\x122\n" +
 	"\x05nodes\x18\r \x01(\v2\x1c.nimbara.repair.v1.NodeUsageR\x05nodes\x12;\n" +

@@ -1123,13 +1123,15 @@ func (x *ChangeSegments) GetBytesWritten() uint64 {
 
 // FleetDelta holds every node that changed after since_epoch, as parallel arrays.
 type FleetDelta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SinceEpoch    uint64                 `protobuf:"varint,1,opt,name=since_epoch,json=sinceEpoch,proto3" json:"since_epoch,omitempty"`
-	Fleet         *FleetRow              `protobuf:"bytes,2,opt,name=fleet,proto3" json:"fleet,omitempty"`
-	Aliases       []uint32               `protobuf:"varint,3,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
-	Facts         []uint32               `protobuf:"varint,4,rep,packed,name=facts,proto3" json:"facts,omitempty"`
-	Regions       []uint32               `protobuf:"varint,5,rep,packed,name=regions,proto3" json:"regions,omitempty"`
-	Subnets       []uint64               `protobuf:"fixed64,6,rep,packed,name=subnets,proto3" json:"subnets,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SinceEpoch uint64                 `protobuf:"varint,1,opt,name=since_epoch,json=sinceEpoch,proto3" json:"since_epoch,omitempty"`
+	Fleet      *FleetRow              `protobuf:"bytes,2,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	Aliases    []uint32               `protobuf:"varint,3,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	Facts      []uint32               `protobuf:"varint,4,rep,packed,name=facts,proto3" json:"facts,omitempty"`
+	Regions    []uint32               `protobuf:"varint,5,rep,packed,name=regions,proto3" json:"regions,omitempty"`
+	Subnets    []uint64               `protobuf:"fixed64,6,rep,packed,name=subnets,proto3" json:"subnets,omitempty"`
+	// Empty if none of the nodes has an owner.
+	Owners        []uint64 `protobuf:"fixed64,7,rep,packed,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1202,6 +1204,13 @@ func (x *FleetDelta) GetRegions() []uint32 {
 func (x *FleetDelta) GetSubnets() []uint64 {
 	if x != nil {
 		return x.Subnets
+	}
+	return nil
+}
+
+func (x *FleetDelta) GetOwners() []uint64 {
+	if x != nil {
+		return x.Owners
 	}
 	return nil
 }
@@ -1585,7 +1594,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12!\n" +
 	"\fslot_changes\x18\x03 \x01(\fR\vslotChanges\x12+\n" +
-	"\x11flag_inconsistent\x18\x04 \x01(\bR\x10flagInconsistent\"\xc3\x01\n" +
+	"\x11flag_inconsistent\x18\x04 \x01(\bR\x10flagInconsistent\"\xdb\x01\n" +
 	"\n" +
 	"FleetDelta\x12\x1f\n" +
 	"\vsince_epoch\x18\x01 \x01(\x04R\n" +
@@ -1594,7 +1603,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\aaliases\x18\x03 \x03(\rR\aaliases\x12\x14\n" +
 	"\x05facts\x18\x04 \x03(\rR\x05facts\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\rR\aregions\x12\x18\n" +
-	"\asubnets\x18\x06 \x03(\x06R\asubnets\"\xba\x01\n" +
+	"\asubnets\x18\x06 \x03(\x06R\asubnets\x12\x16\n" +
+	"\x06owners\x18\a \x03(\x06R\x06owners\"\xba\x01\n" +
 	"\aSetSeal\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x128\n" +

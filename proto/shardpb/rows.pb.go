@@ -470,8 +470,13 @@ type FleetRow struct {
 	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RegionCap       uint32                 `protobuf:"varint,2,opt,name=region_cap,json=regionCap,proto3" json:"region_cap,omitempty"`
 	DistinctSubnets bool                   `protobuf:"varint,3,opt,name=distinct_subnets,json=distinctSubnets,proto3" json:"distinct_subnets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The other fields of placement.Rules.
+	OwnerCap            uint32 `protobuf:"varint,4,opt,name=owner_cap,json=ownerCap,proto3" json:"owner_cap,omitempty"`
+	CapWaiverThreshold  uint32 `protobuf:"varint,5,opt,name=cap_waiver_threshold,json=capWaiverThreshold,proto3" json:"cap_waiver_threshold,omitempty"`
+	MustSurviveRegion   bool   `protobuf:"varint,6,opt,name=must_survive_region,json=mustSurviveRegion,proto3" json:"must_survive_region,omitempty"`
+	MustSurviveUnvetted bool   `protobuf:"varint,7,opt,name=must_survive_unvetted,json=mustSurviveUnvetted,proto3" json:"must_survive_unvetted,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FleetRow) Reset() {
@@ -521,6 +526,34 @@ func (x *FleetRow) GetRegionCap() uint32 {
 func (x *FleetRow) GetDistinctSubnets() bool {
 	if x != nil {
 		return x.DistinctSubnets
+	}
+	return false
+}
+
+func (x *FleetRow) GetOwnerCap() uint32 {
+	if x != nil {
+		return x.OwnerCap
+	}
+	return 0
+}
+
+func (x *FleetRow) GetCapWaiverThreshold() uint32 {
+	if x != nil {
+		return x.CapWaiverThreshold
+	}
+	return 0
+}
+
+func (x *FleetRow) GetMustSurviveRegion() bool {
+	if x != nil {
+		return x.MustSurviveRegion
+	}
+	return false
+}
+
+func (x *FleetRow) GetMustSurviveUnvetted() bool {
+	if x != nil {
+		return x.MustSurviveUnvetted
 	}
 	return false
 }
@@ -732,12 +765,16 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\"@\n" +
 	"\aSealRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
-	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"j\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\x9d\x02\n" +
 	"\bFleetRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"region_cap\x18\x02 \x01(\rR\tregionCap\x12)\n" +
-	"\x10distinct_subnets\x18\x03 \x01(\bR\x0fdistinctSubnets\"\x84\x01\n" +
+	"\x10distinct_subnets\x18\x03 \x01(\bR\x0fdistinctSubnets\x12\x1b\n" +
+	"\towner_cap\x18\x04 \x01(\rR\bownerCap\x120\n" +
+	"\x14cap_waiver_threshold\x18\x05 \x01(\rR\x12capWaiverThreshold\x12.\n" +
+	"\x13must_survive_region\x18\x06 \x01(\bR\x11mustSurviveRegion\x122\n" +
+	"\x15must_survive_unvetted\x18\a \x01(\bR\x13mustSurviveUnvetted\"\x84\x01\n" +
 	"\x11RepairCountersRow\x12+\n" +
 	"\x11segments_repaired\x18\x01 \x01(\x04R\x10segmentsRepaired\x12\x1d\n" +
 	"\n" +

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
@@ -12,6 +13,8 @@ import (
 // Summary is the result of one complete scan. It is immutable.
 type Summary struct {
 	Scan
+	// Assessor is that of Scan.Fleet.
+	Assessor *ranking.Assessor
 	// StartedAt precedes the snapshot.
 	StartedAt time.Time
 	Duration  time.Duration
@@ -20,6 +23,9 @@ type Summary struct {
 	HealthHistogram [ids.TotalPieces + 1]uint64
 	// BelowThresholdCount includes the unrecoverable segments.
 	BelowThresholdCount uint64
+	// BelowGuaranteeCount counts segments that keep fewer than placement.GuaranteedPieceCount
+	// healthy pieces without some two regions.
+	BelowGuaranteeCount uint64
 	// UnrecoverableCount counts segments with too few retrievable pieces.
 	UnrecoverableCount uint64
 	InconsistentCount  uint64
@@ -34,7 +40,6 @@ type Summary struct {
 // aggregator builds a Summary and offers the segments that need work to the queue.
 type aggregator struct {
 	summary  Summary
-	policy   ranking.Policy
 	queue    *queue.Queue
 	nodes    *nodeCounter
 	accounts *accountCounter
@@ -42,9 +47,9 @@ type aggregator struct {
 	holders record.Holders
 }
 
-func newAggregator(scan Scan, repairQueue *queue.Queue) *aggregator {
+func newAggregator(scan Scan, assessor *ranking.Assessor, repairQueue *queue.Queue) *aggregator {
 	return &aggregator{
-		summary: Summary{Scan: scan}, policy: ranking.NewPolicy(scan.Fleet), queue: repairQueue,
+		summary: Summary{Scan: scan, Assessor: assessor}, queue: repairQueue,
 		nodes: newNodeCounter(scan.Fleet.Nodes), accounts: newAccountCounter(),
 	}
 }
@@ -52,24 +57,30 @@ func newAggregator(scan Scan, repairQueue *queue.Queue) *aggregator {
 func (aggregator *aggregator) observeSegment(segment record.View) {
 	segment.ReadHolders(&aggregator.holders)
 	aggregator.accounts.countSegment(segment.GetAccount(), segment.GetPlaintextSize())
-	summary, counts, flags := &aggregator.summary, aggregator.nodes.countSlots(segment, &aggregator.holders), segment.GetFlags()
+	aggregator.nodes.countSlots(segment.GetPieceSize(), &aggregator.holders)
+	summary := &aggregator.summary
+	flags := segment.GetFlags()
+	assessment := summary.Assessor.AssessHolders(&aggregator.holders, flags)
+	counts := &assessment.Counts
 	summary.HealthHistogram[counts.Health]++
-	if counts.Retrievable < ids.RequiredPieces {
+	if counts.WithoutTwoRegions < placement.GuaranteedPieceCount {
+		summary.BelowGuaranteeCount++
+	}
+	if counts.IsUnrecoverable() {
 		summary.UnrecoverableCount++
 	}
 	if flags&record.InconsistentCoding != 0 {
 		summary.InconsistentCount++
 	}
 
-	action := aggregator.policy.ChooseRecordAction(counts, flags)
-	if action == ranking.ActionNone {
+	if assessment.Action == ranking.ActionNone {
 		return
 	}
-	isBlocked := action == ranking.ActionWait
+	isBlocked := assessment.Action == ranking.ActionWait
 	if isBlocked {
 		summary.WaitingCount++
 	} else {
-		isBlocked = aggregator.queue.Offer(NewItem(segment, counts, action))
+		isBlocked = aggregator.queue.Offer(NewItem(segment, &assessment))
 	}
 	if isBlocked && counts.Exiting > 0 {
 		aggregator.countBlockedExits(segment)
@@ -88,7 +99,7 @@ func (aggregator *aggregator) completeSummary() *Summary {
 	summary := aggregator.summary
 	for health, count := range summary.HealthHistogram {
 		summary.SegmentCount += count
-		if health < aggregator.policy.Threshold {
+		if health < summary.Assessor.Threshold {
 			summary.BelowThresholdCount += count
 		}
 	}
@@ -97,11 +108,10 @@ func (aggregator *aggregator) completeSummary() *Summary {
 	return &summary
 }
 
-// NewItem returns the queue item of a segment that needs ranking.ActionRepair or
-// ranking.ActionMove.
-func NewItem(segment record.View, counts ranking.Counts, action ranking.Action) queue.Item {
+// NewItem returns the queue item of a segment whose action is queued.
+func NewItem(segment record.View, assessment *ranking.Assessment) queue.Item {
 	return queue.Item{
-		ID: segment.GetID(), Rank: ranking.GetRank(action, counts),
-		ByteCount: uint32(ranking.CountTransfers(action, counts)) * segment.GetPieceSize(),
+		ID: segment.GetID(), Rank: assessment.Rank,
+		ByteCount: uint32(assessment.CountTransfers()) * segment.GetPieceSize(),
 	}
 }

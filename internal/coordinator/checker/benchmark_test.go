@@ -101,7 +101,7 @@ func BenchmarkScan(b *testing.B) {
 	ignoreSegment := func(record.View) error { return nil }
 	runScans("iterator", func() error { return metadata.ScanSegments(store, ignoreSegment) })
 	aggregate := func(view fleet.View, repairQueue *queue.Queue, samples *sample.Set) error {
-		counter := newAggregator(Scan{Fleet: view}, repairQueue)
+		counter := newAggregator(Scan{Fleet: view}, ranking.NewAssessor(view), repairQueue)
 		return metadata.ScanSegments(store, func(segment record.View) error {
 			if counter.observeSegment(segment); samples != nil {
 				samples.AddSegment(segment.GetID(), segment.GetPieceSize(), counter.holders.GetAliases())
@@ -139,7 +139,7 @@ func BenchmarkReverseIndex(b *testing.B) {
 						isAssessed[id] = true
 						stored, err := metadata.ReadSegmentView(store, id)
 						if err == nil {
-							assessor.AssessSegment(stored)
+							assessor.AssessRecord(stored)
 						}
 						return err
 					}))

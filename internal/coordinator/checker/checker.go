@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -37,8 +38,8 @@ type Config struct {
 type Checker struct {
 	config Config
 	// terms is indexed by shard, and has nil for a shard with another leader.
-	terms    []atomic.Pointer[term]
-	assessor atomic.Pointer[ranking.Assessor]
+	terms     []atomic.Pointer[term]
+	assessors assessorCache
 	// periodicLock lets one periodic scan run at a time. cores bounds all scans, and
 	// leaves a quarter of the cores to requests.
 	periodicLock, cores chan struct{}
@@ -52,6 +53,7 @@ func New(config Config) *Checker {
 	return &Checker{
 		config:       config,
 		terms:        make([]atomic.Pointer[term], config.Groups.GetShardCount()),
+		assessors:    assessorCache{source: config.Fleet},
 		periodicLock: make(chan struct{}, 1),
 		cores:        make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
 	}
@@ -72,21 +74,13 @@ func (checker *Checker) Run(ctx context.Context) error {
 			})
 		})
 	}
+	poll.RunNowAndAtEachTick(ctx, scheduleCheckInterval, func() { checker.assessors.refreshAssessor() })
 	shards.Wait()
 	return nil
 }
 
 // GetAssessor returns the Assessor of the current fleet view.
-func (checker *Checker) GetAssessor() *ranking.Assessor {
-	view, _ := checker.config.Fleet.GetView()
-	// A change of settings also replaces the table, because it advances the epoch.
-	assessor := checker.assessor.Load()
-	if assessor == nil || assessor.GetView().Nodes != view.Nodes {
-		assessor = ranking.NewAssessor(view)
-		checker.assessor.Store(assessor)
-	}
-	return assessor
-}
+func (checker *Checker) GetAssessor() *ranking.Assessor { return checker.assessors.getAssessor() }
 
 // RecordSegmentChange queues segment at once if it needs work. It is the
 // OnSegmentChanged hook of the shard state machines.
@@ -96,8 +90,8 @@ func (checker *Checker) RecordSegmentChange(segment record.View) {
 		return
 	}
 	if current := checker.terms[shard].Load(); current != nil {
-		if counts, action := checker.GetAssessor().AssessSegment(segment); action.IsQueued() {
-			current.queue.Offer(NewItem(segment, counts, action))
+		if assessment := checker.GetAssessor().AssessRecord(segment); assessment.Action.IsQueued() {
+			current.queue.Offer(NewItem(segment, &assessment))
 		}
 	}
 }

@@ -32,7 +32,10 @@ func makeSegmentKey(id ids.SegmentID) []byte { return append([]byte{'s'}, id[:].
 func newTable(nodeCount int, getFacts func(alias int) fleet.Facts) *fleet.Table {
 	nodes := make([]fleet.Node, nodeCount)
 	for index := range nodes {
-		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Facts: getFacts(index + 1)}
+		nodes[index] = fleet.Node{
+			Alias: ids.NodeAlias(index + 1), Facts: getFacts(index + 1),
+			Region: fleet.RegionID(index % 7), Subnet: fleet.SubnetID(index),
+		}
 	}
 	return new(fleet.Table).WithChanges(1, nodes)
 }
@@ -76,7 +79,7 @@ func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 	factChoices := []fleet.Facts{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, fleet.Offline, fleet.Offline | fleet.OfflineBeyondGrace, fleet.Suspended, fleet.Exiting}
 	view := fleet.View{Nodes: newTable(nodeCount, func(int) fleet.Facts { return factChoices[random.IntN(len(factChoices))] })}
 	repairQueue, assessor := queue.New(10_000, time.Now()), ranking.NewAssessor(view)
-	counter := newAggregator(Scan{Fleet: view}, repairQueue)
+	counter := newAggregator(Scan{Fleet: view}, assessor, repairQueue)
 	expected := Summary{Nodes: make([]NodeUsage, nodeCount+1)}
 	var expectedRanks [ranking.RankCount]int64
 	expectedAccount := AccountUsage{Account: 2}
@@ -96,13 +99,13 @@ func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 		}
 		stored := encodeView(t, segment)
 		counter.observeSegment(stored)
-		counts, action := assessor.AssessSegment(stored)
-		expected.HealthHistogram[segment.CountSlots(view.Nodes).Healthy]++
-		if segment.CountSlots(view.Nodes).Retrievable < ids.RequiredPieces {
+		assessment := assessor.AssessSlots(&segment.Slots, 0)
+		expected.HealthHistogram[assessment.Counts.Health]++
+		if assessment.Counts.IsUnrecoverable() {
 			expected.UnrecoverableCount++
 		}
-		if action.IsQueued() {
-			expectedRanks[ranking.GetRank(action, counts)]++
+		if assessment.Action.IsQueued() {
+			expectedRanks[assessment.Rank]++
 		}
 		if segment.Account == 2 {
 			expectedAccount.SegmentCount++
@@ -134,9 +137,7 @@ func TestNodeCounterDoesNotOverflow(t *testing.T) {
 	for range rowCount {
 		var holders record.Holders
 		stored.ReadHolders(&holders)
-		if counts := counter.countSlots(stored, &holders); counts.Health != 1 {
-			t.Fatalf("health is %d, expected 1", counts.Health)
-		}
+		counter.countSlots(pieceSize, &holders)
 	}
 	counter.flushWords()
 	if expected := []NodeUsage{{}, {PieceCount: rowCount, PieceBytes: rowCount * pieceSize}, {}}; !slices.Equal(counter.usage, expected) {
@@ -279,7 +280,7 @@ func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
 		f.RecordSegmentChange(f.writeSegment(45))
-		f.RecordSegmentChange(f.writeSegment(52))
+		f.RecordSegmentChange(f.writeSegment(60))
 		f.writeRow(ids.SegmentID{}, []byte("malformed"))
 		time.Sleep(time.Millisecond)
 		if _, err := f.GetSummary(t.Context(), 0, Freshness{IsFresh: true}); !errors.Is(err, record.ErrMalformed) {
@@ -288,7 +289,7 @@ func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 		f.checkScans(1, 0)
 		repairQueue, err := f.GetQueue(0)
 		testcheck.RequireNoError(t, err)
-		if waiting := repairQueue.GetStatus().Waiting; f.failedCount != 1 || waiting[45].SegmentCount != 1 || waiting[52].SegmentCount != 0 {
+		if waiting := repairQueue.GetStatus().Waiting; f.failedCount != 1 || waiting[45].SegmentCount != 1 || waiting[60].SegmentCount != 0 {
 			t.Fatalf("%d scans failed and the queue is %v, expected 1 and one segment of health 45", f.failedCount, waiting)
 		}
 	})

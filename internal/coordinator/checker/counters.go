@@ -6,7 +6,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
@@ -23,80 +22,52 @@ type NodeUsage struct {
 	BlockedCount uint64
 }
 
-// A node's word holds, from the lowest bit: the index of its Tally, its piece count and
-// its piece bytes since the last flush. A node holds at most one slot of a row, so the
-// fields cannot overflow in rowsPerFlush rows with pieces below 64 MiB.
+// A node's word holds, from the lowest bit, its piece count and its piece bytes since the
+// last flush. A node holds at most one slot of a row, so the fields cannot overflow in
+// rowsPerFlush rows with pieces below 4 GiB.
 const (
-	countShift   = 8
-	bytesShift   = countShift + 15
-	rowsPerFlush = 1<<(bytesShift-countShift) - 1
+	bytesShift   = 16
+	rowsPerFlush = 1<<bytesShift - 1
 )
 
-// nodeCounter tallies the slots of rows and adds them to the usage of their holders.
+// nodeCounter adds the slots of rows to the usage of their holders.
 type nodeCounter struct {
 	// words and usage are indexed by alias.
-	words []uint64
-	usage []NodeUsage
-	// tallies holds the distinct values of ranking.TallySlot, of which there are at most 64.
-	tallies           [1 << countShift]ranking.Tally
+	words             []uint64
+	usage             []NodeUsage
 	unflushedRowCount int
 }
 
 func newNodeCounter(nodes *fleet.Table) *nodeCounter {
 	aliasLimit := max(nodes.GetAliasLimit(), 1)
-	counter := &nodeCounter{words: make([]uint64, aliasLimit), usage: make([]NodeUsage, aliasLimit)}
-	tallies := counter.tallies[:1]
-	for node := range nodes.AllNodes() {
-		tally := ranking.TallySlot(node.Facts, false)
-		if !slices.Contains(tallies, tally) {
-			tallies = append(tallies, tally)
-		}
-		counter.words[node.Alias] = uint64(slices.Index(tallies, tally))
-	}
-	return counter
+	return &nodeCounter{words: make([]uint64, aliasLimit), usage: make([]NodeUsage, aliasLimit)}
 }
 
-func (counter *nodeCounter) countSlots(segment record.View, holders *record.Holders) ranking.Counts {
-	var sum ranking.Tally
-	words, tallies := counter.words, &counter.tallies
-	increment := uint64(segment.GetPieceSize())<<bytesShift | 1<<countShift
-	countHolder := func(alias ids.NodeAlias) {
+func (counter *nodeCounter) countSlots(pieceSize uint32, holders *record.Holders) {
+	words := counter.words
+	increment := uint64(pieceSize)<<bytesShift | 1
+	for _, alias := range holders.GetAliases() {
 		if int(alias) < len(words) {
-			word := words[alias]
-			words[alias] = word + increment
-			sum += tallies[uint8(word)]
+			words[alias] += increment
 		}
 	}
-	aliases := holders.GetAliases()
-	for ; len(aliases) >= 4; aliases = aliases[4:] { // Loading the aliases before the stores saves a tenth.
-		first, second, third, fourth := aliases[0], aliases[1], aliases[2], aliases[3]
-		countHolder(first)
-		countHolder(second)
-		countHolder(third)
-		countHolder(fourth)
-	}
-	for _, alias := range aliases {
-		countHolder(alias)
-	}
-	for number := ids.PieceNumber(0); holders.HasLostSlot && number < ids.TotalPieces; number++ {
-		if slot := segment.GetSlot(number); slot.Lost && int(slot.Alias) < len(words) {
-			counter.usage[slot.Alias].LostCount++
-			sum += tallies[uint8(words[slot.Alias])].AsLost()
+	for _, alias := range holders.GetLostAliases() {
+		if int(alias) < len(words) {
+			counter.usage[alias].LostCount++
 		}
 	}
-	if counter.unflushedRowCount++; counter.unflushedRowCount == rowsPerFlush {
+	counter.unflushedRowCount++
+	if counter.unflushedRowCount == rowsPerFlush {
 		counter.flushWords()
 	}
-	return sum.Unpack()
 }
 
 func (counter *nodeCounter) flushWords() {
-	for alias := 1; alias < len(counter.words); alias++ {
-		word := counter.words[alias]
-		counter.usage[alias].PieceCount += word >> countShift & rowsPerFlush
+	for alias, word := range counter.words {
+		counter.usage[alias].PieceCount += word & rowsPerFlush
 		counter.usage[alias].PieceBytes += word >> bytesShift
-		counter.words[alias] = uint64(uint8(word))
 	}
+	clear(counter.words)
 	counter.unflushedRowCount = 0
 }
 

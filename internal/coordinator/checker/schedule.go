@@ -3,7 +3,6 @@ package checker
 import (
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
@@ -40,24 +39,21 @@ func getSettlingDuration(values settings.Values) time.Duration {
 	return settings.NodeOfflineTimeout.Get(values) / 2
 }
 
-func compareFleets(before, after fleet.View) fleetChange {
-	for _, threshold := range []settings.Setting[int]{settings.RepairThreshold, settings.RepairUrgentThreshold} {
-		if threshold.Get(before.Settings) != threshold.Get(after.Settings) {
-			return largeChange
-		}
+func isSameAssessor(before, after *ranking.Assessor) bool {
+	return before != nil && before.GetView().Nodes == after.GetView().Nodes && before.Policy == after.Policy
+}
+
+func compareAssessors(before, after *ranking.Assessor) fleetChange {
+	if before.Policy != after.Policy || before.GetRules() != after.GetRules() {
+		return largeChange
 	}
 	nodeCount, changedCount := 0, 0
-	for node := range before.Nodes.AllNodes() {
+	for node := range before.GetView().Nodes.AllNodes() {
 		if node.Facts.IsFinal() {
 			continue
 		}
 		nodeCount++
-		facts := after.Nodes.GetFacts(node.Alias)
-		if facts == node.Facts {
-			continue
-		}
-		previous, next := ranking.TallySlot(node.Facts, false).Unpack(), ranking.TallySlot(facts, false).Unpack()
-		if previous.Health != next.Health || previous.WithinGrace != next.WithinGrace || previous.Retrievable != next.Retrievable {
+		if ranking.AffectsRanking(node.Facts, after.GetView().Nodes.GetFacts(node.Alias)) {
 			changedCount++
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleetwait"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
 )
@@ -106,12 +106,12 @@ func (current *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 	}
 	ticker := time.NewTicker(scheduleCheckInterval)
 	defer ticker.Stop()
-	var comparedNodes *fleet.Table
+	var compared *ranking.Assessor
 	for {
 		view, viewChanged := current.checker.config.Fleet.GetView()
-		if view.Nodes != comparedNodes {
-			comparedNodes = view.Nodes
-			change := compareFleets(last.summary.Fleet, view)
+		if assessor := current.checker.GetAssessor(); !isSameAssessor(compared, assessor) {
+			compared = assessor
+			change := compareAssessors(last.summary.Assessor, assessor)
 			if change == largeChange {
 				current.settledAt = time.Now().Add(getSettlingDuration(view.Settings))
 			}
@@ -178,12 +178,14 @@ func (current *term) scanShard(ctx context.Context) (*Summary, error) {
 		return nil, fmt.Errorf("read fleet epoch: %w", err)
 	}
 	// From this epoch on, the view contains every alias that a row can name.
-	if scan.Fleet, err = fleetwait.WaitForEpoch(ctx, current.checker.config.Fleet, scan.FleetEpoch); err != nil {
+	if _, err := fleetwait.WaitForEpoch(ctx, current.checker.config.Fleet, scan.FleetEpoch); err != nil {
 		return nil, err
 	}
+	assessor := current.checker.GetAssessor()
+	scan.Fleet = assessor.GetView()
 
 	startedAt := time.Now()
-	counter := newAggregator(scan, current.queue)
+	counter := newAggregator(scan, assessor, current.queue)
 	var passes []Pass
 	for _, observer := range current.checker.config.Observers {
 		if pass := observer.BeginScan(scan); pass != nil {

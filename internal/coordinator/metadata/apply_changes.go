@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -149,7 +151,7 @@ func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 		return SlotAlreadyApplied
 	case change.SlotRef != NewSlotRef(editor.segment, change.Number):
 		return SlotChanged
-	case slot.IsHealthy(editor.apply.nodes):
+	case editor.isSlotHealthy(change.Number):
 		return SlotHealthy
 	case editor.apply.now > editor.deadline:
 		return SlotDeadlinePassed
@@ -158,28 +160,69 @@ func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 	case slot.Generation == record.MaxGeneration:
 		return SlotGenerationExhausted
 	}
-	if !editor.hasOccupancy || editor.occupancy.CheckRoom(node) != nil {
-		if number, isHolder := editor.segment.FindSlot(node.Alias); isHolder && number != change.Number {
-			return SlotPlacementViolated
-		}
-		editor.rebuildOccupancy(change.Number)
-		if editor.occupancy.CheckRoom(node) != nil {
-			editor.hasOccupancy = false // It omits a slot that keeps its holder.
-			return SlotPlacementViolated
-		}
+	if !editor.reserveRoom(change.Number, node) {
+		return SlotPlacementViolated
 	}
-	editor.occupancy.AddHolder(node)
 	*slot = record.Slot{Alias: node.Alias, Generation: slot.Generation + 1}
 	editor.hasReplaced = true
 	return SlotApplied
 }
 
+// isSlotHealthy reports whether slot number must not be replaced.
+func (editor *slotEditor) isSlotHealthy(number ids.PieceNumber) bool {
+	if !editor.segment.Slots[number].IsOnHealthyNode(editor.apply.nodes) {
+		return false
+	}
+	if editor.apply.featureVersion < feature.Version2 {
+		return true
+	}
+	occupancy := editor.apply.rules.NewOccupancy()
+	var state placement.SlotState
+	for _, slot := range editor.segment.Slots[:number+1] {
+		state = occupancy.AddSlot(editor.apply.nodes, slot.Alias, slot.Lost)
+	}
+	return state == placement.SlotHealthy
+}
+
+// reserveRoom reports whether node may replace the holder of slot number, and if so updates
+// the occupancy.
+func (editor *slotEditor) reserveRoom(number ids.PieceNumber, node *fleet.Node) bool {
+	if !editor.hasOccupancy || editor.occupancy.CheckRoom(node) != nil {
+		if heldNumber, isHolder := editor.segment.FindSlot(node.Alias); isHolder && heldNumber != number {
+			return false
+		}
+		editor.rebuildOccupancy(number)
+		if editor.occupancy.CheckRoom(node) != nil {
+			editor.hasOccupancy = false // It omits a slot that has a holder.
+			return editor.areCapsWaived(number) && editor.occupancy.HasRoomBeyondCaps(node)
+		}
+	}
+	editor.occupancy.AddHolder(node)
+	return true
+}
+
+// areCapsWaived reports whether slot number may become excess: for an exit, or for a segment
+// with few pieces.
+func (editor *slotEditor) areCapsWaived(number ids.PieceNumber) bool {
+	slot := editor.segment.Slots[number]
+	if editor.apply.featureVersion < feature.Version2 || slot.IsOnHealthyNode(editor.apply.nodes) {
+		return false
+	}
+	return editor.apply.nodes.GetFacts(slot.Alias).HasAny(fleet.Exiting) || editor.occupancy.CountWaivedPieces() > 0
+}
+
 // rebuildOccupancy records every slot except the one that is being replaced.
 func (editor *slotEditor) rebuildOccupancy(omitted ids.PieceNumber) {
-	editor.occupancy, editor.hasOccupancy = editor.apply.rules.NewOccupancy(), true
+	nodes := editor.apply.nodes
+	editor.occupancy = editor.apply.rules.NewOccupancy()
+	editor.hasOccupancy = true
 	for number, slot := range editor.segment.Slots {
-		if ids.PieceNumber(number) != omitted {
-			editor.occupancy.AddSlot(editor.apply.nodes, slot.Alias, slot.Lost)
+		switch {
+		case ids.PieceNumber(number) == omitted:
+		case editor.apply.featureVersion < feature.Version2 && slot.IsOnHealthyNode(nodes):
+			editor.occupancy.AddHolder(nodes.GetNode(slot.Alias)) // That version has no excess slots.
+		default:
+			editor.occupancy.AddSlot(nodes, slot.Alias, slot.Lost)
 		}
 	}
 }

@@ -66,6 +66,9 @@ func (apply *applier) admitSegment(mutation *shardpb.Mutation, encoded []byte) (
 		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%d of %d receipts are from eligible nodes, expected at least %d",
 			pieceCount, receiptCount, ids.MinimumCommitPieces)
 	}
+	if err := occupancy.CheckSurvival(); err != nil {
+		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%v", err)
+	}
 	return segment, pieceCount, nil
 }
 
@@ -166,13 +169,19 @@ func (apply *applier) closeStream(streamID []byte, size uint64) error {
 }
 
 // checkHealth rejects the content of a stream or a part if one of its segments has
-// fallen below ids.MinimumCommitPieces since its commit.
+// fallen below ids.MinimumCommitPieces since its commit. Excess slots count, because a
+// change of topology destroys no piece.
 func (apply *applier) checkHealth(content *shardpb.ContentRef) error {
-	if apply.denseFacts == nil {
-		apply.denseFacts = record.NewDenseFacts(apply.nodes)
-	}
+	var holders record.Holders
 	return visitContentSegments(apply.store, content, func(view record.View) error {
-		if health := view.CountSlots(apply.denseFacts).Healthy; health < ids.MinimumCommitPieces {
+		view.ReadHolders(&holders)
+		health := 0
+		for _, alias := range holders.GetAliases() {
+			if apply.nodes.GetFacts(alias).IsHealthy() {
+				health++
+			}
+		}
+		if health < ids.MinimumCommitPieces {
 			return reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "segment %s has %d healthy pieces, expected at least %d",
 				view.GetID(), health, ids.MinimumCommitPieces)
 		}

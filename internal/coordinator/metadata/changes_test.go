@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -26,22 +27,61 @@ func (shard *testShard) createSegment(pieceCount int) *record.Segment {
 	return shard.readSegment(put.GetId())
 }
 
+// referenceHealth lists the healthy slots of a segment without a placement.Occupancy.
+type referenceHealth struct {
+	rules   placement.Rules
+	holders map[ids.PieceNumber]*fleet.Node
+	// pieceCount includes the excess slots.
+	pieceCount int
+}
+
+func newReferenceHealth(segment *record.Segment, nodes *fleet.Table) *referenceHealth {
+	health := &referenceHealth{
+		rules: placement.NewRules(fleet.View{Nodes: nodes}), holders: map[ids.PieceNumber]*fleet.Node{},
+	}
+	for number, slot := range segment.Slots {
+		if !slot.IsOnHealthyNode(nodes) {
+			continue
+		}
+		health.pieceCount++
+		if isDistinct, isWithinCaps := health.checkRoom(nodes.GetNode(slot.Alias)); isDistinct && isWithinCaps {
+			health.holders[ids.PieceNumber(number)] = nodes.GetNode(slot.Alias)
+		}
+	}
+	return health
+}
+
+func (health *referenceHealth) checkRoom(node *fleet.Node) (isDistinct, isWithinCaps bool) {
+	regionCount, ownerCount := 0, 0
+	for _, holder := range health.holders {
+		if holder.Subnet == node.Subnet {
+			return false, false
+		}
+		if holder.Region == node.Region {
+			regionCount++
+		}
+		if holder.Owner == node.Owner && node.Owner != fleet.NoOwner {
+			ownerCount++
+		}
+	}
+	return true, regionCount < health.rules.RegionCap && ownerCount < health.rules.OwnerCap
+}
+
 // isReplacementAllowed is the reference for slotEditor.replaceHolder.
 func isReplacementAllowed(segment *record.Segment, nodes *fleet.Table, change Replacement) bool {
 	node := nodes.GetNode(change.NewHolder)
-	if change.SlotRef != NewSlotRef(segment, change.Number) || segment.Slots[change.Number].IsHealthy(nodes) || node == nil || !node.Facts.IsEligible() {
+	if change.SlotRef != NewSlotRef(segment, change.Number) || node == nil || !node.Facts.IsEligible() {
 		return false
 	}
-	regionCount := 0
-	for number, slot := range segment.Slots {
-		if slot.Alias == node.Alias && number != int(change.Number) || slot.IsHealthy(nodes) && nodes.GetNode(slot.Alias).Subnet == node.Subnet {
-			return false
-		}
-		if slot.IsHealthy(nodes) && nodes.GetNode(slot.Alias).Region == node.Region {
-			regionCount++
-		}
+	if number, isHolder := segment.FindSlot(node.Alias); isHolder && number != change.Number {
+		return false
 	}
-	return regionCount < placement.NewRules(fleet.View{Nodes: nodes}).RegionCap
+	health := newReferenceHealth(segment, nodes)
+	slot := segment.Slots[change.Number]
+	areCapsWaived := !slot.IsOnHealthyNode(nodes) &&
+		(nodes.GetFacts(slot.Alias).HasAny(fleet.Exiting) || health.pieceCount < health.rules.CapWaiverThreshold)
+	isDistinct, isWithinCaps := health.checkRoom(node)
+	return health.holders[change.Number] == nil && isDistinct && (isWithinCaps || areCapsWaived)
 }
 
 func TestStaleSlotChangesMatchTheModel(t *testing.T) {
@@ -52,8 +92,9 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 			history := []record.Segment{*expected}
 			var hasCleared, isClearingDisabled bool
 			for range 200 {
-				// Skewed regions and shared subnets make both placement rules bind.
+				// Skewed regions and shared subnets and owners make every placement rule bind.
 				shard.changeNodes(fleet.Node{
+					Owner: fleet.OwnerID(random.IntN(4) / 3),
 					Alias: 1 + ids.NodeAlias(random.IntN(nodeCount)), Region: fleet.RegionID(random.IntN(2)), Subnet: fleet.SubnetID(random.IntN(nodeCount)),
 					Facts: []fleet.Facts{0, 0, fleet.Offline, fleet.Exiting, fleet.Contained}[random.IntN(5)],
 				})
@@ -168,9 +209,10 @@ func TestCommitDropsIneligibleAndCollocatedHolders(t *testing.T) {
 
 func TestFleetDeltaThatIsStaleOrLeavesAGapIsIgnored(t *testing.T) {
 	shard := newTestShard(t)
-	stale := newFleetDelta(fleet.View{Nodes: shard.nodes}, 0)
+	stale := newFleetDelta(fleet.View{Nodes: shard.nodes}, 0, feature.Latest)
 	shard.setFacts(1, fleet.Exiting)
-	for _, delta := range []*shardpb.Command{stale, newFleetDelta(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}, 3)} {
+	afterGap := newFleetDelta(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}, 3, feature.Latest)
+	for _, delta := range []*shardpb.Command{stale, afterGap} {
 		if result, err := Propose(t.Context(), shard, delta); err != nil || result.GetFleetEpoch() != 2 {
 			t.Fatalf("delta returned %v and %v, expected epoch 2", result, err)
 		}

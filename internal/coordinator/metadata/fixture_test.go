@@ -55,7 +55,8 @@ func (shard *testShard) changeNodes(nodes ...fleet.Node) {
 		nodes[index].ChangedAt = since + 1
 	}
 	shard.nodes = shard.nodes.WithChanges(since+1, nodes)
-	_, err := Propose(context.Background(), shard, newFleetDelta(fleet.View{Nodes: shard.nodes}, since))
+	delta := newFleetDelta(fleet.View{Nodes: shard.nodes}, since, shard.GetFeatureVersion())
+	_, err := Propose(context.Background(), shard, delta)
 	shard.expectError(err, nil)
 }
 

@@ -3,7 +3,9 @@ package metadata
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -12,8 +14,12 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// nodeRowSize is the size of a node's facts (2 bytes), region (2) and subnet (8).
-const nodeRowSize = 12
+const (
+	// nodeRowSize is the size of a node's facts (2 bytes), region (2) and subnet (8).
+	nodeRowSize = 12
+	// ownedNodeRowSize adds the owner (8) of a node that has one.
+	ownedNodeRowSize = nodeRowSize + 8
+)
 
 // ReadFleetEpoch returns the fleet epoch that the shard had applied in store. No
 // entry after store places a piece on a node that is ineligible at that epoch,
@@ -26,14 +32,28 @@ func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
 // newFleetDelta returns the command that brings a shard from epoch since to view.
 // It carries the derived placement rules, so that replicas with different
 // binaries or defaults still apply entries identically.
-func newFleetDelta(view fleet.View, since fleet.Epoch) *shardpb.Command {
+//
+// Owners exist only after the control group has reached feature.Version2. A shard that has
+// not followed yet refuses the proposal of their delta, which is then repeated.
+func newFleetDelta(view fleet.View, since fleet.Epoch, featureVersion uint32) *shardpb.Command {
 	rules := placement.NewRules(view)
 	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
 		Epoch:           uint64(view.Nodes.GetEpoch()),
 		RegionCap:       uint32(rules.RegionCap),
 		DistinctSubnets: rules.DistinctSubnets,
 	}}
-	for _, node := range view.Nodes.ListChanges(since) {
+	if featureVersion >= feature.Version2 {
+		delta.Fleet.OwnerCap = uint32(rules.OwnerCap)
+		delta.Fleet.CapWaiverThreshold = uint32(rules.CapWaiverThreshold)
+		delta.Fleet.MustSurviveRegion = rules.MustSurviveRegion
+		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
+	}
+	changes := view.Nodes.ListChanges(since)
+	hasOwners := slices.ContainsFunc(changes, func(node fleet.Node) bool { return node.Owner != fleet.NoOwner })
+	for _, node := range changes {
+		if hasOwners {
+			delta.Owners = append(delta.Owners, uint64(node.Owner))
+		}
 		delta.Aliases = append(delta.Aliases, uint32(node.Alias))
 		delta.Facts = append(delta.Facts, uint32(node.Facts))
 		delta.Regions = append(delta.Regions, uint32(node.Region))
@@ -50,7 +70,12 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 		return &shardpb.Result{FleetEpoch: epoch}, nil
 	}
 	count := len(delta.GetAliases())
-	if len(delta.GetFacts()) != count || len(delta.GetRegions()) != count || len(delta.GetSubnets()) != count {
+	owners := delta.GetOwners()
+	if len(owners) == 0 {
+		owners = make([]uint64, count)
+	}
+	if len(delta.GetFacts()) != count || len(delta.GetRegions()) != count ||
+		len(delta.GetSubnets()) != count || len(owners) != count {
 		return nil, reject(shardpb.Rejection_REJECTION_MALFORMED, "the arrays of a fleet delta differ in length")
 	}
 	nodes := make([]fleet.Node, 0, count)
@@ -62,22 +87,37 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 				Facts:  fleet.Facts(delta.GetFacts()[index]),
 				Region: fleet.RegionID(delta.GetRegions()[index]),
 				Subnet: fleet.SubnetID(delta.GetSubnets()[index]),
+				Owner:  fleet.OwnerID(owners[index]),
 			})
 		}
 	}
 	for _, node := range nodes {
-		value := binary.BigEndian.AppendUint16(make([]byte, 0, nodeRowSize), uint16(node.Facts))
-		value = binary.BigEndian.AppendUint16(value, uint16(node.Region))
-		apply.store.Set(makeNodeKey(node.Alias), binary.BigEndian.AppendUint64(value, uint64(node.Subnet)))
+		apply.store.Set(makeNodeKey(node.Alias), encodeNodeRow(&node))
 	}
 	apply.setFleet(apply.nodes, delta.GetFleet(), nodes)
 	return &shardpb.Result{FleetEpoch: delta.GetFleet().GetEpoch()}, writeRow(apply.store, fleetKey, delta.GetFleet())
 }
 
+func encodeNodeRow(node *fleet.Node) []byte {
+	value := binary.BigEndian.AppendUint16(make([]byte, 0, ownedNodeRowSize), uint16(node.Facts))
+	value = binary.BigEndian.AppendUint16(value, uint16(node.Region))
+	value = binary.BigEndian.AppendUint64(value, uint64(node.Subnet))
+	if node.Owner != fleet.NoOwner {
+		value = binary.BigEndian.AppendUint64(value, uint64(node.Owner))
+	}
+	return value
+}
+
 func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, changes []fleet.Node) {
 	machine.nodes = base.WithChanges(fleet.Epoch(row.GetEpoch()), changes)
-	machine.denseFacts = nil
-	machine.rules = placement.Rules{RegionCap: int(row.GetRegionCap()), DistinctSubnets: row.GetDistinctSubnets()}
+	machine.rules = placement.Rules{
+		RegionCap:           int(row.GetRegionCap()),
+		OwnerCap:            int(row.GetOwnerCap()),
+		DistinctSubnets:     row.GetDistinctSubnets(),
+		CapWaiverThreshold:  int(row.GetCapWaiverThreshold()),
+		MustSurviveRegion:   row.GetMustSurviveRegion(),
+		MustSurviveUnvetted: row.GetMustSurviveUnvetted(),
+	}
 }
 
 func (machine *StateMachine) loadFleet(store kv.Reader) error {
@@ -87,10 +127,15 @@ func (machine *StateMachine) loadFleet(store kv.Reader) error {
 	}
 	var nodes []fleet.Node
 	err = kv.ScanPrefix(store, []byte{tableNode}, func(key, value []byte) error {
-		if len(value) != nodeRowSize {
-			return fmt.Errorf("node row %x has %d bytes, expected %d", key, len(value), nodeRowSize)
+		owner := fleet.NoOwner
+		if len(value) == ownedNodeRowSize {
+			owner = fleet.OwnerID(binary.BigEndian.Uint64(value[nodeRowSize:]))
+		} else if len(value) != nodeRowSize {
+			return fmt.Errorf("node row %x has %d bytes, expected %d or %d",
+				key, len(value), nodeRowSize, ownedNodeRowSize)
 		}
 		nodes = append(nodes, fleet.Node{
+			Owner:  owner,
 			Alias:  ids.NodeAlias(binary.BigEndian.Uint32(key[1:])),
 			Facts:  fleet.Facts(binary.BigEndian.Uint16(value)),
 			Region: fleet.RegionID(binary.BigEndian.Uint16(value[2:])),

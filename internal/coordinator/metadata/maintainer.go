@@ -93,7 +93,7 @@ func (maintainer *Maintainer) SyncFleet(ctx context.Context, shard ids.ShardID, 
 		return err
 	}
 	if view, _ := maintainer.fleet.GetView(); view.Nodes.GetEpoch() > applied {
-		result, err := Propose(ctx, group, newFleetDelta(view, applied))
+		result, err := Propose(ctx, group, newFleetDelta(view, applied, group.GetFeatureVersion()))
 		if err != nil {
 			return err
 		}

@@ -31,10 +31,8 @@ type StateMachineConfig struct {
 // cache rows of the store, and only Load and Apply use them.
 type StateMachine struct {
 	config StateMachineConfig
-	// nodes has only the alias, facts, region and subnet of each node.
-	nodes *fleet.Table
-	// denseFacts is nil, or derived from nodes by checkHealth.
-	denseFacts    *record.DenseFacts
+	// nodes has only the alias, facts, region, subnet and owner of each node.
+	nodes         *fleet.Table
 	rules         placement.Rules
 	sealedBuckets map[ids.BucketID]bool
 }

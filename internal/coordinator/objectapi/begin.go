@@ -56,9 +56,9 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 		return nil, err
 	}
 	selector := server.selectors.getSelector(request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime())
-	nodes := selector.SelectNodes(placement.Request{Count: ids.TotalPieces}, placement.SharedRandom)
-	if len(nodes) < ids.MinimumCommitPieces {
-		return nil, fmt.Errorf("%d nodes can take a piece, expected at least %d: %w", len(nodes), ids.MinimumCommitPieces, objecterror.ErrTooFewNodes)
+	nodes, err := selector.SelectForUpload(placement.SharedRandom)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
 	}
 	writer.addOrders(allPieceNumbers[:], nodes)
 	key := segment.NewKey()

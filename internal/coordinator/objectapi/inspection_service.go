@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -105,17 +106,6 @@ func (service *inspectionService) GetObjectSegments(ctx context.Context, request
 	})
 }
 
-// assumeOffline returns the facts of nodes with every node of regions offline.
-func assumeOffline(nodes *fleet.Table, regions []uint32) *record.DenseFacts {
-	var changes []fleet.Node
-	for node := range nodes.AllNodes() {
-		if slices.Contains(regions, uint32(node.Region)) {
-			changes = append(changes, fleet.Node{Alias: node.Alias, Facts: node.Facts | fleet.Offline | fleet.OfflineBeyondGrace})
-		}
-	}
-	return record.NewDenseFacts(nodes.WithChanges(nodes.GetEpoch(), changes))
-}
-
 func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request *shardpb.FindAtRiskObjectsRequest) (*shardpb.FindAtRiskObjectsResponse, error) {
 	group, err := service.server.getLedGroup(request.GetShard())
 	if err != nil {
@@ -126,14 +116,19 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 		return nil, err
 	}
 	defer snapshot.Close()
-	facts, threshold := assumeOffline(service.server.getView().Nodes, request.GetOfflineRegions()), request.GetHealthThreshold()
+	assessor := ranking.NewAssessorWithout(service.server.getView(), func(node *fleet.Node) bool {
+		return slices.Contains(request.GetOfflineRegions(), uint32(node.Region))
+	})
+	threshold := request.GetHealthThreshold()
 	response := &shardpb.FindAtRiskObjectsResponse{}
-	index, err := service.riskIndexes.getIndex(request, func() (riskIndex, error) { return buildRiskIndex(snapshot, facts, threshold) })
+	index, err := service.riskIndexes.getIndex(request, func() (riskIndex, error) {
+		return buildRiskIndex(snapshot, assessor, threshold)
+	})
 	if err != nil || len(index) == 0 {
 		return response, err
 	}
 	response.NextCursor, err = metadata.ScanObjects(snapshot, request.GetCursor(), maxPageObjects, func(object metadata.Object) error {
-		atRisk, err := assessObject(object, facts, index)
+		atRisk, err := assessObject(object, assessor, index)
 		if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
 			catalog := service.server.config.Catalog
 			bucket := catalog.GetBucket(object.Bucket)
@@ -147,7 +142,7 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 
 // assessObject reads the records of an object with several segments, which were
 // committed together and so are near each other in the store.
-func assessObject(object metadata.Object, facts *record.DenseFacts, index riskIndex) (*shardpb.AtRiskObject, error) {
+func assessObject(object metadata.Object, assessor *ranking.Assessor, index riskIndex) (*shardpb.AtRiskObject, error) {
 	assessed := &shardpb.AtRiskObject{
 		Key:            object.Info.GetKey(),
 		Size:           object.Info.GetSize(),
@@ -163,8 +158,8 @@ func assessObject(object metadata.Object, facts *record.DenseFacts, index riskIn
 		return assessed, nil
 	}
 	return assessed, object.VisitSegments(func(view record.View) error {
-		counts := view.CountSlots(facts)
-		assessed.MinHealth = min(assessed.GetMinHealth(), uint32(counts.Healthy))
+		counts := assessor.AssessRecord(view).Counts
+		assessed.MinHealth = min(assessed.GetMinHealth(), uint32(counts.Health))
 		assessed.MinRetrievable = min(assessed.GetMinRetrievable(), uint32(counts.Retrievable))
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -26,10 +27,10 @@ type riskEntry struct {
 	health, retrievable uint8
 }
 
-func buildRiskIndex(store kv.Reader, facts *record.DenseFacts, threshold uint32) (index riskIndex, err error) {
+func buildRiskIndex(store kv.Reader, assessor *ranking.Assessor, threshold uint32) (index riskIndex, err error) {
 	err = metadata.ScanSegments(store, func(view record.View) error {
-		if counts := view.CountSlots(facts); uint32(counts.Healthy) < threshold {
-			index = append(index, riskEntry{view.GetID(), uint8(counts.Healthy), uint8(counts.Retrievable)})
+		if counts := assessor.AssessRecord(view).Counts; uint32(counts.Health) < threshold {
+			index = append(index, riskEntry{view.GetID(), uint8(counts.Health), uint8(counts.Retrievable)})
 		}
 		return nil
 	})

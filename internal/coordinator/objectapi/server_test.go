@@ -139,7 +139,7 @@ func TestUploadIsReadBackWithLateReceipts(t *testing.T) {
 		SizeLimit: orders.GetSizeLimit(), Expiry: clustertime.Time(orders.GetExpiry()), MAC: order.MAC(orders.GetMacs()),
 	}, order.ActionGet, f.getControlTime()), nil)
 
-	f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 35)))
+	f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 43)))
 	_, err = f.GetObject(t.Context(), &metadatapb.GetObjectRequest{BucketId: 1, Key: "key", Version: response.GetObject().GetVersion()})
 	f.expectError(err, objecterror.ErrObjectChanged)
 }

@@ -291,7 +291,7 @@ func (cluster *testCluster) checkPieces(expectedHealth int) {
 func (cluster *testCluster) verifySegment(checked *upload) (health int, err error) {
 	view, _ := cluster.GetView()
 	for number, slot := range cluster.readSegment(checked.id).Slots {
-		if !slot.IsHealthy(view.Nodes) {
+		if !slot.IsOnHealthyNode(view.Nodes) {
 			continue
 		}
 		expected := checked.encoded.Pieces[number]

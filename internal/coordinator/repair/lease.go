@@ -67,7 +67,7 @@ func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.Lea
 	// The queue may be as old as the last scan, so each entry is judged again.
 	var byteCount int64
 	now, err := visitSegments(ctx, current, repairQueue, segmentIDs, assessor, func(stored record.View, item queue.Item) {
-		if isMove := item.Rank == ranking.RankMove; uint32(item.Rank) > request.MaxRank || (!isMove && request.MaxRank == uint32(ranking.RankMove)) {
+		if !item.Rank.IsSelectedBy(ranking.Rank(request.MaxRank)) {
 			repairQueue.Requeue(leaseID, item)
 			return
 		}
@@ -108,8 +108,8 @@ func visitSegments(ctx context.Context, current *shardTerm, repairQueue *queue.Q
 			if err != nil {
 				return err
 			}
-			if counts, action := assessor.AssessSegment(stored); action.IsQueued() {
-				visit(stored, checker.NewItem(stored, counts, action))
+			if assessment := assessor.AssessRecord(stored); assessment.Action.IsQueued() {
+				visit(stored, checker.NewItem(stored, &assessment))
 			} else {
 				repairQueue.Remove(id)
 			}

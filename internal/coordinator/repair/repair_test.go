@@ -18,7 +18,7 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-const offlineBeyondGrace = fleet.Offline | fleet.OfflineBeyondGrace
+const offlineBeyondGrace = fleet.Offline | fleet.OfflineBeyondGrace | fleet.OfflineBeyondBackgroundGrace
 
 func TestRepairRestoresEverySlotWithBatchedPuts(t *testing.T) {
 	cluster := startCluster(t, 120, 0)

@@ -49,6 +49,7 @@ func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRe
 		ScanAgeMs: uint64(time.Since(summary.StartedAt).Milliseconds()), ScanDurationUs: uint64(summary.Duration.Microseconds()),
 		SegmentCount: summary.SegmentCount, HealthHistogram: slices.Clone(summary.HealthHistogram[:]),
 		BelowThreshold: summary.BelowThresholdCount, Unrecoverable: summary.UnrecoverableCount, Inconsistent: summary.InconsistentCount,
+		BelowTwoRegionGuarantee: summary.BelowGuaranteeCount,
 	}
 	for node := range summary.Fleet.Nodes.AllNodes() {
 		usage := summary.Nodes[node.Alias]

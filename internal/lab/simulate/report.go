@@ -49,21 +49,13 @@ func (result *Result) WriteText(output io.Writer) error {
 			formatTrialSeconds(row.PaidSeconds.P99, detection.TrialLimit), formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
 			formatSeconds(row.TargetSeconds), row.MeetsTarget, naive)
 	}
-	traffic, honest, first := result.Traffic, result.Honest, result.Durability[0]
+	traffic := result.Traffic
+	honest := result.Honest
 	fmt.Fprintf(&text, "\nAudit traffic with %d cheaters (%d suspended in %s): mean %s/s, peak %s/s\n", traffic.Cheaters, traffic.CheatersSuspended,
 		formatSeconds(traffic.Seconds), formatBytes(traffic.MeanBytesPerSecond), formatBytes(traffic.PeakBytesPerSecond))
 	fmt.Fprintf(&text, "Honest nodes: %.0f node-years, %d outages, %d failed challenges, highest score %.1f, %d suspended, %d disqualified\n",
 		honest.NodeYears, honest.Outages, honest.FailedChallenges, honest.MaxScore, honest.Suspensions, honest.Disqualifications)
-	fmt.Fprintf(&text, "\nDurability of %d sampled segments, with %d departures, %d cheaters and a regional loss of %d nodes:\n",
-		first.SampledSegments, first.DepartedNodes, first.Cheaters, first.Storm.LostNodes)
-	text.WriteString("POLICY\tSAMPLE LOST\tEXPECTED LOST\tMIN HEALTH\tINJURED\tTO FLOOR\tTO NOT URGENT\tTO SAFE\tSTORM BYTES\tALL BYTES\tCALM RATE\tSECOND LOSS AT 0h, 1h, 6h, 24h\n")
-	for _, row := range result.Durability {
-		storm := row.Storm
-		fmt.Fprintf(&text, "%s\t%d\t%.2g\t%d\t%.3g\t%s\t%s\t%s\t%s\t%s\t%s/s\t%.3g, %.3g, %.3g, %.3g\n", row.Policy, row.SampledSegmentsLost, row.ExpectedSegmentsLost,
-			row.MinSampledHealth, storm.InjuredSegments, formatSeconds(storm.SecondsToFloor), formatSeconds(storm.SecondsToNotUrgent), formatSeconds(storm.SecondsToSafe),
-			formatBytes(storm.BytesMoved), formatBytes(row.BytesMoved), formatBytes(row.CalmBytesPerSecond),
-			storm.SecondLossSegments["0h"], storm.SecondLossSegments["1h"], storm.SecondLossSegments["6h"], storm.SecondLossSegments["24h"])
-	}
+	result.writeDurabilityTables(&text)
 	writer := cli.NewTable(output)
 	if _, err := io.WriteString(writer, text.String()); err != nil {
 		return err

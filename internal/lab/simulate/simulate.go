@@ -36,8 +36,10 @@ type Options struct {
 	BandwidthLimit                       testbed.ByteSize
 	Settings                             map[string]string
 	Seed                                 uint64
-	// ComparesPolicies adds one durability run per element of repairVariants.
+	// ComparesPolicies adds one durability run per element of durabilityVariants, and
+	// VariantNames those that it names.
 	ComparesPolicies bool
+	VariantNames     []string
 }
 
 // Result is the report of one run. Every figure is simulated.
@@ -100,7 +102,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	result := &Result{IsSimulated: true, Seed: options.Seed, TrialCount: options.TrialCount, Detection: listDetectionRows(options)}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(options.WorkerCount)
-	startDurabilityRuns(groupContext, group, options, values, result)
+	if err := startDurabilityRuns(groupContext, group, options, values, result); err != nil {
+		return nil, err
+	}
 
 	seeds := rand.New(rand.NewPCG(options.Seed, 0))
 	startTask := func(task func(random *rand.Rand)) {
@@ -136,52 +140,4 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 
 func (options *Options) getDuration() time.Duration {
 	return time.Duration(options.DayCount) * population.Day
-}
-
-// repairVariant is a repair policy that differs from the configured one.
-type repairVariant struct {
-	name                        string
-	overrides                   map[string]string
-	partialBelow, partialTarget int
-}
-
-var repairVariants = []repairVariant{
-	{name: "configured"},
-	{name: "below 41 to 46 first", partialBelow: 41, partialTarget: 46},
-	{name: "below 46 to 52 first", partialBelow: 46, partialTarget: 52},
-	{name: "always to 60", partialBelow: 60, partialTarget: 60},
-	{name: "threshold 35", overrides: map[string]string{"repair.threshold": "35", "repair.urgent_threshold": "35"}},
-	{name: "threshold 44", overrides: map[string]string{"repair.threshold": "44"}},
-	{name: "threshold 48", overrides: map[string]string{"repair.threshold": "48"}},
-	{name: "threshold 56", overrides: map[string]string{"repair.threshold": "56"}},
-	{name: "region cap 13", overrides: map[string]string{"placement.region_cap": "13"}},
-	{name: "no region cap", overrides: map[string]string{"placement.region_cap": "80"}},
-	{name: "no grace", overrides: map[string]string{"repair.offline_grace": "0s"}},
-	{name: "grace 24h", overrides: map[string]string{"repair.offline_grace": "24h"}},
-	{name: "grace 24h, urgent 35", overrides: map[string]string{"repair.offline_grace": "24h", "repair.urgent_threshold": "35"}},
-}
-
-func startDurabilityRuns(ctx context.Context, group *errgroup.Group, options Options, values settings.Values, result *Result) {
-	variants := repairVariants[:1]
-	if options.ComparesPolicies {
-		variants = repairVariants
-	}
-	result.Durability = make([]DurabilityRow, len(variants))
-	for index, variant := range variants {
-		group.Go(func() error {
-			variantValues, err := values.WithOverrides(variant.overrides)
-			if err != nil {
-				return fmt.Errorf("policy %q: %w", variant.name, err)
-			}
-			result.Durability[index].Policy = variant.name
-			result.Durability[index].Result, err = durability.Run(ctx, durability.Options{
-				Seed: options.Seed, Settings: variantValues, NodeCount: options.NodeCount,
-				SegmentCount: int64(options.SegmentCount), SampleCount: min(options.SampleCount, options.SegmentCount),
-				PieceBytes: population.GetMeanPieceBytes(), Duration: options.getDuration(), LossTime: options.getDuration() / 2,
-				MonthlyChurn: monthlyChurn, MonthlyCheaters: monthlyCheaters, DetectionDelay: cheaterDetectionDelay,
-				PartialRepairBelow: variant.partialBelow, PartialRepairTarget: variant.partialTarget,
-			})
-			return err
-		})
-	}
 }

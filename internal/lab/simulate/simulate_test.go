@@ -54,7 +54,7 @@ func TestReportHasEveryPolicyAndPlot(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, variant := range repairVariants {
+	for _, variant := range durabilityVariants {
 		if !strings.Contains(output, variant.name) {
 			t.Errorf("the report lacks policy %q:\n%s", variant.name, output)
 		}
@@ -68,7 +68,8 @@ func TestReportHasEveryPolicyAndPlot(t *testing.T) {
 
 func TestUnsafeSettingsFailTheRun(t *testing.T) {
 	t.Parallel()
-	_, err := runCommand(t, "--set", "repair.threshold=35,repair.urgent_threshold=35,placement.region_cap=80")
+	_, err := runCommand(t, "--set", "repair.threshold=35,repair.urgent_threshold=35",
+		"--set", "repair.background_threshold=0,repair.bandwidth_limit=1", "--days=60")
 	if err == nil || !strings.Contains(err.Error(), "sampled segments lost") {
 		t.Errorf("simulate returned %v, expected an error about lost segments", err)
 	}

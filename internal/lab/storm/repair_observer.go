@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -69,16 +70,11 @@ func CountRepairedSegments(ctx context.Context, session *testbed.Session) (uint6
 // countInjuries derives the expected work from the segment records.
 func (observer *RepairObserver) countInjuries(ctx context.Context) error {
 	view, _ := observer.session.Fleet.GetView()
-	var changes []fleet.Node
-	for node := range view.Nodes.AllNodes() {
-		if observer.loss.AllNodes[node.ID.String()] {
-			changes = append(changes, fleet.Node{Alias: node.Alias, Facts: fleet.Offline})
-		}
-	}
-	facts := record.NewDenseFacts(view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes))
-	threshold := settings.RepairThreshold.Get(view.Settings)
+	assessor := ranking.NewAssessorWithout(view, func(node *fleet.Node) bool {
+		return observer.loss.AllNodes[node.ID.String()]
+	})
 	return observer.session.VisitSegments(ctx, func(segment record.View) {
-		if health := segment.CountSlots(facts).Healthy; health < threshold {
+		if health := assessor.AssessRecord(segment).Counts.Health; health < assessor.Threshold {
 			observer.Figures.InjuredSegments++
 			observer.Figures.MinimumBytes += uint64(ids.RequiredPieces+ids.TotalPieces-health) * uint64(segment.GetPieceSize())
 		}

@@ -6,14 +6,16 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
-// drawsPerNode bounds rejection sampling. Choosing 80 of 100 nodes takes 2 draws
-// a node on average; a segment that needs more than 4 has few candidates left,
+// drawsPerNode bounds rejection sampling. A pool that needs more has few candidates left,
 // and a scan finds those sooner.
-const drawsPerNode = 4
+const drawsPerNode = 8
 
 type candidate struct {
 	location
 	node *fleet.Node
+	// subnetRegionCount is the number of regions whose pools of the same tier have a group of the
+	// node's subnet, or 0 if the subnet rule is off.
+	subnetRegionCount int32
 }
 
 // pool is an immutable set of selectable nodes.
@@ -26,15 +28,8 @@ type pool struct {
 	groupStarts []int32
 }
 
-func newPool(nodes []*fleet.Node, rules Rules) pool {
-	result := pool{candidates: make([]candidate, len(nodes))}
-	for index, node := range nodes {
-		result.candidates[index] = candidate{getLocation(node), node}
-	}
-	if rules.DistinctSubnets {
-		result.groupBySubnet()
-	}
-	return result
+func (pool *pool) addNode(node *fleet.Node) {
+	pool.candidates = append(pool.candidates, candidate{location: getLocation(node), node: node})
 }
 
 // groupBySubnet reorders the candidates with a counting sort.
@@ -74,44 +69,44 @@ func (pool *pool) getGroupCount() int {
 	return len(pool.groupStarts) - 1
 }
 
-// drawCandidate picks a group uniformly and then a member, so that starting more
-// nodes in one subnet attracts no more pieces.
-func (pool *pool) drawCandidate(random *rand.Rand) *candidate {
-	group := random.IntN(pool.getGroupCount())
+func (pool *pool) getGroup(index int) []candidate {
 	if pool.groupStarts == nil {
-		return &pool.candidates[group]
+		return pool.candidates[index : index+1]
 	}
-	start, end := pool.groupStarts[group], pool.groupStarts[group+1]
-	return &pool.candidates[start+random.Int32N(end-start)]
+	return pool.candidates[pool.groupStarts[index]:pool.groupStarts[index+1]]
 }
 
-// appendNodes extends selected to targetLength, or until no candidate has room.
-func (pool *pool) appendNodes(selected []*fleet.Node, targetLength int, occupancy *Occupancy, random *rand.Rand) []*fleet.Node {
-	candidateCount := len(pool.candidates)
-	if candidateCount == 0 {
-		return selected
-	}
-	selectIfRoom := func(member *candidate) {
-		if occupancy.checkLocation(member.location) == nil {
-			occupancy.addLocation(member.location)
-			selected = append(selected, member.node)
+// groupPoolsBySubnet prepares the pools of one tier for the subnet rule.
+func groupPoolsBySubnet(regions []regionPools, poolTier tier) {
+	regionCounts := map[fleet.SubnetID]int32{}
+	for index := range regions {
+		pool := &regions[index].pools[poolTier]
+		pool.groupBySubnet()
+		for group := range pool.getGroupCount() {
+			regionCounts[pool.getGroup(group)[0].subnet]++
 		}
 	}
-	for draws := drawsPerNode * (targetLength - len(selected)); draws > 0 && len(selected) < targetLength; draws-- {
-		selectIfRoom(pool.drawCandidate(random))
-	}
-	if len(selected) >= targetLength {
-		return selected
-	}
-	// A stride coprime to candidateCount visits every candidate once.
-	index, stride := random.IntN(candidateCount), drawCoprime(candidateCount, random)
-	for remaining := candidateCount; remaining > 0 && len(selected) < targetLength; remaining-- {
-		selectIfRoom(&pool.candidates[index])
-		if index += stride; index >= candidateCount {
-			index -= candidateCount
+	for index := range regions {
+		candidates := regions[index].pools[poolTier].candidates
+		for member := range candidates {
+			candidates[member].subnetRegionCount = regionCounts[candidates[member].subnet]
 		}
 	}
-	return selected
+}
+
+// drawCandidate picks a group uniformly and then a member, so that starting more nodes in one
+// subnet attracts no more pieces. For the same reason, it may return nil instead of a member of
+// a subnet that spans regions.
+func (pool *pool) drawCandidate(random *rand.Rand) *candidate {
+	group := pool.getGroup(random.IntN(pool.getGroupCount()))
+	member := &group[0]
+	if len(group) > 1 {
+		member = &group[random.IntN(len(group))]
+	}
+	if member.subnetRegionCount > 1 && random.Int32N(member.subnetRegionCount) != 0 {
+		return nil
+	}
+	return member
 }
 
 // drawCoprime returns a number in [1, modulus] that is coprime to modulus.

@@ -4,122 +4,86 @@
 package placement
 
 import (
-	"errors"
-	"slices"
-
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-// The errors of Occupancy.CheckRoom.
-var (
-	ErrAlreadyHolder  = errors.New("node already holds a slot of the segment")
-	ErrSubnetOccupied = errors.New("node's subnet already holds a healthy piece of the segment")
-	ErrRegionFull     = errors.New("node's region has reached the region cap for the segment")
-)
+// minRegionCountForSurvival is the number of usable regions from which an upload must
+// survive the loss of one.
+const minRegionCountForSurvival = 3
 
-// Rules are the diversity limits at one fleet epoch.
+// Rules are the limits of the failure domains at one fleet epoch. A piece beyond a limit is
+// excess: retrievable, but not healthy. The zero value of a field other than RegionCap turns
+// its rule off, as in feature version 1.
 type Rules struct {
 	// RegionCap is the largest number of healthy slots in one region.
 	RegionCap int
+	// OwnerCap is the largest number of healthy slots of one owner.
+	OwnerCap int
 	// DistinctSubnets limits each subnet to one healthy slot.
 	DistinctSubnets bool
+	// CapWaiverThreshold is the number of healthy plus excess slots up to which repair may
+	// exceed RegionCap and OwnerCap.
+	CapWaiverThreshold int
+	// MustSurviveRegion refuses an upload that would be lost with its largest region.
+	MustSurviveRegion bool
+	// MustSurviveUnvetted refuses an upload that would be lost with its unvetted holders.
+	MustSurviveUnvetted bool
 }
 
 // NewRules derives the rules from view. It is deterministic and visits every
 // node, so callers keep the result until the view changes.
-//
-// A region is usable if it has a selectable node. When the usable regions cannot
-// hold ids.TotalPieces under the configured cap, the cap becomes an even split. If
-// small regions then keep a segment below repair.threshold, the cap rises further,
-// by no more than is needed to reach the threshold.
-func NewRules(view fleet.View) Rules {
-	var nodeCounts []int
-	for node := range view.Nodes.AllNodes() {
-		if node.Facts.IsSelectable() {
-			for len(nodeCounts) <= int(node.Region) {
-				nodeCounts = append(nodeCounts, 0)
-			}
-			nodeCounts[node.Region]++
+func NewRules(view fleet.View) Rules { return newTopology(view).deriveRules(view.Settings) }
+
+func (topology *topology) deriveRules(values settings.Values) Rules {
+	regionCap := topology.findRegionCap(values)
+	reachablePieceCount := topology.countPieces(regionCap)
+	ownerCap := settings.PlacementOwnerCap.Get(values)
+	for topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachablePieceCount {
+		ownerCap = getNextCap(ownerCap)
+	}
+	return Rules{
+		RegionCap:          regionCap,
+		OwnerCap:           ownerCap,
+		DistinctSubnets:    settings.PlacementDistinctSubnets.Get(values),
+		CapWaiverThreshold: settings.RepairThreshold.Get(values),
+		MustSurviveRegion: topology.countUsableRegions() >= minRegionCountForSurvival &&
+			topology.countPiecesWithoutLargestRegion(regionCap) >= ids.MinimumCommitPieces,
+		MustSurviveUnvetted: topology.vettedCount >= ids.TotalPieces,
+	}
+}
+
+// findRegionCap returns the lowest cap, from placement.region_cap on, under which the fleet
+// holds a complete segment. If the usable regions are numerous enough for a cap but too
+// small, the cap also applies as long as segments reach settings.GetMinRestoredHealth.
+func (topology *topology) findRegionCap(values settings.Values) int {
+	completeCount := topology.countPieces(ids.TotalPieces)
+	usableRegionCount := topology.countUsableRegions()
+	for regionCap := settings.PlacementRegionCap.Get(values); ; regionCap = getNextCap(regionCap) {
+		requiredCount := completeCount
+		if usableRegionCount*regionCap >= ids.TotalPieces {
+			requiredCount = min(completeCount, settings.GetMinRestoredHealth(values))
+		}
+		if topology.countPieces(regionCap) >= requiredCount {
+			return regionCap
 		}
 	}
-	nodeCounts = slices.DeleteFunc(nodeCounts, func(nodeCount int) bool { return nodeCount == 0 })
-	countPieces := func(regionCap int) (pieceCount int) {
-		for _, nodeCount := range nodeCounts {
-			pieceCount += min(nodeCount, regionCap)
-		}
-		return pieceCount
-	}
-	regionCount := max(len(nodeCounts), 1)
-	regionCap := max(settings.PlacementRegionCap.Get(view.Settings), (ids.TotalPieces+regionCount-1)/regionCount)
-	for countPieces(regionCap) < min(settings.RepairThreshold.Get(view.Settings), countPieces(ids.TotalPieces)) {
-		regionCap++
-	}
-	return Rules{RegionCap: regionCap, DistinctSubnets: settings.PlacementDistinctSubnets.Get(view.Settings)}
 }
 
-// Occupancy records the nodes, subnets and regions that one segment uses. It does
-// not allocate for the slots of one segment.
-type Occupancy struct {
-	rules   Rules
-	nodes   keySet
-	subnets keySet
-	regions keySet
+// getNextCap returns the lowest even split of a segment that exceeds domainCap. Caps relax in
+// these steps, so that a few nodes that join or leave change the health of no segment.
+func getNextCap(domainCap int) int {
+	domainCount := max((ids.TotalPieces-1)/domainCap, 1)
+	return (ids.TotalPieces + domainCount - 1) / domainCount
 }
 
-// NewOccupancy returns the occupancy of a segment with only empty slots.
-func (rules Rules) NewOccupancy() Occupancy { return Occupancy{rules: rules} }
+// GuaranteedPieceCount is the number of pieces that a segment which needs no repair keeps
+// without any two regions, if the fleet and the settings allow it.
+const GuaranteedPieceCount = ids.RequiredPieces + 2
 
-// AddSlot records a slot that names alias. Only a healthy slot, which is not lost
-// and whose holder is healthy in nodes, counts toward its subnet and region. An
-// empty slot (alias 0) is ignored.
-func (occupancy *Occupancy) AddSlot(nodes *fleet.Table, alias ids.NodeAlias, isLost bool) {
-	if node := nodes.GetNode(alias); node != nil && !isLost && node.Facts.IsHealthy() {
-		occupancy.AddHolder(node)
-	} else if alias != 0 {
-		occupancy.nodes.add(uint64(alias))
-	}
-}
-
-// AddHolder records a healthy slot on node, whether or not there was room for it.
-func (occupancy *Occupancy) AddHolder(node *fleet.Node) { occupancy.addLocation(getLocation(node)) }
-
-// CheckRoom returns nil if node may receive another slot, and otherwise
-// ErrAlreadyHolder, ErrSubnetOccupied or ErrRegionFull. It does not examine the
-// node's facts. To let a holder replace its own slot, omit that slot from AddSlot.
-func (occupancy *Occupancy) CheckRoom(node *fleet.Node) error {
-	return occupancy.checkLocation(getLocation(node))
-}
-
-// location holds the fields of a node that the rules read.
-type location struct {
-	subnet fleet.SubnetID
-	alias  ids.NodeAlias
-	region fleet.RegionID
-}
-
-func getLocation(node *fleet.Node) location {
-	return location{subnet: node.Subnet, alias: node.Alias, region: node.Region}
-}
-
-func (occupancy *Occupancy) addLocation(holder location) {
-	occupancy.nodes.add(uint64(holder.alias))
-	occupancy.regions.add(uint64(holder.region))
-	if occupancy.rules.DistinctSubnets {
-		occupancy.subnets.add(uint64(holder.subnet))
-	}
-}
-
-func (occupancy *Occupancy) checkLocation(candidate location) error {
-	switch {
-	case occupancy.nodes.getCount(uint64(candidate.alias)) > 0:
-		return ErrAlreadyHolder
-	case occupancy.rules.DistinctSubnets && occupancy.subnets.getCount(uint64(candidate.subnet)) > 0:
-		return ErrSubnetOccupied
-	case occupancy.regions.getCount(uint64(candidate.region)) >= occupancy.rules.RegionCap:
-		return ErrRegionFull
-	default:
-		return nil
-	}
+// CountPiecesWithoutTwoRegions returns the least number of healthy pieces that a segment
+// which needs no repair keeps without any two regions.
+func (rules Rules) CountPiecesWithoutTwoRegions(values settings.Values) int {
+	return max(settings.GetSettledHealth(values)-2*rules.RegionCap, 0)
 }

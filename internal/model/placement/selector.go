@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -8,16 +9,65 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
+// Purpose decides which space a selection may use, and whether it may exceed the caps.
+type Purpose uint8
+
+const (
+	// ForUpload leaves the repair reserve free. Background repair has the same limits.
+	ForUpload Purpose = iota
+	// ForRepair uses the repair reserve if no other node has room.
+	ForRepair
+	// ForUrgentRepair also exceeds the caps, up to Rules.CapWaiverThreshold.
+	ForUrgentRepair
+	// ForExit also exceeds the caps, because an exit that no region has room for never ends.
+	ForExit
+)
+
 // Request describes the nodes that one segment needs.
 type Request struct {
 	// Count is the number of nodes to select, at most ids.TotalPieces.
 	Count int
-	// Holders names the slots that are not lost. Healthy holders count toward their
-	// subnet and region. Alias 0 is ignored.
+	// Holders names the slots that are not lost in order of piece number, and then the targets
+	// that were selected earlier. Alias 0 is ignored.
 	Holders []ids.NodeAlias
 	// Excluded nodes are not selected and count toward nothing: the holders of lost
 	// slots, and nodes that failed an earlier attempt.
 	Excluded []ids.NodeAlias
+	Purpose  Purpose
+}
+
+// tier orders the selectable nodes. A tier is used only when no node of an earlier one has room.
+type tier uint8
+
+const (
+	tierVetted tier = iota
+	tierVettedReserve
+	tierUnvetted
+	tierUnvettedReserve
+	tierCount
+)
+
+func getTier(node *fleet.Node, reserve fleet.Reserve) tier {
+	isUnvetted := node.Facts.HasAny(fleet.Unvetted)
+	hasOnlyReserve := reserve.IsReached(node.Space)
+	switch {
+	case isUnvetted && hasOnlyReserve:
+		return tierUnvettedReserve
+	case isUnvetted:
+		return tierUnvetted
+	case hasOnlyReserve:
+		return tierVettedReserve
+	default:
+		return tierVetted
+	}
+}
+
+// regionPools holds the selectable nodes of one region.
+type regionPools struct {
+	id fleet.RegionID
+	// pieceCost is inversely proportional to the region's share of a segment.
+	pieceCost float64
+	pools     [tierCount]pool
 }
 
 // Selector selects nodes from one fleet view. It is immutable and safe for
@@ -26,72 +76,95 @@ type Selector struct {
 	view  fleet.View
 	rules Rules
 	nodes []*fleet.Node
+	// regions has the regions with a selectable node. A subset has those of its parent.
+	regions []regionPools
+	// unvetted has tierUnvetted of all regions.
+	unvetted pool
 	// unvettedShare is the expected fraction of unvetted nodes in a selection.
-	unvettedShare    float64
-	vetted, unvetted pool
+	unvettedShare float64
 	// parent is the selector of the whole fleet if this one is a subset.
 	parent *Selector
 }
 
 // NewSelector returns a selector over all selectable nodes of view.
 func NewSelector(view fleet.View) *Selector {
-	nodes := make([]*fleet.Node, 0, view.Nodes.GetAliasLimit())
+	topology := newTopology(view)
+	selector := &Selector{view: view, rules: topology.deriveRules(view.Settings)}
+	seenRegions := map[fleet.RegionID]bool{}
 	for node := range view.Nodes.AllNodes() {
-		if node.Facts.IsSelectable() {
-			nodes = append(nodes, node)
+		if !node.Facts.IsSelectable() {
+			continue
+		}
+		selector.nodes = append(selector.nodes, node)
+		if !seenRegions[node.Region] {
+			seenRegions[node.Region] = true
+			region := regionPools{id: node.Region, pieceCost: 1 / topology.getRegionWeight(node.Region)}
+			selector.regions = append(selector.regions, region)
 		}
 	}
-	return buildSelector(view, NewRules(view), nodes)
+	selector.buildPools()
+	return selector
 }
 
-func buildSelector(view fleet.View, rules Rules, nodes []*fleet.Node) *Selector {
-	var vetted, unvetted []*fleet.Node
-	for _, node := range nodes {
-		if node.Facts.HasAny(fleet.Unvetted) {
-			unvetted = append(unvetted, node)
-		} else {
-			vetted = append(vetted, node)
+// buildPools distributes the selector's nodes over its empty pools.
+func (selector *Selector) buildPools() {
+	regionsByID := make(map[fleet.RegionID]*regionPools, len(selector.regions))
+	for index := range selector.regions {
+		regionsByID[selector.regions[index].id] = &selector.regions[index]
+	}
+	reserve := fleet.NewReserve(selector.view.Settings)
+	for _, node := range selector.nodes {
+		nodeTier := getTier(node, reserve)
+		regionsByID[node.Region].pools[nodeTier].addNode(node)
+		if nodeTier == tierUnvetted {
+			selector.unvetted.addNode(node)
 		}
 	}
-	selector := &Selector{view: view, rules: rules, nodes: nodes, vetted: newPool(vetted, rules), unvetted: newPool(unvetted, rules)}
+	if selector.rules.DistinctSubnets {
+		selector.unvetted.groupBySubnet()
+		for poolTier := range tierCount {
+			groupPoolsBySubnet(selector.regions, poolTier)
+		}
+	}
 	// The share is also limited to the unvetted fraction of the fleet. Otherwise a
 	// single new node would receive a piece of every segment.
 	unvettedCount := selector.unvetted.getGroupCount()
-	unvettedFraction := float64(unvettedCount) / float64(max(unvettedCount+selector.vetted.getGroupCount(), 1))
-	selector.unvettedShare = min(settings.PlacementUnvettedShare.Get(view.Settings), unvettedFraction)
-	return selector
+	groupCount := unvettedCount
+	for _, region := range regionsByID {
+		groupCount += region.pools[tierVetted].getGroupCount()
+	}
+	unvettedFraction := float64(unvettedCount) / float64(max(groupCount, 1))
+	selector.unvettedShare = min(settings.PlacementUnvettedShare.Get(selector.view.Settings), unvettedFraction)
 }
 
 // GetView returns the view that the selector was built from.
 func (selector *Selector) GetView() fleet.View { return selector.view }
 
-// GetRules returns the rules that every selection satisfies.
+// GetRules returns the rules of the view.
 func (selector *Selector) GetRules() Rules { return selector.rules }
 
 // GetNodeCount returns the number of selectable nodes, or the size of a subset.
 func (selector *Selector) GetNodeCount() int { return len(selector.nodes) }
 
-// SelectNodes returns request.Count nodes in random order, or fewer if no other
-// node of the fleet has room. The caller must not modify the nodes.
+// SelectNodes returns request.Count nodes, or fewer if no other node of the fleet has room.
+// The nodes within the caps come first, in random order. The caller must not modify the nodes.
 func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fleet.Node {
-	occupancy := selector.rules.NewOccupancy()
-	for _, alias := range request.Holders {
-		occupancy.AddSlot(selector.view.Nodes, alias, false)
-	}
-	for _, alias := range request.Excluded {
-		occupancy.AddSlot(selector.view.Nodes, alias, true)
-	}
-	count := min(max(request.Count, 0), ids.TotalPieces)
-	// Randomized rounding keeps the share exact for small counts.
-	unvettedCount := min(int(float64(count)*selector.unvettedShare+random.Float64()), count)
+	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: selector.rules}}
+	selection.selectNodes(request)
+	return selection.nodes
+}
 
-	selected := selector.unvetted.appendNodes(make([]*fleet.Node, 0, count), unvettedCount, &occupancy, random)
-	for source := selector; source != nil; source = source.parent {
-		selected = source.vetted.appendNodes(selected, count, &occupancy, random)
+// SelectForUpload returns the nodes of a new segment, or the reason why its commit would be
+// refused even if every put succeeded.
+func (selector *Selector) SelectForUpload(random *rand.Rand) ([]*fleet.Node, error) {
+	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: selector.rules}}
+	selection.selectNodes(Request{Count: ids.TotalPieces})
+	if len(selection.nodes) < ids.MinimumCommitPieces {
+		return nil, fmt.Errorf("%d nodes can take a piece, expected at least %d",
+			len(selection.nodes), ids.MinimumCommitPieces)
 	}
-	for source := selector; source != nil; source = source.parent {
-		selected = source.unvetted.appendNodes(selected, count, &occupancy, random)
+	if err := selection.occupancy.CheckSurvival(); err != nil {
+		return nil, err
 	}
-	random.Shuffle(len(selected), func(left, right int) { selected[left], selected[right] = selected[right], selected[left] })
-	return selected
+	return selection.nodes, nil
 }

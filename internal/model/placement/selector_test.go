@@ -70,7 +70,8 @@ func TestSelectionIsValidAndMaximal(t *testing.T) {
 		for index, alias := range listed {
 			isLost := index >= len(request.Holders)
 			occupancy.AddSlot(view.Nodes, alias, isLost)
-			if !isLost && view.Nodes.GetFacts(alias).IsHealthy() {
+			if !isLost && view.Nodes.GetFacts(alias).IsHealthy() &&
+				hasRoom(rules, nil, healthy, view.Nodes.GetNode(alias)) {
 				healthy = append(healthy, view.Nodes.GetNode(alias))
 			}
 		}
@@ -110,7 +111,7 @@ func TestSmallFleetsUseEveryNode(t *testing.T) {
 }
 
 func TestRegionCapRelaxesWithUsableRegions(t *testing.T) {
-	for usableCount, expected := range []int{80, 80, 40, 27, 20, 17, 17, 17} {
+	for usableCount, expected := range []int{14, 20, 20, 20, 20, 16, 14, 14} {
 		view := newView(140, 7, func(_ int, node *fleet.Node) {
 			if int(node.Region) >= usableCount {
 				node.Facts = fleet.Offline

@@ -64,8 +64,12 @@ func sortOnRing(nodes []*fleet.Node, seed uint64, phase float64) []*fleet.Node {
 }
 
 func (selector *Selector) restrictTo(nodes []*fleet.Node) *Selector {
-	subset := buildSelector(selector.view, selector.rules, nodes)
-	subset.parent = selector
+	subset := &Selector{view: selector.view, rules: selector.rules, nodes: nodes, parent: selector}
+	for index := range selector.regions {
+		region := &selector.regions[index]
+		subset.regions = append(subset.regions, regionPools{id: region.id, pieceCost: region.pieceCost})
+	}
+	subset.buildPools()
 	return subset
 }
 

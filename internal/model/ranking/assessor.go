@@ -1,61 +1,99 @@
 package ranking
 
 import (
+	"sync"
+
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-// Assessor applies the Policy of one fleet view to segment records. It is immutable.
+// Assessor applies the Policy of one fleet view to segment records. It is safe for concurrent use.
 type Assessor struct {
 	Policy
-	view fleet.View
-	// tallies is the contribution of a slot that is not lost, indexed by alias.
-	tallies []Tally
+	view    fleet.View
+	rules   placement.Rules
+	classes *nodeClasses
+	// backgroundTargets excludes the nodes that have only their repair reserve free.
+	repairTargets, backgroundTargets targetSet
+	// counters holds values of type *counter.
+	counters *sync.Pool
 }
 
 // NewAssessor returns the Assessor of view. It visits every node.
 func NewAssessor(view fleet.View) *Assessor {
-	assessor := &Assessor{Policy: NewPolicy(view), view: view, tallies: make([]Tally, view.Nodes.GetAliasLimit())}
-	for node := range view.Nodes.AllNodes() {
-		assessor.tallies[node.Alias] = TallySlot(node.Facts, false)
+	rules := placement.NewRules(view)
+	classes := newNodeClasses(view.Nodes, rules)
+	reserve := fleet.NewReserve(view.Settings)
+	return &Assessor{
+		Policy:  newPolicy(view.Settings, MeasureSpace(view)),
+		view:    view,
+		rules:   rules,
+		classes: classes,
+		repairTargets: newTargetSet(classes, view.Nodes, rules.RegionCap, func(node *fleet.Node) bool {
+			return node.Facts.IsSelectable()
+		}),
+		backgroundTargets: newTargetSet(classes, view.Nodes, rules.RegionCap, func(node *fleet.Node) bool {
+			return node.Facts.IsSelectable() && !reserve.IsReached(node.Space)
+		}),
+		counters: &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},
 	}
-	return assessor
+}
+
+// NewAssessorWithout returns the Assessor of view as it would be if the nodes for which isLost
+// holds had been offline beyond every grace period.
+func NewAssessorWithout(view fleet.View, isLost func(*fleet.Node) bool) *Assessor {
+	var changes []fleet.Node
+	for node := range view.Nodes.AllNodes() {
+		if isLost(node) {
+			lostNode := *node
+			lostNode.Facts |= fleet.Offline | fleet.OfflineBeyondGrace | fleet.OfflineBeyondBackgroundGrace
+			changes = append(changes, lostNode)
+		}
+	}
+	view.Nodes = view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes)
+	return NewAssessor(view)
 }
 
 // GetView returns the view that NewAssessor received.
 func (assessor *Assessor) GetView() fleet.View { return assessor.view }
 
-// AssessSegment counts the slots of stored and returns the work that it needs.
-func (assessor *Assessor) AssessSegment(stored record.View) (Counts, Action) {
-	var sum Tally
-	for number := range ids.PieceNumber(ids.TotalPieces) {
-		if slot := stored.GetSlot(number); int(slot.Alias) < len(assessor.tallies) {
-			tally := assessor.tallies[slot.Alias]
-			if slot.Lost {
-				tally = tally.AsLost()
-			}
-			sum += tally
-		}
+// GetRules returns the limits of the failure domains in the view.
+func (assessor *Assessor) GetRules() placement.Rules { return assessor.rules }
+
+// AssessHolders counts the slots of a segment and returns the work that it needs.
+func (assessor *Assessor) AssessHolders(holders *record.Holders, flags record.Flags) Assessment {
+	slotCounter := assessor.counters.Get().(*counter)
+	defer assessor.counters.Put(slotCounter)
+	assessment := Assessment{Counts: slotCounter.countSlots(holders)}
+	assessment.Priority = assessor.getPriority(&assessment.Counts)
+	if assessment.Priority == PriorityNone && assessment.Counts.Movable == 0 {
+		return assessment
 	}
-	counts := sum.Unpack()
-	return counts, assessor.ChooseRecordAction(counts, stored.GetFlags())
+	targets := &assessor.repairTargets
+	if assessment.Priority == PriorityBackground {
+		targets = &assessor.backgroundTargets
+	}
+	targetCount, withinCapCount := targets.countTargets(slotCounter, holders.GetAliases())
+	assessor.chooseWork(&assessment, flags, targetCount, withinCapCount)
+	return assessment
 }
 
-// ChooseRecordAction is ChooseAction for a record with flags. The pieces of an
-// inconsistently coded segment can be copied, but not rebuilt.
-func (policy Policy) ChooseRecordAction(counts Counts, flags record.Flags) Action {
-	action := policy.ChooseAction(counts)
-	if !action.IsQueued() || flags&record.InconsistentCoding == 0 {
-		return action
-	}
-	if counts.Copyable > 0 {
-		return ActionMove
-	}
-	return ActionWait
+// AssessRecord is AssessHolders for a stored record.
+func (assessor *Assessor) AssessRecord(stored record.View) Assessment {
+	var holders record.Holders
+	stored.ReadHolders(&holders)
+	return assessor.AssessHolders(&holders, stored.GetFlags())
 }
 
-// IsRebuildable reports whether a segment's pieces can be computed without reading lost slots.
-func IsRebuildable(counts Counts, flags record.Flags) bool {
-	return counts.Retrievable >= ids.RequiredPieces && flags&record.InconsistentCoding == 0
+// AssessSlots is AssessHolders for decoded slots.
+func (assessor *Assessor) AssessSlots(slots *record.Slots, flags record.Flags) Assessment {
+	var holders record.Holders
+	slots.ReadHolders(&holders)
+	return assessor.AssessHolders(&holders, flags)
+}
+
+// CountSlots classifies the slots of a decoded record.
+func (assessor *Assessor) CountSlots(segment *record.Segment) Counts {
+	return assessor.AssessSlots(&segment.Slots, segment.Flags).Counts
 }

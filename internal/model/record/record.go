@@ -87,6 +87,9 @@ type Slot struct {
 // IsEmpty reports whether the slot has no holder.
 func (slot Slot) IsEmpty() bool { return slot.Alias == 0 }
 
+// Slots is indexed by piece number. Invariant: no node holds two slots.
+type Slots [ids.TotalPieces]Slot
+
 // Segment is a decoded record. Only Flags and Slots change after the commit.
 type Segment struct {
 	// ID is the record's key and is not part of the encoding.
@@ -102,8 +105,7 @@ type Segment struct {
 	Root      ids.Hash
 	// WrappedKey is the segment key, encrypted under the cluster's master key.
 	WrappedKey []byte
-	// Slots is indexed by piece number. Invariant: no node holds two slots.
-	Slots [ids.TotalPieces]Slot
+	Slots      Slots
 }
 
 // Encode returns the stored form of the segment, or ErrMalformed.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
@@ -23,21 +22,12 @@ func newRandomSegment(random *rand.Rand) *record.Segment {
 	}
 	for number := range segment.Slots {
 		if random.IntN(10) > 0 {
-			// Some aliases are beyond the fleet table.
-			alias := ids.NodeAlias(1 + random.IntN(nodeCount+100))
+			alias := ids.NodeAlias(1 + random.IntN(nodeCount))
 			segment.Slots[number] = record.Slot{Alias: alias, Generation: record.Generation(random.IntN(int(record.MaxGeneration) + 1)), Lost: random.IntN(10) == 0}
 		}
 	}
 	segment.Slots[ids.TotalPieces-1] = record.Slot{Alias: record.MaxAlias, Generation: record.MaxGeneration}
 	return segment
-}
-
-func newRandomTable(random *rand.Rand) *fleet.Table {
-	nodes := make([]fleet.Node, nodeCount)
-	for index := range nodes {
-		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Facts: fleet.Facts(random.Uint32() & random.Uint32() & random.Uint32())}
-	}
-	return new(fleet.Table).WithChanges(1, nodes)
 }
 
 func encodeView(t testing.TB, segment *record.Segment) record.View {
@@ -55,40 +45,25 @@ func encodeView(t testing.TB, segment *record.Segment) record.View {
 
 func TestViewMatchesTheEncodedSegment(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	table := newRandomTable(random)
-	facts := record.NewDenseFacts(table)
 	for range 1000 {
 		segment := newRandomSegment(random)
 		view := encodeView(t, segment)
 		if decoded := view.ToSegment(); !reflect.DeepEqual(decoded, segment) {
 			t.Fatalf("decoded %+v, expected %+v", decoded, segment)
 		}
-		var expected record.Counts
-		var holders record.Holders
-		var expectedHolders []ids.NodeAlias
+		expected := map[bool][]ids.NodeAlias{}
 		for _, slot := range segment.Slots {
-			if slot.Lost {
-				continue
-			}
 			if !slot.IsEmpty() {
-				expectedHolders = append(expectedHolders, slot.Alias)
-			}
-			facts := table.GetFacts(slot.Alias)
-			for count, isMember := range map[*int]bool{
-				&expected.Healthy: facts.IsHealthy(), &expected.WithinGrace: facts.IsWithinGrace(),
-				&expected.Retrievable: facts.IsReachable(), &expected.Exiting: facts.HasAny(fleet.Exiting) && !facts.IsFinal(),
-			} {
-				if isMember {
-					*count++
-				}
+				expected[slot.Lost] = append(expected[slot.Lost], slot.Alias)
 			}
 		}
-		if dense, sparse := view.CountSlots(facts), segment.CountSlots(table); dense != expected || sparse != expected {
-			t.Fatalf("counts are %+v and %+v, expected %+v", dense, sparse, expected)
-		}
-		hasLostSlot := slices.ContainsFunc(segment.Slots[:], func(slot record.Slot) bool { return slot.Lost })
-		if view.ReadHolders(&holders); !slices.Equal(holders.GetAliases(), expectedHolders) || holders.HasLostSlot != hasLostSlot {
-			t.Fatalf("holders are %+v, expected %v and HasLostSlot %t", holders, expectedHolders, hasLostSlot)
+		for _, readHolders := range []func(*record.Holders){view.ReadHolders, segment.Slots.ReadHolders} {
+			var holders record.Holders
+			readHolders(&holders)
+			if !slices.Equal(holders.GetAliases(), expected[false]) ||
+				!slices.Equal(holders.GetLostAliases(), expected[true]) {
+				t.Fatalf("holders are %+v, expected %v and lost %v", holders, expected[false], expected[true])
+			}
 		}
 	}
 }
@@ -120,26 +95,6 @@ func FuzzDecode(f *testing.F) {
 		segment, err := record.Decode(ids.SegmentID{}, encoded)
 		if err == nil && !bytes.Equal(encodeView(t, segment).GetBytes(), encoded) {
 			t.Fatalf("record %x does not encode to itself", encoded)
-		}
-	})
-}
-
-func BenchmarkCountSlots(b *testing.B) {
-	random := rand.New(rand.NewPCG(5, 5))
-	table := newRandomTable(random)
-	facts := record.NewDenseFacts(table)
-	views := make([]record.View, 1<<14)
-	for index := range views {
-		views[index] = encodeView(b, newRandomSegment(random))
-	}
-	b.Run("dense", func(b *testing.B) {
-		for index := 0; b.Loop(); index++ {
-			views[index%len(views)].CountSlots(facts)
-		}
-	})
-	b.Run("decoded", func(b *testing.B) {
-		for index := 0; b.Loop(); index++ {
-			views[index%len(views)].ToSegment().CountSlots(table)
 		}
 	})
 }

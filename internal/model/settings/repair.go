@@ -16,6 +16,10 @@ var (
 		Name: "repair.offline_grace", Default: "10m", Development: "0s",
 		Help: "Pieces on nodes offline for less than this still count toward the threshold.",
 	}, 0)
+	RepairBackgroundThreshold = defineInt(Definition{
+		Name: "repair.background_threshold", Default: "60",
+		Help: "A segment with fewer healthy pieces is repaired after all other work; 0 turns that off.",
+	}, 0, ids.TotalPieces)
 	RepairBackgroundGrace = defineDuration(Definition{
 		Name: "repair.background_grace", Default: "12h", Development: "10s",
 		Help: "Pieces on nodes offline for less than this still count toward the background threshold, and stay listed.",
@@ -37,3 +41,17 @@ var (
 		Help: "Cores that the periodic scans of all shards use together. Scans after a large loss of health ignore it.",
 	}, 0.001, 1024)
 )
+
+// MinRepairWrites is the number of pieces that a repair should write for the
+// ids.RequiredPieces that it reads.
+const MinRepairWrites = 6
+
+// GetSettledHealth returns the lowest health at which a segment needs no repair.
+func GetSettledHealth(values Values) int {
+	return max(RepairThreshold.Get(values), RepairBackgroundThreshold.Get(values))
+}
+
+// GetMinRestoredHealth returns the lowest health at which a repair may stop while space is ample.
+func GetMinRestoredHealth(values Values) int {
+	return min(GetSettledHealth(values)+MinRepairWrites, ids.TotalPieces)
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
@@ -16,7 +17,8 @@ const maxListedSegments = 100
 // that is marked lost counts if it verifies, and one on an unreachable node does not.
 type Report struct {
 	Segments int `json:"segments"`
-	// BelowThreshold counts the segments below repair.threshold. It is the sum of Causes.
+	// BelowThreshold counts the segments whose verified healthy pieces are fewer than
+	// repair.threshold. It is the sum of Causes.
 	BelowThreshold int    `json:"below_threshold"`
 	Causes         Causes `json:"below_threshold_causes"`
 	// Unrecoverable counts the segments below ids.RequiredPieces.
@@ -85,37 +87,34 @@ func (counts *DefectCounts) addOutcome(outcome pieceOutcome) {
 }
 
 // addSegment is called with mutex held.
-func (run *verifier) addSegment(segment record.View, outcomes *[ids.TotalPieces]pieceOutcome, nodes *fleet.Table, threshold int) {
+func (run *verifier) addSegment(
+	segment record.View, outcomes *[ids.TotalPieces]pieceOutcome, assessor *ranking.Assessor,
+) {
 	report := &run.report
-	var verifiedCount, health, unreadHealthyCount int
+	nodes := assessor.GetView().Nodes
+	var verifiedSlots, verifiedOrUnreadSlots record.Slots
+	verifiedCount := 0
 	for number, outcome := range outcomes {
-		if outcome == slotEmpty {
-			continue
-		}
 		slot := segment.GetSlot(ids.PieceNumber(number))
-		node := nodes.GetNode(slot.Alias)
-		isHealthy := node != nil && !slot.Lost && node.Facts.IsHealthy()
-		if isHealthy {
-			health++
+		if outcome == pieceVerified || outcome == pieceUnread {
+			verifiedOrUnreadSlots[number] = slot
 		}
 		if outcome == pieceVerified {
+			verifiedSlots[number] = slot
 			verifiedCount++
-			continue
+		} else if outcome != slotEmpty {
+			run.addDefect(nodes.GetNode(slot.Alias), outcome, slot.IsOnHealthyNode(nodes))
 		}
-		if isHealthy && outcome == pieceUnread {
-			unreadHealthyCount++
-		}
-		run.addDefect(node, outcome, isHealthy)
 	}
 	report.Segments++
 	report.VerifiedPieces += int64(verifiedCount)
 	report.MinVerifiedPieces = min(report.MinVerifiedPieces, verifiedCount)
-	if verifiedCount < threshold {
+	if assessor.AssessSlots(&verifiedSlots, 0).Counts.Health < assessor.Threshold {
 		report.BelowThreshold++
 		switch {
-		case health < threshold:
+		case assessor.AssessRecord(segment).Counts.Health < assessor.Threshold:
 			report.Causes.AwaitingRepair++
-		case verifiedCount+unreadHealthyCount >= threshold:
+		case assessor.AssessSlots(&verifiedOrUnreadSlots, 0).Counts.Health >= assessor.Threshold:
 			report.Causes.Unread++
 		default:
 			report.Causes.Invalid++

@@ -16,8 +16,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
@@ -150,11 +150,11 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 		}
 	}
 	view, _ := run.config.Cluster.GetView()
-	threshold := settings.RepairThreshold.Get(view.Settings)
+	assessor := ranking.NewAssessor(view)
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
 	for index := range page {
-		run.addSegment(page[index], &outcomes[index], view.Nodes, threshold)
+		run.addSegment(page[index], &outcomes[index], assessor)
 	}
 	return nil
 }

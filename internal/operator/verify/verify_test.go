@@ -88,6 +88,7 @@ func startCluster(t testing.TB) verify.Config {
 		testcheck.RequireNoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		node := fleet.Node{Alias: ids.NodeAlias(number) + 1, ID: ids.NodeID(publicKey), Address: listener.Addr().String()}
+		node.Subnet = fleet.SubnetID(number)
 		if number == frozenPiece {
 			node.Facts = fleet.Offline
 		} else {

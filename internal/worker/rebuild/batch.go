@@ -183,7 +183,7 @@ func (current *batch) commitJobs(finished, unfinished []*job) {
 	view, _ := current.worker.Fleet.GetView()
 	requests := map[requestKey]*repairpb.CommitResultsRequest{}
 	addResult := func(source *job, isPartial bool) {
-		key := requestKey{source.lease, source.action == ranking.ActionRepair && !source.hasProgressed}
+		key := requestKey{source.lease, source.plan.Action != ranking.ActionMove && !source.hasProgressed}
 		if requests[key] == nil {
 			requests[key] = &repairpb.CommitResultsRequest{
 				Shard: uint32(key.lease.shard), Lease: key.lease.getTraffic(), IsRepair: key.isRepair,

@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
@@ -51,7 +50,7 @@ type job struct {
 	lease  *lease
 	record record.View
 	layout segment.Layout
-	action ranking.Action
+	plan   ranking.Plan
 	// isCopy means that every output is read from its holder instead of rebuilt.
 	isCopy   bool
 	isUrgent bool
@@ -79,54 +78,19 @@ type job struct {
 
 // newJob lists the slots to replace. A job without outputs only ends its lease.
 func newJob(held *lease, stored record.View, assessor *ranking.Assessor) *job {
-	counts, action := assessor.AssessSegment(stored)
-	created := &job{
-		lease: held, record: stored, action: action,
-		isUrgent: action == ranking.ActionRepair && assessor.IsUrgent(counts.Health),
-	}
+	plan := assessor.PlanJob(stored)
+	created := &job{lease: held, record: stored, plan: plan, isUrgent: int(plan.Rank) < assessor.UrgentThreshold}
 	var err error
 	created.layout, err = segment.NewLayout(int(stored.GetPlaintextSize()))
 	if err != nil || created.layout.PieceLength != int(stored.GetPieceSize()) || created.layout.ShareSize != int(stored.GetShareSize()) {
 		// Reading with a wrong geometry would blame every holder.
 		return created
 	}
-	if !action.IsQueued() {
-		return created
-	}
-	nodes := assessor.GetView().Nodes
-	created.isCopy = action == ranking.ActionMove
-	created.outputs = make([]output, 0, ids.TotalPieces-counts.Health)
-	for number := range ids.PieceNumber(ids.TotalPieces) {
-		slot := stored.GetSlot(number)
-		facts := nodes.GetFacts(slot.Alias)
-		if slot.IsHealthy(nodes) || (action == ranking.ActionMove && !ranking.IsExitInProgress(facts)) {
-			continue
-		}
-		isCopyable := !slot.Lost && facts.IsReachable()
-		if !isCopyable && action == ranking.ActionMove && counts.Copyable > 0 && !ranking.IsRebuildable(counts, stored.GetFlags()) {
-			continue // This slot would make the copies of the others fail.
-		}
+	created.isCopy = plan.Action == ranking.ActionMove && plan.WriteCount == plan.Counts.Copyable
+	for _, number := range plan.Slots {
 		created.outputs = append(created.outputs, output{number: number})
-		created.isCopy = created.isCopy && isCopyable
 	}
-	slices.SortStableFunc(created.outputs, func(left, right output) int {
-		return cmp.Compare(getReplacementOrder(stored.GetSlot(left.number), nodes), getReplacementOrder(stored.GetSlot(right.number), nodes))
-	})
 	return created
-}
-
-// getReplacementOrder decides which slots are replaced if targets are too few: those
-// that block an exit, then those without a usable piece, and last those whose holder
-// may become healthy again.
-func getReplacementOrder(slot record.Slot, nodes *fleet.Table) int {
-	switch facts := nodes.GetFacts(slot.Alias); {
-	case ranking.IsExitInProgress(facts):
-		return 0
-	case slot.IsEmpty() || slot.Lost || facts.IsFinal():
-		return 1
-	default:
-		return 2
-	}
 }
 
 func (current *job) getMemorySizes() (inputSize, outputSize int64) {

@@ -98,6 +98,7 @@ func (current *job) selectTargets(selector *placement.Selector, request *placeme
 	if request.Count = current.countUnplacedOutputs(); request.Count == 0 {
 		return 0
 	}
+	request.Purpose = current.plan.Purpose
 	request.Holders = append(request.Holders[:0], current.storedTargets...)
 	request.Excluded = append(request.Excluded[:0], current.triedTargets...)
 	for number := range ids.PieceNumber(ids.TotalPieces) {
@@ -137,4 +138,7 @@ func (current *job) targetLostHolders(nodes *fleet.Table) {
 
 func (current *job) dropUnplacedOutputs() {
 	current.outputs = slices.DeleteFunc(current.outputs, func(next output) bool { return next.target == noTarget })
+	if len(current.inputs) == 0 && len(current.outputs) < current.plan.MinTargetCount {
+		current.outputs = nil
+	}
 }

@@ -15,6 +15,8 @@ const (
 	// maxEarlyRetryDelay replaces maxRetryDelay after the fleet has improved. It is
 	// not 0 because in a large fleet some node returns every few seconds.
 	maxEarlyRetryDelay = 8 * time.Second
+	// salvageDelayFactor multiplies the delays of a salvage attempt, which rarely succeeds.
+	salvageDelayFactor = 16
 	// maxFailureCount keeps the doubling of the delay inside a time.Duration.
 	maxFailureCount = 16
 )
@@ -30,7 +32,7 @@ type lease struct {
 
 // Limit bounds a lease.
 type Limit struct {
-	// MaxRank selects only moves if it is RankMove, and otherwise repairs up to it.
+	// MaxRank selects ranks as in ranking.Rank.IsSelectedBy.
 	MaxRank ranking.Rank
 	// Load may be exceeded in bytes by a lease of one segment.
 	Load ranking.Load
@@ -42,8 +44,8 @@ func (queue *Queue) Lease(id LeaseID, limit Limit, now time.Time) []ids.SegmentI
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	rank := ranking.Rank(0)
-	if limit.MaxRank == ranking.RankMove {
-		rank = ranking.RankMove
+	if limit.MaxRank >= ranking.RankSalvage {
+		rank = limit.MaxRank
 	}
 	var segments []ids.SegmentID
 	var byteCount int64
@@ -154,7 +156,11 @@ func (deferred *entry) getRetryDelay() time.Duration {
 	if deferred.isRetryEarly {
 		limit = maxEarlyRetryDelay
 	}
-	return min(minRetryDelay<<(deferred.failureCount-1), limit)
+	delay := min(minRetryDelay<<(deferred.failureCount-1), limit)
+	if deferred.rank == ranking.RankSalvage {
+		return min(salvageDelayFactor*delay, maxRetryDelay)
+	}
+	return delay
 }
 
 func (queue *Queue) findLeased(id LeaseID, segment ids.SegmentID) (entryIndex, bool) {

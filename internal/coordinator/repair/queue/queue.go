@@ -22,7 +22,7 @@ type Item struct {
 // Queue is safe for concurrent use. A segment is in at most one of the states
 // waiting, leased and deferred.
 type Queue struct {
-	// capacity bounds waiting repairs, waiting moves and deferred segments
+	// capacity bounds waiting repairs, salvage attempts, moves and deferred segments
 	// separately, so that none of them displaces another.
 	capacity int64
 	origin   time.Time
@@ -31,7 +31,7 @@ type Queue struct {
 	arena   arena
 	indexes map[ids.SegmentID]entryIndex
 	waiting [ranking.RankCount]list
-	// waitingRepairCount is the length of the waiting lists below RankMove.
+	// waitingRepairCount is the length of the waiting lists below RankSalvage.
 	waitingRepairCount int64
 	leased             list
 	deferred           list
@@ -51,19 +51,22 @@ func New(capacity int, now time.Time) *Queue {
 	}
 }
 
-// Offer adds item or updates its rank. A full queue keeps the lowest ranks. Offer
-// reports whether the segment is deferred.
+// Offer adds item or updates its rank. A lower rank ends a retry delay. A full queue keeps
+// the lowest ranks. Offer reports whether the segment is deferred.
 func (queue *Queue) Offer(item Item) (isDeferred bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if index, found := queue.indexes[item.ID]; found {
-		current := &queue.arena.entries[index]
-		current.scanGeneration = queue.scanGeneration
-		isDeferred = current.state == stateDeferred
-		if current.rank != item.Rank || current.byteCount != item.ByteCount {
-			queue.updateEntry(index, item, current.state)
+		offered := &queue.arena.entries[index]
+		offered.scanGeneration = queue.scanGeneration
+		nextState := offered.state
+		if nextState == stateDeferred && item.Rank < offered.rank {
+			nextState = stateWaiting
 		}
-		return isDeferred
+		if offered.rank != item.Rank || offered.byteCount != item.ByteCount {
+			queue.updateEntry(index, item, nextState)
+		}
+		return nextState == stateDeferred
 	}
 	if queue.makeRoom(item.Rank) {
 		index := queue.arena.allocateEntry(entry{
@@ -136,16 +139,16 @@ func (queue *Queue) GetStatus() Status {
 // makeRoom reports whether a segment of rank may wait, and discards the
 // highest-ranked repair if that is necessary.
 func (queue *Queue) makeRoom(rank ranking.Rank) bool {
-	if rank == ranking.RankMove {
+	if rank >= ranking.RankSalvage {
 		hasRoom := queue.waiting[rank].load.SegmentCount < queue.capacity
-		queue.hasDiscardedMove = queue.hasDiscardedMove || !hasRoom
+		queue.hasDiscardedMove = queue.hasDiscardedMove || (!hasRoom && rank == ranking.RankMove)
 		return hasRoom
 	}
 	if queue.waitingRepairCount < queue.capacity {
 		return true
 	}
 	queue.hasDiscardedRepair = true
-	for highest := ranking.RankMove - 1; highest > rank; highest-- {
+	for highest := ranking.RankSalvage - 1; highest > rank; highest-- {
 		if index := queue.waiting[highest].tail; index != 0 {
 			queue.unlinkEntry(index)
 			queue.deleteEntry(index)
@@ -160,6 +163,9 @@ func (queue *Queue) makeRoom(rank ranking.Rank) bool {
 func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 	queue.unlinkEntry(index)
 	current := &queue.arena.entries[index]
+	if item.Rank < current.rank {
+		current.failureCount = min(current.failureCount, 1) // Earlier failures were of less urgent work.
+	}
 	current.rank, current.byteCount = item.Rank, item.ByteCount
 	if (next == stateWaiting && !queue.makeRoom(item.Rank)) ||
 		(next == stateDeferred && queue.deferred.load.SegmentCount >= queue.capacity) {
@@ -189,7 +195,7 @@ func (queue *Queue) linkEntry(index entryIndex, next state) {
 	current := &queue.arena.entries[index]
 	current.state = next
 	queue.arena.appendEntry(queue.getList(current), index)
-	if next == stateWaiting && current.rank != ranking.RankMove {
+	if next == stateWaiting && current.rank < ranking.RankSalvage {
 		queue.waitingRepairCount++
 	}
 }
@@ -197,7 +203,7 @@ func (queue *Queue) linkEntry(index entryIndex, next state) {
 func (queue *Queue) unlinkEntry(index entryIndex) {
 	current := &queue.arena.entries[index]
 	queue.arena.unlinkEntry(queue.getList(current), index)
-	if current.state == stateWaiting && current.rank != ranking.RankMove {
+	if current.state == stateWaiting && current.rank < ranking.RankSalvage {
 		queue.waitingRepairCount--
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 var (
 	origin     = time.Unix(1_000_000, 0)
-	allRepairs = Limit{MaxRank: ranking.RankMove - 1, Load: ranking.Load{SegmentCount: math.MaxInt64, ByteCount: math.MaxInt64}}
+	allRepairs = Limit{MaxRank: ranking.RankSalvage - 1, Load: ranking.Load{SegmentCount: math.MaxInt64, ByteCount: math.MaxInt64}}
 	allMoves   = Limit{MaxRank: ranking.RankMove, Load: allRepairs.Load}
 )
 
@@ -195,4 +195,27 @@ func TestDeferredSegmentsLeaveTheQueueBound(t *testing.T) {
 	queue.Offer(blocked)
 	queue.Offer(other)
 	checkLease(t, queue, 2, allRepairs, origin, other)
+}
+
+func TestLowerRankEndsARetryDelay(t *testing.T) {
+	now := time.Now()
+	queue := New(10, now)
+	move := newItem(0, ranking.RankMove)
+	queue.Offer(move)
+	for id := range LeaseID(8) {
+		now = now.Add(maxRetryDelay)
+		queue.Advance(now)
+		queue.Lease(id, allMoves, now)
+		queue.Defer(id, move, now)
+	}
+	injured := newItem(0, 37)
+	queue.Offer(injured)
+	if leased := queue.Lease(8, allRepairs, now); len(leased) != 1 {
+		t.Fatalf("leased %v after the rank fell, expected the deferred segment", leased)
+	}
+	queue.Defer(8, injured, now)
+	queue.Advance(now.Add(2 * minRetryDelay))
+	if leased := queue.Lease(9, allRepairs, now); len(leased) != 1 {
+		t.Fatalf("leased %v after the first failed repair, expected a delay that ignores the failed moves", leased)
+	}
 }

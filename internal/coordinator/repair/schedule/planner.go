@@ -5,6 +5,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 const (
@@ -14,6 +15,9 @@ const (
 	// repairBytesPerMoveByte gives moves one eighth of the planned bytes while
 	// repairs wait and none is urgent. The guarantee is one tenth.
 	repairBytesPerMoveByte = 7
+	// otherBytesPerSalvageByte gives salvage attempts one twentieth of the planned bytes
+	// while other work waits.
+	otherBytesPerSalvageByte = 19
 	// SegmentsPerQuantum is what one shard supplies before the next shard of equal rank.
 	// Shards lease and commit in parallel, and this many results fit in one log entry.
 	SegmentsPerQuantum = 128
@@ -40,6 +44,8 @@ type Planner struct {
 	// moveCredit is the repair bytes planned, less repairBytesPerMoveByte times the
 	// move bytes planned, while both kinds were waiting.
 	moveCredit int64
+	// salvageCredit is the same for all other work and salvage attempts.
+	salvageCredit int64
 }
 
 // NewPlanner returns a Planner that knows of no work.
@@ -50,40 +56,79 @@ func (planner *Planner) SetHistogram(shard ids.ShardID, waiting ranking.Histogra
 	planner.shards[shard] = shardQueue{waiting: waiting, reportedAt: now}
 }
 
-// PlanBatch returns the assignments of one batch within limit, all repairs or all
-// moves, and subtracts them from the histograms. A batch of one segment may exceed
-// limit.ByteCount.
-func (planner *Planner) PlanBatch(limit ranking.Load, urgentThreshold int, now time.Time) []Assignment {
-	lowestRank, hasMoves := ranking.RankMove, false
+// RankBounds divides the ranks of repairs by ranking.Priority. Each field is the end of a range,
+// exclusive.
+type RankBounds struct {
+	UrgentEnd, NormalEnd, BackgroundEnd ranking.Rank
+}
+
+// NewRankBounds returns the bounds under values.
+func NewRankBounds(values settings.Values) RankBounds {
+	return RankBounds{
+		UrgentEnd:     ranking.Rank(settings.RepairUrgentThreshold.Get(values)),
+		NormalEnd:     ranking.Rank(settings.RepairThreshold.Get(values)),
+		BackgroundEnd: ranking.RankSalvage,
+	}
+}
+
+// PlanBatch returns the assignments of one batch within limit, and subtracts them from the
+// histograms. A batch has one kind of work: repairs, moves, background repairs or salvage
+// attempts. A batch of one segment may exceed limit.ByteCount.
+func (planner *Planner) PlanBatch(limit ranking.Load, bounds RankBounds, now time.Time) []Assignment {
 	for index := range planner.shards {
-		shard := &planner.shards[index]
-		if now.Sub(shard.reportedAt) > ReportLifetime {
+		if shard := &planner.shards[index]; now.Sub(shard.reportedAt) > ReportLifetime {
 			shard.waiting = ranking.Histogram{}
 		}
-		for rank := range lowestRank {
-			if shard.waiting[rank].SegmentCount > 0 {
-				lowestRank = rank
-				break
-			}
-		}
-		hasMoves = hasMoves || shard.waiting[ranking.RankMove].SegmentCount > 0
 	}
 	planner.firstShard = (planner.firstShard + 1) % len(planner.shards)
-	hasRepairs, isUrgent := lowestRank != ranking.RankMove, int(lowestRank) < urgentThreshold
-	isShared := hasRepairs && hasMoves && !isUrgent
+	hasSalvage := planner.hasWork(ranking.RankSalvage, ranking.RankMove)
+	if !hasSalvage || planner.salvageCredit <= 0 {
+		if assignments, byteCount := planner.takeRecoverable(limit, bounds); len(assignments) > 0 {
+			if hasSalvage {
+				planner.salvageCredit += byteCount
+			}
+			return assignments
+		}
+	}
+	assignments, byteCount := planner.takeRanks(ranking.RankSalvage, ranking.RankSalvage, limit)
+	if planner.salvageCredit > 0 {
+		planner.salvageCredit -= otherBytesPerSalvageByte * byteCount
+	}
+	return assignments
+}
 
-	if !hasRepairs || (isShared && planner.moveCredit > 0) {
+// hasWork reports whether a shard has work of a rank in [start, end).
+func (planner *Planner) hasWork(start, end ranking.Rank) bool {
+	for index := range planner.shards {
+		for _, load := range planner.shards[index].waiting[start:end] {
+			if load.SegmentCount > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (planner *Planner) takeRecoverable(limit ranking.Load, bounds RankBounds) ([]Assignment, int64) {
+	hasRepairs := planner.hasWork(0, bounds.NormalEnd)
+	hasMoves := planner.hasWork(ranking.RankMove, ranking.RankMove+1)
+	isShared := hasRepairs && hasMoves && !planner.hasWork(0, bounds.UrgentEnd)
+	switch {
+	case !hasRepairs && !hasMoves:
+		return planner.takeRanks(bounds.NormalEnd, bounds.BackgroundEnd-1, limit)
+	case !hasRepairs || (isShared && planner.moveCredit > 0):
 		assignments, byteCount := planner.takeRanks(ranking.RankMove, ranking.RankMove, limit)
 		if isShared {
 			planner.moveCredit -= repairBytesPerMoveByte * byteCount
 		}
-		return assignments
+		return assignments, byteCount
+	default:
+		assignments, byteCount := planner.takeRanks(0, bounds.NormalEnd-1, limit)
+		if isShared {
+			planner.moveCredit += byteCount
+		}
+		return assignments, byteCount
 	}
-	assignments, byteCount := planner.takeRanks(lowestRank, ranking.RankMove-1, limit)
-	if isShared {
-		planner.moveCredit += byteCount
-	}
-	return assignments
 }
 
 func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Load) (assignments []Assignment, byteCount int64) {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,11 +10,14 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 const urgentThreshold = 41
 
 var origin = time.Unix(1_000_000, 0)
+
+var defaultBounds = NewRankBounds(settings.Values{})
 
 func TestPlannerServesLowestRankFirstAcrossShards(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -31,7 +35,7 @@ func TestPlannerServesLowestRankFirstAcrossShards(t *testing.T) {
 		limit := ranking.Load{SegmentCount: rapid.Int64Range(1, 20).Draw(t, "maxSegments"), ByteCount: rapid.Int64Range(0, 20_000).Draw(t, "maxBytes")}
 		for remainingCount > 0 {
 			plannedCount, highestRank := int64(0), ranking.Rank(0)
-			for _, assignment := range planner.PlanBatch(limit, urgentThreshold, origin) {
+			for _, assignment := range planner.PlanBatch(limit, defaultBounds, origin) {
 				count := assignment.Load.SegmentCount
 				plannedCount, highestRank = plannedCount+count, max(highestRank, assignment.MaxRank)
 				for rank := range assignment.MaxRank + 1 {
@@ -64,7 +68,7 @@ func TestMovesGetTheirShareUnlessRepairIsUrgent(t *testing.T) {
 		planner.SetHistogram(0, waiting, origin)
 		var moveBytes, totalBytes float64
 		for range 200 {
-			for _, assignment := range planner.PlanBatch(ranking.Load{SegmentCount: 100, ByteCount: 1e6}, urgentThreshold, origin) {
+			for _, assignment := range planner.PlanBatch(ranking.Load{SegmentCount: 100, ByteCount: 1e6}, defaultBounds, origin) {
 				if totalBytes += float64(assignment.Load.ByteCount); assignment.MaxRank == ranking.RankMove {
 					moveBytes += float64(assignment.Load.ByteCount)
 				}
@@ -82,7 +86,7 @@ func TestSilentShardDoesNotBlockOthers(t *testing.T) {
 	planner, now := NewPlanner(2), origin.Add(ReportLifetime+time.Millisecond)
 	planner.SetHistogram(0, silent, origin)
 	planner.SetHistogram(1, active, now)
-	if assignments := planner.PlanBatch(ranking.Load{SegmentCount: 1, ByteCount: 1}, urgentThreshold, now); len(assignments) != 1 || assignments[0].Shard != 1 {
+	if assignments := planner.PlanBatch(ranking.Load{SegmentCount: 1, ByteCount: 1}, defaultBounds, now); len(assignments) != 1 || assignments[0].Shard != 1 {
 		t.Fatalf("assignments are %v, expected one for shard 1", assignments)
 	}
 }
@@ -95,8 +99,29 @@ func TestBatchIsDividedAmongShardsOfEqualRank(t *testing.T) {
 	for shard := range ids.ShardID(shardCount) {
 		planner.SetHistogram(shard, waiting, origin)
 	}
-	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerQuantum, ByteCount: 1e6}, urgentThreshold, origin)
+	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerQuantum, ByteCount: 1e6}, defaultBounds, origin)
 	if len(assignments) != shardCount || slices.ContainsFunc(assignments, func(next Assignment) bool { return next.Load.SegmentCount != 2*SegmentsPerQuantum }) {
 		t.Fatalf("assignments are %v, expected %d segments from each of %d shards", assignments, 2*SegmentsPerQuantum, shardCount)
+	}
+}
+
+func TestBackgroundRepairIsLastAndSalvageGetsASmallShare(t *testing.T) {
+	const injuredRank, backgroundRank = 35, 55
+	var waiting ranking.Histogram
+	for _, rank := range []ranking.Rank{injuredRank, backgroundRank, ranking.RankSalvage, ranking.RankMove} {
+		waiting[rank] = ranking.Load{SegmentCount: 190, ByteCount: 190}
+	}
+	planner := NewPlanner(1)
+	planner.SetHistogram(0, waiting, origin)
+	for _, rank := range []ranking.Rank{injuredRank, ranking.RankMove, backgroundRank} {
+		batchCounts := map[ranking.Rank]int{}
+		for range 200 {
+			assignments := planner.PlanBatch(ranking.Load{SegmentCount: 1, ByteCount: 1}, defaultBounds, origin)
+			batchCounts[assignments[0].MaxRank]++
+		}
+		expected := map[ranking.Rank]int{rank: 190, ranking.RankSalvage: 10}
+		if !maps.Equal(batchCounts, expected) {
+			t.Fatalf("200 batches have the ranks %v, expected %v", batchCounts, expected)
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -124,10 +125,14 @@ func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBat
 	response := &repairpb.PlanBatchResponse{}
 	for {
 		view, viewChanged := service.fleet.GetView()
+		bounds := NewRankBounds(view.Settings)
+		if feature.GetCallerVersion(ctx) < feature.Version2 {
+			bounds.BackgroundEnd = bounds.NormalEnd
+		}
 		var assignments []Assignment
 		current.mutex.Lock()
 		if !settings.RepairPaused.Get(view.Settings) {
-			assignments = current.planner.PlanBatch(limit, settings.RepairUrgentThreshold.Get(view.Settings), time.Now())
+			assignments = current.planner.PlanBatch(limit, bounds, time.Now())
 		}
 		reported := current.reported
 		current.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -36,12 +37,16 @@ func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
 	stores := []kv.Reader{readShard(t, dumper, 0), readShard(t, dumper, 1), readShard(t, dumper, 2)}
 	var nodes []fleet.Node
 	for nodeIndex := range data.NodeCount {
-		nodes = append(nodes, fleet.Node{Alias: ids.NodeAlias(nodeIndex + 1), Region: fleet.RegionID(data.GetRegion(nodeIndex))})
+		nodes = append(nodes, fleet.Node{
+			Alias: ids.NodeAlias(nodeIndex + 1), Region: fleet.RegionID(data.GetRegion(nodeIndex)),
+			Subnet: fleet.SubnetID(ids.NodeAlias(nodeIndex + 1)),
+		})
 		if nodes[nodeIndex].Region == 0 {
 			nodes[nodeIndex].Facts = fleet.Offline
 		}
 	}
 	table, threshold, injuredCount := new(fleet.Table).WithChanges(1, nodes), settings.RepairThreshold.Get(settings.Values{}), 0
+	assessor := ranking.NewAssessor(fleet.View{Nodes: table})
 	for objectIndex := range data.SegmentCount {
 		shard := data.LocateObject(objectIndex)
 		bucket, key := data.GetObjectName(objectIndex)
@@ -63,7 +68,7 @@ func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
 			}
 			occupancy.AddHolder(table.GetNode(slot.Alias))
 		}
-		if stored.CountSlots(table).Healthy < threshold {
+		if assessor.CountSlots(stored).Health < threshold {
 			injuredCount++
 		}
 	}

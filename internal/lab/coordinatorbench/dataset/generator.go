@@ -69,7 +69,7 @@ func (data Dataset) newObject(content Content) *metadatapb.Object {
 }
 
 // selectHolders draws distinct nodes within the region cap, for random piece numbers.
-func (generator *Generator) selectHolders(objectIndex int, slots *[ids.TotalPieces]record.Slot) (regionCounts [RegionCount]int) {
+func (generator *Generator) selectHolders(objectIndex int, slots *record.Slots) (regionCounts [RegionCount]int) {
 	data, random := generator.data, generator.random
 	generator.source.Seed(uint64(objectIndex), binary.BigEndian.Uint64(data.MasterKey[8:]))
 	generator.selectionCount++
@@ -111,7 +111,7 @@ func (generator *Generator) encodeRecord(content Content, objectIndex int) ([]by
 func (data Dataset) CountInjured(threshold int) (injuredCount int) {
 	counts := mapRanges(data.SegmentCount, func(first, end int) (count int) {
 		generator := NewGenerator(data)
-		var slots [ids.TotalPieces]record.Slot
+		var slots record.Slots
 		for objectIndex := first; objectIndex < end; objectIndex++ {
 			regionCounts, health := generator.selectHolders(objectIndex, &slots), 0
 			for _, pieceCount := range regionCounts[1:] {

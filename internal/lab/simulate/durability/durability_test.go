@@ -29,7 +29,10 @@ func TestLossProbabilityEqualsTheBinomialSum(t *testing.T) {
 
 func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
 	const limit, pieceBytes = 10_000, 1000
-	values, err := settings.Values{}.WithOverrides(map[string]string{"repair.bandwidth_limit": "10000", "repair.offline_grace": "0s"})
+	values, err := settings.Values{}.WithOverrides(map[string]string{
+		"repair.bandwidth_limit": "10000", "repair.offline_grace": "0s",
+		"repair.background_threshold": "0", "repair.background_grace": "0s", "node.minimum_free_space": "0",
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,10 +47,8 @@ func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
 	if result.MinSampledHealth < ids.MinimumCommitPieces || result.SampledSegmentsLost > 0 {
 		t.Errorf("lowest health is %d with %d segments lost, expected at least 35 and none", result.MinSampledHealth, result.SampledSegmentsLost)
 	}
-	var expectedBytes float64
-	for health, count := range storm.Timeline[0].Histogram[:52] {
-		expectedBytes += float64(count * (ids.RequiredPieces + ids.TotalPieces - health) * pieceBytes)
-	}
+	// The slots of the offline region stay listed, so only the 28 empty ones are filled.
+	expectedBytes := storm.InjuredSegments * (ids.RequiredPieces + 28) * pieceBytes
 	if storm.BytesMoved != expectedBytes || expectedBytes == 0 {
 		t.Errorf("the storm moved %g bytes, expected %g", storm.BytesMoved, expectedBytes)
 	}

@@ -6,69 +6,23 @@ package durability
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 const (
-	// The time step is minStep at the regional loss, grows with the time since then to
-	// maxStormStep, and is calmStep once the queue has been empty.
-	minStep      = time.Minute
-	maxStormStep = 30 * time.Minute
-	calmStep     = 3 * time.Hour
+	// The time step is minStep at the regional loss, and grows to 1/stormStepDivisor of the time
+	// since then. It is calmStep outside the storm.
+	minStep          = time.Minute
+	stormStepDivisor = 40
+	calmStep         = 3 * time.Hour
 	// unseenSampleCount is the 95% upper confidence bound, in sampled segments, on a
 	// class of segments of which the sample has none.
 	unseenSampleCount = 3
 )
-
-// Options configures Run.
-type Options struct {
-	Seed                   uint64
-	Settings               settings.Values
-	NodeCount, SampleCount int
-	SegmentCount           int64
-	PieceBytes             float64
-	// LossTime is when one region is destroyed. It is before Duration.
-	Duration, LossTime time.Duration
-	// MonthlyChurn and MonthlyCheaters are fractions of the nodes.
-	MonthlyChurn, MonthlyCheaters float64
-	// DetectionDelay is the time until a cheater is suspended.
-	DetectionDelay time.Duration
-	// HasIdealNodes removes outages, bit rot and capacity limits.
-	HasIdealNodes bool
-	// DrawInitialHealth defaults to the stationary distribution of an aged fleet.
-	DrawInitialHealth func(*rand.Rand) int
-	// A segment below PartialRepairBelow is repaired only to PartialRepairTarget.
-	// Production repair has no such step, which corresponds to 0.
-	PartialRepairBelow, PartialRepairTarget int
-}
-
-// StormPoint is the health of the sample at one time after the regional loss.
-type StormPoint struct {
-	Seconds   float64
-	Histogram Histogram
-}
-
-// Storm covers the time from the regional loss until the queue is empty. A time that
-// the run does not reach is -1.
-type Storm struct {
-	LostNodes       int     `json:"lost_nodes"`
-	InjuredSegments float64 `json:"injured_segments"`
-	SecondsToFloor  float64 `json:"seconds_to_floor"`
-	// SecondsToNotUrgent ends when no segment is below repair.urgent_threshold.
-	SecondsToNotUrgent float64 `json:"seconds_to_not_urgent"`
-	SecondsToSafe      float64 `json:"seconds_to_safe"`
-	BytesMoved         float64 `json:"bytes_moved"`
-	// SecondLossSegments is the expected loss if as many nodes again, chosen at random,
-	// were destroyed at once, by time after the first loss.
-	SecondLossSegments map[string]float64 `json:"second_loss_segments"`
-	Timeline           []StormPoint       `json:"-"`
-}
 
 // Result is the report of one run. Counts are scaled to all segments unless their
 // name says sampled.
@@ -79,142 +33,156 @@ type Result struct {
 	// ExpectedSegmentsLost adds to the sampled losses the binomial tail of every step. It
 	// overestimates near health 29, where offline holders count as destroyed in each step.
 	ExpectedSegmentsLost float64 `json:"expected_segments_lost"`
-	DepartedNodes        int     `json:"departed_nodes"`
-	Cheaters             int     `json:"cheaters"`
-	CalmBytesPerSecond   float64 `json:"calm_repair_bytes_per_second"`
-	BytesMoved           float64 `json:"bytes_moved"`
-	Storm                Storm   `json:"storm"`
+	Turnover
+	CalmBytesPerSecond float64 `json:"calm_repair_bytes_per_second"`
+	BytesMoved         float64 `json:"bytes_moved"`
+	// MeanPieces is the number of listed pieces that exist per segment, averaged over time.
+	MeanPieces float64 `json:"mean_pieces"`
+	// UsedFractionAtLoss and MaxUsedFraction are fractions of the fleet's capacity.
+	UsedFractionAtLoss float64 `json:"used_fraction_at_loss"`
+	MaxUsedFraction    float64 `json:"max_used_fraction"`
+	AcceptedUploads    float64 `json:"accepted_uploads"`
+	// InjuredAtEnd is the number of segments that are below repair.threshold after the last step.
+	InjuredAtEnd float64 `json:"injured_at_end"`
+	// TwoRegionLoss is assessed just before the regional loss.
+	TwoRegionLoss TwoRegionLoss `json:"two_region_loss"`
+	Storm         Storm         `json:"storm"`
 }
 
 type simulation struct {
 	options  *Options
 	fleet    *modelFleet
 	segments *segmentSample
-	// weight is the number of segments that one sampled segment represents.
-	weight float64
-	// pieceCredit and rotCredit carry fractions of sampled pieces between steps.
-	pieceCredit, rotCredit float64
-	result                 Result
+	// The credits carry fractions of sampled pieces and segments between steps.
+	transferCredit, rotCredit, uploadCredit float64
+	result                                  Result
 }
 
-// Run simulates options.Duration. Equal options give equal results.
+// Run simulates options.WarmUp and options.Duration. Equal options give equal results.
 func Run(ctx context.Context, options Options) (Result, error) {
-	if options.DrawInitialHealth == nil {
-		options.DrawInitialHealth = newStationaryHealth(settings.RepairThreshold.Get(options.Settings))
-	}
-	run := &simulation{options: &options, fleet: newModelFleet(&options), weight: float64(options.SegmentCount) / float64(options.SampleCount)}
+	options.setDefaults()
+	run := &simulation{options: &options, fleet: newModelFleet(&options)}
 	run.segments = newSegmentSample(&options, run.fleet)
-	run.result = Result{SampledSegments: options.SampleCount, MinSampledHealth: ids.TotalPieces}
-	result, storm := &run.result, &run.result.Storm
-	*storm = Storm{SecondsToFloor: -1, SecondsToNotUrgent: -1, SecondsToSafe: -1, SecondLossSegments: map[string]float64{}}
-	var step time.Duration
-	for now := time.Duration(0); now < options.Duration && ctx.Err() == nil; now += step {
-		if now == options.LossTime {
-			storm.LostNodes = run.fleet.destroyRegion(now)
-		}
-		run.fleet.updateFacts(now)
+	for now := time.Duration(0); now < options.WarmUp && ctx.Err() == nil; now += calmStep {
 		run.segments.scanSegments(now)
-		isStorm := now >= options.LossTime && storm.SecondsToSafe < 0
-		switch {
-		case now < options.LossTime:
-			step = min(calmStep, options.LossTime-now)
-		case isStorm:
-			step = min(max(minStep, (now-options.LossTime)/20), maxStormStep)
-			run.observeStorm(now - options.LossTime)
-		default:
-			step = calmStep
-		}
-		run.accumulateRisk(step, isStorm)
-		byteCount := run.advanceRepair(step)
-		result.BytesMoved += byteCount
-		if isStorm {
-			storm.BytesMoved += byteCount
-		} else if now < options.LossTime {
-			result.CalmBytesPerSecond += byteCount / options.LossTime.Seconds()
-		}
+		run.advanceRepair(calmStep)
 	}
-	result.SampledSegmentsLost, result.DepartedNodes, result.Cheaters = run.segments.lostCount, run.fleet.departedCount, run.fleet.cheaterCount
-	result.ExpectedSegmentsLost += float64(result.SampledSegmentsLost) * run.weight
-	return *result, ctx.Err()
+	run.fleet.turnover = Turnover{}
+	run.result = Result{SampledSegments: options.SampleCount, MinSampledHealth: ids.TotalPieces, Storm: newStorm()}
+	for sinceLoss := -options.LossTime; options.LossTime+sinceLoss < options.Duration && ctx.Err() == nil; {
+		sinceLoss += run.measureStep(sinceLoss)
+	}
+	result := run.result
+	result.Turnover = run.fleet.turnover
+	result.SampledSegmentsLost = run.segments.lostCount
+	result.ExpectedSegmentsLost += float64(result.SampledSegmentsLost) * options.getWeight()
+	result.InjuredAtEnd = float64(run.segments.injuredCount) * options.getWeight()
+	return result, ctx.Err()
 }
 
-// newStationaryHealth draws from the density 1/health: a segment loses pieces at a rate
-// proportional to its health. Outages trigger repair while outageMargin more pieces
-// than threshold exist.
-func newStationaryHealth(threshold int) func(*rand.Rand) int {
-	const outageMargin = 5
-	lowest := float64(min(threshold+outageMargin, ids.TotalPieces))
-	return func(random *rand.Rand) int {
-		return int(lowest * math.Pow((ids.TotalPieces+1)/lowest, random.Float64()))
+// measureStep simulates one step and returns its duration. sinceLoss is negative before the loss.
+func (run *simulation) measureStep(sinceLoss time.Duration) (step time.Duration) {
+	options := run.options
+	result := &run.result
+	storm := &result.Storm
+	now := options.WarmUp + options.LossTime + sinceLoss
+	isStorm := sinceLoss >= 0 && storm.SecondsToSettled == notReached
+	step = run.chooseStep(sinceLoss, isStorm)
+	if sinceLoss == 0 {
+		run.segments.updateView(now)
+		result.TwoRegionLoss = run.segments.assessTwoRegionLoss()
+		result.UsedFractionAtLoss = run.accumulateSpace(now, 0)
+		storm.LostNodes = run.fleet.loseRegions(now)
+		run.segments.garbageCount = 0
 	}
+	run.segments.scanSegments(now)
+	run.accumulateRisk(step, isStorm && storm.SecondsToSafe == notReached)
+	run.accumulateSpace(now, step)
+	if isStorm {
+		storm.observeScan(run.segments, sinceLoss)
+	}
+	if sinceLoss >= 0 {
+		run.advanceUploads(step)
+	}
+	byteCount := run.advanceRepair(step)
+	result.BytesMoved += byteCount
+	if isStorm {
+		storm.BytesMoved += byteCount
+		storm.GarbageBytes = float64(run.segments.garbageCount) * options.getSampledPieceBytes()
+		storm.observeRepair(run.segments, sinceLoss, step)
+	} else if sinceLoss < 0 {
+		result.CalmBytesPerSecond += byteCount / options.LossTime.Seconds()
+	}
+	return step
+}
+
+// chooseStep returns a step that ends no later than the loss, the return or the run.
+func (run *simulation) chooseStep(sinceLoss time.Duration, isStorm bool) time.Duration {
+	step := calmStep
+	if isStorm {
+		step = min(max(minStep, sinceLoss/stormStepDivisor), calmStep)
+	}
+	for _, event := range []time.Duration{0, run.options.OutageDuration, run.options.Duration - run.options.LossTime} {
+		if sinceLoss < event {
+			step = min(step, event-sinceLoss)
+		}
+	}
+	return step
+}
+
+func (run *simulation) advanceUploads(step time.Duration) {
+	weight := run.options.getWeight()
+	run.uploadCredit += run.options.UploadsPerSecond * step.Seconds() / weight
+	uploadCount := int(run.uploadCredit)
+	run.uploadCredit -= float64(uploadCount)
+	run.result.AcceptedUploads += weight * float64(run.segments.uploadSegments(uploadCount))
 }
 
 // advanceRepair applies the bit rot and the repairs of one step, and returns the bytes moved.
 func (run *simulation) advanceRepair(step time.Duration) float64 {
 	if !run.options.HasIdealNodes {
-		run.rotCredit += population.BitRotFraction * float64(run.options.SampleCount*ids.TotalPieces) * float64(step) / float64(population.Month)
+		slotCount := float64(len(run.segments.slots) * ids.TotalPieces)
+		run.rotCredit += population.BitRotFraction * slotCount * float64(step) / float64(population.Month)
 	}
 	for ; run.rotCredit >= 1; run.rotCredit-- {
 		run.segments.damageRandomPiece()
 	}
-	sampledPieceBytes := run.options.PieceBytes * run.weight
+	pieceBytes := run.options.getSampledPieceBytes()
 	allowance := float64(math.MaxInt32)
 	if limit := settings.RepairBandwidthLimit.Get(run.options.Settings); limit > 0 {
-		allowance = float64(limit) * step.Seconds() / sampledPieceBytes
+		allowance = float64(limit) * step.Seconds() / pieceBytes
 	}
-	// Unused bandwidth carries over only up to the cost of one segment.
-	run.pieceCredit = min(run.pieceCredit, ids.TotalPieces) + allowance
-	if run.pieceCredit < 1 {
-		return 0
-	}
-	transferCount := run.segments.repairSegments(int64(run.pieceCredit))
-	run.pieceCredit -= float64(transferCount)
-	return float64(transferCount) * sampledPieceBytes
+	// Unused bandwidth does not carry over, except for a fraction of one piece.
+	run.transferCredit = min(run.transferCredit, 1) + allowance
+	transferCount := run.segments.repairSegments(int(run.transferCredit))
+	run.transferCredit -= float64(transferCount)
+	return float64(transferCount) * pieceBytes
+}
+
+// accumulateSpace adds the pieces that exist during step, and returns the used fraction of the capacity.
+func (run *simulation) accumulateSpace(now, step time.Duration) (usedFraction float64) {
+	pieceCount, capacity := run.fleet.countPieces(now)
+	usedFraction = float64(pieceCount) / float64(max(capacity, 1))
+	piecesPerSegment := float64(pieceCount) / float64(len(run.segments.slots)+run.segments.lostCount)
+	run.result.MeanPieces += piecesPerSegment * step.Seconds() / run.options.Duration.Seconds()
+	run.result.MaxUsedFraction = max(run.result.MaxUsedFraction, usedFraction)
+	return usedFraction
 }
 
 // accumulateRisk adds the expected loss from the departures of one step and from
-// undetected cheaters. Offline holders count as destroyed. During the storm it assumes
-// unseenSampleCount more segments, at the lowest health that the region cap allows.
-func (run *simulation) accumulateRisk(step time.Duration, isStorm bool) {
-	options, histogram := run.options, run.segments.histogram
+// undetected cheaters. Offline holders count as destroyed. Until the segments are safe again it
+// assumes unseenSampleCount more, at the lowest health that the region cap allows.
+func (run *simulation) accumulateRisk(step time.Duration, isUnsafe bool) {
+	options := run.options
+	histogram := run.segments.histogram
 	minHealth := histogram.GetQuantile(0)
 	run.result.MinSampledHealth = min(run.result.MinSampledHealth, minHealth)
-	if isStorm {
-		guaranteedHealth := run.segments.policy.Threshold - settings.PlacementRegionCap.Get(options.Settings)
+	if isUnsafe {
+		maxLostPieces := options.LostRegionCount * run.segments.assessor.GetRules().RegionCap
+		guaranteedHealth := settings.GetSettledHealth(options.Settings) - maxLostPieces
 		histogram[min(minHealth, max(guaranteedHealth, ids.RequiredPieces))] += unseenSampleCount
 	}
-	fraction := (options.MonthlyChurn*step.Seconds() + options.MonthlyCheaters*(step+options.DetectionDelay).Seconds()) / population.Month.Seconds()
-	run.result.ExpectedSegmentsLost += run.weight * histogram.getExpectedLoss(fraction)
-}
-
-func (run *simulation) observeStorm(elapsed time.Duration) {
-	storm, histogram, policy := &run.result.Storm, &run.segments.histogram, run.segments.policy
-	if elapsed == 0 {
-		storm.InjuredSegments = run.weight * float64(histogram.CountBelow(policy.Threshold))
-	}
-	storm.Timeline = append(storm.Timeline, StormPoint{Seconds: elapsed.Seconds(), Histogram: *histogram})
-	for label, delay := range map[string]time.Duration{"0h": 0, "1h": time.Hour, "6h": 6 * time.Hour, "24h": population.Day} {
-		if _, found := storm.SecondLossSegments[label]; !found && elapsed >= delay {
-			storm.SecondLossSegments[label] = run.weight * histogram.getExpectedLoss(lostRegionFraction/(1-lostRegionFraction))
-		}
-	}
-	recordTime := func(seconds *float64, isReached bool) {
-		if *seconds < 0 && isReached {
-			*seconds = elapsed.Seconds()
-		}
-	}
-	recordTime(&storm.SecondsToFloor, histogram.GetQuantile(0) >= ids.MinimumCommitPieces)
-	recordTime(&storm.SecondsToNotUrgent, histogram.GetQuantile(0) >= policy.UrgentThreshold)
-	recordTime(&storm.SecondsToSafe, run.isBacklogCleared())
-}
-
-// isBacklogCleared reports whether the previous step was after the offline grace and
-// emptied the queue. Outages of other nodes add segments to the queue in every step,
-// so unused bandwidth also counts as proof.
-func (run *simulation) isBacklogCleared() bool {
-	timeline := run.result.Storm.Timeline
-	if len(timeline) < 2 || timeline[len(timeline)-2].Seconds < settings.RepairOfflineGrace.Get(run.options.Settings).Seconds() {
-		return false
-	}
-	return run.segments.waiting == ranking.Histogram{} || run.pieceCredit > 2*ids.TotalPieces
+	departedFraction := options.MonthlyChurn * step.Seconds() / population.Month.Seconds()
+	cheaterFraction := options.MonthlyCheaters * (step + options.DetectionDelay).Seconds() / population.Month.Seconds()
+	run.result.ExpectedSegmentsLost += options.getWeight() * histogram.getExpectedLoss(departedFraction+cheaterFraction)
 }

@@ -2,37 +2,24 @@ package durability
 
 import (
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-// slotList is the holders of one segment. Alias 0 is an empty slot.
-type slotList [ids.TotalPieces]ids.NodeAlias
-
-// Histogram counts sampled segments by health.
-type Histogram [ids.TotalPieces + 1]int
-
-// CountBelow returns the number of segments with less than health.
-func (histogram *Histogram) CountBelow(health int) (count int) {
-	for _, segmentCount := range histogram[:health] {
-		count += segmentCount
-	}
-	return count
-}
-
-// GetQuantile returns the lowest health that more than fraction of the segments do
-// not exceed. Fraction 0 gives the minimum.
-func (histogram *Histogram) GetQuantile(fraction float64) (health int) {
-	limit := int(fraction * float64(histogram.CountBelow(len(histogram))))
-	for health < ids.TotalPieces && histogram.CountBelow(health+1) <= limit {
-		health++
-	}
-	return health
-}
+const (
+	// segmentsPerScanTask is the part of a scan that one goroutine assesses.
+	segmentsPerScanTask = 8192
+	// Nodes report their space after 1/viewsPerFill of the sample's slots have been written.
+	viewsPerFill = 400
+)
 
 // segmentSample is the sampled segments and their repair queue.
 type segmentSample struct {
@@ -40,134 +27,174 @@ type segmentSample struct {
 	random  *rand.Rand
 	fleet   *modelFleet
 	planner *schedule.Planner
-	slots   []slotList
-	// isLost is set, permanently, when fewer than ids.RequiredPieces pieces exist.
-	isLost    []bool
+	// slots omits the lostCount segments of which fewer than ids.RequiredPieces pieces exist.
+	slots     []record.Slots
 	lostCount int
+	now       time.Duration
+	// selector is nil, or that of a view after which unreportedCount pieces have been written.
+	selector        *placement.Selector
+	unreportedCount int
+	// garbageCount counts the pieces that repair has replaced although they existed.
+	garbageCount int
 
 	// The remaining fields are the result of the last scan. The byte counts of waiting
 	// are in pieces, because every sampled segment has the same size.
-	policy    ranking.Policy
-	histogram Histogram
-	waiting   ranking.Histogram
-	queues    [ranking.RankCount][]int
+	assessor    *ranking.Assessor
+	assessments []ranking.Assessment
+	histogram   Histogram
+	waiting     ranking.Histogram
+	queues      [ranking.RankCount][]int
+	// injuredCount counts the segments that need more than background repair, whether or not
+	// it is possible, less those that have been repaired since the scan.
+	injuredCount int
 }
 
-// newSegmentSample uploads every segment and then empties slots down to its initial health.
+// newSegmentSample uploads every segment, and keeps as many pieces as its initial health.
 func newSegmentSample(options *Options, model *modelFleet) *segmentSample {
-	// Nodes report that they are full this many times during the uploads.
-	const viewCount = 50
 	segments := &segmentSample{
 		options: options, random: rand.New(rand.NewPCG(options.Seed, 2)), fleet: model, planner: schedule.NewPlanner(1),
-		slots: make([]slotList, options.SampleCount), isLost: make([]bool, options.SampleCount),
 	}
-	var selector *placement.Selector
-	for index := range segments.slots {
-		if index%(1+options.SampleCount/viewCount) == 0 {
-			model.updateFacts(0)
-			selector = placement.NewSelector(model.view)
-		}
-		segments.fillSlots(&segments.slots[index], selector, ids.TotalPieces)
-		for number := options.DrawInitialHealth(segments.random); number < ids.TotalPieces; number++ {
-			segments.setHolder(&segments.slots[index][number], 0)
-		}
+	request := placement.Request{Count: ids.TotalPieces, Purpose: placement.ForRepair}
+	for range options.SampleCount {
+		holders := segments.getSelector().SelectNodes(request, segments.random)
+		segments.addSegment(holders[:min(len(holders), options.DrawInitialHealth(segments.random))])
 	}
 	return segments
 }
 
-func (segments *segmentSample) setHolder(slot *ids.NodeAlias, alias ids.NodeAlias) {
-	segments.fleet.nodes[*slot].pieceCount--
-	segments.fleet.nodes[alias].pieceCount++
-	*slot = alias
+func (segments *segmentSample) getSelector() *placement.Selector {
+	if segments.unreportedCount*viewsPerFill > segments.options.SampleCount*ids.TotalPieces {
+		segments.updateView(segments.now)
+	}
+	if segments.selector == nil {
+		segments.selector = placement.NewSelector(segments.fleet.view)
+	}
+	return segments.selector
 }
 
-// fillSlots replaces up to count slots that are not healthy, and returns how many.
-func (segments *segmentSample) fillSlots(slots *slotList, selector *placement.Selector, count int) (filledCount int) {
-	targets := selector.SelectNodes(placement.Request{Count: count, Holders: slots[:]}, segments.random)
-	for number := range slots {
-		if filledCount < len(targets) && !segments.fleet.view.Nodes.GetFacts(slots[number]).IsHealthy() {
-			segments.setHolder(&slots[number], targets[filledCount].Alias)
-			filledCount++
-		}
+func (segments *segmentSample) updateView(now time.Duration) {
+	segments.now = now
+	segments.fleet.updateView(now)
+	segments.selector = nil
+	segments.unreportedCount = 0
+}
+
+func (segments *segmentSample) addSegment(holders []*fleet.Node) {
+	var slots record.Slots
+	for number, holder := range holders {
+		segments.setHolder(&slots[number], holder.Alias)
 	}
-	return filledCount
+	segments.slots = append(segments.slots, slots)
+}
+
+// uploadSegments returns the number of uploads before the first that placement refuses.
+func (segments *segmentSample) uploadSegments(count int) (acceptedCount int) {
+	for ; acceptedCount < count; acceptedCount++ {
+		holders, err := segments.getSelector().SelectForUpload(segments.random)
+		if err != nil {
+			break
+		}
+		segments.addSegment(holders)
+	}
+	return acceptedCount
+}
+
+// setHolder leaves slot unchanged if alias has become full since its last report.
+func (segments *segmentSample) setHolder(slot *record.Slot, alias ids.NodeAlias) {
+	segments.unreportedCount++
+	if holder := &segments.fleet.nodes[alias]; holder.pieceCount < holder.capacity {
+		segments.clearSlot(slot)
+		holder.pieceCount++
+		slot.Alias = alias
+	}
+}
+
+func (segments *segmentSample) clearSlot(slot *record.Slot) {
+	segments.fleet.nodes[slot.Alias].pieceCount--
+	*slot = record.Slot{}
 }
 
 func (segments *segmentSample) damageRandomPiece() {
-	segments.setHolder(&segments.slots[segments.random.IntN(len(segments.slots))][segments.random.IntN(ids.TotalPieces)], 0)
+	if len(segments.slots) > 0 {
+		slots := &segments.slots[segments.random.IntN(len(segments.slots))]
+		segments.clearSlot(&slots[segments.random.IntN(ids.TotalPieces)])
+	}
 }
 
-// scanSegments ranks every segment under the current view.
+// scanSegments advances the fleet to now, and ranks every segment.
 func (segments *segmentSample) scanSegments(now time.Duration) {
-	nodes := segments.fleet.nodes
-	tallies := make([]ranking.Tally, len(nodes))
+	segments.updateView(now)
+	segments.assessor = ranking.NewAssessor(segments.fleet.view)
+	segments.assessSegments()
+	segments.removeLostSegments()
+	segments.histogram = Histogram{}
+	segments.waiting = ranking.Histogram{}
+	segments.queues = [ranking.RankCount][]int{}
+	segments.injuredCount = 0
+	for index := range segments.assessments {
+		assessment := &segments.assessments[index]
+		segments.histogram[assessment.Counts.Health]++
+		if isInjured(assessment) {
+			segments.injuredCount++
+		}
+		if assessment.Action.IsQueued() {
+			segments.queues[assessment.Rank] = append(segments.queues[assessment.Rank], index)
+			segments.waiting[assessment.Rank].SegmentCount++
+			segments.waiting[assessment.Rank].ByteCount += int64(assessment.CountTransfers())
+		}
+	}
+	segments.planner.SetHistogram(0, segments.waiting, time.Time{})
+}
+
+func isInjured(assessment *ranking.Assessment) bool {
+	return assessment.Priority >= ranking.PriorityNormal
+}
+
+func (segments *segmentSample) assessSegments() {
+	segmentCount := len(segments.slots)
+	segments.assessments = slices.Grow(segments.assessments[:0], segmentCount)[:segmentCount]
+	var tasks sync.WaitGroup
+	for start := 0; start < segmentCount; start += segmentsPerScanTask {
+		tasks.Go(func() {
+			for index := start; index < min(start+segmentsPerScanTask, segmentCount); index++ {
+				segments.assessments[index] = segments.assessor.AssessSlots(&segments.slots[index], 0)
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+func (segments *segmentSample) removeLostSegments() {
 	// undetectedCount bounds the healthy slots of one segment that hold no data.
 	undetectedCount := 0
-	for alias := 1; alias < len(nodes); alias++ {
-		tallies[alias] = ranking.TallySlot(nodes[alias].row.Facts, false)
-		if nodes[alias].row.Facts.IsHealthy() && !nodes[alias].hasData(now) {
+	for alias := 1; alias < len(segments.fleet.nodes); alias++ {
+		if node := &segments.fleet.nodes[alias]; node.row.Facts.IsHealthy() && !node.hasData(segments.now) {
 			undetectedCount++
 		}
 	}
-	segments.policy, segments.histogram, segments.waiting = ranking.NewPolicy(segments.fleet.view), Histogram{}, ranking.Histogram{}
-	for rank := range segments.queues {
-		segments.queues[rank] = segments.queues[rank][:0]
-	}
-	for index := range segments.slots {
-		var sum ranking.Tally
-		for _, alias := range &segments.slots[index] {
-			sum += tallies[alias]
-		}
-		counts := sum.Unpack()
-		if segments.isLost[index] || counts.Health-undetectedCount < ids.RequiredPieces && segments.markIfLost(index, now) {
+	for index := len(segments.slots) - 1; index >= 0; index-- {
+		if segments.assessments[index].Counts.Health-undetectedCount >= ids.RequiredPieces {
 			continue
 		}
-		segments.histogram[counts.Health]++
-		if action := segments.policy.ChooseAction(counts); action.IsQueued() {
-			rank := ranking.GetRank(action, counts)
-			segments.queues[rank] = append(segments.queues[rank], index)
-			segments.waiting[rank].SegmentCount++
-			segments.waiting[rank].ByteCount += int64(ranking.CountTransfers(action, counts) - ids.TotalPieces + segments.getRepairTarget(counts.Health))
+		if _, pieceCount := segments.countExistingPieces(index); pieceCount < ids.RequiredPieces {
+			last := len(segments.slots) - 1
+			segments.slots[index] = segments.slots[last]
+			segments.assessments[index] = segments.assessments[last]
+			segments.slots = segments.slots[:last]
+			segments.assessments = segments.assessments[:last]
+			segments.lostCount++
 		}
 	}
 }
 
-func (segments *segmentSample) markIfLost(index int, now time.Duration) bool {
-	existingCount := 0
-	for _, alias := range &segments.slots[index] {
-		if segments.fleet.nodes[alias].hasData(now) {
-			existingCount++
+// countExistingPieces includes the pieces on offline nodes that will return.
+func (segments *segmentSample) countExistingPieces(index int) (countsByRegion []int, total int) {
+	countsByRegion = make([]int, len(segments.options.Regions))
+	for _, slot := range &segments.slots[index] {
+		if node := &segments.fleet.nodes[slot.Alias]; node.hasData(segments.now) {
+			countsByRegion[node.row.Region]++
+			total++
 		}
 	}
-	if existingCount < ids.RequiredPieces {
-		segments.isLost[index] = true
-		segments.lostCount++
-	}
-	return segments.isLost[index]
-}
-
-func (segments *segmentSample) getRepairTarget(health int) int {
-	if health < segments.options.PartialRepairBelow {
-		return segments.options.PartialRepairTarget
-	}
-	return ids.TotalPieces
-}
-
-// repairSegments executes one batch of the last scan's queue within pieceLimit
-// transfers, which a batch of one segment may exceed. It returns the transfers.
-func (segments *segmentSample) repairSegments(pieceLimit int64) (transferCount int) {
-	repairedCount := 0
-	segments.planner.SetHistogram(0, segments.waiting, time.Time{})
-	limit := ranking.Load{SegmentCount: int64(len(segments.slots)), ByteCount: pieceLimit}
-	for _, assignment := range segments.planner.PlanBatch(limit, segments.policy.UrgentThreshold, time.Time{}) {
-		selector := placement.NewSelector(segments.fleet.view)
-		for rank := range assignment.MaxRank + 1 {
-			queue, health := segments.queues[rank], int(rank)
-			for _, index := range queue[:min(len(queue), int(assignment.Load.SegmentCount)-repairedCount)] {
-				transferCount += ids.RequiredPieces + segments.fillSlots(&segments.slots[index], selector, segments.getRepairTarget(health)-health)
-				repairedCount++
-			}
-		}
-	}
-	return transferCount
+	return countsByRegion, total
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
@@ -97,14 +98,17 @@ type comparison struct {
 func runComparison(ctx context.Context, options testbed.Options) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
-	run := &comparison{lostCount: durability.CountLostNodes(options.NodeCount)}
+	run := &comparison{lostCount: durability.EvenRegions.CountLargestRegion(options.NodeCount)}
 	if remainingCount := options.NodeCount - run.lostCount - cheaterCount; remainingCount < ids.TotalPieces {
 		return Result{}, fmt.Errorf("%d honest nodes would remain, expected at least %d: raise --nodes", remainingCount, ids.TotalPieces)
 	}
-	options.RegionCount = durability.RegionCount
-	options.GetRegionIndex = func(index int) int { return int(durability.GetRegion(index, options.NodeCount)) }
+	options.RegionCount = len(durability.EvenRegions)
+	options.GetRegionIndex = func(index int) int {
+		return int(durability.EvenRegions.GetRegion(index, options.NodeCount))
+	}
 	// Every node is vetted at once in the model, and repair waits for the histogram.
 	overrides := map[string]string{settings.RepairPaused.GetName(): "true", settings.PlacementUnvettedShare.GetName(): "1"}
+	overrides[settings.RepairBackgroundThreshold.GetName()] = "0"
 	maps.Copy(overrides, options.Settings)
 	options.Settings = overrides
 	err := testbed.Run(ctx, options, func(bed *testbed.Testbed) (err error) {
@@ -161,9 +165,9 @@ func (run *comparison) measureStorm(ctx context.Context) error {
 		return err
 	}
 	var histogram durability.Histogram
-	facts := record.NewDenseFacts(view.Nodes)
+	assessor := ranking.NewAssessor(view)
 	err = run.VisitSegments(ctx, func(segment record.View) {
-		histogram[segment.CountSlots(facts).Healthy]++
+		histogram[assessor.AssessRecord(segment).Counts.Health]++
 		run.pieceBytes = float64(segment.GetPieceSize())
 	})
 	if err = errors.Join(err, run.Admin.SetSettings(ctx, map[string]string{settings.RepairPaused.GetName(): "false"})); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -69,20 +70,25 @@ func inspectObject(ctx context.Context, cluster cluster, arguments []string) (ob
 			return objectReport{}, err
 		}
 		view, _ := cluster.fleet.GetView()
+		assessor := ranking.NewAssessor(view)
 		for _, segment := range records {
-			report.Segments = append(report.Segments, newSegmentReport(segment.ToSegment(), view.Nodes, cluster.fleet.GetRegionName))
+			report.Segments = append(report.Segments,
+				newSegmentReport(segment.ToSegment(), assessor, cluster.fleet.GetRegionName))
 		}
 		report.Size = page.GetSize()
 	}
 	return report, nil
 }
 
-func newSegmentReport(segment *record.Segment, nodes *fleet.Table, getRegionName func(fleet.RegionID) string) segmentReport {
-	counts := segment.CountSlots(nodes)
+func newSegmentReport(
+	segment *record.Segment, assessor *ranking.Assessor, getRegionName func(fleet.RegionID) string,
+) segmentReport {
+	nodes := assessor.GetView().Nodes
+	counts := assessor.CountSlots(segment)
 	report := segmentReport{
 		ID:           segment.ID,
 		Size:         segment.PlaintextSize,
-		Health:       counts.Healthy,
+		Health:       counts.Health,
 		Retrievable:  counts.Retrievable,
 		Inconsistent: segment.Flags&record.InconsistentCoding != 0,
 	}

@@ -1,0 +1,181 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// The errors of Occupancy.CheckRoom.
+var (
+	ErrAlreadyHolder  = errors.New("node already holds a slot of the segment")
+	ErrSubnetOccupied = errors.New("node's subnet already holds a healthy piece of the segment")
+	ErrRegionFull     = errors.New("node's region has reached the region cap for the segment")
+	ErrOwnerFull      = errors.New("node's owner has reached the owner cap for the segment")
+)
+
+// Occupancy records the nodes and the failure domains that one segment uses. It does
+// not allocate for the slots of one segment.
+//
+// It defines health: with the slots added in order of piece number, a slot is healthy if it is
+// not lost, its holder is healthy, and its subnet, region and owner have room. Neither adding a
+// holder for which there is room nor removing an excess slot makes a healthy slot excess.
+type Occupancy struct {
+	rules   Rules
+	nodes   keySet
+	subnets keySet
+	regions keySet
+	owners  keySet
+
+	healthyCount       int
+	excessCount        int
+	unvettedCount      int
+	largestRegionCount int
+}
+
+// SlotState is the contribution of a slot to its segment.
+type SlotState uint8
+
+const (
+	// SlotUnhealthy is empty, lost, or on a node that is not healthy.
+	SlotUnhealthy SlotState = iota
+	// SlotHealthy counts toward the segment's health.
+	SlotHealthy
+	// SlotExcess is on a healthy node, beyond the limit of a failure domain.
+	SlotExcess
+)
+
+// NewOccupancy returns the occupancy of a segment with only empty slots.
+func (rules Rules) NewOccupancy() Occupancy { return Occupancy{rules: rules} }
+
+// AddSlot records a slot that names alias. Only a healthy slot counts toward its failure
+// domains. An empty slot (alias 0) is ignored.
+func (occupancy *Occupancy) AddSlot(nodes *fleet.Table, alias ids.NodeAlias, isLost bool) SlotState {
+	if node := nodes.GetNode(alias); node != nil && !isLost && node.Facts.IsHealthy() {
+		return occupancy.addPiece(getLocation(node))
+	}
+	if alias != 0 {
+		occupancy.nodes.add(uint64(alias))
+	}
+	return SlotUnhealthy
+}
+
+// AddHolder records a healthy slot on node, whether or not there was room for it.
+func (occupancy *Occupancy) AddHolder(node *fleet.Node) { occupancy.addHealthyPiece(getLocation(node)) }
+
+// CheckRoom returns nil if another slot on node would be healthy, and otherwise one of the
+// errors above. It does not examine the node's facts. To let a holder replace its own slot,
+// omit that slot from AddSlot.
+func (occupancy *Occupancy) CheckRoom(node *fleet.Node) error {
+	return occupancy.checkRoom(getLocation(node))
+}
+
+// HasRoomBeyondCaps reports whether node may receive another slot if the region cap and the
+// owner cap are waived.
+func (occupancy *Occupancy) HasRoomBeyondCaps(node *fleet.Node) bool {
+	return occupancy.checkDistinct(getLocation(node)) == nil
+}
+
+// CountWaivedPieces returns the number of further pieces for which repair may exceed the caps.
+func (occupancy *Occupancy) CountWaivedPieces() int {
+	return max(occupancy.rules.CapWaiverThreshold-occupancy.healthyCount-occupancy.excessCount, 0)
+}
+
+// CheckSurvival returns an error if the rules refuse an upload with the healthy slots of
+// occupancy, because one correlated failure would destroy it.
+func (occupancy *Occupancy) CheckSurvival() error {
+	outsideCount := occupancy.healthyCount - occupancy.largestRegionCount
+	if occupancy.rules.MustSurviveRegion && outsideCount < ids.RequiredPieces {
+		return fmt.Errorf("%d of %d pieces are outside the largest region, expected at least %d",
+			outsideCount, occupancy.healthyCount, ids.RequiredPieces)
+	}
+	vettedCount := occupancy.healthyCount - occupancy.unvettedCount
+	if occupancy.rules.MustSurviveUnvetted && vettedCount < ids.RequiredPieces {
+		return fmt.Errorf("%d of %d pieces are on vetted nodes, expected at least %d",
+			vettedCount, occupancy.healthyCount, ids.RequiredPieces)
+	}
+	return nil
+}
+
+// location holds the fields of a node that the rules read.
+type location struct {
+	subnet     fleet.SubnetID
+	owner      fleet.OwnerID
+	alias      ids.NodeAlias
+	region     fleet.RegionID
+	isUnvetted bool
+}
+
+func getLocation(node *fleet.Node) location {
+	return location{
+		subnet: node.Subnet, owner: node.Owner, alias: node.Alias, region: node.Region,
+		isUnvetted: node.Facts.HasAny(fleet.Unvetted),
+	}
+}
+
+// addPiece records a piece on a healthy node.
+func (occupancy *Occupancy) addPiece(holder location) SlotState {
+	if occupancy.isSubnetOccupied(holder) || occupancy.checkCaps(holder) != nil {
+		occupancy.nodes.add(uint64(holder.alias))
+		occupancy.excessCount++
+		return SlotExcess
+	}
+	occupancy.addHealthyPiece(holder)
+	return SlotHealthy
+}
+
+func (occupancy *Occupancy) addHealthyPiece(holder location) {
+	occupancy.nodes.add(uint64(holder.alias))
+	occupancy.regions.add(uint64(holder.region))
+	if occupancy.rules.DistinctSubnets {
+		occupancy.subnets.add(uint64(holder.subnet))
+	}
+	if holder.owner != fleet.NoOwner {
+		occupancy.owners.add(uint64(holder.owner))
+	}
+	occupancy.healthyCount++
+	occupancy.largestRegionCount = max(occupancy.largestRegionCount, occupancy.countRegionPieces(holder.region))
+	if holder.isUnvetted {
+		occupancy.unvettedCount++
+	}
+}
+
+func (occupancy *Occupancy) countRegionPieces(region fleet.RegionID) int {
+	return occupancy.regions.getCount(uint64(region))
+}
+
+func (occupancy *Occupancy) isSubnetOccupied(candidate location) bool {
+	return occupancy.rules.DistinctSubnets && occupancy.subnets.getCount(uint64(candidate.subnet)) > 0
+}
+
+func (occupancy *Occupancy) checkRoom(candidate location) error {
+	if err := occupancy.checkDistinct(candidate); err != nil {
+		return err
+	}
+	return occupancy.checkCaps(candidate)
+}
+
+func (occupancy *Occupancy) checkDistinct(candidate location) error {
+	switch {
+	case occupancy.nodes.getCount(uint64(candidate.alias)) > 0:
+		return ErrAlreadyHolder
+	case occupancy.isSubnetOccupied(candidate):
+		return ErrSubnetOccupied
+	default:
+		return nil
+	}
+}
+
+func (occupancy *Occupancy) checkCaps(candidate location) error {
+	hasOwnerCap := candidate.owner != fleet.NoOwner && occupancy.rules.OwnerCap > 0
+	switch {
+	case occupancy.countRegionPieces(candidate.region) >= occupancy.rules.RegionCap:
+		return ErrRegionFull
+	case hasOwnerCap && occupancy.owners.getCount(uint64(candidate.owner)) >= occupancy.rules.OwnerCap:
+		return ErrOwnerFull
+	default:
+		return nil
+	}
+}

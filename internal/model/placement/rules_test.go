@@ -1,0 +1,96 @@
+package placement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+func TestRegionCapIsTheLowestThatTheFleetCanFill(t *testing.T) {
+	for _, test := range []struct {
+		regionSizes                     []int
+		expectedCap, expectedPieceCount int
+	}{
+		{[]int{100}, 80, 80},
+		{[]int{100, 100}, 40, 80},
+		{[]int{40, 40, 40}, 27, 80},
+		{[]int{40, 40, 40, 1, 1}, 27, 80},
+		{[]int{24, 24, 24, 24, 24, 1, 1}, 16, 80},
+		{[]int{100, 1, 1, 1, 1}, 80, 80},
+		{[]int{30, 1, 1, 1, 1}, 40, 34},
+		{[]int{100, 10, 10, 10, 10}, 27, 67},
+		{[]int{60, 30, 14, 14, 12, 10}, 14, 78},
+		{[]int{6000, 6000, 6000, 20, 20, 20}, 27, 80},
+		{[]int{6000, 4000, 3000, 2400, 2000, 1600, 1000}, 14, 80},
+	} {
+		selector := NewSelector(fleettest.NewView(test.regionSizes...))
+		regionCap := selector.GetRules().RegionCap
+		pieceCount := len(selector.SelectNodes(Request{Count: ids.TotalPieces}, newRandom()))
+		if regionCap != test.expectedCap || pieceCount != test.expectedPieceCount {
+			t.Errorf("%+v: the cap is %d and an upload has %d pieces", test, regionCap, pieceCount)
+		}
+	}
+}
+
+func TestOwnerCapRelaxesOnlyIfTheFleetNeedsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		getOwner    func(node *fleet.Node) fleet.OwnerID
+		expectedCap int
+	}{
+		"one owner of a tenth":   {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(node.Alias % 10 / 9) }, 6},
+		"25 owners":              {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(1 + node.Alias%25) }, 6},
+		"5 owners":               {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(1 + node.Alias%5) }, 16},
+		"one owner of 3 regions": {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(node.Region / 3) }, 40},
+		"one owner of all":       {func(*fleet.Node) fleet.OwnerID { return 1 }, 80},
+	} {
+		selector := NewSelector(fleettest.ModifyNodes(fleettest.NewEvenView(6, 100), func(node *fleet.Node) {
+			node.Owner = test.getOwner(node)
+		}))
+		nodes := selector.SelectNodes(Request{Count: ids.TotalPieces}, newRandom())
+		if ownerCap := selector.GetRules().OwnerCap; ownerCap != test.expectedCap || len(nodes) != ids.TotalPieces {
+			t.Errorf("%s: the cap is %d with %d pieces, expected %d with 80",
+				name, ownerCap, len(nodes), test.expectedCap)
+		}
+		owned := slices.DeleteFunc(nodes, func(node *fleet.Node) bool { return node.Owner != 1 })
+		if len(owned) > test.expectedCap {
+			t.Errorf("%s: one owner has %d pieces, expected at most %d", name, len(owned), test.expectedCap)
+		}
+	}
+}
+
+func TestUploadMustSurviveItsLargestRegionAndItsUnvettedHolders(t *testing.T) {
+	for expectedError, test := range map[string]struct {
+		regionCount int
+		hasSpace    func(node *fleet.Node) bool
+		facts       fleet.Facts
+	}{
+		"14 nodes can take a piece":  {7, func(node *fleet.Node) bool { return node.Region == 0 }, fleet.Unvetted},
+		"outside the largest region": {3, func(node *fleet.Node) bool { return node.Region < 2 }, 0},
+		"on vetted nodes":            {7, func(node *fleet.Node) bool { return node.Alias <= 70 }, fleet.Unvetted},
+	} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(test.regionCount, 60), func(node *fleet.Node) {
+			node.Facts = fleet.Full
+			if test.hasSpace(node) {
+				node.Facts = test.facts
+			}
+		})
+		_, err := NewSelector(view).SelectForUpload(newRandom())
+		if err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("SelectForUpload returned %v, expected an error with %q", err, expectedError)
+		}
+	}
+}
+
+func TestSmallFleetsAcceptUploads(t *testing.T) {
+	for regionCount := 1; regionCount <= 7; regionCount++ {
+		regionSize := (ids.MinimumCommitPieces + regionCount - 1) / regionCount
+		view := fleettest.SetFacts(fleettest.NewEvenView(regionCount, regionSize), 1, 100, fleet.Unvetted)
+		if _, err := NewSelector(view).SelectForUpload(newRandom()); err != nil {
+			t.Errorf("%d regions of %d nodes refuse an upload: %v", regionCount, regionSize, err)
+		}
+	}
+}

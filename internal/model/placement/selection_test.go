@@ -1,0 +1,84 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+func listAliases(nodes []*fleet.Node) (aliases []ids.NodeAlias) {
+	for _, node := range nodes {
+		aliases = append(aliases, node.Alias)
+	}
+	return aliases
+}
+
+func TestUploadsAndRepairsGiveEachRegionItsShare(t *testing.T) {
+	// The cap limits the first two regions, and the others divide the remaining 52 pieces.
+	expectedShares := []float64{14, 14, 13, 13, 13, 6.5, 6.5}
+	// Full nodes count toward the share of their region.
+	view := fleettest.ModifyNodes(fleettest.NewView(900, 600, 200, 200, 200, 100, 100), func(node *fleet.Node) {
+		if node.Region == 2 && node.Alias > 350 {
+			node.Facts = fleet.Full
+		}
+	})
+	wholeFleet := NewSelector(view)
+	random := newRandom()
+	for _, selector := range []*Selector{wholeFleet, wholeFleet.NewRandomSubset(96, 1)} {
+		for range 200 {
+			uploaded := selector.SelectNodes(Request{Count: ids.TotalPieces}, random)
+			remaining := slices.Clone(uploaded[:50])
+			added := selector.SelectNodes(Request{Count: 30, Holders: listAliases(remaining)}, random)
+			for _, nodes := range [][]*fleet.Node{uploaded, append(remaining, added...)} {
+				counts := make([]float64, len(expectedShares))
+				for _, node := range nodes {
+					counts[node.Region]++
+				}
+				isNearShare := func(count, share float64) bool { return math.Abs(count-share) <= 1 }
+				if !slices.EqualFunc(counts, expectedShares, isNearShare) {
+					t.Fatalf("the regions have %v pieces, expected %v within 1", counts, expectedShares)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyRepairUsesTheReserveAndOnlyAsALastResort(t *testing.T) {
+	const lastOpenAlias = 42
+	selector := NewSelector(fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
+		node.Space = fleet.Space{FreeBytes: 50e9, UsedBytes: 950e9}
+		if node.Alias <= lastOpenAlias {
+			node.Space = fleet.Space{FreeBytes: 150e9, UsedBytes: 850e9}
+		}
+	}))
+	for purpose, expectedCount := range map[Purpose]int{ForUpload: lastOpenAlias, ForRepair: 50} {
+		aliases := listAliases(selector.SelectNodes(Request{Count: 50, Purpose: purpose}, newRandom()))
+		slices.Sort(aliases)
+		if len(aliases) != expectedCount || aliases[lastOpenAlias-1] != lastOpenAlias {
+			t.Errorf("purpose %d selected %v, expected %d nodes that include the first %d",
+				purpose, aliases, expectedCount, lastOpenAlias)
+		}
+	}
+}
+
+func TestOnlyUrgentRepairAndExitsExceedTheCaps(t *testing.T) {
+	view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 100), func(node *fleet.Node) {
+		if node.Region != 0 {
+			node.Facts = fleet.Full
+		}
+	})
+	request := Request{Count: 45}
+	for alias := range ids.NodeAlias(35) {
+		request.Holders = append(request.Holders, alias+1)
+	}
+	for purpose, expectedCount := range map[Purpose]int{ForRepair: 14 - 5, ForUrgentRepair: 52 - 35, ForExit: 45} {
+		request.Purpose = purpose
+		if count := len(NewSelector(view).SelectNodes(request, newRandom())); count != expectedCount {
+			t.Errorf("purpose %d selected %d nodes, expected %d", purpose, count, expectedCount)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+const (
+	// maxLoadFactor is the multiple of the mean load that the caps may expect of a node.
+	// Without it, a few nodes in small regions would each need a piece of every segment.
+	maxLoadFactor = 3
+	// unitsPerNode is the part of a segment that one node can hold. See topology.unitsPerPiece.
+	unitsPerNode = maxLoadFactor * ids.TotalPieces
+	// minUsableRegionPieces is the number of pieces of every segment that a usable region can
+	// hold. That needs 5 nodes, and 2.1% of the fleet.
+	minUsableRegionPieces = 5
+)
+
+// topology counts the healthy nodes of a fleet, full or not, by failure domain. Under the
+// subnet rule, it has one node of each subnet.
+type topology struct {
+	// nodeCounts and unownedCounts are indexed by region.
+	nodeCounts    []int
+	unownedCounts []int
+	ownedNodes    []*fleet.Node
+	vettedCount   int
+	// unitsPerPiece expresses fractions of a piece in integers, so that every process derives
+	// the same rules. It is unitsPerNode in a small fleet, where each node can hold a piece of
+	// every segment.
+	unitsPerPiece int
+}
+
+func newTopology(view fleet.View) *topology {
+	result := &topology{nodeCounts: []int{0}, unownedCounts: []int{0}}
+	var seenSubnets map[fleet.SubnetID]bool
+	if settings.PlacementDistinctSubnets.Get(view.Settings) {
+		seenSubnets = make(map[fleet.SubnetID]bool, view.Nodes.GetAliasLimit())
+	}
+	nodeCount := 0
+	for node := range view.Nodes.AllNodes() {
+		if !node.Facts.IsHealthy() || seenSubnets[node.Subnet] {
+			continue
+		}
+		if seenSubnets != nil {
+			seenSubnets[node.Subnet] = true
+		}
+		result.addNode(node)
+		nodeCount++
+	}
+	result.unitsPerPiece = max(nodeCount, unitsPerNode)
+	return result
+}
+
+func (topology *topology) addNode(node *fleet.Node) {
+	for len(topology.nodeCounts) <= int(node.Region) {
+		topology.nodeCounts = append(topology.nodeCounts, 0)
+		topology.unownedCounts = append(topology.unownedCounts, 0)
+	}
+	topology.nodeCounts[node.Region]++
+	if node.Owner == fleet.NoOwner {
+		topology.unownedCounts[node.Region]++
+	} else {
+		topology.ownedNodes = append(topology.ownedNodes, node)
+	}
+	if !node.Facts.HasAny(fleet.Unvetted) {
+		topology.vettedCount++
+	}
+}
+
+// getRegionWeight returns the number to which the region's share of a segment is proportional.
+func (topology *topology) getRegionWeight(region fleet.RegionID) float64 {
+	if int(region) >= len(topology.nodeCounts) {
+		return 1
+	}
+	return float64(max(topology.nodeCounts[region], 1))
+}
+
+func (topology *topology) countUsableRegions() (regionCount int) {
+	for _, nodeCount := range topology.nodeCounts {
+		if nodeCount*unitsPerNode >= minUsableRegionPieces*topology.unitsPerPiece {
+			regionCount++
+		}
+	}
+	return regionCount
+}
+
+// getUnits returns the part of a segment that nodeCount nodes of one region can hold.
+func (topology *topology) getUnits(nodeCount, regionCap int) int {
+	return min(nodeCount*unitsPerNode, regionCap*topology.unitsPerPiece)
+}
+
+func (topology *topology) sumUnits(nodeCounts []int, regionCap int) (units int) {
+	for _, nodeCount := range nodeCounts {
+		units += topology.getUnits(nodeCount, regionCap)
+	}
+	return units
+}
+
+func (topology *topology) convertToPieces(units int) int {
+	return min(units/topology.unitsPerPiece, ids.TotalPieces)
+}
+
+// countPieces returns the health that segments can reach under regionCap.
+func (topology *topology) countPieces(regionCap int) int {
+	return topology.convertToPieces(topology.sumUnits(topology.nodeCounts, regionCap))
+}
+
+func (topology *topology) countPiecesWithoutLargestRegion(regionCap int) int {
+	largestUnits := topology.getUnits(slices.Max(topology.nodeCounts), regionCap)
+	return topology.convertToPieces(topology.sumUnits(topology.nodeCounts, regionCap) - largestUnits)
+}
+
+// countPiecesWithOwnerCap returns a health that segments can reach under both caps. It assigns
+// the pieces greedily, so a higher one may exist. With an ownerCap of ids.TotalPieces, it equals
+// countPieces.
+func (topology *topology) countPiecesWithOwnerCap(regionCap, ownerCap int) int {
+	totalUnits := topology.sumUnits(topology.unownedCounts, regionCap)
+	regionUnits := make([]int, len(topology.unownedCounts))
+	for region, nodeCount := range topology.unownedCounts {
+		regionUnits[region] = topology.getUnits(nodeCount, regionCap)
+	}
+	ownerUnits := map[fleet.OwnerID]int{}
+	for _, node := range topology.ownedNodes {
+		if topology.convertToPieces(totalUnits) == ids.TotalPieces {
+			break
+		}
+		regionRoom := regionCap*topology.unitsPerPiece - regionUnits[node.Region]
+		ownerRoom := ownerCap*topology.unitsPerPiece - ownerUnits[node.Owner]
+		units := min(unitsPerNode, regionRoom, ownerRoom)
+		regionUnits[node.Region] += units
+		ownerUnits[node.Owner] += units
+		totalUnits += units
+	}
+	return topology.convertToPieces(totalUnits)
+}

@@ -1,0 +1,97 @@
+package ranking
+
+import (
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// Counts classifies the slots of a segment. Only Reachable, Exiting and Movable include lost
+// slots.
+type Counts struct {
+	// Health counts the slots on healthy nodes within the limits of their failure domains. See
+	// placement.Occupancy.
+	Health int
+	// Excess counts the other slots on healthy nodes.
+	Excess int
+	// WithoutTwoRegions is Health less the slots of the two regions that have the most.
+	WithoutTwoRegions int
+	// WithinGrace is the health that returns with the nodes that have been offline for less
+	// than repair.offline_grace.
+	WithinGrace int
+	// WithinBackgroundGrace is the same for repair.background_grace. It includes WithinGrace.
+	WithinBackgroundGrace int
+	// Offline counts the slots on nodes that are healthy if they return.
+	Offline int
+	// Kept counts the slots of Offline that a repair prefers to leave listed.
+	Kept int
+	// Retrievable counts the slots on nodes that are expected to serve them.
+	Retrievable int
+	// Reachable counts the slots on online nodes, also if they are suspended or disqualified.
+	Reachable int
+	// Exiting counts the slots on nodes whose exit is in progress.
+	Exiting int
+	// Movable is Exiting without the nodes that are offline within repair.offline_grace.
+	Movable int
+	// Copyable counts the slots of Exiting on online nodes.
+	Copyable int
+}
+
+// IsUnrecoverable reports whether too few pieces are retrievable to read the segment.
+func (counts *Counts) IsUnrecoverable() bool { return counts.Retrievable < ids.RequiredPieces }
+
+// IsExitInProgress reports whether the node's pieces must be moved at any health.
+func IsExitInProgress(facts fleet.Facts) bool {
+	return facts.HasAny(fleet.Exiting) && !facts.IsFinal()
+}
+
+func isMovable(facts fleet.Facts) bool {
+	return IsExitInProgress(facts) && !(facts &^ fleet.Exiting).IsWithinGrace()
+}
+
+// tally packs the fields of Counts that are plain sums into one byte each, so that a scan adds
+// a slot with one addition. The sum over ids.TotalPieces slots cannot overflow a field.
+type tally uint64
+
+const (
+	tallyOffline tally = 1 << (8 * iota)
+	tallyKept
+	tallyRetrievable
+	tallyReachable
+	tallyExiting
+	tallyMovable
+	tallyCopyable
+	// tallySharedDomain counts the slots on nodes whose subnet or owner has more nodes than its limit.
+	tallySharedDomain
+
+	lostSlotTallies = tallyReachable | tallyExiting | tallyMovable
+)
+
+func tallyFacts(facts fleet.Facts, isRegionOffline bool) (sum tally) {
+	add := func(field tally, holds bool) {
+		if holds {
+			sum += field
+		}
+	}
+	add(tallyOffline, facts.IsOnlyOffline())
+	add(tallyKept, facts.IsWithinBackgroundGrace() || (facts.IsOnlyOffline() && isRegionOffline))
+	add(tallyRetrievable, facts.IsRetrievable())
+	add(tallyReachable, facts.IsReachable())
+	add(tallyExiting, IsExitInProgress(facts))
+	add(tallyMovable, isMovable(facts))
+	add(tallyCopyable, IsExitInProgress(facts) && facts.IsReachable())
+	return sum
+}
+
+func (sum tally) getField(field tally) int { return int(uint8(sum / field)) }
+
+func (sum tally) unpackCounts() Counts {
+	return Counts{
+		Offline:     sum.getField(tallyOffline),
+		Kept:        sum.getField(tallyKept),
+		Retrievable: sum.getField(tallyRetrievable),
+		Reachable:   sum.getField(tallyReachable),
+		Exiting:     sum.getField(tallyExiting),
+		Movable:     sum.getField(tallyMovable),
+		Copyable:    sum.getField(tallyCopyable),
+	}
+}

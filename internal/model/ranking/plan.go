@@ -1,0 +1,130 @@
+package ranking
+
+import (
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
+)
+
+// Plan is the work of one job.
+type Plan struct {
+	Assessment
+	// Slots has the WriteCount slots to fill, the most important first. They receive the targets
+	// in the order of placement.Selector.SelectNodes.
+	Slots []ids.PieceNumber
+	// Purpose is that of the job's placement.Request.
+	Purpose placement.Purpose
+}
+
+// replacementOrder decides which slots are replaced if a job does not replace all.
+type replacementOrder uint8
+
+const (
+	replaceExiting replacementOrder = iota
+	// replaceEmpty precedes replaceLost, because the holder of a lost slot can be its target.
+	replaceEmpty
+	replaceLost
+	// replaceUnhealthy is a slot whose holder may become healthy again, but is not expected to.
+	replaceUnhealthy
+	// replaceKeptBeyondGrace is a slot that is kept only because its region is offline.
+	replaceKeptBeyondGrace
+	replaceKept
+	// replaceExcess is last, so that it never receives a target beyond the caps.
+	replaceExcess
+	replaceNever
+)
+
+// PlanJob returns the work that stored needs.
+func (assessor *Assessor) PlanJob(stored record.View) Plan {
+	var slots record.Slots
+	for number := range slots {
+		slots[number] = stored.GetSlot(ids.PieceNumber(number))
+	}
+	return assessor.PlanSlots(&slots, stored.GetFlags())
+}
+
+// PlanSlots is PlanJob for decoded slots.
+func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Plan {
+	plan := Plan{Assessment: assessor.AssessSlots(slots, flags)}
+	switch {
+	case !plan.Action.IsQueued():
+	case plan.Action == ActionMove:
+		plan.Purpose = placement.ForExit
+		plan.Slots = assessor.listMovedSlots(slots, IsRebuildable(plan.Counts, flags))
+	default:
+		plan.Purpose = getRepairPurpose(plan.Priority)
+		plan.Slots = assessor.listRepairedSlots(slots, &plan.Assessment)
+	}
+	if plan.Action == ActionMove || plan.Action == ActionSalvage {
+		plan.Priority = PriorityNormal // Such work must not delay urgent repairs.
+	}
+	return plan
+}
+
+func getRepairPurpose(priority Priority) placement.Purpose {
+	switch priority {
+	case PriorityUrgent:
+		return placement.ForUrgentRepair
+	case PriorityBackground:
+		return placement.ForUpload
+	default:
+		return placement.ForRepair
+	}
+}
+
+func (assessor *Assessor) listMovedSlots(slots *record.Slots, isRebuildable bool) (numbers []ids.PieceNumber) {
+	for number, slot := range slots {
+		facts := assessor.view.Nodes.GetFacts(slot.Alias)
+		isCopyable := !slot.Lost && facts.IsReachable()
+		if isMovable(facts) && (isRebuildable || isCopyable) {
+			numbers = append(numbers, ids.PieceNumber(number))
+		}
+	}
+	return numbers
+}
+
+func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Assessment) []ids.PieceNumber {
+	var orders [ids.TotalPieces]replacementOrder
+	occupancy := assessor.rules.NewOccupancy()
+	for number, slot := range slots {
+		state := occupancy.AddSlot(assessor.view.Nodes, slot.Alias, slot.Lost)
+		orders[number] = assessor.getReplacementOrder(slot, state)
+	}
+	numbers := make([]ids.PieceNumber, 0, assessment.WriteCount)
+	for order := range replaceNever {
+		maxLength := assessment.WriteCount
+		if order == replaceKeptBeyondGrace || order == replaceKept {
+			// A kept slot is replaced only if the excess slots do not suffice.
+			maxLength -= assessment.Counts.Excess
+		}
+		for number := 0; number < len(orders) && len(numbers) < maxLength; number++ {
+			if orders[number] == order {
+				numbers = append(numbers, ids.PieceNumber(number))
+			}
+		}
+	}
+	return numbers
+}
+
+func (assessor *Assessor) getReplacementOrder(slot record.Slot, state placement.SlotState) replacementOrder {
+	node := assessor.view.Nodes.GetNode(slot.Alias)
+	switch {
+	case state == placement.SlotHealthy:
+		return replaceNever
+	case state == placement.SlotExcess:
+		return replaceExcess
+	case node == nil || node.Facts.IsFinal():
+		return replaceEmpty
+	case isMovable(node.Facts):
+		return replaceExiting
+	case slot.Lost:
+		return replaceLost
+	case node.Facts.HasAny(fleet.Exiting) || node.Facts.IsWithinBackgroundGrace():
+		return replaceKept
+	case assessor.classes.isKept(slot.Alias):
+		return replaceKeptBeyondGrace
+	default:
+		return replaceUnhealthy
+	}
+}

@@ -1,0 +1,179 @@
+package ranking
+
+import (
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+// Action is the work that a segment needs.
+type Action uint8
+
+const (
+	// ActionNone means that the segment needs no work, or only background repair that is not
+	// possible now.
+	ActionNone Action = iota
+	// ActionRepair rebuilds slots that are not healthy.
+	ActionRepair
+	// ActionMove replaces only the slots of exiting nodes.
+	ActionMove
+	// ActionWait means that work is needed, but too few holders are reachable or too few nodes
+	// can take a piece.
+	ActionWait
+	// ActionSalvage is the repair of an unrecoverable segment. It succeeds only if lost slots
+	// or nodes that are not retrievable, such as suspended ones, supply pieces.
+	ActionSalvage
+)
+
+// IsQueued reports whether a worker can execute action now.
+func (action Action) IsQueued() bool { return action != ActionNone && action != ActionWait }
+
+// Priority is the urgency of a segment's need for repair.
+type Priority uint8
+
+const (
+	// PriorityNone means that the segment needs no repair. It may need a move.
+	PriorityNone Priority = iota
+	// PriorityBackground follows all other work.
+	PriorityBackground
+	// PriorityNormal is that of an injured segment.
+	PriorityNormal
+	// PriorityUrgent ignores the offline grace, and does not yield to customers and exits.
+	PriorityUrgent
+)
+
+// Policy holds the parameters of the decision.
+type Policy struct {
+	Threshold           int
+	UrgentThreshold     int
+	BackgroundThreshold int
+	// MinRestoredHealth is the health up to which a repair replaces slots that it prefers to keep.
+	MinRestoredHealth int
+	// MaxRestoredHealth is below ids.TotalPieces while space is scarce.
+	MaxRestoredHealth int
+	// AreNodesReturning postpones each repair that the return of offline nodes would make unnecessary.
+	AreNodesReturning bool
+}
+
+func newPolicy(values settings.Values, space SpaceBudget) Policy {
+	threshold := settings.RepairThreshold.Get(values)
+	return Policy{
+		Threshold:           threshold,
+		UrgentThreshold:     settings.RepairUrgentThreshold.Get(values),
+		BackgroundThreshold: settings.RepairBackgroundThreshold.Get(values),
+		MinRestoredHealth:   settings.GetMinRestoredHealth(values),
+		MaxRestoredHealth:   space.getMaxRestoredHealth(threshold),
+	}
+}
+
+func (policy *Policy) getPriority(counts *Counts) Priority {
+	switch {
+	case policy.AreNodesReturning && counts.Health+counts.Offline >= policy.Threshold:
+		return PriorityNone
+	// A change of topology alone causes no urgency, because it destroys no piece.
+	case counts.Health < policy.UrgentThreshold && counts.Health+counts.Excess < policy.Threshold:
+		return PriorityUrgent
+	case counts.Health+counts.WithinGrace < policy.Threshold:
+		return PriorityNormal
+	// Moves come first, because an exit must not wait for background work.
+	case counts.Health+counts.WithinBackgroundGrace < policy.BackgroundThreshold && counts.Exiting == 0:
+		return PriorityBackground
+	default:
+		return PriorityNone
+	}
+}
+
+// Assessment is the state of one segment and the work that it needs.
+type Assessment struct {
+	Counts   Counts
+	Action   Action
+	Priority Priority
+	// The remaining fields are set if Action.IsQueued.
+	Rank Rank
+	// MinTargetCount is the number of writes without which the work must read nothing.
+	MinTargetCount int
+	// WriteCount is the number of slots to fill if targets exist for all.
+	WriteCount int
+}
+
+// CountTransfers returns the number of pieces that the work reads plus writes.
+func (assessment *Assessment) CountTransfers() int {
+	switch {
+	case !assessment.Action.IsQueued():
+		return 0
+	case assessment.Action == ActionMove && assessment.WriteCount == assessment.Counts.Copyable:
+		return 2 * assessment.WriteCount
+	default:
+		return ids.RequiredPieces + assessment.WriteCount
+	}
+}
+
+// chooseWork completes an assessment that has a Priority or movable slots. targetCount nodes
+// can take a piece, withinCapCount of them without exceeding the region cap.
+func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, targetCount, withinCapCount int) {
+	counts := &assessment.Counts
+	// The pieces of an inconsistently coded segment can be copied, but not rebuilt.
+	isConsistent := flags&record.InconsistentCoding == 0
+	isRebuildable := IsRebuildable(*counts, flags)
+	minTargetCount := policy.getMinTargetCount(assessment.Priority, counts)
+	hasRepairTargets := min(withinCapCount, policy.MaxRestoredHealth-counts.Health) >= minTargetCount
+	if assessment.Priority == PriorityUrgent {
+		hasRepairTargets = targetCount > 0
+	}
+	switch {
+	case isRebuildable && assessment.Priority != PriorityNone && hasRepairTargets:
+		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), policy.countRepairWrites(counts))
+		assessment.MinTargetCount = minTargetCount
+	case isRebuildable && counts.Movable > 0 && targetCount > 0:
+		assessment.setWork(ActionMove, RankMove, counts.Movable)
+	case counts.Copyable > 0 && targetCount > 0:
+		assessment.setWork(ActionMove, RankMove, counts.Copyable)
+	case isConsistent && counts.IsUnrecoverable() && counts.Reachable >= ids.RequiredPieces && targetCount > 0:
+		assessment.setWork(ActionSalvage, RankSalvage, policy.countRepairWrites(counts))
+	case assessment.Priority != PriorityBackground:
+		assessment.Action = ActionWait
+	}
+}
+
+func (assessment *Assessment) setWork(action Action, rank Rank, writeCount int) {
+	assessment.Action = action
+	assessment.Rank = rank
+	assessment.WriteCount = writeCount
+	assessment.MinTargetCount = 1
+}
+
+// getMinTargetCount returns the number of writes that justify the reads of a repair.
+func (policy *Policy) getMinTargetCount(priority Priority, counts *Counts) int {
+	switch priority {
+	case PriorityUrgent:
+		return 1
+	case PriorityNormal:
+		// Fewer writes suffice if they make the segment safe.
+		return min(settings.MinRepairWrites, policy.Threshold-counts.Health)
+	default:
+		return min(settings.MinRepairWrites, ids.TotalPieces-counts.Health)
+	}
+}
+
+func (policy *Policy) countRepairWrites(counts *Counts) int {
+	// Slots of exiting nodes within the offline grace also stay listed.
+	keptCount := counts.Kept + counts.Exiting - counts.Movable
+	restoredHealth := min(max(ids.TotalPieces-keptCount, policy.MinRestoredHealth), policy.MaxRestoredHealth)
+	return max(restoredHealth-counts.Health, counts.Movable)
+}
+
+func (policy *Policy) getRank(priority Priority, counts *Counts) Rank {
+	switch priority {
+	case PriorityUrgent:
+		return Rank(counts.Health)
+	case PriorityNormal:
+		return Rank(min(max(counts.Health, policy.UrgentThreshold), policy.Threshold-1))
+	default:
+		return Rank(max(counts.Health, policy.Threshold))
+	}
+}
+
+// IsRebuildable reports whether a segment's pieces can be computed from its retrievable slots.
+func IsRebuildable(counts Counts, flags record.Flags) bool {
+	return !counts.IsUnrecoverable() && flags&record.InconsistentCoding == 0
+}

@@ -1,0 +1,159 @@
+package ranking
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
+)
+
+const offlineBeyondGrace = fleet.Offline | fleet.OfflineBeyondGrace
+
+// newSlots returns slots on the aliases from 1 to holderCount.
+func newSlots(holderCount int) *record.Slots {
+	slots := &record.Slots{}
+	for number := range holderCount {
+		slots[number].Alias = ids.NodeAlias(number + 1)
+	}
+	return slots
+}
+
+// segmentState is a segment on the first holderCount of 140 nodes in 7 regions.
+type segmentState struct {
+	holderCount int
+	// The first faultyCount holders have facts.
+	faultyCount ids.NodeAlias
+	facts       fleet.Facts
+	// The first lostCount slots are lost.
+	lostCount int
+	// The last fullCount nodes are full.
+	fullCount ids.NodeAlias
+	flags     record.Flags
+}
+
+func (state segmentState) planJob() Plan {
+	view := fleettest.SetFacts(fleettest.NewEvenView(7, 20), 141-state.fullCount, 140, fleet.Full)
+	slots := newSlots(state.holderCount)
+	for number := range state.lostCount {
+		slots[number].Lost = true
+	}
+	return NewAssessor(fleettest.SetFacts(view, 1, state.faultyCount, state.facts)).PlanSlots(slots, state.flags)
+}
+
+type work struct {
+	action     Action
+	rank       Rank
+	writeCount int
+}
+
+func TestWorkOfASegment(t *testing.T) {
+	const exitingOffline = fleet.Exiting | fleet.Offline
+	const inconsistent = record.InconsistentCoding
+	none, wait := work{}, work{action: ActionWait}
+	moveOne := work{ActionMove, RankMove, 1}
+	for name, test := range map[string]struct {
+		state    segmentState
+		expected work
+	}{
+		"at the background threshold":    {segmentState{60, 0, 0, 0, 0, 0}, none},
+		"below the background threshold": {segmentState{59, 0, 0, 0, 0, 0}, work{ActionRepair, 59, 21}},
+		"within the background grace":    {segmentState{60, 8, offlineBeyondGrace, 0, 0, 0}, none},
+		"beyond the background grace":    {segmentState{60, 8, fleettest.Vanished, 0, 0, 0}, work{ActionRepair, 52, 28}},
+		"injured, with kept slots":       {segmentState{60, 9, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 51, 20}},
+		"too many slots to keep":         {segmentState{80, 30, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 50, 16}},
+		"grace covers the deficit":       {segmentState{60, 19, fleet.Offline, 0, 0, 0}, none},
+		"urgent ignores the grace":       {segmentState{60, 20, fleet.Offline, 0, 0, 0}, work{ActionRepair, 40, 26}},
+
+		"too few reachable holders": {segmentState{60, 32, fleet.Offline, 0, 0, 0}, wait},
+		"a lost slot":               {segmentState{29, 0, 0, 1, 0, 0}, work{ActionSalvage, RankSalvage, 52}},
+		"wiped nodes":               {segmentState{52, 24, fleet.Suspended, 0, 0, 0}, work{ActionSalvage, RankSalvage, 52}},
+		"fewer wiped nodes":         {segmentState{52, 23, fleet.Suspended, 0, 0, 0}, work{ActionRepair, 29, 51}},
+
+		"no target":                    {segmentState{50, 0, 0, 0, 90, 0}, wait},
+		"too few targets":              {segmentState{45, 0, 0, 0, 90, 0}, wait},
+		"few targets that make safe":   {segmentState{50, 0, 0, 0, 88, 0}, work{ActionRepair, 50, 30}},
+		"urgent with one target":       {segmentState{40, 0, 0, 0, 99, 0}, work{ActionRepair, 40, 40}},
+		"background with five targets": {segmentState{55, 0, 0, 0, 80, 0}, none},
+
+		"exit at full health":           {segmentState{80, 1, fleet.Exiting, 0, 0, 0}, moveOne},
+		"exit before background repair": {segmentState{55, 1, fleet.Exiting, 0, 0, 0}, moveOne},
+		"exit of an injured segment":    {segmentState{52, 1, fleet.Exiting, 0, 0, 0}, work{ActionRepair, 51, 29}},
+		"exit with one target":          {segmentState{45, 1, fleet.Exiting, 0, 94, 0}, moveOne},
+		"exit within the grace":         {segmentState{80, 1, exitingOffline, 0, 0, 0}, none},
+		"exit beyond the grace":         {segmentState{80, 1, exitingOffline | offlineBeyondGrace, 0, 0, 0}, moveOne},
+		"unrecoverable with an exit":    {segmentState{21, 2, fleet.Exiting, 1, 0, 0}, moveOne},
+		"inconsistent":                  {segmentState{51, 0, 0, 0, 0, inconsistent}, wait},
+		"inconsistent with an exit":     {segmentState{52, 1, fleet.Exiting, 0, 0, inconsistent}, moveOne},
+		"inconsistent with a lost exit": {segmentState{80, 1, fleet.Exiting, 1, 0, inconsistent}, wait},
+	} {
+		plan := test.state.planJob()
+		if actual := (work{plan.Action, plan.Rank, len(plan.Slots)}); actual != test.expected {
+			t.Errorf("%s: the work is %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestSlotsOfAnOfflineRegionStayListedBeyondEveryGrace(t *testing.T) {
+	online := fleettest.NewEvenView(7, 20)
+	outage := fleettest.ModifyNodes(online, func(node *fleet.Node) {
+		if node.Region == 0 {
+			node.Facts = fleettest.Vanished
+		}
+	})
+	slots := newSlots(56)
+	writeCount := executePlan(outage, slots, NewAssessor(outage).PlanSlots(slots, 0), rand.New(rand.NewPCG(1, 1)))
+	if health := NewAssessor(online).AssessSlots(slots, 0).Counts.Health; writeCount != 24 || health != 80 {
+		t.Fatalf("%d writes gave health %d after the region's return, expected 24 and 80", writeCount, health)
+	}
+}
+
+func TestChangeOfTopologyCausesRepairButNoUrgency(t *testing.T) {
+	for name, merge := range map[string]func(node *fleet.Node){
+		"region": func(node *fleet.Node) { node.Region = 0 },
+		"subnet": func(node *fleet.Node) { node.Subnet = 1 },
+		"owner":  func(node *fleet.Node) { node.Owner = 1 },
+	} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 30), func(node *fleet.Node) {
+			if node.Alias <= 60 {
+				merge(node)
+			}
+		})
+		assessor := NewAssessor(view)
+		slots := newSlots(ids.TotalPieces)
+		plan := assessor.PlanSlots(slots, 0)
+		if plan.Counts.Health > 40 || plan.Counts.Retrievable != 80 || plan.Priority != PriorityNormal {
+			t.Errorf("%s: the plan is %+v, expected a low health, 80 retrievable and normal priority", name, plan)
+		}
+		executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
+		counts := assessor.AssessSlots(slots, 0).Counts
+		if counts.Health != ids.TotalPieces || counts.WithoutTwoRegions < placement.GuaranteedPieceCount {
+			t.Errorf("%s: counts after the repair are %+v, expected health 80 within the guarantee", name, counts)
+		}
+	}
+}
+
+func TestScarceSpaceLowersTheRestoredHealth(t *testing.T) {
+	const capacity = 1e12
+	for _, test := range []struct {
+		usedFraction   float64
+		lostNodeCount  ids.NodeAlias
+		expectedHealth int
+	}{{0.5, 20, 80}, {0.88, 0, 80}, {0.88, 20, 60}, {0.92, 0, 60}, {0.96, 0, 54}} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
+			usedBytes := int64(test.usedFraction * capacity)
+			node.Space = fleet.Space{FreeBytes: capacity - usedBytes, UsedBytes: usedBytes}
+			if node.Alias == 140 {
+				node.Space.FreeBytes = fleet.MaxNodeBytes // One node cannot absorb a repair.
+			}
+		})
+		assessor := NewAssessor(fleettest.SetFacts(view, 1, test.lostNodeCount, fleettest.Vanished))
+		plan := assessor.PlanSlots(newSlots(45+int(test.lostNodeCount)), 0)
+		if health := plan.Counts.Health + len(plan.Slots); health != test.expectedHealth {
+			t.Errorf("%+v: the repair restores health %d", test, health)
+		}
+	}
+}

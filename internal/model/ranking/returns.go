@@ -1,0 +1,81 @@
+package ranking
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+const (
+	// Nodes are returning while the number of offline ones is below its peak of the last
+	// node.offline_timeout by minReturnedCount and by 1/returnedDivisor.
+	minReturnedCount = 3
+	returnedDivisor  = 20
+	// maxReturnTimeouts bounds one postponement, in multiples of node.offline_timeout.
+	maxReturnTimeouts = 10
+	// After a postponement, none starts for returnCooldownFactor times its duration. Nodes that
+	// keep leaving and returning therefore delay repair by at most a fifth.
+	returnCooldownFactor = 4
+)
+
+// ReturnMonitor decides Policy.AreNodesReturning. The zero value is ready for use. It is not
+// safe for concurrent use.
+type ReturnMonitor struct {
+	nodes        *fleet.Table
+	offlineCount int
+	// history has the earlier values of offlineCount, oldest first.
+	history []offlinePeriod
+	// returningSince is zero unless nodes are returning.
+	returningSince time.Time
+	cooldownEnd    time.Time
+}
+
+type offlinePeriod struct {
+	offlineCount int
+	endedAt      time.Time
+}
+
+// ObserveView reports whether nodes are returning at now, when view is current. The caller must
+// call it several times per node.offline_timeout.
+func (monitor *ReturnMonitor) ObserveView(view fleet.View, now time.Time) (areNodesReturning bool) {
+	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
+	monitor.recordOfflineCount(view.Nodes, now)
+	for len(monitor.history) > 0 && now.Sub(monitor.history[0].endedAt) > timeout {
+		monitor.history = monitor.history[1:]
+	}
+	peakCount := 0
+	for _, period := range monitor.history {
+		peakCount = max(peakCount, period.offlineCount)
+	}
+	returnedCount := peakCount - monitor.offlineCount
+	isFalling := monitor.offlineCount > 0 && returnedCount >= max(minReturnedCount, peakCount/returnedDivisor)
+
+	wasReturning := !monitor.returningSince.IsZero()
+	duration := now.Sub(monitor.returningSince)
+	switch {
+	case wasReturning && (!isFalling || duration > maxReturnTimeouts*timeout):
+		monitor.returningSince = time.Time{}
+		monitor.cooldownEnd = now.Add(returnCooldownFactor * duration)
+	case !wasReturning && isFalling && !now.Before(monitor.cooldownEnd):
+		monitor.returningSince = now
+	}
+	return !monitor.returningSince.IsZero()
+}
+
+func (monitor *ReturnMonitor) recordOfflineCount(nodes *fleet.Table, now time.Time) {
+	if nodes == monitor.nodes {
+		return
+	}
+	monitor.nodes = nodes
+	offlineCount := 0
+	for node := range nodes.AllNodes() {
+		if node.Facts.IsOnlyOffline() {
+			offlineCount++
+		}
+	}
+	if offlineCount != monitor.offlineCount {
+		monitor.history = append(monitor.history, offlinePeriod{monitor.offlineCount, now})
+		monitor.offlineCount = offlineCount
+	}
+}

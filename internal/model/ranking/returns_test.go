@@ -1,0 +1,42 @@
+package ranking
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// countPostponedSeconds observes 140 nodes once a second for duration seconds.
+func countPostponedSeconds(duration int, getOfflineCount func(second int) int) (postponedCount int) {
+	var monitor ReturnMonitor
+	online := fleettest.NewEvenView(7, 20)
+	for second := range duration {
+		view := fleettest.SetFacts(online, 1, ids.NodeAlias(getOfflineCount(second)), fleet.Offline)
+		if monitor.ObserveView(view, time.Unix(int64(second), 0)) {
+			postponedCount++
+		}
+	}
+	return postponedCount
+}
+
+func TestRepairIsPostponedOnlyWhileNodesReturn(t *testing.T) {
+	const duration = 3000
+	for name, test := range map[string]struct {
+		getOfflineCount        func(second int) int
+		minSeconds, maxSeconds int
+	}{
+		"all return over 10 s":      {func(second int) int { return max(116-12*second, 0) }, 9, 9},
+		"half return over 5 s":      {func(second int) int { return max(116-12*second, 56) }, 30, 36},
+		"nodes keep failing":        {func(second int) int { return min(second, 116) }, 0, 0},
+		"one node flaps":            {func(second int) int { return 20 + second%2 }, 0, 0},
+		"a third of the nodes flap": {func(second int) int { return 60 - second%20*2 }, 1, duration / 4},
+	} {
+		seconds := countPostponedSeconds(duration, test.getOfflineCount)
+		if seconds < test.minSeconds || seconds > test.maxSeconds {
+			t.Errorf("%s: postponed for %d s, expected %d to %d", name, seconds, test.minSeconds, test.maxSeconds)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package ranking
+
+import (
+	"math"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+const (
+	// scarceHealthMargin is the health above repair.threshold that repair restores while the free
+	// space cannot replace all missing pieces.
+	scarceHealthMargin = 8
+	// exhaustedHealthMargin replaces it once half of the repair reserve is used, so that the rest
+	// makes as many segments safe as possible.
+	exhaustedHealthMargin = 2
+	// minSpreadNodeCount is the least number of nodes over which stored bytes are spread.
+	minSpreadNodeCount = ids.MinimumCommitPieces
+)
+
+// SpaceBudget sums the space that nodes report. A segment has at most one piece on a node, so
+// no node counts for more than 1/minSpreadNodeCount of a sum. That also bounds the effect of a
+// false report.
+type SpaceBudget struct {
+	// UsableBytes is the free space that repair can use.
+	UsableBytes float64
+	// ReservedBytes is the size of the repair reserve, whether or not it is free.
+	ReservedBytes float64
+	// MissingBytes is held by nodes that are not healthy and have not left permanently.
+	MissingBytes float64
+}
+
+// MeasureSpace returns the budget of view.
+func MeasureSpace(view fleet.View) SpaceBudget {
+	return MeasureSpaceWithout(view, func(*fleet.Node) bool { return false })
+}
+
+// MeasureSpaceWithout returns the budget of view after the loss of the nodes for which isLost holds.
+func MeasureSpaceWithout(view fleet.View, isLost func(*fleet.Node) bool) SpaceBudget {
+	reserve := fleet.NewReserve(view.Settings)
+	var free, reserved, used, missing []float64
+	for node := range view.Nodes.AllNodes() {
+		if node.Facts.IsFinal() {
+			continue
+		}
+		used = append(used, float64(node.Space.UsedBytes))
+		if !node.Facts.IsHealthy() || isLost(node) {
+			missing = append(missing, float64(node.Space.UsedBytes))
+			continue
+		}
+		reserved = append(reserved, float64(reserve.GetReservedBytes(node.Space)))
+		if !node.Facts.HasAny(fleet.Full) {
+			free = append(free, float64(reserve.GetRepairBytes(node.Space)))
+		}
+	}
+	return SpaceBudget{
+		UsableBytes:   sumUpToLimit(free, getNodeLimit(free)),
+		ReservedBytes: sumUpToLimit(reserved, getNodeLimit(reserved)),
+		MissingBytes:  sumUpToLimit(missing, getNodeLimit(used)),
+	}
+}
+
+// CanReplaceMissing reports whether repair has room for all the pieces on unhealthy nodes.
+func (budget SpaceBudget) CanReplaceMissing() bool { return budget.UsableBytes >= budget.MissingBytes }
+
+func (budget SpaceBudget) getMaxRestoredHealth(threshold int) int {
+	switch {
+	case budget.UsableBytes < budget.ReservedBytes/2:
+		return min(threshold+exhaustedHealthMargin, ids.TotalPieces)
+	case budget.UsableBytes < budget.ReservedBytes || !budget.CanReplaceMissing():
+		return min(threshold+scarceHealthMargin, ids.TotalPieces)
+	default:
+		return ids.TotalPieces
+	}
+}
+
+// getNodeLimit returns the largest limit that is at most 1/minSpreadNodeCount of
+// sumUpToLimit(byteCounts, limit).
+func getNodeLimit(byteCounts []float64) float64 {
+	if len(byteCounts) < minSpreadNodeCount {
+		return 0
+	}
+	remainder := sumUpToLimit(byteCounts, math.Inf(1))
+	if limit := remainder / minSpreadNodeCount; slices.Max(byteCounts) <= limit {
+		return limit
+	}
+	// Each of the largest nodes that exceeds the limit takes one of the shares.
+	ascending := slices.Sorted(slices.Values(byteCounts))
+	shareCount := minSpreadNodeCount
+	for _, byteCount := range slices.Backward(ascending) {
+		if shareCount == 1 || byteCount <= remainder/float64(shareCount) {
+			break
+		}
+		remainder -= byteCount
+		shareCount--
+	}
+	return max(remainder/float64(shareCount), 0)
+}
+
+func sumUpToLimit(byteCounts []float64, limit float64) (sum float64) {
+	for _, byteCount := range byteCounts {
+		sum += min(byteCount, limit)
+	}
+	return sum
+}
