@@ -35,6 +35,8 @@ var baseSettings = map[string]string{
 	settings.PlacementDistinctSubnets.GetName():  "false",
 	// The queue is measured from the detection of the loss.
 	settings.RepairOfflineGrace.GetName(): "0s",
+	// The dataset has segments below the background threshold, and no worker repairs them.
+	settings.RepairBackgroundThreshold.GetName(): "0",
 	// MeasureCollection starts the first cycle.
 	settings.GCPaused.GetName(): "true",
 }

@@ -77,6 +77,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return 1 + (nodeIndex+nodeIndex/otherRegionCount)%otherRegionCount
 	}
 	overrides := map[string]string{settings.RepairBandwidthLimit.GetName(): strconv.FormatInt(int64(options.BandwidthLimit), 10)}
+	// Background repair would raise the preloaded health before the loss.
+	overrides[settings.RepairBackgroundThreshold.GetName()] = "0"
 	maps.Copy(overrides, options.Settings)
 	options.Settings = overrides
 
