@@ -262,6 +262,14 @@ groups:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
           runbook: docs/runbooks.md#certificateexpiring
 
+      - alert: GatewayCannotServe
+        expr: nimbara_gateway_can_serve == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} fails its self-test."
+          runbook: docs/runbooks.md#gatewaycannotserve
+
       - alert: GatewayErrors
         expr: |
           (

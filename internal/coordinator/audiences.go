@@ -19,6 +19,7 @@ var audiences = map[string]audience{
 	"nimbara.node.v1.FilterService": forNodes,
 
 	"nimbara.control.v1.Credentials": forRoles(pki.RoleGateway),
+	"nimbara.control.v1.Gateways":    forRoles(pki.RoleGateway),
 	"nimbara.metadata.v1.UploadRing": forRoles(pki.RoleGateway),
 
 	"nimbara.audit.v1.AuditWork":        forRoles(pki.RoleWorker),
@@ -32,6 +33,7 @@ var audiences = map[string]audience{
 	"nimbara.admin.v1.Admin":                  forRoles(pki.RoleAdmin),
 	"nimbara.audit.v1.AuditAdmin":             forRoles(pki.RoleAdmin),
 	"nimbara.replication.v1.CoordinatorAdmin": forRoles(pki.RoleAdmin),
+	"nimbara.control.v1.GatewayAdmin":         forRoles(pki.RoleAdmin),
 	"nimbara.gc.v1.GarbageAdmin":              forRoles(pki.RoleAdmin),
 	"nimbara.ledger.v1.Ledger":                forRoles(pki.RoleAdmin),
 	"nimbara.restore.v1.Reconciliation":       forRoles(pki.RoleAdmin),

@@ -24,6 +24,7 @@ import (
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/gateway/readiness"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
@@ -63,9 +64,13 @@ type Config struct {
 	Logger       *slog.Logger
 	// OnListen, if set, receives the bound address before requests are served.
 	OnListen func(address net.Addr)
-	// OnWarm, if set, is called once the gateway has dialed its nodes. It serves
-	// requests before that, more slowly.
-	OnWarm func()
+	// OnReadiness, if set, enables the self-test, and receives nil or the reason why the gateway is
+	// not ready. It is first called once the nodes are dialed. Requests are served before that, more slowly.
+	OnReadiness func(err error)
+	// SelfTestDialer, if set, opens the connections of the self-test to nodes.
+	SelfTestDialer *net.Dialer
+	// MetricsListen is where other gateways can read this one's metrics, or empty.
+	MetricsListen string
 	// LimitsRuntimeMemory makes the gateway set the memory limit of its process. It is
 	// off by default because it suits only a process that runs nothing else.
 	LimitsRuntimeMemory bool
@@ -74,7 +79,7 @@ type Config struct {
 // NewConfig converts a gateway's configuration file.
 func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 	converted := Config{
-		Address: file.Listen, Region: file.Region, Domain: file.Domain, Logger: logger,
+		Address: file.Listen, Region: file.Region, Domain: file.Domain, MetricsListen: file.MetricsListen, Logger: logger,
 		Client: client.Options{Coordinators: file.Coordinators, AuthorityPEM: file.AuthorityPEM, Certificate: file.Certificate, Logger: logger},
 	}
 	if file.TLSCertificateFile != "" {
@@ -115,7 +120,9 @@ func Run(ctx context.Context, settings Config) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancelRequests()
-	startClientTasks(requestContext, &tasks, cluster, settings)
+	startClientTasks(requestContext, &tasks, cluster, settings, func() {
+		tasks.Go(func() { monitorReadiness(requestContext, coordinators, cluster, settings) })
+	})
 	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
 	app, err := newApp(settings, newRequestFilter(requestContext, cluster, credentials, settings))
 	if err != nil {
@@ -126,11 +133,9 @@ func Run(ctx context.Context, settings Config) error {
 
 // startClientTasks maintains the node connections of cluster, and the memory limit that
 // depends on their number, until ctx ends.
-func startClientTasks(ctx context.Context, tasks *sync.WaitGroup, cluster *client.Client, settings Config) {
-	onWarm := settings.OnWarm
-	if onWarm == nil {
-		onWarm = func() {}
-	}
+func startClientTasks(ctx context.Context, tasks *sync.WaitGroup, cluster *client.Client, settings Config,
+	onWarm func(),
+) {
 	tasks.Go(func() { cluster.KeepConnectionsWarm(ctx, onWarm) })
 	tasks.Go(func() { cluster.ReportService(ctx) })
 	if settings.LimitsRuntimeMemory {
@@ -138,6 +143,24 @@ func startClientTasks(ctx context.Context, tasks *sync.WaitGroup, cluster *clien
 			processlimit.AdjustMemoryLimit(ctx, settings.Client.GetRuntimeMemoryLimit(), cluster.GetConnectionCount)
 		})
 	}
+}
+
+func monitorReadiness(ctx context.Context, coordinators *router.Router, cluster *client.Client, settings Config) {
+	if settings.OnReadiness == nil {
+		return
+	}
+	monitorConfig := readiness.Config{
+		Coordinators:  coordinators,
+		MetricsListen: settings.MetricsListen,
+		NodeDialer:    settings.SelfTestDialer,
+		IsIsolated:    cluster.IsIsolated,
+		OnResult:      settings.OnReadiness,
+		Logger:        settings.Logger,
+	}
+	if settings.Certificate != nil {
+		monitorConfig.Certificate = settings.Certificate.Leaf
+	}
+	readiness.RunMonitor(ctx, monitorConfig)
 }
 
 func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {

@@ -72,10 +72,13 @@ func (semaphore *Semaphore) GetHeldSize() int64 {
 	return semaphore.capacity - semaphore.freeSize
 }
 
+// limitSize keeps at least 1 unit of size, so that a capacity of 0 grants nothing.
+func (semaphore *Semaphore) limitSize(size int64) int64 { return min(size, max(semaphore.capacity, 1)) }
+
 // TryAcquire is Acquire that returns nil instead of waiting.
 func (semaphore *Semaphore) TryAcquire(ctx context.Context, size int64) *Grant {
 	request := findRequest(ctx)
-	size = min(size, semaphore.capacity)
+	size = semaphore.limitSize(size)
 	semaphore.mutex.Lock()
 	defer semaphore.mutex.Unlock()
 	holder := semaphore.openAccount(request.getAccountID())
@@ -94,7 +97,7 @@ func (semaphore *Semaphore) Acquire(ctx context.Context, size int64) (*Grant, er
 		return grant, nil
 	}
 	request := findRequest(ctx)
-	queued := &waiter{size: min(size, semaphore.capacity), granted: make(chan *Grant, 1)}
+	queued := &waiter{size: semaphore.limitSize(size), granted: make(chan *Grant, 1)}
 	holder, element := semaphore.addWaiter(request.getAccountID(), queued)
 	select {
 	case grant := <-queued.granted:

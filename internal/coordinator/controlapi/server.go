@@ -73,6 +73,7 @@ type Server struct {
 	counters   *storeCounterGuard
 
 	reachability *reachabilityChecker
+	gateways     *gatewayService
 }
 
 // New returns a server, which needs both Register and Run.
@@ -103,6 +104,7 @@ func New(config Config) *Server {
 	}
 	server.reachability = newReachabilityChecker(server.addresses)
 	server.counters = &storeCounterGuard{replica: local, forwarder: server.forwarder, logger: config.Logger}
+	server.gateways = newGatewayService(local)
 	leader.hooks = &server.NodeHooks
 	return server
 }
@@ -124,6 +126,8 @@ func (server *Server) ListNodes(ctx context.Context) (*adminpb.ListNodesResponse
 func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	controlpb.RegisterBucketsServer(registrar, &bucketService{Server: server})
 	controlpb.RegisterCredentialsServer(registrar, credentialService{Server: server})
+	controlpb.RegisterGatewaysServer(registrar, server.gateways)
+	controlpb.RegisterGatewayAdminServer(registrar, server.gateways)
 	controlpb.RegisterFleetServer(registrar, fleetService{Server: server})
 	controlpb.RegisterProbesServer(registrar, probeService{Server: server})
 	controlpb.RegisterControlPeerServer(registrar, peerService{Server: server})
@@ -137,6 +141,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.liveness.runTerm) })
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
 	loops.Go(func() { server.counters.replicateCounters(ctx) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })

@@ -3,7 +3,6 @@ package objectapi
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
@@ -15,7 +14,7 @@ import (
 // proposeMutation completes mutation, which has only its operation, and replicates it.
 func proposeMutation(ctx context.Context, scope scope, issued ticket, mutation *shardpb.Mutation) (*shardpb.Result, error) {
 	mutation.Id, mutation.Deadline = issued.ID[:], int64(issued.Deadline)
-	mutation.BucketId, mutation.WallUnixNanos = uint64(scope.bucket), time.Now().UnixNano()
+	mutation.BucketId, mutation.WallUnixNanos = uint64(scope.bucket), scope.group.GetWallTime().UnixNano()
 	if mutation.GetDeleteObjects() == nil {
 		mutation.Key = scope.keys[0]
 	}

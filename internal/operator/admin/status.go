@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -71,6 +72,7 @@ type statusSources struct {
 	reportsErr error
 	audit      *auditpb.AuditStatus
 	auditErr   error
+	gateways   []*controlpb.GatewayStatus
 	// settings is nil if they could not be read.
 	settings *settings.Values
 
@@ -110,6 +112,7 @@ func (client *Client) fetchStatusSources(ctx context.Context, maxAge time.Durati
 			sources.settings = &values
 		}
 	})
+	calls.Go(func() { sources.gateways = client.fetchGateways(ctx) })
 	calls.Wait()
 	if err != nil {
 		return statusSources{}, fmt.Errorf("get status: %w", err)
@@ -148,6 +151,7 @@ func composeStatus(sources statusSources) Status {
 		}
 	}
 	status.Alerts = append(status.Alerts, sources.coordinatorAlerts...)
+	status.addGatewayAlerts(sources.gateways)
 	return status
 }
 

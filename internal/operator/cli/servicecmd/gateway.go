@@ -15,7 +15,7 @@ import (
 )
 
 // runGateway serves S3 and the monitoring endpoints. The gateway is ready while it
-// listens, has dialed its nodes and has not begun to shut down.
+// listens, package readiness finds it ready, and it has not begun to shut down.
 func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logger) error {
 	gatewayConfig, err := gateway.NewConfig(settings, logger)
 	if err != nil {
@@ -24,9 +24,11 @@ func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logg
 	if gatewayConfig.Certificate != nil {
 		monitoring.PublishCertificate(monitoring.HTTPSCertificate, gatewayConfig.Certificate.Leaf)
 	}
-	var isListening, isWarm atomic.Bool
+	var isListening atomic.Bool
+	var readiness atomic.Pointer[error]
+	readiness.Store(new(errors.New("the connections to the nodes are still being opened")))
 	gatewayConfig.OnListen = func(net.Addr) { isListening.Store(true) }
-	gatewayConfig.OnWarm = func() { isWarm.Store(true) }
+	gatewayConfig.OnReadiness = func(err error) { readiness.Store(&err) }
 	gatewayConfig.LimitsRuntimeMemory = true
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -36,10 +38,7 @@ func runGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logg
 			if !isListening.Load() {
 				return errors.New("the S3 port is not open yet")
 			}
-			if !isWarm.Load() {
-				return errors.New("the connections to the nodes are still being opened")
-			}
-			return nil
+			return *readiness.Load()
 		})
 	})
 	return group.Wait()

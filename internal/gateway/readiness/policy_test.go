@@ -1,0 +1,67 @@
+package readiness
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+func TestStateChangesOnlyAfterConsecutiveResults(t *testing.T) {
+	// F is a failure and P a pass.
+	const results, expectedStates = "FPFPFFPPPPFPPPPP", "FPPPPFFFFFFFFFFP"
+	resultErrors := map[rune]error{'F': errors.New("failure")}
+	var history testHistory
+	for index, result := range results {
+		history.recordResult(resultErrors[result])
+		if (history.problem != nil) != (expectedStates[index] == 'F') {
+			t.Errorf("problem after %s is %v, expected state %c", results[:index+1], history.problem, expectedStates[index])
+		}
+	}
+}
+
+func TestGatewayWithoutCoordinatorsAsksItsPeers(t *testing.T) {
+	startPeer := func(canServe int) *controlpb.GatewayStatus {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(response, "other 1\n%s %d\n", canServeMetric, canServe)
+		}))
+		t.Cleanup(server.Close)
+		return &controlpb.GatewayStatus{MetricsAddress: server.Listener.Addr().String()}
+	}
+	type peers = []*controlpb.GatewayStatus
+	for name, test := range map[string]struct {
+		peers                      peers
+		reachesNodes, expectsReady bool
+	}{
+		"one peer serves":   {peers{startPeer(0), startPeer(1)}, true, false},
+		"every peer fails":  {peers{startPeer(0), {}}, false, true},
+		"only gateway":      {nil, false, true},
+		"only nodes answer": {peers{{}}, true, true},
+		"nothing answers":   {peers{{}}, false, false},
+	} {
+		monitor := monitor{hasReported: true, reportError: rpcerror.ErrUnavailable, peers: test.peers}
+		if isReady := isFaultShared(monitor.findPeerState(t.Context()), test.reachesNodes); isReady != test.expectsReady {
+			t.Errorf("%s: readiness is %t, expected %t", name, isReady, test.expectsReady)
+		}
+	}
+}
+
+func TestLocalProblemsAreNamed(t *testing.T) {
+	for expectedText, monitor := range map[string]monitor{
+		"refuse":      {reportError: rpcerror.ErrPermissionDenied},
+		"clock":       {clockOffset: -time.Hour},
+		"certificate": {Config: Config{Certificate: &x509.Certificate{}}},
+		"reads":       {Config: Config{IsIsolated: func() bool { return true }}},
+	} {
+		if err := monitor.checkLocalState(time.Now()); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("checkLocalState returned %v, expected an error with %q", err, expectedText)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/gateway"
+	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+func TestGatewayWithoutNodesIsReadyOnlyIfNoOtherServes(t *testing.T) {
+	t.Parallel()
+	shape := devtest.NewShape(42)
+	shape.CoordinatorCount = 1
+	cluster := devtest.Start(t, shape, map[string]string{"node.offline_timeout": "10m"})
+	var hasNoRoute atomic.Bool
+	var readiness atomic.Pointer[error]
+	readiness.Store(new(errors.New("no result")))
+	gatewaytest.Start(t, cluster, "http", func(config *gateway.Config) {
+		config.MetricsListen = ""
+		config.OnReadiness = func(err error) { readiness.Store(&err) }
+		config.SelfTestDialer = &net.Dialer{Control: func(string, string, syscall.RawConn) error {
+			if hasNoRoute.Load() {
+				return syscall.EHOSTUNREACH
+			}
+			return nil
+		}}
+	})
+	waitForReadiness := func(expectedText string) {
+		t.Helper()
+		devtest.WaitUntil(t, func(context.Context) error {
+			if text := fmt.Sprint(*readiness.Load()); !strings.Contains(text, expectedText) {
+				return fmt.Errorf("readiness error is %s, expected %s", text, expectedText)
+			}
+			return nil
+		})
+	}
+	const problem, noProblem = "it reaches 0 of 32 sampled nodes", "<nil>"
+	waitForAlerts := func(expectedCount int) {
+		t.Helper()
+		cluster.WaitForStatus(t, fmt.Sprint(expectedCount, " gateway alerts"), func(status admin.Status) bool {
+			return strings.Count(fmt.Sprint(status.Alerts), "gateway gateway-0 cannot serve: "+problem) == expectedCount
+		})
+	}
+	waitForReadiness(noProblem)
+	hasNoRoute.Store(true)
+	waitForReadiness(problem)
+	waitForAlerts(1)
+
+	nodes, err := cluster.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleNode })
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, cluster.Kill(nodes...))
+	waitForAlerts(2)
+	waitForReadiness(noProblem)
+	gateways, err := cluster.ListProcesses(devcluster.RoleGateway)
+	testcheck.RequireNoError(t, err)
+	_, err = gateways[0].FetchPage(t.Context(), "/ready")
+	testcheck.RequireNoError(t, err)
+}
