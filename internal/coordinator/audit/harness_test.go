@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditshard"
@@ -149,6 +150,7 @@ func (h *harness) startService() {
 			State:    h.state,
 			Shards:   h.shards,
 			Fallback: h,
+			Keys:     order.NewKeyring(order.DeriveRootKey([32]byte{})),
 			Logger:   slog.New(slog.DiscardHandler),
 		},
 	)

@@ -55,6 +55,7 @@ func (result *Result) WriteText(output io.Writer) error {
 		formatSeconds(traffic.Seconds), formatBytes(traffic.MeanBytesPerSecond), formatBytes(traffic.PeakBytesPerSecond))
 	fmt.Fprintf(&text, "Honest nodes: %.0f node-years, %d outages, %d failed challenges, highest score %.1f, %d suspended, %d disqualified\n",
 		honest.NodeYears, honest.Outages, honest.FailedChallenges, honest.MaxScore, honest.Suspensions, honest.Disqualifications)
+	result.writeServiceTable(&text)
 	result.writeDurabilityTables(&text)
 	writer := cli.NewTable(output)
 	if _, err := io.WriteString(writer, text.String()); err != nil {

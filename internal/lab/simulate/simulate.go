@@ -44,12 +44,14 @@ type Options struct {
 
 // Result is the report of one run. Every figure is simulated.
 type Result struct {
-	IsSimulated bool                   `json:"simulated"`
-	Seed        uint64                 `json:"seed"`
-	TrialCount  int                    `json:"trials"`
-	Detection   []DetectionRow         `json:"detection"`
-	Traffic     detection.Traffic      `json:"audit_traffic"`
-	Honest      detection.HonestResult `json:"honest"`
+	IsSimulated   bool                          `json:"simulated"`
+	Seed          uint64                        `json:"seed"`
+	TrialCount    int                           `json:"trials"`
+	Detection     []DetectionRow                `json:"detection"`
+	Traffic       detection.Traffic             `json:"audit_traffic"`
+	Honest        detection.HonestResult        `json:"honest"`
+	Service       []*ServiceRow                 `json:"service"`
+	HonestService detection.HonestServiceResult `json:"honest_service"`
 	// Durability starts with the configured policy.
 	Durability []DurabilityRow `json:"durability"`
 }
@@ -118,6 +120,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	model := detection.NewModel(values, options.NodeCount, int64(options.SegmentCount), seeds)
 	startTask(func(random *rand.Rand) { result.Traffic = model.MeasureTraffic(trafficDuration, random) })
+	result.startServiceTasks(model, options, startTask)
 	for index := range result.Detection {
 		startTask(func(random *rand.Rand) { result.Detection[index].measure(model, options.TrialCount, random) })
 	}

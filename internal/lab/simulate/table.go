@@ -9,7 +9,7 @@ import (
 )
 
 // detectionTargets is the p99 time to suspension by percentage of pieces dropped.
-var detectionTargets = map[int64]time.Duration{100: 15 * time.Minute, 10: 3 * time.Hour, 1: 24 * time.Hour}
+var detectionTargets = map[int64]time.Duration{100: time.Minute, 10: 20 * time.Minute, 1: 7 * time.Hour}
 
 // DetectionRow is one cheater of the detection table.
 type DetectionRow struct {

@@ -5,6 +5,9 @@ import "github.com/nimbara/nimbara/internal/model/clustertime"
 const (
 	// toleratedFraction is the part of its reads that a node may leave unserved.
 	toleratedFraction = 0.1
+	// baselineFactor times the witnesses' own failures are tolerated too. Random failures
+	// raise Reads.getUnservedFraction by up to twice their rate.
+	baselineFactor = 2
 	// ScoreLimit makes a node unserving. It takes 14 intervals without a served read, and
 	// a crash costs at most 4 before the node is offline.
 	ScoreLimit = 12.0
@@ -51,7 +54,7 @@ func (reads Reads) isFailing() bool { return reads.getUnservedFraction() > toler
 // roleScore is the service of one node to the witnesses of one Role.
 type roleScore struct {
 	// value is a CUSUM statistic: each interval with reads adds its unserved fraction
-	// minus toleratedFraction. Invariant: 0 <= value <= ScoreLimit.
+	// minus the tolerated one. Invariant: 0 <= value <= ScoreLimit.
 	value float64
 	// isUnserving holds from ScoreLimit until servedStreak reaches recoveryCount.
 	isUnserving bool
@@ -67,6 +70,9 @@ type roleScore struct {
 	// challenge, or served reads of largeReadBytes.
 	reads        Reads
 	hasLargeRead bool
+	// baseline is the highest fraction that a witness of these reads fails to read from
+	// other nodes. It is not held against this one.
+	baseline float64
 
 	// routineChallengeAt is 0 until the node is first seen with a piece.
 	routineChallengeAt clustertime.Time
@@ -91,9 +97,11 @@ func (score *roleScore) needsFollowUp() bool {
 
 // closeInterval adds the current interval to the score. witnessCount is the number of
 // the role's witnesses that can testify about the node. Of several, two must agree.
-func (score *roleScore) closeInterval(witnessCount int) {
+func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool) {
 	reads := score.reads
 	hasLargeRead := score.hasLargeRead
+	increment := reads.getUnservedFraction() - toleratedFraction - baselineFactor*score.baseline
+	score.baseline = 0
 	score.reads = Reads{}
 	score.hasLargeRead = false
 	switch {
@@ -101,11 +109,11 @@ func (score *roleScore) closeInterval(witnessCount int) {
 		score.servedStreak = 0
 	case hasLargeRead:
 		score.servedStreak++
-	case reads == Reads{} || score.needsFollowUp():
-		// Small reads do not show that a suspected node serves whole pieces.
+	case reads == Reads{} || isChallengeRunning:
+		// Small reads must not outweigh a piece challenge that takes long to fail.
 		return
 	}
-	score.value = min(max(score.value+reads.getUnservedFraction()-toleratedFraction, 0), ScoreLimit)
+	score.value = min(max(score.value+increment, 0), ScoreLimit)
 	switch {
 	case score.isUnserving && score.servedStreak >= recoveryCount:
 		score.isUnserving = false

@@ -147,6 +147,7 @@ func (tracker *Tracker) addReads(
 	}
 	score := &state.scores[witness.Role]
 	score.reads.addReads(reads)
+	score.baseline = max(score.baseline, reporter.baseline)
 	if reads.isFailing() {
 		score.addAccuser(witness.Name)
 	}
@@ -185,7 +186,7 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		if node.Facts.IsFinal() {
 			continue
 		}
-		isUnserving := tracker.closeNodeInterval(node, members.GetPieceCount(node.Alias))
+		isUnserving := tracker.closeNodeInterval(node, members.GetPieceCount(node.Alias), now)
 		switch {
 		case isUnserving == node.Facts.HasAny(fleet.Unserving):
 		case isUnserving:
@@ -197,7 +198,7 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 	return changes
 }
 
-func (tracker *Tracker) closeNodeInterval(node *fleet.Node, pieceCount int64) (isUnserving bool) {
+func (tracker *Tracker) closeNodeInterval(node *fleet.Node, pieceCount int64, now clustertime.Time) (isUnserving bool) {
 	var runningCounts, routedCounts [roleCount]int
 	for _, witness := range tracker.witnesses {
 		runningCounts[witness.Role]++
@@ -205,13 +206,14 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, pieceCount int64) (i
 			routedCounts[witness.Role]++
 		}
 	}
+	state := tracker.getNode(node)
 	for role := range roleCount {
-		score := &tracker.getNode(node).scores[role]
+		score := &state.scores[role]
 		// A node without a piece to serve, or without a reader, cannot improve by itself.
 		if pieceCount == 0 || runningCounts[role] == 0 {
 			score.hasLargeRead = true
 		}
-		score.closeInterval(routedCounts[role])
+		score.closeInterval(routedCounts[role], now < state.challengedUntil)
 		isUnserving = isUnserving || score.isUnserving
 	}
 	return isUnserving

@@ -42,6 +42,8 @@ const (
 	// recentIntervals is the number of intervals for which a report shows that the witness
 	// runs, and a served read that its route works.
 	recentIntervals = 3
+	// baselineSampleCount is the memory of the baseline. Route checks supply it in 9 intervals.
+	baselineSampleCount = 64
 )
 
 // route is what one witness has seen of one region.
@@ -64,6 +66,8 @@ type witnessState struct {
 	routes   map[fleet.RegionID]*route
 	// isIsolated is set if over faultyFraction of all online nodes fail the witness.
 	isIsolated bool
+	// baseline is a moving average of the unserved fraction at nodes that were not failing already.
+	baseline float64
 	// faultyIntervalCount is the number of consecutive intervals with any fault.
 	faultyIntervalCount int
 	nextRouteCheckAt    clustertime.Time
@@ -99,6 +103,9 @@ func (witness *witnessState) recordReads(node *fleet.Node, reads Reads, now clus
 		if reads.isFailing() {
 			route.samples |= 1
 		}
+		if !route.isFaulty {
+			witness.baseline += (reads.getUnservedFraction() - witness.baseline) / baselineSampleCount
+		}
 	}
 	if reads.isFailing() {
 		witness.failedAt[node.Alias] = now
@@ -124,7 +131,8 @@ func (witness *witnessState) estimateFailures(
 	for region, nodeCount := range nodeCounts {
 		route := witness.getRoute(region)
 		sampledFraction := float64(bits.OnesCount8(route.samples)) / 8
-		failingCount := float64(knownCounts[region]) + sampledFraction*float64(max(0, nodeCount-knownCounts[region]))
+		unknownCount := float64(max(0, nodeCount-knownCounts[region]))
+		failingCount := float64(knownCounts[region]) + sampledFraction*unknownCount
 		route.isFailing = failingCount > faultyFraction*float64(nodeCount)
 		failingTotal += failingCount
 		nodeTotal += float64(nodeCount)

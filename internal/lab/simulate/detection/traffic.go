@@ -53,8 +53,16 @@ func (model *Model) MeasureTraffic(duration time.Duration, random *rand.Rand) Tr
 		totalCount += pieceCount
 		cumulativeCounts = append(cumulativeCounts, totalCount)
 	}
-	var countAtWindowStart int64
+	// Nobody reads, so every node gets its routine piece challenges.
+	scores := newServiceFleet(random, model.values, model.nodeCount)
+	sumBytes := func() float64 {
+		return float64(audits.attemptCount*schedule.ChallengeBytes) + float64(scores.challengeBytes)
+	}
+	var bytesAtWindowStart float64
 	for now := clustertime.Time(roundInterval); now.Sub(0) <= duration; now = now.Add(roundInterval) {
+		for scores.now < now {
+			audits.planner.ChargeBytes(scores.runStep())
+		}
 		for _, weighting := range audits.runRound(now) {
 			for range ids.TotalPieces {
 				index, _ := slices.BinarySearch(cumulativeCounts, 1+random.Int64N(totalCount))
@@ -65,8 +73,9 @@ func (model *Model) MeasureTraffic(duration time.Duration, random *rand.Rand) Tr
 			}
 		}
 		if now.Sub(0)%peakWindow == 0 {
-			rate := float64((audits.attemptCount-countAtWindowStart)*schedule.ChallengeBytes) / peakWindow.Seconds()
-			traffic.PeakBytesPerSecond, countAtWindowStart = max(traffic.PeakBytesPerSecond, rate), audits.attemptCount
+			rate := (sumBytes() - bytesAtWindowStart) / peakWindow.Seconds()
+			traffic.PeakBytesPerSecond = max(traffic.PeakBytesPerSecond, rate)
+			bytesAtWindowStart = sumBytes()
 		}
 	}
 	for index := 0; index < model.nodeCount; index += cheaterDivisor {
@@ -74,6 +83,6 @@ func (model *Model) MeasureTraffic(duration time.Duration, random *rand.Rand) Tr
 			traffic.CheatersSuspended++
 		}
 	}
-	traffic.MeanBytesPerSecond = float64(audits.attemptCount*schedule.ChallengeBytes) / duration.Seconds()
+	traffic.MeanBytesPerSecond = sumBytes() / duration.Seconds()
 	return traffic
 }

@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+// testWorker is a named worker that also sends service reports.
+type testWorker struct {
+	name string
+	// isUnrouted and refusesPieces, if set, select the nodes that answer it nothing, and
+	// those that serve it only single shares.
+	isUnrouted    func(ids.NodeAlias) bool
+	refusesPieces func(ids.NodeAlias) bool
+	// reads is part of every report.
+	reads []*auditpb.NodeReads
+
+	sequence       uint64
+	results        []*auditpb.PieceChallengeResult
+	challengeCount int
+}
+
+func (worker *testWorker) reachesNode(alias uint32) bool {
+	return worker.isUnrouted == nil || !worker.isUnrouted(ids.NodeAlias(alias))
+}
+
+// runWorkers gives each worker a turn every 5 s, and calls afterTurn after each.
+func (h *harness) runWorkers(duration time.Duration, afterTurn func(), workers ...*testWorker) {
+	const period = 5 * time.Second
+	for range duration / period {
+		for _, worker := range workers {
+			h.groups.AdvanceTime(period / time.Duration(len(workers)))
+			h.runWorkerTurn(worker)
+			afterTurn()
+		}
+	}
+}
+
+func (h *harness) runWorkerTurn(worker *testWorker) {
+	ctx := peerauth.WithPeer(h.t.Context(), peerauth.Peer{Role: pki.RoleWorker, Name: worker.name})
+	lease, err := h.service.LeaseRound(ctx, &auditpb.LeaseRoundRequest{})
+	testcheck.RequireNoError(h.t, err)
+	report := h.answerRound(lease)
+	worker.challengeCount += len(report.Aliases)
+	for index, alias := range report.Aliases {
+		if !worker.reachesNode(alias) {
+			report.Outcomes[index] = uint32(reputation.OutcomeUnanswered)
+		}
+	}
+	_, err = h.service.ReportRound(ctx, report)
+	testcheck.RequireNoError(h.t, err)
+
+	worker.sequence++
+	response, err := h.service.ReportService(ctx, &auditpb.ReportServiceRequest{
+		Sequence: worker.sequence, Nodes: worker.reads, ChallengeResults: worker.results,
+	})
+	testcheck.RequireNoError(h.t, err)
+	worker.results = nil
+	for _, challenge := range response.Challenges {
+		result := &auditpb.PieceChallengeResult{
+			Alias: challenge.Alias, IsRouteCheck: challenge.IsRouteCheck,
+			RequestedBytes: uint64(challenge.StripeCount * challenge.ShareSize),
+		}
+		isRefused := challenge.StripeCount > 1 && worker.refusesPieces != nil &&
+			worker.refusesPieces(ids.NodeAlias(challenge.Alias))
+		if worker.reachesNode(challenge.Alias) && !isRefused {
+			result.VerifiedBytes = result.RequestedBytes
+		}
+		worker.results = append(worker.results, result)
+	}
+	testcheck.RequireNoError(h.t, h.service.closeInterval(ctx, h.service.term.Load()))
+}

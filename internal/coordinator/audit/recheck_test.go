@@ -1,0 +1,152 @@
+package audit
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// newSuspendedHarness returns a harness whose subject has lost every piece, and has its
+// recheck in 5 minutes.
+func newSuspendedHarness(t *testing.T) *harness {
+	h := newHarness(t, 200)
+	h.setSetting("reputation.disqualify_delay", "5m")
+	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
+	h.runUntil("suspended", 5*time.Minute, func() bool { return h.getReputation().IsSuspended() })
+	return h
+}
+
+func (h *harness) requireDisqualificationByRecheck() {
+	h.t.Helper()
+	h.runUntil("a verdict", 10*time.Minute, func() bool { return !h.getReputation().IsSuspended() })
+	if actual := h.getReputation(); actual.Status != reputation.StatusDisqualified {
+		h.t.Fatalf("reputation is %+v, expected a disqualification", actual)
+	}
+}
+
+func (h *harness) requestExit() {
+	request := &controlpb.RequestExit{Alias: uint32(subject)}
+	h.proposeCore(&controlpb.Command{Operation: &controlpb.Command_RequestExit{RequestExit: request}})
+}
+
+// The filter would trash the failed pieces that repair has replaced, before their recheck.
+func TestSuspendedNodeGetsNoGarbageCollectionFilter(t *testing.T) {
+	h := newSuspendedHarness(t)
+	if h.state.HasOpenChallenge(subject) || h.state.AllowsGarbageCollection(subject) {
+		t.Fatalf("reputation is %+v, expected the suspension alone to prevent garbage collection", h.getReputation())
+	}
+	delete(h.behaviors, subject)
+	h.runUntil("garbage collection", 10*time.Minute, func() bool { return h.state.AllowsGarbageCollection(subject) })
+}
+
+func TestRecheckIgnoresPiecesThatRepairStoredBack(t *testing.T) {
+	h := newSuspendedHarness(t)
+	for _, failure := range h.getReputation().Failures {
+		h.replaceSlot(failure.Piece)
+	}
+	delete(h.behaviors, subject)
+	h.requireDisqualificationByRecheck()
+}
+
+func TestRecheckOfOnePieceDoesNotReinstate(t *testing.T) {
+	h := newSuspendedHarness(t)
+	recovered := h.getReputation().Failures[0].Piece
+	h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+		if challenge.Piece == recovered {
+			return reputation.OutcomePassed
+		}
+		return reputation.OutcomeNotFound
+	}
+	h.requireDisqualificationByRecheck()
+}
+
+func TestWipedNodeIsSuspendedInTheFirstRoundOfItsExit(t *testing.T) {
+	h := newHarness(t, 200)
+	h.runFor(time.Minute)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
+	h.requestExit()
+	h.runFor(stepDuration)
+	if actual := h.getReputation(); !actual.IsSuspended() {
+		t.Fatalf("reputation is %+v after one round, expected a suspension", actual)
+	}
+}
+
+func TestNodeWithFailuresIsJudgedBeforeItExits(t *testing.T) {
+	h := newHarness(t, 200)
+	h.setSetting("reputation.disqualify_delay", "5m")
+	h.runFor(time.Minute)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeNotFound)
+	h.runUntil("three failures", 5*time.Minute, func() bool { return h.getReputation().Failed == 3 })
+	h.requestExit()
+	for _, id := range h.segments {
+		segment := h.getSegment(id)
+		number, _ := segment.FindSlot(subject)
+		segment.Slots[number] = record.Slot{}
+		h.putSegment(segment)
+	}
+	h.service.fetchUsage(t.Context(), h.service.term.Load())
+	if !h.state.HasOpenChallenge(subject) && !h.getReputation().IsSuspended() {
+		t.Fatalf("reputation is %+v, expected it to block the exit", h.getReputation())
+	}
+	h.runWorkers(time.Minute, func() {}, &testWorker{})
+	h.requireDisqualificationByRecheck()
+}
+
+func TestDisqualificationIsOverturnedOnlyWithProof(t *testing.T) {
+	h := newSuspendedHarness(t)
+	h.requireDisqualificationByRecheck()
+	request := &auditpb.ChangeSuspension{Alias: uint32(subject), Reason: "the disk is mounted again"}
+	lost, _ := h.listPieces(subject)
+	for name, answer := range map[string]behavior{
+		"half of its pieces": dropSegments(100, reputation.OutcomeNotFound),
+		"its failed pieces": func(challenge reputation.Challenge) reputation.Outcome {
+			if slices.Contains(lost, challenge.Piece) {
+				return reputation.OutcomeUnanswered
+			}
+			return reputation.OutcomePassed
+		},
+	} {
+		h.behaviors[subject] = answer
+		if _, err := h.service.SetSuspension(t.Context(), request); !errors.Is(err, errPiecesUnproven) {
+			t.Fatalf("reinstating a node that lacks %s returned %v, expected %v", name, err, errPiecesUnproven)
+		}
+	}
+	delete(h.behaviors, subject)
+	_, err := h.service.SetSuspension(t.Context(), request)
+	testcheck.RequireNoError(t, err)
+	h.failOver()
+	h.runFor(time.Minute)
+	lost, _ = h.listPieces(subject)
+	if actual := h.getReputation(); !h.getFacts(subject).IsEligible() || len(lost) > 0 ||
+		actual.LastPassAt <= actual.StatusChangedAt {
+		t.Fatalf("reputation is %+v with the lost pieces %v, expected an audited member with none", actual, lost)
+	}
+}
+
+func TestMassVerdictRaisesAnAlertForAnHour(t *testing.T) {
+	h := newSuspendedHarness(t)
+	if alerts := h.getStatus().Alerts; len(alerts) > 0 {
+		t.Fatalf("alerts are %q after one verdict, expected none", alerts)
+	}
+	for offset := range ids.NodeAlias(minimumMassVerdict) {
+		h.behaviors[subject+offset] = answerAlways(reputation.OutcomeNotFound)
+	}
+	h.runUntil("the alert", 5*time.Minute, func() bool { return h.hasAlert("5 nodes were suspended or disqualified") })
+	h.runUntil("no alert", 70*time.Minute, func() bool { return len(h.getStatus().Alerts) == 0 })
+}
+
+func TestLowCoverageRaisesAnAlert(t *testing.T) {
+	h := newHarness(t, 20)
+	h.setSetting("audit.bandwidth_limit", "100B")
+	h.runUntil("the alert", 15*time.Minute, func() bool { return h.hasAlert("coverage is low") })
+	h.setSetting("audit.bandwidth_limit", "10MB")
+	h.runUntil("no alert", time.Minute, func() bool { return len(h.getStatus().Alerts) == 0 })
+}

@@ -1,0 +1,141 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+func isSubject(alias ids.NodeAlias) bool { return alias == subject }
+
+func (h *harness) hasAlert(text string) bool {
+	return slices.ContainsFunc(h.getStatus().Alerts, func(alert string) bool { return strings.Contains(alert, text) })
+}
+
+func (h *harness) requireEveryNodeEligible() {
+	h.t.Helper()
+	for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
+		if facts := h.getFacts(alias); !facts.IsEligible() {
+			h.t.Fatalf("node %d has the facts %b, expected it to be eligible", alias, facts)
+		}
+	}
+	if status := h.getStatus(); status.BrakeEngaged {
+		h.t.Fatalf("status is %v, expected a closed circuit breaker", status)
+	}
+}
+
+func TestOneWorkersBrokenRouteContainsNoNode(t *testing.T) {
+	const regionCount = 7
+	for expectedAlert, isUnrouted := range map[string]func(ids.NodeAlias) bool{
+		"most nodes":                          func(ids.NodeAlias) bool { return true },
+		`the regions ["region-0" "region-1"]`: func(alias ids.NodeAlias) bool { return alias%regionCount < 2 },
+	} {
+		t.Run(expectedAlert, func(t *testing.T) {
+			h := newHarness(t, 50)
+			for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
+				rule := &controlpb.RegionRule{
+					Cidr: h.core.GetNode(alias).ObservedIp + "/32", Region: fmt.Sprint("region-", alias%regionCount),
+				}
+				h.proposeOperator(
+					&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetRegionRule{SetRegionRule: rule}},
+				)
+			}
+			faulty, routed := &testWorker{name: "faulty"}, &testWorker{name: "routed"}
+			h.runWorkers(time.Minute, h.requireEveryNodeEligible, faulty, routed)
+			faulty.isUnrouted = isUnrouted
+			h.runWorkers(time.Minute, h.requireEveryNodeEligible, faulty, routed)
+			if !h.hasAlert(`worker "faulty" has failed to read from ` + expectedAlert) {
+				t.Fatalf("alerts are %q after a minute, expected one that names the worker", h.getStatus().Alerts)
+			}
+			h.runWorkers(10*time.Minute, func() {
+				if status := h.getStatus(); status.OwedChallenges > 0 || status.UncoveredNodes > 0 {
+					t.Fatalf("status is %v, expected the other worker to audit the unrouted nodes", status)
+				}
+			}, faulty, routed)
+			faulty.isUnrouted = nil
+			faulty.challengeCount = 0
+			h.runWorkers(3*time.Minute, h.requireEveryNodeEligible, faulty, routed)
+			if alerts := h.getStatus().Alerts; len(alerts) > 0 || faulty.challengeCount == 0 {
+				t.Fatalf("alerts are %q and the worker sent %d challenges, expected no alert and some challenges",
+					alerts, faulty.challengeCount)
+			}
+		})
+	}
+}
+
+func TestSecondWorkerConfirmsATimeout(t *testing.T) {
+	h := newHarness(t, 50)
+	workers := []*testWorker{{name: "first"}, {name: "second"}}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, workers...)
+	workers[0].isUnrouted = isSubject
+	h.runWorkers(5*time.Minute, h.requireEveryNodeEligible, workers...)
+	workers[1].isUnrouted = isSubject
+	h.runWorkers(time.Minute, func() {}, workers...)
+	if facts := h.getFacts(subject); !facts.HasAny(fleet.Contained) {
+		t.Fatalf("facts are %b, expected containment", facts)
+	}
+}
+
+func TestLoadExcusesTimeoutsUntilTheyAreOverdue(t *testing.T) {
+	h := newHarness(t, 50)
+	worker := &testWorker{name: "only", reads: []*auditpb.NodeReads{{
+		Alias: uint32(subject), ServedCount: 5, BusyCount: 20,
+		ServedBytes: 600_000, UnservedBytes: 2_400_000, OtherBytes: 600_000,
+	}}}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker)
+	h.behaviors[subject] = dropSegments(40, reputation.OutcomeUnanswered)
+	h.runWorkers(9*time.Minute, h.requireEveryNodeEligible, worker)
+	h.runWorkers(time.Hour, h.waitForFallbackAttempts, worker)
+	if actual := h.getReputation(); actual.Failed == 0 {
+		t.Fatalf("reputation is %+v, expected a withheld piece to fail despite the load", actual)
+	}
+}
+
+func TestUnservingNodeStaysUnhealthyAcrossAFailoverUntilItServes(t *testing.T) {
+	h := newHarness(t, 50)
+	h.setSetting("service.challenge_interval", "5m")
+	worker := &testWorker{name: "only", refusesPieces: isSubject}
+	requireUnserving := func() {
+		if facts := h.getFacts(subject); facts.IsHealthy() || facts.IsPaid() || !facts.HasAny(fleet.Unserving) {
+			t.Fatalf("facts are %b, expected the node to be unserving, unhealthy and unpaid", facts)
+		}
+	}
+	h.runWorkers(10*time.Minute, func() {}, worker)
+	h.failOver()
+	h.runWorkers(15*time.Minute, requireUnserving, worker)
+	worker.refusesPieces = nil
+	h.runWorkers(2*time.Minute, requireUnserving, worker)
+	h.runWorkers(3*time.Minute, func() {}, worker)
+	h.requireEveryNodeEligible()
+	h.requireNoPenalty()
+}
+
+func TestRepeatedServiceReportCountsOnce(t *testing.T) {
+	h := newHarness(t, 2)
+	view, _ := h.core.GetView()
+	request := &auditpb.ReportServiceRequest{Sequence: 1, Nodes: []*auditpb.NodeReads{
+		{Alias: uint32(subject), OtherBytes: 2_000_000}, {Alias: 1 << 30, OtherBytes: 1},
+	}}
+	for index, expectedLoaded := range []bool{true, false, true} {
+		request.Incarnation = uint64(index / 2)
+		h.groups.AdvanceTime(time.Minute)
+		_, err := h.service.ReportService(t.Context(), request)
+		testcheck.RequireNoError(t, err)
+		current := h.service.term.Load()
+		current.mutex.Lock()
+		isLoaded := current.scores.IsLoaded(view.Nodes.GetNode(subject), h.service.getTime(current))
+		current.mutex.Unlock()
+		if isLoaded != expectedLoaded {
+			t.Fatalf("loaded is %t after report %d, expected %t", isLoaded, index, expectedLoaded)
+		}
+	}
+}

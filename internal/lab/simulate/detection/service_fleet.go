@@ -1,0 +1,193 @@
+package detection
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/audit/sample"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/lab/simulate/population"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+const (
+	serviceRegionCount = 7
+	shareBytes         = 4096
+	rangeBytes         = 128 << 10
+	// slowBytesPerSecond and slowestBytesPerSecond are links of 4 and 1 Mbit/s.
+	slowBytesPerSecond    = 500_000
+	slowestBytesPerSecond = 125_000
+)
+
+// delivery is how a node answers one read. The zero value refuses it.
+type delivery struct {
+	delay          time.Duration
+	bytesPerSecond float64
+}
+
+// deliverFunc returns how the node alias answers a read of byteCount bytes by witness.
+type deliverFunc func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery
+
+type modelWitness struct {
+	servicescore.Witness
+	challenges []runningChallenge
+}
+
+type runningChallenge struct {
+	alias  ids.NodeAlias
+	result servicescore.ChallengeResult
+	endsAt clustertime.Time
+}
+
+// serviceFleet runs the production service score against modelled nodes, with two workers
+// and two gateways that report in turn.
+type serviceFleet struct {
+	random           *rand.Rand
+	policy           *servicescore.Policy
+	coverageInterval time.Duration
+	tracker          *servicescore.Tracker
+	members          servicescore.Fleet
+	deliver          deliverFunc
+	witnesses        []*modelWitness
+
+	now, intervalEndsAt clustertime.Time
+	reportCount         int
+	// dueShareCount is the number of share challenges that the workers have yet to send.
+	dueShareCount float64
+	// challengeBytes sums the delivered bytes of piece challenges.
+	challengeBytes uint64
+	unservingCount int
+}
+
+func newServiceFleet(random *rand.Rand, values settings.Values, nodeCount int) *serviceFleet {
+	nodes := make([]fleet.Node, nodeCount)
+	for index := range nodes {
+		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Region: fleet.RegionID(index % serviceRegionCount)}
+	}
+	model := &serviceFleet{
+		random:           random,
+		policy:           servicescore.NewPolicy(values),
+		coverageInterval: reputation.NewPolicy(values).CoverageInterval,
+		tracker:          servicescore.NewTracker(random, 0),
+		members: servicescore.Fleet{
+			Nodes:         (&fleet.Table{}).WithChanges(1, nodes),
+			GetPieceCount: func(ids.NodeAlias) int64 { return NewNodePieceCount },
+		},
+		deliver: func(ids.NodeAlias, servicescore.Witness, uint64) delivery {
+			return delivery{bytesPerSecond: slowBytesPerSecond}
+		},
+	}
+	for _, name := range []string{"first", "second"} {
+		for _, role := range []servicescore.Role{servicescore.RoleWorker, servicescore.RoleGateway} {
+			model.witnesses = append(model.witnesses, &modelWitness{Witness: servicescore.Witness{Role: role, Name: name}})
+		}
+	}
+	return model
+}
+
+func (model *serviceFleet) getStep() time.Duration {
+	return model.policy.GetReportInterval() / time.Duration(len(model.witnesses))
+}
+
+func (model *serviceFleet) setFact(alias ids.NodeAlias, fact fleet.Facts, holds bool) {
+	node := *model.members.Nodes.GetNode(alias)
+	if node.Facts.HasAny(fact) != holds {
+		node.Facts ^= fact
+		model.members.Nodes = model.members.Nodes.WithChanges(1, []fleet.Node{node})
+	}
+}
+
+// runStep advances the clock to the next report, and returns the traffic that the
+// coordinator charges for its piece challenges.
+func (model *serviceFleet) runStep() (expectedBytes float64) {
+	model.now = model.now.Add(model.getStep())
+	witness := model.witnesses[model.reportCount%len(model.witnesses)]
+	model.reportCount++
+	model.tracker.RecordReport(witness.Witness, model.now)
+	model.sendShareChallenges(witness.Witness)
+	hasEnded := func(challenge runningChallenge) bool { return challenge.endsAt <= model.now }
+	for _, challenge := range witness.challenges {
+		if hasEnded(challenge) {
+			node := model.members.Nodes.GetNode(challenge.alias)
+			model.tracker.RecordChallenge(model.policy, witness.Witness, node, challenge.result, model.now)
+		}
+	}
+	witness.challenges = slices.DeleteFunc(witness.challenges, hasEnded)
+	planned, expectedBytes := model.tracker.PlanChallenges(model.policy, witness.Witness, model.members, model.now)
+	for _, challenge := range planned {
+		witness.challenges = append(witness.challenges, model.startChallenge(witness.Witness, challenge))
+	}
+	if model.now >= model.intervalEndsAt {
+		model.closeInterval()
+	}
+	return expectedBytes
+}
+
+func (model *serviceFleet) closeInterval() {
+	model.intervalEndsAt = model.now.Add(model.policy.Interval)
+	changes := model.tracker.CloseInterval(model.policy, model.members, model.now)
+	model.unservingCount += len(changes.Unserving)
+	for _, alias := range changes.Unserving {
+		model.setFact(alias, fleet.Unserving, true)
+	}
+	for _, alias := range changes.Serving {
+		model.setFact(alias, fleet.Unserving, false)
+	}
+}
+
+func (model *serviceFleet) drawAlias() ids.NodeAlias {
+	return ids.NodeAlias(1 + model.random.IntN(model.members.Nodes.GetAliasLimit()-1))
+}
+
+func (model *serviceFleet) sendShareChallenges(witness servicescore.Witness) {
+	nodeCount := model.members.Nodes.GetAliasLimit() - 1
+	model.dueShareCount += float64(nodeCount) * float64(model.getStep()) / float64(model.coverageInterval)
+	for ; witness.Role == servicescore.RoleWorker && model.dueShareCount >= 1; model.dueShareCount-- {
+		model.readPiece(model.drawAlias(), witness, shareBytes)
+	}
+}
+
+// readPiece records a first attempt at once.
+func (model *serviceFleet) readPiece(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) {
+	verifiedBytes, _ := model.transferBytes(model.deliver(alias, witness, byteCount), byteCount)
+	reads := servicescore.NewSingleRead(byteCount, verifiedBytes == byteCount)
+	model.tracker.RecordReads(model.policy, witness, model.members.Nodes.GetNode(alias), reads, model.now)
+}
+
+func (model *serviceFleet) startChallenge(
+	witness servicescore.Witness, challenge servicescore.Challenge,
+) runningChallenge {
+	byteCount := uint64(shareBytes)
+	if !challenge.IsRouteCheck {
+		classIndex := sample.DrawIndex(model.random, len(population.SizeClasses), func(index int) float64 {
+			return population.SizeClasses[index].Fraction * float64(population.SizeClasses[index].SegmentBytes)
+		})
+		byteCount = uint64(population.SizeClasses[classIndex].SegmentBytes / ids.RequiredPieces)
+	}
+	verifiedBytes, duration := model.transferBytes(model.deliver(challenge.Alias, witness, byteCount), byteCount)
+	model.challengeBytes += verifiedBytes
+	result := servicescore.ChallengeResult{
+		IsRouteCheck: challenge.IsRouteCheck, RequestedBytes: byteCount, VerifiedBytes: verifiedBytes,
+	}
+	return runningChallenge{alias: challenge.Alias, result: result, endsAt: model.now.Add(duration)}
+}
+
+// transferBytes reads range by range with the deadlines of challenge.PieceReader.
+func (model *serviceFleet) transferBytes(
+	answer delivery, byteCount uint64,
+) (verifiedBytes uint64, duration time.Duration) {
+	for answer.bytesPerSecond > 0 && verifiedBytes < byteCount {
+		end := min(verifiedBytes+rangeBytes, byteCount)
+		duration = answer.delay + time.Duration(float64(end)/answer.bytesPerSecond*float64(time.Second))
+		if timeout := model.policy.ResponseTimeout + model.policy.GetTransferTime(end); duration > timeout {
+			return verifiedBytes, timeout
+		}
+		verifiedBytes = end
+	}
+	return verifiedBytes, duration
+}
