@@ -87,12 +87,28 @@ groups:
           runbook: docs/runbooks.md#scanoutdated
 
       - alert: UploadsRefused
-        expr: max(nimbara_nodes_upload_targets) < 35
+        expr: max(nimbara_uploads_refused) == 1
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} nodes can take a piece of a new segment, and an upload needs 35."
+          summary: "The nodes with free space are too few or too concentrated for a safe upload."
           runbook: docs/runbooks.md#uploadsrefused
+
+      - alert: TwoRegionGuaranteeUnavailable
+        expr: max(nimbara_two_region_guarantee_unavailable) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The regions are too few or too small for segments to survive the loss of any two."
+          runbook: docs/runbooks.md#tworegionguaranteeunavailable
+
+      - alert: RepairSpaceLow
+        expr: max(nimbara_region_loss_missing_bytes) - max(nimbara_region_loss_usable_bytes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "After the loss of the largest region, repair would lack {{ $value | humanize }}B of usable space."
+          runbook: docs/runbooks.md#repairspacelow
 
       - alert: CapacityLow
         expr: max(nimbara_nodes_free_bytes) / (max(nimbara_nodes_free_bytes) + max(nimbara_nodes_used_bytes)) < 0.2

@@ -380,6 +380,8 @@ type RecordInterval struct {
 	Nodes         *Holdings `protobuf:"bytes,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Accounts      *Holdings `protobuf:"bytes,4,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	ClosesPeriod  bool      `protobuf:"varint,5,opt,name=closes_period,json=closesPeriod,proto3" json:"closes_period,omitempty"`
+	// The plaintext bytes of recently deleted segments, by account ID. They are not charged.
+	TrashBytes    map[uint64]uint64 `protobuf:"bytes,6,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,13 @@ func (x *RecordInterval) GetClosesPeriod() bool {
 		return x.ClosesPeriod
 	}
 	return false
+}
+
+func (x *RecordInterval) GetTrashBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.TrashBytes
+	}
+	return nil
 }
 
 type ListPeriodsRequest struct {
@@ -716,7 +725,7 @@ type GetStatementResponse_Line struct {
 
 func (x *GetStatementResponse_Line) Reset() {
 	*x = GetStatementResponse_Line{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +737,7 @@ func (x *GetStatementResponse_Line) String() string {
 func (*GetStatementResponse_Line) ProtoMessage() {}
 
 func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,13 +805,18 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vitem_counts\x18\x02 \x03(\x04R\n" +
 	"itemCounts\x12\x1f\n" +
 	"\vbyte_counts\x18\x03 \x03(\x04R\n" +
-	"byteCounts\"\xed\x01\n" +
+	"byteCounts\"\x80\x03\n" +
 	"\x0eRecordInterval\x12#\n" +
 	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x12%\n" +
 	"\x0einterval_count\x18\x02 \x01(\x04R\rintervalCount\x121\n" +
 	"\x05nodes\x18\x03 \x01(\v2\x1b.nimbara.ledger.v1.HoldingsR\x05nodes\x127\n" +
 	"\baccounts\x18\x04 \x01(\v2\x1b.nimbara.ledger.v1.HoldingsR\baccounts\x12#\n" +
-	"\rcloses_period\x18\x05 \x01(\bR\fclosesPeriod\"\x14\n" +
+	"\rcloses_period\x18\x05 \x01(\bR\fclosesPeriod\x12R\n" +
+	"\vtrash_bytes\x18\x06 \x03(\v21.nimbara.ledger.v1.RecordInterval.TrashBytesEntryR\n" +
+	"trashBytes\x1a=\n" +
+	"\x0fTrashBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x14\n" +
 	"\x12ListPeriodsRequest\"g\n" +
 	"\x13ListPeriodsResponse\x123\n" +
 	"\aperiods\x18\x01 \x03(\v2\x19.nimbara.ledger.v1.PeriodR\aperiods\x12\x1b\n" +
@@ -843,7 +857,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(PartyKind)(0),                    // 0: nimbara.ledger.v1.PartyKind
 	(*Period)(nil),                    // 1: nimbara.ledger.v1.Period
@@ -856,27 +870,29 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*GetStatementRequest)(nil),       // 8: nimbara.ledger.v1.GetStatementRequest
 	(*GetStatementResponse)(nil),      // 9: nimbara.ledger.v1.GetStatementResponse
 	(*ClosePeriodRequest)(nil),        // 10: nimbara.ledger.v1.ClosePeriodRequest
-	(*GetStatementResponse_Line)(nil), // 11: nimbara.ledger.v1.GetStatementResponse.Line
+	nil,                               // 11: nimbara.ledger.v1.RecordInterval.TrashBytesEntry
+	(*GetStatementResponse_Line)(nil), // 12: nimbara.ledger.v1.GetStatementResponse.Line
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	4,  // 0: nimbara.ledger.v1.RecordInterval.nodes:type_name -> nimbara.ledger.v1.Holdings
 	4,  // 1: nimbara.ledger.v1.RecordInterval.accounts:type_name -> nimbara.ledger.v1.Holdings
-	1,  // 2: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
-	0,  // 3: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	1,  // 4: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
-	11, // 5: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	2,  // 6: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	6,  // 7: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	8,  // 8: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	10, // 9: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	7,  // 10: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	9,  // 11: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 12: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 2: nimbara.ledger.v1.RecordInterval.trash_bytes:type_name -> nimbara.ledger.v1.RecordInterval.TrashBytesEntry
+	1,  // 3: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
+	0,  // 4: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	1,  // 5: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
+	12, // 6: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
+	2,  // 7: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
+	6,  // 8: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	8,  // 9: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	10, // 10: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	7,  // 11: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	9,  // 12: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 13: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -890,7 +906,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

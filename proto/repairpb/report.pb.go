@@ -485,8 +485,10 @@ type AccountUsage struct {
 	AccountIds     []uint64               `protobuf:"varint,1,rep,packed,name=account_ids,json=accountIds,proto3" json:"account_ids,omitempty"`
 	SegmentCounts  []uint64               `protobuf:"varint,2,rep,packed,name=segment_counts,json=segmentCounts,proto3" json:"segment_counts,omitempty"`
 	PlaintextBytes []uint64               `protobuf:"varint,3,rep,packed,name=plaintext_bytes,json=plaintextBytes,proto3" json:"plaintext_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The plaintext bytes of recently deleted segments, by account ID.
+	TrashBytes    map[uint64]uint64 `protobuf:"bytes,4,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountUsage) Reset() {
@@ -540,6 +542,13 @@ func (x *AccountUsage) GetPlaintextBytes() []uint64 {
 	return nil
 }
 
+func (x *AccountUsage) GetTrashBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.TrashBytes
+	}
+	return nil
+}
+
 var File_repairpb_report_proto protoreflect.FileDescriptor
 
 const file_repairpb_report_proto_rawDesc = "" +
@@ -587,12 +596,17 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\tNodeUsage\x12!\n" +
 	"\fpiece_counts\x18\x01 \x03(\x04R\vpieceCounts\x12\x1f\n" +
 	"\vpiece_bytes\x18\x02 \x03(\x04R\n" +
-	"pieceBytes\"\x7f\n" +
+	"pieceBytes\"\x90\x02\n" +
 	"\fAccountUsage\x12\x1f\n" +
 	"\vaccount_ids\x18\x01 \x03(\x04R\n" +
 	"accountIds\x12%\n" +
 	"\x0esegment_counts\x18\x02 \x03(\x04R\rsegmentCounts\x12'\n" +
-	"\x0fplaintext_bytes\x18\x03 \x03(\x04R\x0eplaintextBytes2k\n" +
+	"\x0fplaintext_bytes\x18\x03 \x03(\x04R\x0eplaintextBytes\x12P\n" +
+	"\vtrash_bytes\x18\x04 \x03(\v2/.nimbara.repair.v1.AccountUsage.TrashBytesEntryR\n" +
+	"trashBytes\x1a=\n" +
+	"\x0fTrashBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012k\n" +
 	"\rReportService\x12Z\n" +
 	"\x0eGetShardReport\x12(.nimbara.repair.v1.GetShardReportRequest\x1a\x1e.nimbara.repair.v1.ShardReportB+Z)github.com/nimbara/nimbara/proto/repairpbb\x06proto3"
 
@@ -608,7 +622,7 @@ func file_repairpb_report_proto_rawDescGZIP() []byte {
 	return file_repairpb_report_proto_rawDescData
 }
 
-var file_repairpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_repairpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_repairpb_report_proto_goTypes = []any{
 	(*GetShardReportRequest)(nil), // 0: nimbara.repair.v1.GetShardReportRequest
 	(*ShardReport)(nil),           // 1: nimbara.repair.v1.ShardReport
@@ -616,19 +630,21 @@ var file_repairpb_report_proto_goTypes = []any{
 	(*ExitBacklog)(nil),           // 3: nimbara.repair.v1.ExitBacklog
 	(*NodeUsage)(nil),             // 4: nimbara.repair.v1.NodeUsage
 	(*AccountUsage)(nil),          // 5: nimbara.repair.v1.AccountUsage
+	nil,                           // 6: nimbara.repair.v1.AccountUsage.TrashBytesEntry
 }
 var file_repairpb_report_proto_depIdxs = []int32{
 	2, // 0: nimbara.repair.v1.ShardReport.repair:type_name -> nimbara.repair.v1.RepairStatus
 	3, // 1: nimbara.repair.v1.ShardReport.exits:type_name -> nimbara.repair.v1.ExitBacklog
 	4, // 2: nimbara.repair.v1.ShardReport.nodes:type_name -> nimbara.repair.v1.NodeUsage
 	5, // 3: nimbara.repair.v1.ShardReport.accounts:type_name -> nimbara.repair.v1.AccountUsage
-	0, // 4: nimbara.repair.v1.ReportService.GetShardReport:input_type -> nimbara.repair.v1.GetShardReportRequest
-	1, // 5: nimbara.repair.v1.ReportService.GetShardReport:output_type -> nimbara.repair.v1.ShardReport
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: nimbara.repair.v1.AccountUsage.trash_bytes:type_name -> nimbara.repair.v1.AccountUsage.TrashBytesEntry
+	0, // 5: nimbara.repair.v1.ReportService.GetShardReport:input_type -> nimbara.repair.v1.GetShardReportRequest
+	1, // 6: nimbara.repair.v1.ReportService.GetShardReport:output_type -> nimbara.repair.v1.ShardReport
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_repairpb_report_proto_init() }
@@ -642,7 +658,7 @@ func file_repairpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_report_proto_rawDesc), len(file_repairpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

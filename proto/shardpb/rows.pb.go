@@ -475,8 +475,10 @@ type FleetRow struct {
 	CapWaiverThreshold  uint32 `protobuf:"varint,5,opt,name=cap_waiver_threshold,json=capWaiverThreshold,proto3" json:"cap_waiver_threshold,omitempty"`
 	MustSurviveRegion   bool   `protobuf:"varint,6,opt,name=must_survive_region,json=mustSurviveRegion,proto3" json:"must_survive_region,omitempty"`
 	MustSurviveUnvetted bool   `protobuf:"varint,7,opt,name=must_survive_unvetted,json=mustSurviveUnvetted,proto3" json:"must_survive_unvetted,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The time for which a deleted segment counts as trash of its account, in nanoseconds.
+	TrashLifetime int64 `protobuf:"varint,8,opt,name=trash_lifetime,json=trashLifetime,proto3" json:"trash_lifetime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetRow) Reset() {
@@ -558,6 +560,58 @@ func (x *FleetRow) GetMustSurviveUnvetted() bool {
 	return false
 }
 
+func (x *FleetRow) GetTrashLifetime() int64 {
+	if x != nil {
+		return x.TrashLifetime
+	}
+	return 0
+}
+
+// TrashRow sums the plaintext sizes of an account's deleted segments that expire together.
+type TrashRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByteCount     uint64                 `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashRow) Reset() {
+	*x = TrashRow{}
+	mi := &file_shardpb_rows_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashRow) ProtoMessage() {}
+
+func (x *TrashRow) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_rows_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashRow.ProtoReflect.Descriptor instead.
+func (*TrashRow) Descriptor() ([]byte, []int) {
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TrashRow) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 type RepairCountersRow struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	SegmentsRepaired uint64                 `protobuf:"varint,1,opt,name=segments_repaired,json=segmentsRepaired,proto3" json:"segments_repaired,omitempty"`
@@ -569,7 +623,7 @@ type RepairCountersRow struct {
 
 func (x *RepairCountersRow) Reset() {
 	*x = RepairCountersRow{}
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +635,7 @@ func (x *RepairCountersRow) String() string {
 func (*RepairCountersRow) ProtoMessage() {}
 
 func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[7]
+	mi := &file_shardpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +648,7 @@ func (x *RepairCountersRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairCountersRow.ProtoReflect.Descriptor instead.
 func (*RepairCountersRow) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RepairCountersRow) GetSegmentsRepaired() uint64 {
@@ -642,7 +696,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +708,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_rows_proto_msgTypes[8]
+	mi := &file_shardpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +721,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_shardpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_shardpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetRejection() Rejection {
@@ -765,7 +819,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\"@\n" +
 	"\aSealRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
-	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\x9d\x02\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\"\xc4\x02\n" +
 	"\bFleetRow\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -774,7 +828,11 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\towner_cap\x18\x04 \x01(\rR\bownerCap\x120\n" +
 	"\x14cap_waiver_threshold\x18\x05 \x01(\rR\x12capWaiverThreshold\x12.\n" +
 	"\x13must_survive_region\x18\x06 \x01(\bR\x11mustSurviveRegion\x122\n" +
-	"\x15must_survive_unvetted\x18\a \x01(\bR\x13mustSurviveUnvetted\"\x84\x01\n" +
+	"\x15must_survive_unvetted\x18\a \x01(\bR\x13mustSurviveUnvetted\x12%\n" +
+	"\x0etrash_lifetime\x18\b \x01(\x03R\rtrashLifetime\")\n" +
+	"\bTrashRow\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\x84\x01\n" +
 	"\x11RepairCountersRow\x12+\n" +
 	"\x11segments_repaired\x18\x01 \x01(\x04R\x10segmentsRepaired\x12\x1d\n" +
 	"\n" +
@@ -825,7 +883,7 @@ func file_shardpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_shardpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_shardpb_rows_proto_goTypes = []any{
 	(Rejection)(0),            // 0: nimbara.shard.v1.Rejection
 	(*ContentRef)(nil),        // 1: nimbara.shard.v1.ContentRef
@@ -835,21 +893,22 @@ var file_shardpb_rows_proto_goTypes = []any{
 	(*StreamRow)(nil),         // 5: nimbara.shard.v1.StreamRow
 	(*SealRow)(nil),           // 6: nimbara.shard.v1.SealRow
 	(*FleetRow)(nil),          // 7: nimbara.shard.v1.FleetRow
-	(*RepairCountersRow)(nil), // 8: nimbara.shard.v1.RepairCountersRow
-	(*Result)(nil),            // 9: nimbara.shard.v1.Result
-	(*metadatapb.Object)(nil), // 10: nimbara.metadata.v1.Object
-	(*metadatapb.Part)(nil),   // 11: nimbara.metadata.v1.Part
-	(*metadatapb.Upload)(nil), // 12: nimbara.metadata.v1.Upload
+	(*TrashRow)(nil),          // 8: nimbara.shard.v1.TrashRow
+	(*RepairCountersRow)(nil), // 9: nimbara.shard.v1.RepairCountersRow
+	(*Result)(nil),            // 10: nimbara.shard.v1.Result
+	(*metadatapb.Object)(nil), // 11: nimbara.metadata.v1.Object
+	(*metadatapb.Part)(nil),   // 12: nimbara.metadata.v1.Part
+	(*metadatapb.Upload)(nil), // 13: nimbara.metadata.v1.Upload
 }
 var file_shardpb_rows_proto_depIdxs = []int32{
-	10, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
+	11, // 0: nimbara.shard.v1.ObjectRow.object:type_name -> nimbara.metadata.v1.Object
 	1,  // 1: nimbara.shard.v1.ObjectRow.content:type_name -> nimbara.shard.v1.ContentRef
-	11, // 2: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
+	12, // 2: nimbara.shard.v1.PartRow.part:type_name -> nimbara.metadata.v1.Part
 	1,  // 3: nimbara.shard.v1.PartRow.content:type_name -> nimbara.shard.v1.ContentRef
-	12, // 4: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
+	13, // 4: nimbara.shard.v1.UploadRow.upload:type_name -> nimbara.metadata.v1.Upload
 	0,  // 5: nimbara.shard.v1.Result.rejection:type_name -> nimbara.shard.v1.Rejection
-	10, // 6: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
-	11, // 7: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
+	11, // 6: nimbara.shard.v1.Result.object:type_name -> nimbara.metadata.v1.Object
+	12, // 7: nimbara.shard.v1.Result.part:type_name -> nimbara.metadata.v1.Part
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -868,7 +927,7 @@ func file_shardpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_rows_proto_rawDesc), len(file_shardpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

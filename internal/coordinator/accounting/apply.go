@@ -34,7 +34,7 @@ func (state *State) Apply(change *control.Change, command *ledgerpb.RecordInterv
 		state.period = &ledgerpb.Period{Number: 1, StartTime: now, EndTime: now}
 	}
 	state.accrueNodes(change, indexHoldings(command.Nodes))
-	state.accrueAccounts(change, indexHoldings(command.Accounts))
+	state.accrueAccounts(change, indexHoldings(command.Accounts), command.TrashBytes)
 
 	period := proto.CloneOf(state.period)
 	period.EndTime, period.Currency = now, settings.AccountingCurrency.Get(values)
@@ -89,13 +89,15 @@ func (state *State) accrueNodes(change *control.Change, holdings map[uint64]hold
 	}
 }
 
-func (state *State) accrueAccounts(change *control.Change, holdings map[uint64]holding) {
+func (state *State) accrueAccounts(change *control.Change, holdings map[uint64]holding, trash map[uint64]uint64) {
 	values := change.GetSettings()
 	rate := prices{perTerabyte: settings.PricePerTBMonth.Get(values), perMillionItems: settings.PricePerMillionSegmentsMonth.Get(values)}
 	for _, account := range state.core.ListAccounts() {
 		held, chargedFrom := holdings[account.Id], max(state.period.EndTime, clustertime.Time(account.CreatedAt).Milliseconds())
 		state.accrueParty(change, party{ledgerpb.PartyKind_PARTY_KIND_ACCOUNT, account.Id}, held, change.Time.Milliseconds()-chargedFrom, rate)
-		change.SetAccountUsage(ids.AccountID(account.Id), int64(min(held.byteCount, math.MaxInt64)))
+		usedBytes := int64(min(held.byteCount, math.MaxInt64))
+		trashBytes := int64(min(trash[account.Id], math.MaxInt64))
+		change.SetAccountUsage(ids.AccountID(account.Id), usedBytes, trashBytes)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -99,6 +100,9 @@ func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Per
 	}
 	command := sumReports(reports)
 	command.PeriodNumber, command.IntervalCount, command.ClosesPeriod = period.GetNumber(), period.GetIntervalCount(), closesPeriod
+	if service.group.GetFeatureVersion() >= feature.Version2 {
+		command.TrashBytes = sumTrash(reports)
+	}
 	_, err = control.Propose(ctx, service.group, control.TagAccounting, command)
 	return err
 }
@@ -131,4 +135,14 @@ func sumReports(reports []*repairpb.ShardReport) *ledgerpb.RecordInterval {
 		}
 	}
 	return &ledgerpb.RecordInterval{Nodes: nodes.toMessage(), Accounts: accounts.toMessage()}
+}
+
+func sumTrash(reports []*repairpb.ShardReport) map[uint64]uint64 {
+	bytesByAccount := map[uint64]uint64{}
+	for _, report := range reports {
+		for account, byteCount := range report.Accounts.GetTrashBytes() {
+			bytesByAccount[account] += byteCount
+		}
+	}
+	return bytesByAccount
 }

@@ -177,12 +177,14 @@ func (change *Change) UpdateFacts(alias ids.NodeAlias, add, remove fleet.Facts) 
 	return true
 }
 
-// SetAccountUsage records the stored bytes that the account's quota is compared
+// SetAccountUsage records the bytes that the account's quota is compared
 // with. It ignores an unknown account.
-func (change *Change) SetAccountUsage(id ids.AccountID, usedBytes int64) {
-	if account := change.state.GetAccount(id); account != nil && account.UsedBytes != usedBytes {
+func (change *Change) SetAccountUsage(id ids.AccountID, usedBytes, trashBytes int64) {
+	account := change.state.GetAccount(id)
+	if account != nil && (account.UsedBytes != usedBytes || account.TrashBytes != trashBytes) {
 		account = proto.CloneOf(account)
 		account.UsedBytes = usedBytes
+		account.TrashBytes = trashBytes
 		change.state.accounts.put(change.Store, account)
 	}
 }

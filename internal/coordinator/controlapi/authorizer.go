@@ -161,6 +161,11 @@ func (identity Identity) checkAccess(bucketName string, access Access) error {
 	case access == AccessUpload && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:
 		return fmt.Errorf("account %q stores %d bytes, and its quota is %d: %w",
 			account.Name, account.UsedBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
+	// Trash up to the size of the quota is free, so that a full account can replace all of its data.
+	case access == AccessUpload && account.QuotaBytes != 0 &&
+		account.TrashBytes-account.QuotaBytes >= account.QuotaBytes-account.UsedBytes:
+		return fmt.Errorf("account %q stores %d bytes and has recently deleted %d, which is twice its quota of %d: %w",
+			account.Name, account.UsedBytes, account.TrashBytes, account.QuotaBytes, controlerror.ErrQuotaExceeded)
 	default:
 		return nil
 	}

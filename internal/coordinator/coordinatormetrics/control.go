@@ -15,6 +15,7 @@ var (
 	duplicateNodes = describeMetric("nimbara_nodes_duplicated", "Node identities that run in two processes.")
 	freeBytes      = describeMetric("nimbara_nodes_free_bytes", "Free space that the selectable nodes report.")
 	usedBytes      = describeMetric("nimbara_nodes_used_bytes", "Used space that the selectable and the full nodes report.")
+	trashBytes     = describeMetric("nimbara_nodes_trash_bytes", "The part of the used space that is trash.")
 	massSilence    = describeMetric("nimbara_nodes_mass_silence", "1 while over a third of the nodes send no heartbeats but answer probes.")
 
 	repairThreshold = describeMetric("nimbara_repair_threshold", "The setting repair.threshold.")
@@ -40,6 +41,7 @@ func (collector *Collector) collectControl(ctx context.Context, output sink) {
 
 	view, _ := collector.Fleet.GetView()
 	output.addGauge(uploadTargets, float64(adminpb.CountUploadTargets(nodes.Nodes, settings.PlacementDistinctSubnets.Get(view.Settings))))
+	collectReadiness(output, view)
 	output.addGauge(repairThreshold, float64(settings.RepairThreshold.Get(view.Settings)))
 	output.addGauge(urgentThreshold, float64(settings.RepairUrgentThreshold.Get(view.Settings)))
 	output.addGauge(bandwidthLimit, float64(settings.RepairBandwidthLimit.Get(view.Settings)))
@@ -66,7 +68,7 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 		state  fleet.State
 	}
 	counts := map[regionState]int{}
-	var duplicateCount, freeByteCount, usedByteCount float64
+	var duplicateCount, freeByteCount, usedByteCount, trashByteCount float64
 	for _, node := range response.Nodes {
 		facts := fleet.Facts(node.Record.GetFacts())
 		counts[regionState{node.Record.GetRegion(), facts.Summarize()}]++
@@ -75,6 +77,7 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 		}
 		if facts.IsEligible() {
 			usedByteCount += float64(node.UsedBytes)
+			trashByteCount += float64(node.TrashBytes)
 		}
 		if node.DuplicateInstance {
 			duplicateCount++
@@ -88,5 +91,6 @@ func collectNodes(output sink, response *adminpb.ListNodesResponse) {
 	output.addGauge(duplicateNodes, duplicateCount)
 	output.addGauge(freeBytes, freeByteCount)
 	output.addGauge(usedBytes, usedByteCount)
+	output.addGauge(trashBytes, trashByteCount)
 	output.addFlag(massSilence, response.MassSilence)
 }

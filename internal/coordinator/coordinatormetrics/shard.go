@@ -23,6 +23,9 @@ var (
 	repairBytes      = describeMetric("nimbara_shard_repair_bytes_total", "Traffic of repair and exits since the cluster was created.", "shard", "direction")
 	exitRemaining    = describeMetric("nimbara_shard_exit_remaining_pieces", "Pieces that exiting nodes still hold.", "shard")
 	exitBlocked      = describeMetric("nimbara_shard_exit_blocked_pieces", "Pieces of exiting nodes that cannot be moved now.", "shard")
+
+	belowGuarantee = describeMetric("nimbara_shard_segments_below_two_region_guarantee",
+		"Segments with fewer than 31 healthy pieces outside some two regions.", "shard")
 )
 
 func (collector *Collector) collectShard(ctx context.Context, output sink, shardID ids.ShardID) {
@@ -40,6 +43,7 @@ func (collector *Collector) collectShard(ctx context.Context, output sink, shard
 	output.addGauge(segmentCount, float64(report.SegmentCount), shard)
 	output.addGauge(minimumHealth, float64(lowestHealth), shard)
 	output.addGauge(belowThreshold, float64(report.BelowThreshold), shard)
+	output.addGauge(belowGuarantee, float64(report.BelowTwoRegionGuarantee), shard)
 	output.addGauge(unrecoverable, float64(report.Unrecoverable), shard)
 	output.addGauge(inconsistent, float64(report.Inconsistent), shard)
 	output.addGauge(scanAge, float64(report.ScanAgeMs)/1000, shard)

@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -47,6 +48,8 @@ func newFleetDelta(view fleet.View, since fleet.Epoch, featureVersion uint32) *s
 		delta.Fleet.CapWaiverThreshold = uint32(rules.CapWaiverThreshold)
 		delta.Fleet.MustSurviveRegion = rules.MustSurviveRegion
 		delta.Fleet.MustSurviveUnvetted = rules.MustSurviveUnvetted
+		retention := settings.GCTrashRetention.Get(view.Settings)
+		delta.Fleet.TrashLifetime = int64(settings.GCInterval.Get(view.Settings) + retention)
 	}
 	changes := view.Nodes.ListChanges(since)
 	hasOwners := slices.ContainsFunc(changes, func(node fleet.Node) bool { return node.Owner != fleet.NoOwner })

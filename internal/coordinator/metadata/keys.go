@@ -14,6 +14,7 @@ type table = byte
 const (
 	tableSeal          table = 'b'
 	tableCompletedPart table = 'c'
+	tableTrash         table = 'd'
 	tableExtent        table = 'e'
 	tableSingleton     table = 'm'
 	tableNode          table = 'n'

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -31,6 +34,15 @@ func (service *Service) GetShardReport(ctx context.Context, request *repairpb.Ge
 	}
 	traffic := current.traffic.getTotal()
 	report := convertSummary(summary, request)
+	if request.IncludeAccounts {
+		err := current.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+			report.Accounts.TrashBytes, err = metadata.ReadTrash(store)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	report.Repair = &repairpb.RepairStatus{
 		Queued: uint64(queued.LeasedCount), Leased: uint64(queued.LeasedCount),
 		Deferred:         uint64(queued.DeferredCount) + summary.WaitingCount,

@@ -4,6 +4,8 @@
 package placement
 
 import (
+	"fmt"
+
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -49,7 +51,7 @@ func (topology *topology) deriveRules(values settings.Values) Rules {
 		DistinctSubnets:    settings.PlacementDistinctSubnets.Get(values),
 		CapWaiverThreshold: settings.RepairThreshold.Get(values),
 		MustSurviveRegion: topology.countUsableRegions() >= minRegionCountForSurvival &&
-			topology.countPiecesWithoutLargestRegion(regionCap) >= ids.MinimumCommitPieces,
+			topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces,
 		MustSurviveUnvetted: topology.vettedCount >= ids.TotalPieces,
 	}
 }
@@ -82,8 +84,18 @@ func getNextCap(domainCap int) int {
 // without any two regions, if the fleet and the settings allow it.
 const GuaranteedPieceCount = ids.RequiredPieces + 2
 
-// CountPiecesWithoutTwoRegions returns the least number of healthy pieces that a segment
-// which needs no repair keeps without any two regions.
-func (rules Rules) CountPiecesWithoutTwoRegions(values settings.Values) int {
-	return max(settings.GetSettledHealth(values)-2*rules.RegionCap, 0)
+// CheckTwoRegionGuarantee returns an error if the nodes of view prevent that guarantee. Settings
+// that give it up, such as a higher placement.region_cap, are no error.
+func CheckTwoRegionGuarantee(view fleet.View) error {
+	topology := newTopology(view)
+	regionCap := topology.findRegionCap(view.Settings)
+	isRelaxed := regionCap > settings.PlacementRegionCap.Get(view.Settings)
+	if isRelaxed && settings.GetSettledHealth(view.Settings)-2*regionCap < GuaranteedPieceCount {
+		return fmt.Errorf("with %d usable regions, one may hold %d pieces", topology.countUsableRegions(), regionCap)
+	}
+	if pieceCount := topology.countPiecesWithoutLargest(2, regionCap); pieceCount < GuaranteedPieceCount {
+		return fmt.Errorf("the nodes outside the two largest regions can hold %d pieces, expected at least %d",
+			pieceCount, GuaranteedPieceCount)
+	}
+	return nil
 }

@@ -108,9 +108,11 @@ func (topology *topology) countPieces(regionCap int) int {
 	return topology.convertToPieces(topology.sumUnits(topology.nodeCounts, regionCap))
 }
 
-func (topology *topology) countPiecesWithoutLargestRegion(regionCap int) int {
-	largestUnits := topology.getUnits(slices.Max(topology.nodeCounts), regionCap)
-	return topology.convertToPieces(topology.sumUnits(topology.nodeCounts, regionCap) - largestUnits)
+// countPiecesWithoutLargest is countPieces without the lostCount largest regions.
+func (topology *topology) countPiecesWithoutLargest(lostCount, regionCap int) int {
+	ascending := slices.Sorted(slices.Values(topology.nodeCounts))
+	remaining := ascending[:max(len(ascending)-lostCount, 0)]
+	return topology.convertToPieces(topology.sumUnits(remaining, regionCap))
 }
 
 // countPiecesWithOwnerCap returns a health that segments can reach under both caps. It assigns

@@ -23,8 +23,10 @@ type Account struct {
 	Suspended bool   `json:"suspended"`
 	AccountLimits
 	// UsedBytes is the result of the last accounting scan.
-	UsedBytes int64     `json:"used_bytes"`
-	CreatedAt time.Time `json:"created_at"`
+	UsedBytes int64 `json:"used_bytes"`
+	// TrashBytes is the deleted or overwritten data that nodes still held in that scan.
+	TrashBytes int64     `json:"trash_bytes"`
+	CreatedAt  time.Time `json:"created_at"`
 }
 
 // AccountDetails is an account with its keys and buckets.
@@ -72,7 +74,8 @@ func convertAccount(record *controlpb.Account) Account {
 	return Account{
 		ID: record.GetId(), Name: record.GetName(), Suspended: record.GetSuspended(),
 		AccountLimits: AccountLimits{QuotaBytes: record.GetQuotaBytes(), RequestsPerSecond: record.GetRequestsPerSecond()},
-		UsedBytes:     record.GetUsedBytes(), CreatedAt: convertTime(record.GetCreatedAt()),
+		UsedBytes:     record.GetUsedBytes(), TrashBytes: record.GetTrashBytes(),
+		CreatedAt: convertTime(record.GetCreatedAt()),
 	}
 }
 

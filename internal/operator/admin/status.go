@@ -37,6 +37,9 @@ type SegmentStatus struct {
 	BelowThreshold uint64 `json:"below_threshold"`
 	Unrecoverable  uint64 `json:"unrecoverable"`
 	Inconsistent   uint64 `json:"inconsistent"`
+	// BelowTwoRegionGuarantee counts the segments that keep fewer than
+	// placement.GuaranteedPieceCount healthy pieces without some two regions.
+	BelowTwoRegionGuarantee uint64 `json:"below_two_region_guarantee"`
 	// MinHealth is ids.TotalPieces if there are no segments.
 	MinHealth int `json:"min_health"`
 	// HealthHistogram has segment counts indexed by health, 0 to ids.TotalPieces.
@@ -137,7 +140,10 @@ func composeStatus(sources statusSources) Status {
 	if sources.nodesErr != nil {
 		status.addAlert("control_unavailable", "node states are unknown: %v", sources.nodesErr)
 	} else {
-		status.addNodes(sources.nodes, sources.settings != nil && settings.PlacementDistinctSubnets.Get(*sources.settings))
+		status.addNodes(sources.nodes)
+		if sources.settings != nil {
+			status.addReadinessAlerts(sources.nodes, *sources.settings)
+		}
 	}
 	if sources.auditErr != nil {
 		status.addAlert("audit_status_missing", "the state of audits is unknown: %v", sources.auditErr)
@@ -161,6 +167,7 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	for _, report := range reports {
 		segments.Total += report.SegmentCount
 		segments.BelowThreshold += report.BelowThreshold
+		segments.BelowTwoRegionGuarantee += report.BelowTwoRegionGuarantee
 		segments.Unrecoverable += report.Unrecoverable
 		segments.Inconsistent += report.Inconsistent
 		segments.ScanAgeSeconds = max(segments.ScanAgeSeconds, float64(report.ScanAgeMs)/1000)
@@ -192,7 +199,7 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	}
 }
 
-func (status *Status) addNodes(response *adminpb.ListNodesResponse, distinctSubnets bool) {
+func (status *Status) addNodes(response *adminpb.ListNodesResponse) {
 	status.Nodes = map[fleet.State]int{}
 	for _, state := range fleet.States {
 		status.Nodes[state] = 0
@@ -203,12 +210,6 @@ func (status *Status) addNodes(response *adminpb.ListNodesResponse, distinctSubn
 		if node.DuplicateInstance {
 			duplicateCount++
 		}
-	}
-	if selectableCount := adminpb.CountUploadTargets(response.Nodes, false); selectableCount < ids.MinimumCommitPieces {
-		status.addAlert("uploads_refused", "%d nodes accept new pieces, and an upload needs %d", selectableCount, ids.MinimumCommitPieces)
-	} else if subnetCount := adminpb.CountUploadTargets(response.Nodes, distinctSubnets); subnetCount < ids.MinimumCommitPieces {
-		status.addAlert("uploads_refused", "the %d nodes that accept new pieces connect from %d subnets, and an upload needs %d while %s is true",
-			selectableCount, subnetCount, ids.MinimumCommitPieces, settings.PlacementDistinctSubnets.GetName())
 	}
 	if response.MassSilence {
 		status.addAlert("mass_silence", "over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")

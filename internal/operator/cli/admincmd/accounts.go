@@ -86,14 +86,15 @@ func writeAccount(output io.Writer, account admin.Account) {
 }
 
 func writeAccounts(output io.Writer, accounts []admin.Account) {
-	cli.WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S")
+	cli.WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S", "TRASH")
 	for _, account := range accounts {
 		quota := "unlimited"
 		if account.QuotaBytes != 0 {
 			quota = humanize.Bytes(uint64(account.QuotaBytes))
 		}
 		cli.WriteRow(output, account.Name, account.ID, formatBool(account.Suspended),
-			humanize.Bytes(uint64(account.UsedBytes)), quota, formatLimit(account.RequestsPerSecond))
+			humanize.Bytes(uint64(account.UsedBytes)), quota, formatLimit(account.RequestsPerSecond),
+			humanize.Bytes(uint64(account.TrashBytes)))
 	}
 }
 

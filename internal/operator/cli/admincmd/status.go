@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
@@ -62,6 +63,10 @@ func writeStatus(output io.Writer, status admin.Status) {
 			summary.SegmentsRepaired, humanize.Bytes(summary.BytesRead), humanize.Bytes(summary.BytesWritten))
 	}
 	cli.WriteRow(output, "Segments:", segments)
+	if summary := status.Segments; summary != nil {
+		cli.WriteRow(output, "Two regions:", fmt.Sprintf("%d segments would keep fewer than %d pieces without some two",
+			summary.BelowTwoRegionGuarantee, placement.GuaranteedPieceCount))
+	}
 	cli.WriteRow(output, "Nodes:", nodes)
 	cli.WriteRow(output, "Repair:", repair)
 	if status.Segments != nil && status.Segments.Total > 0 {
