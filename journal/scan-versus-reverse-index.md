@@ -1,5 +1,8 @@
 # Scan against reverse index
 
+**Current decision:** scan every record, through Pebble's iterators. The direct scan of the tables
+was [removed](#back-to-iterators).
+
 ## Problem
 
 When nodes fail, the coordinator must find the segments that they held, ranked by health. It can
@@ -103,6 +106,25 @@ the bare table scan 2.6 to 4.5 million. One profile of 830 ns a row has no domin
 | Audit samples: 65 for thresholds, 70 for insertions, whose count does not grow with the shard | 165 |
 
 Not tried: counting usage only in the scans that accounting reads, and keeping the sample thresholds in the counters' words.
+
+## Back to iterators
+
+The direct scan opened tables outside Pebble, so a corrupt block never reached Pebble's corruption report. The coordinator
+kept leading while every scan of that shard failed. The scan also had two guards that no test reached, and copied the keys of
+every commit. Commit a299222 has its code, 417 lines.
+
+`nimbara-lab coordinator --shards 2 --segments 2800000 --nodes 4000 --skip-faults`, alternating, on a shared machine with a
+load average of 25 to 49:
+
+| | Tables (a299222) | Iterators |
+|---|---|---|
+| Million rows per CPU-second | 1.79, 1.73, 1.54 | 1.07, 1.03, 0.82 |
+| One scan, seconds | 0.92, 0.88, 1.10 | 1.40, 1.59, 2.29 |
+
+Iterators cost 1.7 times as much. At 90 million segments on twelve machines, the ranked queue took about 10 s from the first
+node found offline, of which 3.8 s were scans. That extrapolates to 12.7 s against the target of 15 s; it was not measured at
+that size. On three machines of 8 cores one pass would take about 5 s instead of 3, and the two passes that a loss needs
+would miss the target by a second or two.
 
 ## The queue
 

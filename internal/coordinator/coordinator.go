@@ -88,7 +88,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	group.Go(func() error { return grpcServer.Serve(runContext, listener) })
 	group.Go(func() error {
 		return monitoring.Serve(runContext, settings.MetricsListen, func(context.Context) error {
-			return cmp.Or(incarnationFence.CheckCurrent(), checkReady(host.GetStatus()))
+			return cmp.Or(incarnationFence.CheckCurrent(), checkReady(host))
 		})
 	})
 	logger.Info("coordinator started", "name", settings.Name, "listen", listener.Addr().String())
@@ -121,14 +121,4 @@ func listPeerAddresses(settings *config.Coordinator, host *replication.Host) (ad
 		}
 	}
 	return addresses
-}
-
-// checkReady returns nil once every group has a leader and no local replica is passive.
-func checkReady(status replication.Status) error {
-	for _, group := range status.Groups {
-		if group.Leader == "" || group.State == replication.ReplicaPassive {
-			return fmt.Errorf("group %s: the local replica is %s and the leader is %q: %s", group.ID, group.State, group.Leader, group.WaitReason)
-		}
-	}
-	return nil
 }
