@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
@@ -41,7 +42,7 @@ type fakeCluster struct {
 	controlpb.UnimplementedBucketsServer
 	clusterpb.UnimplementedTopologyServer
 	options Options
-	nodes   []*fakeNode
+	nodes   []*piecetest.Node
 
 	// mutex is held during every call.
 	mutex           sync.Mutex
@@ -60,6 +61,13 @@ type fakeCluster struct {
 	admitRequest func(request any) error
 }
 
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
 func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 	authority := requireValue(pki.NewAuthority(time.Now()))
 	certificate := requireValue(requireValue(pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())).Parse())
@@ -70,7 +78,7 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 		objects: map[string]fakeObject{}, reportedAliases: map[uint32]bool{}, outdatedIDError: objecterror.ErrBucketSealed,
 	}
 	for range nodeCount {
-		cluster.nodes = append(cluster.nodes, startFakeNode(t))
+		cluster.nodes = append(cluster.nodes, piecetest.StartNode(t, piecetest.Config{}))
 	}
 	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))), grpc.UnaryInterceptor(cluster.interceptCall))
 	pb.RegisterMetadataServer(server, cluster)
@@ -88,9 +96,9 @@ func (cluster *fakeCluster) newClient(t testing.TB) *Client {
 	return client
 }
 
-func (cluster *fakeCluster) setBehavior(first, count int, next behavior) {
+func (cluster *fakeCluster) setBehavior(first, count int, next piecetest.Behavior) {
 	for _, node := range cluster.nodes[first : first+count] {
-		node.setBehavior(next)
+		node.SetBehavior(next)
 	}
 }
 
@@ -135,7 +143,7 @@ func (cluster *fakeCluster) ResolveBucket(_ context.Context, request *controlpb.
 
 func (cluster *fakeCluster) ResolveNodes(_ context.Context, request *pb.ResolveNodesRequest) (*pb.ResolveNodesResponse, error) {
 	return &pb.ResolveNodesResponse{Nodes: convertAll(request.Aliases, func(alias uint32) *pb.NodeAddress {
-		endpoint := cluster.nodes[alias-1].endpoint
+		endpoint := cluster.nodes[alias-1].Node
 		return &pb.NodeAddress{Alias: alias, NodeId: endpoint.ID[:], Address: endpoint.Address}
 	})}, nil
 }

@@ -8,16 +8,15 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 )
-
-var allPieces = PutOptions{MaxPieces: ids.TotalPieces}
 
 func TestGetReturnsExactRanges(t *testing.T) {
 	const size = 2_500_000
 	cluster, content, random := startFakeCluster(t, 40), makeContent(size), rand.New(rand.NewPCG(1, 0))
 	cluster.options.SegmentSize = 1_200_000
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, PutOptions{})
+	putContent(t, client, "key", content)
 	expectations := map[Range][]byte{
 		{Offset: -1}:                    content[size-1:],
 		{Offset: -2 * size}:             content,
@@ -42,13 +41,13 @@ func TestGetReturnsExactRanges(t *testing.T) {
 
 func TestGetNeedsExactly29GoodPieces(t *testing.T) {
 	cluster, content := startFakeCluster(t, 80), makeContent(200_000)
-	putContent(t, cluster.newClient(t), "key", content, allPieces)
-	for _, fault := range []behavior{corrupting, failing, missing, frozen} {
+	putPieces(t, cluster.newClient(t), content, ids.TotalPieces)
+	for _, fault := range []piecetest.Behavior{piecetest.Corrupting, piecetest.Failing, piecetest.Missing, piecetest.Frozen} {
 		client := cluster.newClient(t)
-		cluster.setBehavior(0, 80, honest)
+		cluster.setBehavior(0, 80, piecetest.Honest)
 		cluster.setBehavior(10, 51, fault)
 		requireContent(t, client, "key", content)
-		if fault != frozen {
+		if fault != piecetest.Frozen {
 			cluster.setBehavior(0, 1, fault)
 			if _, err := client.Get(newTestContext(t), testBucket, "key", GetOptions{}); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrObjectNotFound) {
 				t.Fatalf("behavior %d: Get returned %v, expected %v", fault, err, ErrUnavailable)
@@ -61,10 +60,10 @@ func TestGetNeedsExactly29GoodPieces(t *testing.T) {
 func TestGetReportsOnlyBadPieces(t *testing.T) {
 	cluster, content := startFakeCluster(t, 80), makeContent(1000)
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, allPieces)
-	cluster.setBehavior(0, 25, corrupting)
-	cluster.setBehavior(25, 20, missing)
-	cluster.setBehavior(45, 6, failing)
+	putPieces(t, client, content, ids.TotalPieces)
+	cluster.setBehavior(0, 25, piecetest.Corrupting)
+	cluster.setBehavior(25, 20, piecetest.Missing)
+	cluster.setBehavior(45, 6, piecetest.Failing)
 	requireContent(t, client, "key", content)
 	requireMemoryReleased(t, client)
 	cluster.runLocked(func() {
@@ -83,14 +82,14 @@ func TestFrozenNodesAreAvoided(t *testing.T) {
 	const frozenCount, downloadCount = 12, 100
 	cluster, content := startFakeCluster(t, 80), makeContent(1000)
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, allPieces)
-	cluster.setBehavior(0, frozenCount, frozen)
+	putPieces(t, client, content, ids.TotalPieces)
+	cluster.setBehavior(0, frozenCount, piecetest.Frozen)
 	for range downloadCount {
 		requireContent(t, client, "key", content)
 	}
 	var getCount int64
 	for _, node := range cluster.nodes[:frozenCount] {
-		getCount += node.getCount.Load()
+		getCount += node.GetCount.Load()
 	}
 	// A uniform choice would send about 435.
 	if getCount > downloadCount {
@@ -100,12 +99,13 @@ func TestFrozenNodesAreAvoided(t *testing.T) {
 
 func TestSourcesAreReplacedMidStream(t *testing.T) {
 	cluster, content := startFakeCluster(t, 80), makeContent(3<<20)
+	cluster.options.SegmentSize = 1 << 20 // Get reads ahead only within the first segment.
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, allPieces)
+	putPieces(t, client, content, ids.TotalPieces)
 	reader := requireValue(client.Get(newTestContext(t), testBucket, "key", GetOptions{}))
 	defer reader.Close()
-	cluster.setBehavior(0, 25, corrupting)
-	cluster.setBehavior(25, 26, frozen)
+	cluster.setBehavior(0, 25, piecetest.Corrupting)
+	cluster.setBehavior(25, 26, piecetest.Frozen)
 	if actual, err := io.ReadAll(reader); err != nil || !bytes.Equal(actual, content) {
 		t.Fatalf("Read returned %d bytes and %v, expected the %d stored bytes", len(actual), err, len(content))
 	}
@@ -114,18 +114,18 @@ func TestSourcesAreReplacedMidStream(t *testing.T) {
 func TestRecordIsReloadedAfterPiecesMove(t *testing.T) {
 	cluster, content := startFakeCluster(t, 160), makeContent(1000)
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, allPieces)
+	putPieces(t, client, content, ids.TotalPieces)
 	movePieces := func(Object) error {
 		cluster.runLocked(func() {
-			aliases := cluster.objects["key"].segments[0].Receipts.Aliases
-			for index, alias := range aliases {
-				source, target := cluster.nodes[alias-1], cluster.nodes[(alias-1+80)%160]
-				source.mutex.Lock()
-				target.mutex.Lock()
-				source.pieces, target.pieces, aliases[index] = target.pieces, source.pieces, (alias-1+80)%160+1
-				target.mutex.Unlock()
-				source.mutex.Unlock()
+			stored := cluster.objects["key"].segments[0]
+			aliases := stored.Receipts.Aliases
+			for index, number := range stored.Receipts.PieceNumbers {
+				id := ids.PieceID{Segment: ids.SegmentID(stored.Ticket), Number: ids.PieceNumber(number)}
+				piece, _ := cluster.nodes[aliases[index]-1].LoadPiece(id)
+				aliases[index] += 80
+				cluster.nodes[aliases[index]-1].StorePiece(id, piece.Data, piece.Path)
 			}
+			cluster.setBehavior(0, 80, piecetest.Missing)
 		})
 		return nil
 	}
@@ -138,10 +138,10 @@ func TestReaderNeverMixesVersions(t *testing.T) {
 	cluster, content := startFakeCluster(t, 40), makeContent(300_000)
 	cluster.options.SegmentSize = 100_000
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, PutOptions{})
+	putContent(t, client, "key", content)
 	reader := requireValue(client.Get(newTestContext(t), testBucket, "key", GetOptions{}))
 	defer reader.Close()
-	putContent(t, client, "key", make([]byte, len(content)), PutOptions{})
+	putContent(t, client, "key", make([]byte, len(content)))
 	if actual, err := io.ReadAll(reader); !errors.Is(err, ErrObjectChanged) || !bytes.HasPrefix(content, actual) {
 		t.Fatalf("Read returned %d bytes and %v, expected a prefix of the first version and %v", len(actual), err, ErrObjectChanged)
 	}
@@ -151,7 +151,7 @@ func TestIdleReadersDoNotBlockOthers(t *testing.T) {
 	cluster, content := startFakeCluster(t, 40), makeContent(6<<20)
 	cluster.options.MemoryLimit = minMemoryLimit
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, PutOptions{})
+	putContent(t, client, "key", content)
 	// The first windows of these readers together exceed the download budget.
 	var readers []*Reader
 	for range 14 {

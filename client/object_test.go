@@ -26,7 +26,7 @@ func TestRetriedDeleteDoesNotApplyToRecreatedBucket(t *testing.T) {
 	for _, refusal := range []error{ErrBucketNotFound, ErrPermissionDenied} {
 		cluster := startFakeCluster(t, 0)
 		client := cluster.newClient(t)
-		putContent(t, client, "key", nil, PutOptions{})
+		putContent(t, client, "key", nil)
 		cluster.runLocked(func() {
 			cluster.outdatedIDError = refusal
 			// The reply is lost. Before the retry, another client recreates the bucket and the key.

@@ -51,7 +51,7 @@ func startOverloadCluster(t *testing.T) (*fakeCluster, *Client) {
 func TestOverloadDoesNotAbortDownloadInProgress(t *testing.T) {
 	cluster, client := startOverloadCluster(t)
 	content := makeContent(2 * overloadSegmentSize)
-	putContent(t, client, "key", content, PutOptions{})
+	putContent(t, client, "key", content)
 	reader := requireValue(client.Get(t.Context(), testBucket, "key", GetOptions{}))
 	defer reader.Close()
 	cluster.exhaustOverloadRetries(t, client, func(request any) bool {
@@ -81,7 +81,7 @@ func TestOverloadDoesNotAbortUploadInProgress(t *testing.T) {
 			cluster, client := startOverloadCluster(t)
 			cluster.exhaustOverloadRetries(t, client, isRefused)
 			content := makeContent(overloadSegmentSize + lastSegmentSize)
-			putContent(t, client, "key", content, PutOptions{})
+			putContent(t, client, "key", content)
 			requireContent(t, client, "key", content)
 		})
 	}

@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -25,11 +23,6 @@ type PutOptions struct {
 	// has returned io.EOF and before the commit. It may change the fields above.
 	// Its error aborts the upload and is returned wrapped.
 	Finalize func(options *PutOptions) error
-
-	// MaxPieces, if not 0, stores only that many of each segment's 80 pieces (at
-	// least 35), and waits for all of them. It reduces durability, and exists to
-	// create the segments of an aged fleet for benchmarks.
-	MaxPieces int
 }
 
 // PutResult describes an acknowledged upload.
@@ -47,14 +40,10 @@ type PutResult struct {
 // A read error, which is returned wrapped, and ErrBodySize commit nothing. body
 // is read only on the calling goroutine.
 func (client *Client) Put(ctx context.Context, bucket, key string, body io.Reader, size int64, options PutOptions) (PutResult, error) {
-	if options.MaxPieces != 0 && (options.MaxPieces < ids.MinimumCommitPieces || options.MaxPieces > ids.TotalPieces) {
-		return PutResult{}, wrapError("put", bucket, key,
-			fmt.Errorf("MaxPieces is %d, expected %d to %d: %w", options.MaxPieces, ids.MinimumCommitPieces, ids.TotalPieces, ErrInvalidArgument))
-	}
 	var conditions *metadatapb.Conditions
 	var response *metadatapb.CommitObjectResponse
 	pieceCount, err := client.uploadContent(ctx, uploadRequest{
-		bucket: bucket, key: key, body: body, size: size, maxSize: objectlimit.MaxObjectSize, maxPieces: options.MaxPieces,
+		bucket: bucket, key: key, body: body, size: size, maxSize: objectlimit.MaxObjectSize,
 		finalize: func() (err error) {
 			if options.Finalize != nil {
 				if err := options.Finalize(&options); err != nil {

@@ -16,7 +16,10 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/membudget"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 // testTimeout is below the fake cluster's NodeTimeout, so an operation that waits
@@ -37,12 +40,20 @@ func makeContent(size int) []byte {
 	return content
 }
 
-func putContent(t testing.TB, client *Client, key string, content []byte, options PutOptions) PutResult {
+func putContent(t testing.TB, client *Client, key string, content []byte) PutResult {
 	t.Helper()
-	result, err := client.Put(newTestContext(t), testBucket, key, bytes.NewReader(content), int64(len(content)), options)
+	result, err := client.Put(newTestContext(t), testBucket, key, bytes.NewReader(content), int64(len(content)), PutOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return result
+}
+
+func putPieces(t testing.TB, client *Client, content []byte, pieceCount int) PutResult {
+	t.Helper()
+	ctx := transfer.WithPieceCount(newTestContext(t), pieceCount)
+	result, err := client.Put(ctx, testBucket, "key", bytes.NewReader(content), int64(len(content)), PutOptions{})
+	testcheck.RequireNoError(t, err)
 	return result
 }
 
@@ -113,7 +124,6 @@ func TestFailedPutCommitsNothing(t *testing.T) {
 			"short body":                {newBody(io.EOF), size + 1, PutOptions{}, ErrBodySize},
 			"long body":                 {newBody(io.EOF), size - 1, PutOptions{}, ErrBodySize},
 			"Finalize error":            {newBody(io.EOF), size, PutOptions{Finalize: func(*PutOptions) error { return errRejected }}, errRejected},
-			"MaxPieces below minimum":   {newBody(io.EOF), size, PutOptions{MaxPieces: 34}, ErrInvalidArgument},
 		} {
 			if _, err := client.Put(newTestContext(t), testBucket, "key", test.body, int64(test.size), test.options); !errors.Is(err, test.expected) {
 				t.Errorf("%s, %d bytes: Put returned %v, expected %v", name, size, err, test.expected)
@@ -130,35 +140,35 @@ func TestPutPieceCountWithFaultyNodes(t *testing.T) {
 	for _, test := range []struct {
 		name                   string
 		nodeCount, faultyCount int
-		fault                  behavior
+		fault                  piecetest.Behavior
 		maxPieces              int
 		minCount, maxCount     int
 	}{
-		{"12 frozen", 80, 12, frozen, 0, 60, 68},
-		{"30 frozen are replaced", 110, 30, frozen, 0, 60, 80},
-		{"50 failing are replaced", 130, 50, failing, 0, 60, 80},
-		{"45 failing without spares", 80, 45, failing, 0, 35, 35},
-		{"40 frozen without spares", 80, 40, frozen, 0, 40, 40},
-		{"fleet of 35", 35, 0, honest, 0, 35, 35},
-		{"exact count", 100, 10, failing, 53, 53, 53},
+		{"12 frozen", 80, 12, piecetest.Frozen, 0, 60, 68},
+		{"30 frozen are replaced", 110, 30, piecetest.Frozen, 0, 60, 80},
+		{"50 failing are replaced", 130, 50, piecetest.Failing, 0, 60, 80},
+		{"45 failing without spares", 80, 45, piecetest.Failing, 0, 35, 35},
+		{"40 frozen without spares", 80, 40, piecetest.Frozen, 0, 40, 40},
+		{"fleet of 35", 35, 0, piecetest.Honest, 0, 35, 35},
+		{"exact count", 100, 10, piecetest.Failing, 53, 53, 53},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			cluster, content := startFakeCluster(t, test.nodeCount), makeContent(5000)
 			cluster.setBehavior(0, test.faultyCount, test.fault)
 			client := cluster.newClient(t)
-			if count := putContent(t, client, "key", content, PutOptions{MaxPieces: test.maxPieces}).PieceCount; count < test.minCount || count > test.maxCount {
+			if count := putPieces(t, client, content, test.maxPieces).PieceCount; count < test.minCount || count > test.maxCount {
 				t.Errorf("piece count is %d, expected %d to %d", count, test.minCount, test.maxCount)
 			}
 			requireContent(t, client, "key", content)
-			cluster.setBehavior(0, test.faultyCount, honest)
+			cluster.setBehavior(0, test.faultyCount, piecetest.Honest)
 			requireMemoryReleased(t, client)
 		})
 	}
 }
 
 func TestPutIsRefusedWith34UsableNodes(t *testing.T) {
-	for _, fault := range []behavior{failing, frozen} {
+	for _, fault := range []piecetest.Behavior{piecetest.Failing, piecetest.Frozen} {
 		cluster := startFakeCluster(t, 80)
 		cluster.setBehavior(0, 46, fault)
 		cluster.options.NodeTimeout = 2 * time.Second
@@ -173,10 +183,10 @@ func TestPutIsRefusedWith34UsableNodes(t *testing.T) {
 
 func TestLateReceiptsAreAdded(t *testing.T) {
 	cluster := startFakeCluster(t, 80)
-	cluster.setBehavior(0, 10, frozen)
+	cluster.setBehavior(0, 10, piecetest.Frozen)
 	client := cluster.newClient(t)
-	countAtCommit := putContent(t, client, "key", makeContent(100), PutOptions{}).PieceCount
-	cluster.setBehavior(0, 10, honest)
+	countAtCommit := putContent(t, client, "key", makeContent(100)).PieceCount
+	cluster.setBehavior(0, 10, piecetest.Honest)
 	requireMemoryReleased(t, client)
 	cluster.runLocked(func() {
 		if count := len(cluster.objects["key"].segments[0].Receipts.Aliases); countAtCommit > 70 || count != ids.TotalPieces {
@@ -188,20 +198,20 @@ func TestLateReceiptsAreAdded(t *testing.T) {
 func TestOutdatedBucketIDIsResolvedAgain(t *testing.T) {
 	cluster, content := startFakeCluster(t, 40), makeContent(100)
 	client := cluster.newClient(t)
-	putContent(t, client, "key", content, PutOptions{})
+	putContent(t, client, "key", content)
 	cluster.runLocked(func() { cluster.bucketID = 2 })
-	putContent(t, client, "key", content, PutOptions{})
+	putContent(t, client, "key", content)
 	cluster.runLocked(func() { cluster.bucketID = 0 })
 	if _, err := client.Put(newTestContext(t), testBucket, "key", bytes.NewReader(content), 100, PutOptions{}); !errors.Is(err, ErrBucketNotFound) {
 		t.Fatalf("Put returned %v, expected %v", err, ErrBucketNotFound)
 	}
 }
 
-func TestIdleUploadsDoNotBlockOthers(t *testing.T) {
+func TestIdleUploadsNeitherBlockOthersNorGetMoreSegments(t *testing.T) {
 	cluster, content := startFakeCluster(t, 40), makeContent(2<<20)
 	cluster.options.MemoryLimit = minMemoryLimit
 	client, ctx := cluster.newClient(t), newTestContext(t)
-	// Each upload reserves the whole plaintext budget, and then blocks in Read.
+	// Each upload asks for the whole plaintext budget, and then blocks in Read.
 	const idleCount, prefixSize = 3, 3 * readBufferSize
 	var uploads errgroup.Group
 	var writers []*io.PipeWriter
@@ -225,7 +235,7 @@ func TestIdleUploadsDoNotBlockOthers(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	putContent(t, client, "active", content, PutOptions{})
+	putContent(t, client, "active", content)
 
 	for _, writer := range writers {
 		_, err := writer.Write(content[prefixSize:])
@@ -237,5 +247,10 @@ func TestIdleUploadsDoNotBlockOthers(t *testing.T) {
 	for index := range idleCount {
 		requireContent(t, client, fmt.Sprint("idle", index), content)
 	}
+	cluster.runLocked(func() {
+		if segmentCount := len(cluster.segments); segmentCount != idleCount+1 {
+			t.Errorf("the %d objects have %d segments, expected one each", idleCount+1, segmentCount)
+		}
+	})
 	requireMemoryReleased(t, client)
 }

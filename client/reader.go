@@ -10,16 +10,20 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 const (
-	// The first window is small for a short time to the first byte. Later ones
-	// read 128 KiB per piece, which amortizes the cost of a call and of its proof.
-	firstWindowStripes = 8
-	maxWindowStripes   = 32
-	// maxWindowCount bounds the window being consumed plus those read ahead.
-	maxWindowCount = 4
+	// The first window is small for a short time to the first byte, but covers an object of 1 MiB.
+	firstWindowStripes = 16
+	maxWindowStripes   = transfer.RangeStripeCount
+	// A reader requests initialReadAhead bytes at once, which covers the mean segment. The read-ahead doubles
+	// whenever Read has to wait, up to maxReadAhead, which sustains 1 GB/s at a quarter of a second per window.
+	initialReadAhead = 32 << 20
+	maxReadAhead     = 256 << 20
+	// maxWindowCount bounds the windows of an object with small segments.
+	maxWindowCount = 128
 	// While other downloads wait for memory, a reader that has not consumed its
 	// window within maxConsumeTime loses it, and continues with one stripe.
 	maxConsumeTime = time.Second
@@ -49,6 +53,8 @@ type Reader struct {
 	// windows cover consecutive bytes from position on.
 	windows       []*window
 	windowStripes int
+	// readAhead is the distance from position up to which windows start.
+	readAhead int64
 	// segment is the most recently located one.
 	segment *remoteSegment
 	// advancedAt is when a window was last loaded by Read or consumed.
@@ -64,7 +70,10 @@ func (reader *Reader) open(ctx context.Context, client *Client, bucket string, t
 	reader.bucket, target.key = strings.Clone(bucket), strings.Clone(target.key)
 	reader.client, reader.target, reader.version = client, target, response.GetObject().GetVersion()
 	reader.ctx, reader.cancel = context.WithCancel(ctx)
-	reader.position, reader.end, reader.windowStripes = reader.Offset, reader.Offset+reader.Length, firstWindowStripes
+	reader.position = reader.Offset
+	reader.end = reader.Offset + reader.Length
+	reader.windowStripes = maxWindowStripes
+	reader.readAhead = initialReadAhead
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	reader.timer = time.AfterFunc(maxConsumeTime, reader.evictIfSlow)
@@ -77,7 +86,6 @@ func (reader *Reader) open(ctx context.Context, client *Client, bucket string, t
 	if err != nil {
 		reader.fail(err)
 	}
-	reader.windowStripes = maxWindowStripes
 	return err
 }
 
@@ -98,12 +106,17 @@ func (reader *Reader) Read(destination []byte) (int, error) {
 		return 0, reader.err
 	}
 	length := copy(destination, head.plaintext[reader.position-head.start:])
-	if reader.position += int64(length); reader.position == head.end {
+	isFirstRead := reader.position == reader.Offset
+	reader.position += int64(length)
+	if isFirstRead {
+		reader.startReadAhead()
+	}
+	if reader.position == head.end {
 		head.release()
-		reader.windows, reader.advancedAt = reader.windows[1:], time.Now()
+		reader.windows = reader.windows[1:]
+		reader.advancedAt = time.Now()
 		reader.windowStripes = min(2*reader.windowStripes, maxWindowStripes)
 	}
-	reader.startReadAhead()
 	return length, nil
 }
 
@@ -141,37 +154,54 @@ func (reader *Reader) waitForHead() (*window, error) {
 		if head.reservation, err = reader.client.shared.downloadMemory.Reserve(reader.ctx, head.getPeakMemory()); err != nil {
 			return nil, err
 		}
-		head.load(reader.ctx)
+		head.startLoad(reader.ctx, 0)
 		reader.windows = append(reader.windows, head)
 	}
 	head := reader.windows[0]
-	if !head.isInUse {
-		head.wait()
-		head.isInUse, reader.advancedAt = true, time.Now()
+	if head.isInUse {
+		return head, head.err
 	}
+	if !head.isLoaded() && reader.position > reader.Offset {
+		// A reader that stops early has then requested little more than it consumed.
+		consumedSize := reader.position - reader.Offset
+		reader.readAhead = min(2*max(reader.readAhead, head.end-head.start), initialReadAhead+4*consumedSize, maxReadAhead)
+	}
+	reader.startReadAhead()
+	head.wait()
+	head.isInUse = true
+	reader.advancedAt = time.Now()
 	return head, head.err
 }
 
-// startReadAhead loads further windows with uncontended memory.
+// startReadAhead loads further windows behind at least one. A reader takes no more memory than stays free, so
+// that many readers get equal shares and leave some to the next.
 func (reader *Reader) startReadAhead() {
-	for reader.windowStripes == maxWindowStripes && len(reader.windows) < maxWindowCount {
-		start := reader.position
-		if len(reader.windows) > 0 {
-			start = reader.windows[len(reader.windows)-1].end
-		}
-		if start == reader.end {
+	memory := reader.client.shared.downloadMemory
+	// Looking up a segment delays the bytes that are ready, so Get does it never and Read once.
+	mayLookUp := reader.position > reader.Offset
+	for len(reader.windows) < maxWindowCount {
+		start := reader.windows[len(reader.windows)-1].end
+		distance := start - reader.position
+		if start == reader.end || distance >= min(reader.readAhead, memory.GetFreeLargeSize()) {
 			return
+		}
+		if !reader.segment.contains(start) {
+			if !mayLookUp {
+				return
+			}
+			mayLookUp = !reader.windows[0].isLoaded()
 		}
 		next, err := reader.planWindow(start)
 		if err != nil {
-			// This suspends read-ahead. waitForHead reports the error if it persists.
-			reader.windowStripes = 1
+			// waitForHead reports the error if it persists.
+			reader.readAhead = 0
 			return
 		}
-		if next.reservation = reader.client.shared.downloadMemory.TryReserve(reader.ctx, next.getPeakMemory()); next.reservation == nil {
+		next.reservation = memory.TryReserve(reader.ctx, next.getPeakMemory())
+		if next.reservation == nil {
 			return
 		}
-		next.startLoad(reader.ctx)
+		next.startLoad(reader.ctx, transfer.GetSlack(int(distance)))
 		reader.windows = append(reader.windows, next)
 	}
 }
@@ -190,7 +220,11 @@ func (reader *Reader) planWindow(start int64) (*window, error) {
 		}
 		reader.segment = located
 	}
-	return reader.segment.newWindow(start, reader.end, reader.windowStripes), nil
+	maxStripes := reader.windowStripes
+	if start == reader.Offset {
+		maxStripes = min(maxStripes, firstWindowStripes)
+	}
+	return reader.segment.newWindow(start, reader.end, maxStripes), nil
 }
 
 // evictIfSlow runs periodically until ctx ends. Discarded windows are fetched
@@ -205,6 +239,7 @@ func (reader *Reader) evictIfSlow() {
 	if time.Since(reader.advancedAt) > maxConsumeTime && slices.ContainsFunc(reader.windows, (*window).isContended) {
 		reader.discardWindows()
 		reader.windowStripes = 1
+		reader.readAhead = 0
 	}
 	reader.timer.Reset(evictionInterval)
 }

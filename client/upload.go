@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
-	"github.com/nimbara/nimbara/internal/base/membudget"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -17,14 +16,9 @@ const (
 	// readBufferSize is the only memory of an upload that no budget counts. The
 	// body is never read into budgeted memory, so that a blocked Read cannot pin it.
 	readBufferSize = 64 << 10
-	// While other uploads wait for memory, a segment that would take longer than
-	// maxFillTime to fill is stored at its current size.
-	maxFillTime = 5 * time.Second
 	// evictionInterval is how often an upload or a download checks whether it must
 	// release its memory.
 	evictionInterval = 250 * time.Millisecond
-	// minSegmentTarget bounds how small the segments of a slow upload become.
-	minSegmentTarget = 256 << 10
 )
 
 // uploadRequest describes the content of an object or of a part.
@@ -32,28 +26,9 @@ type uploadRequest struct {
 	bucket, key   string
 	body          io.Reader
 	size, maxSize int64
-	maxPieces     int
 	// finalize is called after the end of body, and commit at most once after it.
 	finalize func() error
 	commit   func(ctx context.Context, write pendingWrite, content *metadatapb.Content) (pieceCount uint32, err error)
-}
-
-// stagedSegment is plaintext that has not been encoded yet.
-type stagedSegment struct {
-	// offset is the position of the first byte in the content.
-	offset      int64
-	capacity    int
-	buffer      *bufferpool.Buffer
-	reservation *membudget.Reservation
-	startedAt   time.Time
-	timer       *time.Timer
-}
-
-// release is idempotent.
-func (staged *stagedSegment) release() {
-	staged.buffer.Release()
-	staged.buffer = nil
-	staged.reservation.Release()
 }
 
 // upload cuts a body into segments. Content of one segment is committed with
@@ -67,11 +42,11 @@ type upload struct {
 	cancel context.CancelCauseFunc
 	stores sync.WaitGroup
 
-	// mutex guards the following four fields against the eviction timer.
+	// mutex guards the following four fields against spillIfSlow.
 	mutex      sync.Mutex
 	staged     *stagedSegment
 	readSize   int64
-	targetSize int
+	spillTimer *time.Timer
 	// streamID is nil until the first segment is flushed.
 	streamID []byte
 
@@ -94,7 +69,7 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 	if _, err := withKey(ctx, client, request.bucket, request.key, func(target location) (location, error) { return target, nil }); err != nil {
 		return 0, err
 	}
-	upload := &upload{client: client, request: request, targetSize: client.shared.options.SegmentSize}
+	upload := &upload{client: client, request: request}
 	upload.ctx, upload.cancel = context.WithCancelCause(ctx)
 	isCommitted := false
 	defer func() { upload.close(isCommitted) }()
@@ -156,18 +131,21 @@ func (upload *upload) write(data []byte, isEnd bool) error {
 	}
 	for len(data) > 0 {
 		// A full segment is flushed only now, when it is known not to be the last.
-		if upload.staged != nil && len(upload.staged.buffer.Bytes) == upload.staged.capacity {
-			upload.targetSize = min(2*upload.targetSize, upload.client.shared.options.SegmentSize)
-			upload.flush()
+		if upload.staged != nil && upload.staged.size == upload.staged.capacity {
+			if err := upload.flush(); err != nil {
+				return err
+			}
 		}
 		if upload.staged == nil {
 			if err := upload.startSegment(declaredSize); err != nil {
 				return err
 			}
 		}
-		buffer := upload.staged.buffer
-		length := min(len(data), upload.staged.capacity-len(buffer.Bytes))
-		buffer.Bytes, data = append(buffer.Bytes, data[:length]...), data[length:]
+		length := min(len(data), upload.staged.capacity-upload.staged.size)
+		if err := upload.staged.appendData(upload.ctx, data[:length]); err != nil {
+			return err
+		}
+		data = data[length:]
 		upload.readSize += int64(length)
 	}
 	return upload.ctx.Err()
@@ -175,49 +153,44 @@ func (upload *upload) write(data []byte, isEnd bool) error {
 
 // startSegment is called with mutex held.
 func (upload *upload) startSegment(totalSize int64) error {
-	capacity := upload.targetSize
+	capacity := upload.client.shared.options.SegmentSize
 	if totalSize != UnknownSize {
 		capacity = int(min(int64(capacity), totalSize-upload.readSize))
 	}
-	reservation, err := upload.client.shared.plaintextMemory.Reserve(upload.ctx, bufferpool.GetCapacity(capacity))
+	staged, err := upload.client.shared.newStagedSegment(upload.ctx, upload.readSize, capacity)
 	if err != nil {
 		return err
 	}
-	staged := &stagedSegment{offset: upload.readSize, capacity: capacity, buffer: bufferpool.Get(capacity), reservation: reservation, startedAt: time.Now()}
-	staged.buffer.Bytes = staged.buffer.Bytes[:0]
-	staged.timer = time.AfterFunc(evictionInterval, func() { upload.evictIfSlow(staged) })
 	upload.staged = staged
+	upload.spillTimer = time.AfterFunc(evictionInterval, upload.spillIfSlow)
 	return nil
 }
 
-// evictIfSlow flushes staged if it fills slowly while others wait, and sizes the
-// next segment by the observed rate.
-func (upload *upload) evictIfSlow(staged *stagedSegment) {
+func (upload *upload) spillIfSlow() {
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
-	if upload.staged != staged {
-		return
+	if upload.staged != nil {
+		upload.staged.spillIfSlow()
+		upload.spillTimer.Reset(evictionInterval)
 	}
-	attainableSize := float64(len(staged.buffer.Bytes)) * maxFillTime.Seconds() / time.Since(staged.startedAt).Seconds()
-	if attainableSize >= float64(staged.capacity) || !staged.reservation.IsContended() {
-		staged.timer.Reset(evictionInterval)
-		return
-	}
-	upload.targetSize = min(max(int(attainableSize/2), minSegmentTarget), upload.client.shared.options.SegmentSize)
-	upload.flush()
 }
 
 // takeStaged is called with mutex held. It returns nil if no segment is staged.
 func (upload *upload) takeStaged() *stagedSegment {
 	staged := upload.staged
-	if upload.staged = nil; staged != nil {
-		staged.timer.Stop()
+	upload.staged = nil
+	if staged != nil {
+		upload.spillTimer.Stop()
 	}
 	return staged
 }
 
 // flush starts to store the staged segment in the stream. It is called with mutex held.
-func (upload *upload) flush() {
+func (upload *upload) flush() error {
+	// Waiting here keeps a fast body from filling one spill file after another.
+	if err := upload.staged.moveToMemory(upload.ctx, upload.staged.size); err != nil {
+		return err
+	}
 	if upload.streamID == nil {
 		upload.streamID = newIdentifier()
 	}
@@ -233,12 +206,16 @@ func (upload *upload) flush() {
 			upload.cancel(err)
 		}
 	})
+	return nil
 }
 
 func (upload *upload) commit() error {
 	upload.mutex.Lock()
 	if upload.staged != nil && upload.streamID != nil {
-		upload.flush()
+		if err := upload.flush(); err != nil {
+			upload.mutex.Unlock()
+			return err
+		}
 	}
 	onlySegment := upload.takeStaged()
 	upload.mutex.Unlock()

@@ -17,7 +17,10 @@ import (
 // passes their receipts to commit.
 func (upload *upload) storeSegment(staged *stagedSegment, commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error)) error {
 	defer staged.release()
-	layout, err := segment.NewLayout(len(staged.buffer.Bytes))
+	if err := staged.moveToMemory(upload.ctx, staged.size); err != nil {
+		return err
+	}
+	layout, err := segment.NewLayout(staged.size)
 	if err != nil {
 		return err
 	}
@@ -33,7 +36,7 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(pendingWri
 	}
 	staged.release()
 
-	uploaded, err := store.Send(transfer.WithPieceCount(upload.ctx, upload.request.maxPieces))
+	uploaded, err := store.Send(upload.ctx)
 	var pieceCount uint32
 	if err == nil {
 		pieceCount, err = commit(write, uploaded)
@@ -76,8 +79,7 @@ func (upload *upload) beginSegment(ctx context.Context, plaintext []byte, reserv
 }
 
 // addLateReceipts finishes the puts of a committed segment in the background,
-// and then releases store and reservation. It stops waiting as soon as another
-// upload needs the memory.
+// and then releases store and reservation.
 func (client *Client) addLateReceipts(target location, store *transfer.Store, reservation *membudget.Reservation) {
 	key := strings.Clone(target.key) // The caller may reuse the string's memory after Put.
 	client.shared.runInBackground("AddReceipts", func(ctx context.Context) error {

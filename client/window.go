@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/base/membudget"
@@ -20,9 +21,9 @@ const (
 	// maxConcurrentReports bounds the reports of bad pieces in progress. Further
 	// ones are dropped; audits find those pieces too.
 	maxConcurrentReports = 16
-	// chargedPieceCount is the number of responses for which a window reserves
-	// memory: the required ones and a typical hedge.
-	chargedPieceCount = ids.RequiredPieces * 3 / 2
+	// chargedPieceCount is the number of responses for which a window reserves memory: the required ones and a
+	// few duplicates.
+	chargedPieceCount = ids.RequiredPieces + 3
 )
 
 // remoteSegment is one segment of the object being read.
@@ -52,37 +53,6 @@ func (client *Client) newRemoteSegment(ctx context.Context, bucketID uint64, res
 
 func (remote *remoteSegment) contains(position int64) bool {
 	return remote.offset <= position && position < remote.offset+int64(remote.layout.PlaintextSize)
-}
-
-// read appends the plaintext of stripes to buffer. If the holders are exhausted,
-// it reads the record again by ID, because repair may have moved the pieces or
-// the orders may have expired, and dials the holders that recently refused, because
-// they may have restarted.
-func (remote *remoteSegment) read(ctx context.Context, buffer []byte, stripes merkle.StripeRange) ([]byte, error) {
-	plaintext, err := remote.readFromSource(ctx, buffer, stripes)
-	if errors.Is(err, transfer.ErrSourcesExhausted) {
-		if err := remote.reloadRecord(ctx); err != nil {
-			return nil, err
-		}
-		plaintext, err = remote.readFromSource(ctx, buffer, stripes)
-	}
-	switch {
-	case errors.Is(err, transfer.ErrSourcesExhausted):
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	case errors.Is(err, segment.ErrAuthentication):
-		return nil, fmt.Errorf("%w: %w", ErrCorruptObject, err)
-	default:
-		return plaintext, err
-	}
-}
-
-func (remote *remoteSegment) readFromSource(ctx context.Context, buffer []byte, stripes merkle.StripeRange) ([]byte, error) {
-	source := remote.source.Load()
-	plaintext, badPieces, err := source.StartFetch(stripes, 0).Decode(ctx, func() []byte { return buffer })
-	if len(badPieces) > 0 {
-		remote.reportPieces(source.ID, badPieces)
-	}
-	return plaintext, err
 }
 
 func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
@@ -134,7 +104,7 @@ type window struct {
 	// isInUse is set once the reader has waited for the load.
 	isInUse bool
 
-	// loaded and cancel are set for a load on another goroutine.
+	// loaded is closed when the load has ended.
 	loaded chan struct{}
 	cancel context.CancelFunc
 
@@ -156,48 +126,88 @@ func (remote *remoteSegment) newWindow(start, end int64, maxStripes int) *window
 	return &window{segment: remote, stripes: stripes, start: start, end: min(end, remote.offset+int64(offset+length))}
 }
 
-// getPeakMemory returns the size of the responses plus the plaintext in bytes.
+// getPeakMemory returns the size of the responses in bytes. The plaintext is smaller, and exists beside them
+// only while a core decodes it.
 func (window *window) getPeakMemory() int {
-	_, plaintextLength := window.segment.layout.GetPlaintextRange(window.stripes)
 	_, rangeLength := window.segment.layout.GetByteRange(window.stripes)
-	return bufferpool.GetCapacity(plaintextLength) + chargedPieceCount*(rangeLength+merkle.PathSize)
+	return chargedPieceCount * bufferpool.GetCapacity(rangeLength+merkle.MaxProofSize)
 }
 
-func (window *window) load(ctx context.Context) {
-	offset, length := window.segment.layout.GetPlaintextRange(window.stripes)
-	window.buffer = bufferpool.Get(length)
-	plaintext, err := window.segment.read(ctx, window.buffer.Bytes[:0], window.stripes)
-	if window.err = err; err == nil {
-		firstByte := window.segment.offset + int64(offset)
-		window.plaintext = plaintext[window.start-firstByte : window.end-firstByte]
-	}
-}
-
-func (window *window) startLoad(ctx context.Context) {
+// startLoad requests the ranges before it returns, so that the next window's choice of holders sees them.
+func (window *window) startLoad(ctx context.Context, slack time.Duration) {
 	ctx, window.cancel = context.WithCancel(ctx)
 	window.loaded = make(chan struct{})
+	fetch := window.segment.source.Load().StartFetch(window.stripes, slack)
 	go func() {
 		defer close(window.loaded)
-		window.load(ctx)
+		plaintext, err := window.decodeFetch(ctx, fetch)
+		window.err = err
+		if err == nil {
+			offset, _ := window.segment.layout.GetPlaintextRange(window.stripes)
+			firstByte := window.segment.offset + int64(offset)
+			window.plaintext = plaintext[window.start-firstByte : window.end-firstByte]
+		}
 	}()
 }
 
-// wait returns after the load, and returns the memory of the responses to the budget.
-func (window *window) wait() {
-	if window.loaded != nil {
-		<-window.loaded
+// decodeFetch returns the plaintext of the window's stripes. If the holders are exhausted, it reads the record
+// again by ID, because repair may have moved the pieces or the orders may have expired, and dials the holders
+// that recently refused, because they may have restarted.
+func (window *window) decodeFetch(ctx context.Context, fetch *transfer.Fetch) ([]byte, error) {
+	remote := window.segment
+	plaintext, err := window.decodeOnce(ctx, fetch)
+	if errors.Is(err, transfer.ErrSourcesExhausted) {
+		if err := remote.reloadRecord(ctx); err != nil {
+			return nil, err
+		}
+		plaintext, err = window.decodeOnce(ctx, remote.source.Load().StartFetch(window.stripes, 0))
 	}
-	window.reservation.Shrink(cap(window.buffer.Bytes))
+	switch {
+	case errors.Is(err, transfer.ErrSourcesExhausted):
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case errors.Is(err, segment.ErrAuthentication):
+		return nil, fmt.Errorf("%w: %w", ErrCorruptObject, err)
+	default:
+		return plaintext, err
+	}
+}
+
+func (window *window) decodeOnce(ctx context.Context, fetch *transfer.Fetch) ([]byte, error) {
+	plaintext, badPieces, err := fetch.Decode(ctx, func() []byte {
+		_, length := window.segment.layout.GetPlaintextRange(window.stripes)
+		window.buffer = bufferpool.Get(length)
+		return window.buffer.Bytes[:0]
+	})
+	if len(badPieces) > 0 {
+		window.segment.reportPieces(window.segment.source.Load().ID, badPieces)
+	}
+	return plaintext, err
+}
+
+func (window *window) isLoaded() bool {
+	select {
+	case <-window.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+// wait returns after the load, and shrinks the reservation to the plaintext.
+func (window *window) wait() {
+	<-window.loaded
+	if window.buffer != nil {
+		window.reservation.Shrink(cap(window.buffer.Bytes))
+	}
 }
 
 func (window *window) isContended() bool { return window.reservation.IsContended() }
 
 func (window *window) release() {
-	if window.cancel != nil {
-		window.cancel()
-	}
-	window.wait()
+	window.cancel()
+	<-window.loaded
 	window.buffer.Release()
 	window.reservation.Release()
-	window.buffer, window.plaintext = nil, nil
+	window.buffer = nil
+	window.plaintext = nil
 }

@@ -13,7 +13,8 @@ const MaxSmallSize = 1 << 20
 // Budget divides memory between the accounts that fairshare.WithAccount names. Small and
 // large reservations have separate capacities, so that small ones never queue behind large ones.
 type Budget struct {
-	small, large *fairshare.Semaphore
+	small, large  *fairshare.Semaphore
+	largeCapacity int64
 }
 
 // Reservation is granted memory, in bytes.
@@ -21,7 +22,11 @@ type Reservation = fairshare.Grant
 
 // New returns a budget with the given capacities in bytes.
 func New(smallCapacity, largeCapacity int64) *Budget {
-	return &Budget{small: fairshare.NewSemaphore(smallCapacity), large: fairshare.NewSemaphore(largeCapacity)}
+	return &Budget{
+		small:         fairshare.NewSemaphore(smallCapacity),
+		large:         fairshare.NewSemaphore(largeCapacity),
+		largeCapacity: largeCapacity,
+	}
 }
 
 // TryReserve returns a reservation of size bytes, or nil if it would have to wait.
@@ -38,6 +43,11 @@ func (budget *Budget) Reserve(ctx context.Context, size int) (*Reservation, erro
 // GetReservedSize returns the total size of all reservations in bytes.
 func (budget *Budget) GetReservedSize() int64 {
 	return budget.small.GetHeldSize() + budget.large.GetHeldSize()
+}
+
+// GetFreeLargeSize returns the unreserved part of the large capacity in bytes.
+func (budget *Budget) GetFreeLargeSize() int64 {
+	return budget.largeCapacity - budget.large.GetHeldSize()
 }
 
 func (budget *Budget) selectSemaphore(size int) *fairshare.Semaphore {

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 const (
@@ -60,7 +61,8 @@ func (r *run) preloadSegments(ctx context.Context) error {
 		size, health := r.allocateSize(agedSize), []int{lowHealth, highHealth}[index%2]
 		r.preloadedHealth[size] = health
 		group.Go(func() error {
-			return r.newGoCustomer("preload").runPut(ctx, agedKeys.getKey(index), size, client.PutOptions{MaxPieces: health})
+			ctx := transfer.WithPieceCount(ctx, health)
+			return r.newGoCustomer("preload").runPut(ctx, agedKeys.getKey(index), size, client.PutOptions{})
 		})
 	}
 	return group.Wait()
@@ -125,12 +127,11 @@ func (c customer) runRandomCall(ctx context.Context, random *rand.Rand) error {
 	isHot := group == hotKeys
 	switch percentile := random.IntN(100); {
 	case percentile < 25:
-		var options client.PutOptions
 		if !isHot {
 			// Few pieces put the segment at the limit of the promise, and keep repair busy.
-			options.MaxPieces = ids.MinimumCommitPieces + random.IntN(3)*random.IntN(20)
+			ctx = transfer.WithPieceCount(ctx, ids.MinimumCommitPieces+random.IntN(3)*random.IntN(20))
 		}
-		return c.runPut(ctx, key, c.run.allocateSize([]int{smallSize, smallSize, largeSize}[random.IntN(3)]), options)
+		return c.runPut(ctx, key, c.run.allocateSize([]int{smallSize, smallSize, largeSize}[random.IntN(3)]), client.PutOptions{})
 	case percentile < 30:
 		return c.runMultipart(ctx, key, isHot && random.IntN(20) == 0)
 	case percentile < 40:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/lab/s3client"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 // Store is the interface through which a workload reaches the cluster.
@@ -27,7 +28,8 @@ type ClientStore struct {
 
 // Put implements Store.
 func (store ClientStore) Put(ctx context.Context, bucket, key string, content []byte) error {
-	_, err := store.Client.Put(ctx, bucket, key, bytes.NewReader(content), int64(len(content)), client.PutOptions{MaxPieces: store.MaxPieces})
+	ctx = transfer.WithPieceCount(ctx, store.MaxPieces)
+	_, err := store.Client.Put(ctx, bucket, key, bytes.NewReader(content), int64(len(content)), client.PutOptions{})
 	return err
 }
 

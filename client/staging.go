@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/membudget"
+	"github.com/nimbara/nimbara/internal/base/spillfile"
+)
+
+const (
+	// A segment is slow if it would take longer than maxFillTime to fill. A slow segment keeps its memory only
+	// while no other upload waits for it.
+	maxFillTime = 2 * time.Second
+	// minRateSampleSize is the number of bytes from which a segment can count as fast.
+	minRateSampleSize = 1 << 20
+)
+
+// stagedSegment is plaintext that has not been encoded yet. It is either in memory or in a spill file, so that
+// its size never depends on the memory that other uploads leave. It is not safe for concurrent use.
+type stagedSegment struct {
+	shared *sharedState
+	// offset is the position of the first byte in the content.
+	offset   int64
+	size     int
+	capacity int
+	// measuredFrom is the start of the segment, plus the time that it has waited for memory.
+	measuredFrom time.Time
+
+	// Either buffer and reservation are set, or spill is.
+	buffer      *bufferpool.Buffer
+	reservation *membudget.Reservation
+	spill       *spillfile.File
+	// hasSpillFailed keeps the segment in memory.
+	hasSpillFailed bool
+}
+
+// newStagedSegment starts in a spill file if no memory is free, unless the segment is small.
+func (shared *sharedState) newStagedSegment(ctx context.Context, offset int64, capacity int) (*stagedSegment, error) {
+	staged := &stagedSegment{shared: shared, offset: offset, capacity: capacity, measuredFrom: time.Now()}
+	if reservation := shared.plaintextMemory.TryReserve(ctx, bufferpool.GetCapacity(capacity)); reservation != nil {
+		staged.attachMemory(reservation, capacity)
+		return staged, nil
+	}
+	if capacity > readBufferSize {
+		staged.spill = staged.createSpill(nil)
+	}
+	if staged.spill != nil {
+		return staged, nil
+	}
+	return staged, staged.moveToMemory(ctx, capacity)
+}
+
+func (staged *stagedSegment) attachMemory(reservation *membudget.Reservation, capacity int) {
+	staged.reservation = reservation
+	staged.buffer = bufferpool.Get(capacity)
+	staged.buffer.Bytes = staged.buffer.Bytes[:staged.size]
+}
+
+// createSpill returns a file with content, or nil if the disk does not allow that.
+func (staged *stagedSegment) createSpill(content []byte) *spillfile.File {
+	spill, err := spillfile.Create()
+	if err == nil {
+		err = spill.Append(content)
+	}
+	if err != nil {
+		spill.Close()
+		staged.recordSpillFailure(err)
+		return nil
+	}
+	return spill
+}
+
+func (staged *stagedSegment) recordSpillFailure(err error) {
+	staged.hasSpillFailed = true
+	staged.shared.options.Logger.Warn("cannot write a temporary file, so a slow upload occupies memory", "error", err)
+}
+
+// appendData takes at most the remaining capacity.
+func (staged *stagedSegment) appendData(ctx context.Context, data []byte) error {
+	if staged.spill != nil && (staged.size < minRateSampleSize || staged.isSlow()) {
+		err := staged.spill.Append(data)
+		if err == nil {
+			staged.size += len(data)
+			return nil
+		}
+		staged.recordSpillFailure(err)
+	}
+	if err := staged.moveToMemory(ctx, staged.capacity); err != nil {
+		return err
+	}
+	staged.buffer.Bytes = append(staged.buffer.Bytes, data...)
+	staged.size += len(data)
+	return nil
+}
+
+func (staged *stagedSegment) isSlow() bool {
+	attainableSize := float64(staged.size) * maxFillTime.Seconds() / time.Since(staged.measuredFrom).Seconds()
+	return attainableSize < float64(staged.capacity)
+}
+
+// moveToMemory waits for a buffer of capacity bytes, unless the segment has one.
+func (staged *stagedSegment) moveToMemory(ctx context.Context, capacity int) error {
+	if staged.buffer != nil {
+		return nil
+	}
+	waitStart := time.Now()
+	reservation, err := staged.shared.plaintextMemory.Reserve(ctx, bufferpool.GetCapacity(capacity))
+	if err != nil {
+		return err
+	}
+	staged.measuredFrom = staged.measuredFrom.Add(time.Since(waitStart))
+	staged.attachMemory(reservation, capacity)
+	if staged.spill == nil {
+		return nil
+	}
+	err = staged.spill.ReadContent(staged.buffer.Bytes)
+	staged.spill.Close()
+	staged.spill = nil
+	return err
+}
+
+// spillIfSlow releases the memory of a slow segment while others wait for it.
+func (staged *stagedSegment) spillIfSlow() {
+	if staged.buffer == nil || staged.hasSpillFailed || !staged.isSlow() || !staged.reservation.IsContended() {
+		return
+	}
+	if spill := staged.createSpill(staged.buffer.Bytes); spill != nil {
+		staged.release()
+		staged.spill = spill
+	}
+}
+
+// release is idempotent.
+func (staged *stagedSegment) release() {
+	staged.spill.Close()
+	staged.spill = nil
+	if staged.buffer != nil {
+		staged.buffer.Release()
+		staged.buffer = nil
+		staged.reservation.Release()
+	}
+}
