@@ -43,6 +43,8 @@ func NewCommand() *cobra.Command {
 	testbed.AddFlags(command, &options.Options)
 	addWorkloadFlags(command, &options, "upload, download or audit")
 	command.Flags().StringVar(&interfaceName, "interface", "client", "client (the Go API) or s3")
+	command.Flags().DurationVar(&options.WarmUp, "warm-up", 0,
+		"unmeasured time in which the client dials the nodes and learns their speeds")
 	command.Flags().BoolVar(&options.MeasuresFloor, "floor", false, "then measure the floor of the same workload, and report the ratios")
 	return command
 }

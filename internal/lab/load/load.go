@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -52,6 +51,8 @@ type Options struct {
 	MaxUploadBytes testbed.ByteSize
 	Concurrency    int
 	Duration       time.Duration
+	// WarmUp precedes the loop's own short warm-up.
+	WarmUp time.Duration
 	// MeasuresFloor makes Run call RunFloor after its cluster has stopped. It is off by
 	// default because it repeats the whole workload.
 	MeasuresFloor bool
@@ -60,6 +61,14 @@ type Options struct {
 // Result is the report of one run.
 type Result struct {
 	measure.LoopResult
+	// The following fields are set for uploads and downloads. TransferP50Milliseconds excludes the time in
+	// which the benchmark generates and compares the content.
+	MegabytesPerSecond      float64 `json:"mb_per_second,omitempty"`
+	TransferP50Milliseconds float64 `json:"transfer_p50_ms,omitempty"`
+	MeanPieceCount          float64 `json:"mean_pieces_per_segment,omitempty"`
+	// LinkBytesRatio is set with emulated links. It divides their bytes by those of 29 pieces per download, or
+	// of the listed pieces of the uploads.
+	LinkBytesRatio float64 `json:"link_bytes_ratio,omitempty"`
 	// The following fields are set with Options.MeasuresFloor.
 	Floor           *floor.Result `json:"floor,omitempty"`
 	CPURatioToFloor float64       `json:"cpu_ratio_to_floor,omitempty"`
@@ -102,7 +111,7 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 		return result, err
 	}
 	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) (err error) {
-		result.LoopResult, err = measureCluster(ctx, bed, options, loop)
+		result, err = measureCluster(ctx, bed, options, loop)
 		return err
 	})
 	if err != nil || !options.MeasuresFloor {
@@ -113,47 +122,6 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	result.CPURatioToFloor = result.CPUMillisecondsPerOperation / floorResult.CPUMillisecondsPerOperation
 	result.P50RatioToFloor = result.P50Milliseconds / floorResult.P50Milliseconds
 	return result, err
-}
-
-func measureCluster(ctx context.Context, bed *testbed.Testbed, options Options, loop measure.ClosedLoop) (result measure.LoopResult, err error) {
-	objects, err := workload.NewObjects(testbed.Bucket, int(options.ObjectSize))
-	if err != nil {
-		return result, err
-	}
-	clientStore := workload.ClientStore{Client: bed.Client}
-	selectStore := func() workload.Store {
-		if options.UsesS3 {
-			return bed.Gateways[rand.IntN(len(bed.Gateways))]
-		}
-		return clientStore
-	}
-	operation := func() error { return objects.Put(ctx, selectStore(), objects.AddKey()) }
-	if options.Operation != Upload {
-		objectCount := options.getPreloadCount()
-		bed.Logf("Preloading %d objects", objectCount)
-		if err := workload.ForEachIndex(objectCount, options.getSaturatingConcurrency(), func(int) error { return operation() }); err != nil {
-			return result, err
-		}
-		operation = func() error { return objects.Get(ctx, selectStore(), rand.IntN(objectCount)) }
-	}
-	if options.Operation == Audit {
-		audits, err := newStripeAudits(ctx, bed)
-		if err != nil {
-			return result, err
-		}
-		defer audits.auditor.Pool.Close()
-		operation = func() error { return audits.auditRandomStripe(ctx) }
-	}
-
-	bed.Logf("Running %s with concurrency %d", options.Operation, loop.Concurrency)
-	if result, err = loop.MeasureOperation(bed.CPU, 1, operation); err != nil {
-		return result, err
-	}
-	if options.Operation != Audit {
-		result.SetCPUPerGiB(options.ObjectSize.GetMeanBytes())
-	}
-	bed.Logf("Reading %d objects back", objects.CountKeys())
-	return result, objects.CheckAll(ctx, clientStore, options.getSaturatingConcurrency()).FirstError
 }
 
 // RunFloor measures the floor of the workload that options describes. Its nodes run
