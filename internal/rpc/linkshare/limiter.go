@@ -12,7 +12,7 @@ import (
 
 const (
 	// TargetBytesPerSecond is the rate that the limit leaves to each transfer: one frame of the piece
-	// protocol a second, and four times the rate below which a node aborts a put.
+	// protocol a second, and well above the rate below which a node aborts a put.
 	TargetBytesPerSecond = 64 << 10
 	// initialLimit suits a link of 4 Mbit/s. The first fast transfer raises it.
 	initialLimit = 8

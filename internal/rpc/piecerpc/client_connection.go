@@ -26,7 +26,7 @@ type clientConnection struct {
 	// dialed is closed once isEstablished or closeError is set.
 	dialed        chan struct{}
 	isEstablished atomic.Bool
-	// lastProgress is the monotonic time of the last received frame, of the last
+	// lastProgress is the monotonic time of the last received bytes, of the last
 	// accepted fragment, or at which calls became non-empty.
 	lastProgress atomic.Int64
 	sender       sender
@@ -43,6 +43,8 @@ type clientConnection struct {
 	closeError     error
 	lastCallID     uint32
 	isReaderPaused bool
+	// probedProgress is the value of lastProgress at the last probe.
+	probedProgress int64
 	// calls has every request that the node has yet to answer. An abandoned one
 	// maps to nil, and activeCount counts the others.
 	calls       map[uint32]*Call
@@ -153,8 +155,10 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 	}
 	connection.recordProgress(getMonotonicTime())
 	connection.isEstablished.Store(true)
+	socket.onProgress = connection.sender.onProgress
 	connection.sender.start(socket, stream)
-	connection.receiver = receiver{stream: stream, admit: connection.admitResponse, onFrame: connection.recordProgress, deadline: &socket.readDeadline}
+	// A response has no minimum rate. The pool's StallTimeout ends a silence.
+	connection.receiver = receiver{stream: stream, admit: connection.admitResponse}
 	// A new goroutine does not keep the stack that the handshake has grown.
 	connection.pool.goroutines.Go(connection.runReader)
 }

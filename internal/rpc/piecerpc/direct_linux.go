@@ -6,7 +6,13 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
+
+// unsentLowWatermark bounds the bytes that wait in a socket, apart from those in flight. The rest waits in the
+// sender, where a small message can pass it and a cancellation can withdraw it.
+const unsentLowWatermark = 32 << 10
 
 // maxRawReadCount bounds the consecutive raw reads of a socket that never becomes
 // empty. One ordinary read then wakes the monitor thread, without which a process with
@@ -46,6 +52,12 @@ func (direct *directIO) initialize(connection net.Conn) {
 	direct.connection = connection
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		direct.raw, _ = tcp.SyscallConn()
+	}
+	if direct.raw != nil {
+		// Without the option, the socket only has a longer queue.
+		_ = direct.raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLowWatermark)
+		})
 	}
 	direct.reading.callback = func(descriptor uintptr) bool {
 		direct.reading.invoke(syscall.SYS_READ, descriptor)
@@ -93,4 +105,31 @@ func (direct *directIO) tryWrite(data []byte) int {
 	_ = direct.raw.Write(call.callback)
 	call.data = nil
 	return call.byteCount
+}
+
+// hasShortQueue reports whether less than unsentLowWatermark bytes wait in the socket, or it has failed. If
+// not, the poll makes the kernel notify the runtime once that changes.
+func hasShortQueue(descriptor uintptr) bool {
+	request := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLOUT}
+	var timeout unix.Timespec
+	readyCount, _, errno := syscall.RawSyscall6(
+		unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return readyCount != 0 || errno != 0
+}
+
+// isDrained reports whether waitUntilDrained would return at once.
+func (direct *directIO) isDrained() bool {
+	isDrained := true
+	if direct.raw != nil {
+		_ = direct.raw.Control(func(descriptor uintptr) { isDrained = hasShortQueue(descriptor) })
+	}
+	return isDrained
+}
+
+// waitUntilDrained waits until the kernel has sent nearly all written bytes, or the write deadline passes.
+func (direct *directIO) waitUntilDrained() error {
+	if direct.raw == nil {
+		return nil
+	}
+	return direct.raw.Write(hasShortQueue)
 }

@@ -12,4 +12,6 @@ func (direct *directIO) initialize(connection net.Conn) { direct.connection = co
 func (direct *directIO) read(destination []byte) (int, error) {
 	return direct.connection.Read(destination)
 }
-func (*directIO) tryWrite([]byte) int { return 0 }
+func (*directIO) tryWrite([]byte) int     { return 0 }
+func (*directIO) isDrained() bool         { return true }
+func (*directIO) waitUntilDrained() error { return nil }

@@ -22,7 +22,7 @@ const (
 	frameGet frameKind = iota + 1
 	framePut
 	frameResponse
-	// frameRefusal answers a call that was canceled or found no memory.
+	// frameRefusal answers a call that was canceled, or for which the node is too busy.
 	frameRefusal
 	// frameCancel asks the node to stop a call. The node still answers it.
 	frameCancel

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/processlimit"
@@ -81,6 +82,8 @@ type peer struct {
 	lastDial   time.Duration
 	// retention is the last value of Pool.retention at which the node was retained.
 	retention uint64
+	// nextProbeAt is the monotonic time before which no probe replaces a connection.
+	nextProbeAt atomic.Int64
 
 	dialError       error
 	dialErrorExpiry time.Duration

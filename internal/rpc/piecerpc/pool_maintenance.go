@@ -1,6 +1,7 @@
 package piecerpc
 
 import (
+	"context"
 	"fmt"
 	"time"
 )
@@ -18,7 +19,9 @@ func (pool *Pool) listConnections() []*clientConnection {
 // runMaintenance enforces the stall and idle timeouts with one timer for the pool
 // instead of one per call.
 func (pool *Pool) runMaintenance() {
-	ticker := time.NewTicker(pool.config.StallTimeout / 8)
+	ctx, cancelProbes := context.WithCancel(context.Background())
+	defer cancelProbes()
+	ticker := time.NewTicker(min(pool.config.StallTimeout/8, probeSilence/4))
 	defer ticker.Stop()
 	peerTicker := time.NewTicker(peerRetention / 8)
 	defer peerTicker.Stop()
@@ -27,18 +30,20 @@ func (pool *Pool) runMaintenance() {
 		case <-pool.stopped:
 			return
 		case <-ticker.C:
-			pool.enforceTimeouts()
+			pool.enforceTimeouts(ctx)
 		case <-peerTicker.C:
 			pool.deleteUnusedPeers()
 		}
 	}
 }
 
-func (pool *Pool) enforceTimeouts() {
+func (pool *Pool) enforceTimeouts(ctx context.Context) {
 	for _, connection := range pool.listConnections() {
 		switch _, isWaiting, silence := connection.getActivity(); {
 		case isWaiting && silence >= pool.config.StallTimeout && connection.isEstablished.Load():
 			connection.close(fmt.Errorf("no progress for %s: %w", silence.Round(time.Millisecond), ErrTimeout))
+		case isWaiting && connection.isEstablished.Load() && connection.claimProbe(silence):
+			pool.goroutines.Go(func() { pool.probeConnection(ctx, connection) })
 		case !isWaiting && silence >= clientIdleTimeout:
 			pool.handleIdleConnection(connection)
 		}

@@ -44,7 +44,7 @@ var (
 	ErrConnectionLost = errors.New("connection to node lost")
 	// ErrProtocol means that the authenticated peer sent a malformed message.
 	ErrProtocol = errors.New("piece protocol violation")
-	// ErrBusy means that the node had no memory for the request, or has
+	// ErrBusy means that the node had no memory or link capacity for the request, or has
 	// MaxCallsPerConnection unanswered calls.
 	ErrBusy = errors.New("node is busy")
 	// ErrLocal means that this process could not send the call: it exceeds a

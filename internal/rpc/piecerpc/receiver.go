@@ -8,7 +8,7 @@ import (
 
 // minBytesPerSecond is the slowest accepted transfer of a fragmented message,
 // after an allowance of frameTimeout.
-const minBytesPerSecond = 16 << 10
+const minBytesPerSecond = 4 << 10
 
 // incomingMessage is a received message, or a frame without payload.
 type incomingMessage struct {
@@ -29,12 +29,10 @@ type receiver struct {
 	// prefix, if not empty, receives the start of each payload before admit is called.
 	// It has less than maxFramePayload bytes.
 	prefix []byte
-	// onFrame is called after each frame with the monotonic time.
+	// onFrame, if not nil, is called after each frame with the monotonic time.
 	onFrame func(now time.Duration)
-	// deadline receives the monotonic time by which the next read must end.
+	// deadline, if not nil, receives the monotonic time by which the next read must end.
 	deadline *time.Duration
-	// idleTimeout is 0 for none, which saves a runtime timer per connection.
-	idleTimeout time.Duration
 
 	encodedHeader [frameHeaderSize]byte
 	// incomplete has a nonzero size while a fragmented message is in progress.
@@ -60,15 +58,18 @@ func (receiver *receiver) readMessage() (incomingMessage, error) {
 // close releases the incomplete message.
 func (receiver *receiver) close() { receiver.incomplete.payload.release() }
 
+func (receiver *receiver) setDeadline(deadline time.Duration) {
+	if receiver.deadline != nil {
+		*receiver.deadline = deadline
+	}
+}
+
 func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool, err error) {
 	isInProgress := receiver.incomplete.header.size > 0
-	switch {
-	case isInProgress:
-		*receiver.deadline = min(getMonotonicTime()+frameTimeout, receiver.messageDeadline)
-	case receiver.idleTimeout > 0:
-		*receiver.deadline = getMonotonicTime() + receiver.idleTimeout
-	default:
-		*receiver.deadline = 0
+	if isInProgress {
+		receiver.setDeadline(min(getMonotonicTime()+frameTimeout, receiver.messageDeadline))
+	} else {
+		receiver.setDeadline(getMonotonicTime() + serverIdleTimeout)
 	}
 	if _, err := io.ReadFull(receiver.stream, receiver.encodedHeader[:]); err != nil {
 		return message, false, err
@@ -78,8 +79,10 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 		return message, false, err
 	}
 	now := getMonotonicTime()
-	receiver.onFrame(now)
-	*receiver.deadline = now + frameTimeout
+	if receiver.onFrame != nil {
+		receiver.onFrame(now)
+	}
+	receiver.setDeadline(now + frameTimeout)
 
 	if header.kind == frameContinuation || header.kind == frameAbort {
 		if !isInProgress || header.callID != receiver.incomplete.header.callID {

@@ -25,6 +25,8 @@ type outgoingMessage struct {
 	// owner, if not nil, is notified once the sender no longer references parts,
 	// unless the message is withdrawn. The sender's mutex is held.
 	owner interface{ releaseMessage() }
+	// transfer, if it has a permit, passes to the sender with the last frame.
+	transfer egressTransfer
 
 	// The sender's mutex guards these fields.
 	isQueued   bool
@@ -90,6 +92,8 @@ type sender struct {
 	fragmented [Background + 1][]*outgoingMessage
 	current    *outgoingMessage // the incomplete fragmented message
 	startCount int
+	// transfers are those of the messages that end in the batch being written.
+	transfers []egressTransfer
 }
 
 // start attaches the connection. Messages can be queued before it.
@@ -170,6 +174,18 @@ func (sender *sender) close() {
 	}
 	sender.isClosed, sender.current, sender.small, sender.control = true, nil, nil, nil
 	clear(sender.fragmented[:])
+	for _, transfer := range sender.transfers {
+		transfer.permit.Release()
+	}
+	sender.transfers = nil
+}
+
+// completeTransfers is called with mutex held, once the kernel has sent the last batch.
+func (sender *sender) completeTransfers() {
+	for _, transfer := range sender.transfers {
+		transfer.complete()
+	}
+	sender.transfers = slices.Delete(sender.transfers, 0, len(sender.transfers))
 }
 
 func (message *outgoingMessage) finish() {
@@ -199,6 +215,7 @@ func (sender *sender) flushWithLimit(inlineBytes int) {
 		isFlushed, err = sender.writeBatch()
 	}
 	if sender.isClosed || (isFlushed && err == nil && !sender.hasWork()) {
+		sender.completeTransfers()
 		sender.isDraining = false
 		return
 	}
@@ -211,6 +228,7 @@ func (sender *sender) drainBacklog(err error) {
 			break
 		}
 		sender.mutex.Lock()
+		sender.completeTransfers()
 		if !sender.hasWork() {
 			sender.isDraining = false
 			sender.mutex.Unlock()
@@ -285,6 +303,10 @@ func (sender *sender) appendFragment(batch []byte) ([]byte, bool) {
 	sender.queuedBytes -= sender.current.getNextPayloadSize()
 	batch, isLast := sender.current.appendFrame(batch)
 	if isLast {
+		if sender.current.transfer.permit != nil {
+			sender.transfers = append(sender.transfers, sender.current.transfer)
+			sender.current.transfer = egressTransfer{}
+		}
 		sender.current.finish()
 		sender.current = nil
 	}

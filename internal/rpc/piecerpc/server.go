@@ -48,12 +48,15 @@ type ServerConfig struct {
 	// single-frame requests, three eighths for larger ones, and half for get
 	// responses, of which one connection can hold a half.
 	MemoryLimit int64
+	// SendBytesPerSecond, if not 0, limits the mean rate of all get responses.
+	SendBytesPerSecond int64
 }
 
 // Server serves the piece protocol.
 type Server struct {
 	config ServerConfig
 	inline InlineHandler
+	egress egress
 
 	// The two request budgets are separate because a connection can wait for a
 	// single-frame buffer while it holds an incomplete fragmented one.
@@ -77,6 +80,7 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		config:             config,
 		inline:             inline,
+		egress:             egress{bytesPerSecond: config.SendBytesPerSecond},
 		smallRequestBudget: semaphore.NewWeighted(config.MemoryLimit / 8),
 		largeRequestBudget: semaphore.NewWeighted(config.MemoryLimit * 3 / 8),
 		responseBudget:     semaphore.NewWeighted(config.MemoryLimit / 2),

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 // The results of one call that have at most maxSharedResultSize bytes share buffers of up
@@ -44,6 +45,8 @@ type serverCall struct {
 	// reservedSize is the response size so far, plus a header for each remaining item.
 	reservedSize int
 	isStarved    bool
+	// isBusy replaces the response with a refusal.
+	isBusy bool
 
 	inlineItem   [1]GetItem
 	inlineParts  [1][]byte
@@ -118,7 +121,7 @@ func (call *serverCall) startHandler(serve func(ctx context.Context)) {
 		case call.connection.ctx.Err() != nil:
 			// A refusal would keep the client from retrying on a new connection.
 			call.releaseMessage()
-		case ctx.Err() != nil:
+		case ctx.Err() != nil || call.isBusy:
 			call.refuse()
 		default:
 			call.connection.sender.enqueue(&call.response)
@@ -142,16 +145,30 @@ func (call *serverCall) servePuts(ctx context.Context, priority Priority, items 
 }
 
 func (call *serverCall) serveGets(ctx context.Context, priority Priority, items []GetItem) {
-	call.ctx, call.isStarved = ctx, false
+	egress := &call.connection.server.egress
+	permit, isAdmitted := egress.admitTransfer(ctx, priority, estimateResponseSize(items))
+	if !isAdmitted {
+		call.isBusy = true
+		return
+	}
+	call.ctx = ctx
+	call.isStarved = false
 	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
 		call.item, call.laterItemCount = &items[index], len(items)-index-1
 		call.appendGetResult(call.connection.server.config.Handler.Get(ctx, priority, call.item, call))
 	}
+	size := call.response.header.size
+	if ctx.Err() == nil && len(call.results) > 0 {
+		// A response without data is free, so that a client without orders cannot use up the owner's limit.
+		delay, isAdmitted := egress.scheduleSend(priority, int64(size), true)
+		call.isBusy = !isAdmitted || (delay > 0 && poll.SleepFor(ctx, delay) != nil)
+	}
+	call.response.transfer = egressTransfer{permit: permit, size: size, startedAt: getMonotonicTime()}
 }
 
 func (call *serverCall) tryServeInline(item *GetItem) bool {
 	handler := call.connection.server.inline
-	if handler == nil || !isSmallGet(item) {
+	if handler == nil || !isSmallGet(item) || call.connection.server.egress.bytesPerSecond != 0 {
 		return false
 	}
 	call.item = item
@@ -259,6 +276,7 @@ func (call *serverCall) refuse() {
 }
 
 func (call *serverCall) releaseBuffers() {
+	call.response.transfer.permit.Release()
 	call.request.release()
 	for _, result := range call.results {
 		result.release()

@@ -97,7 +97,7 @@ func (connection *serverConnection) readRequests(stream *tls.Conn) error {
 	connection.socket.beforeRead = connection.flushInlineResponses
 	receiver := receiver{
 		stream: stream, admit: connection.admitRequest, prefix: connection.firstOrder[:], onFrame: connection.recordFrame,
-		deadline: &connection.socket.readDeadline, idleTimeout: serverIdleTimeout,
+		deadline: &connection.socket.readDeadline,
 	}
 	defer receiver.close()
 	for {

@@ -1,8 +1,10 @@
 package piecerpc
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -10,8 +12,10 @@ import (
 )
 
 const (
-	// frameTimeout bounds the transfer of one frame, and of one batch of frames.
+	// frameTimeout bounds the time in which a node receives one frame, and in which a peer accepts no byte.
 	frameTimeout = 15 * time.Second
+	// progressInterval is how often a blocked write reports the bytes that the peer has accepted.
+	progressInterval = 200 * time.Millisecond
 	// maxPendingBytes holds one encrypted batch plus the records that TLS sends
 	// by itself.
 	maxPendingBytes = maxBatchSize + 4<<10
@@ -33,6 +37,9 @@ type socket struct {
 	direct directIO
 	// handshakeDuration is set by the dialer.
 	handshakeDuration time.Duration
+	// onProgress, if not nil, is called when bytes arrive, and when the peer accepts bytes that had to wait. It
+	// is set before the first read or write after the handshake.
+	onProgress func()
 
 	// These fields belong to the reading goroutine.
 	readDeadline    time.Duration // in monotonic time; 0 is none
@@ -78,7 +85,17 @@ func (socket *socket) Read(destination []byte) (int, error) {
 		}
 		socket.appliedDeadline = deadline
 	}
-	return socket.direct.read(destination)
+	size, err := socket.direct.read(destination)
+	if size > 0 {
+		socket.reportProgress()
+	}
+	return size, err
+}
+
+func (socket *socket) reportProgress() {
+	if socket.onProgress != nil {
+		socket.onProgress()
+	}
 }
 
 func (socket *socket) Write(record []byte) (int, error) {
@@ -109,26 +126,46 @@ func (socket *socket) tryFlush() bool {
 		return true
 	}
 	socket.unsent = socket.flushing.Bytes[socket.direct.tryWrite(socket.flushing.Bytes):]
-	if len(socket.unsent) > 0 {
+	if len(socket.unsent) > 0 || (len(socket.flushing.Bytes) > maxSmallTransferSize && !socket.direct.isDrained()) {
 		return false
 	}
 	socket.releaseFlushing()
 	return true
 }
 
-// finishFlush writes what tryFlush left, blocking for at most frameTimeout.
+// finishFlush writes what tryFlush left, and waits until the kernel has sent nearly all of it.
 func (socket *socket) finishFlush() error {
 	if socket.flushing == nil {
 		return nil
 	}
 	defer socket.releaseFlushing()
-	if err := socket.SetWriteDeadline(time.Now().Add(frameTimeout)); err != nil {
-		return err
+	for progressAt := time.Now(); ; {
+		if err := socket.SetWriteDeadline(time.Now().Add(progressInterval)); err != nil {
+			return err
+		}
+		size, err := socket.writeUnsent()
+		if size > 0 || err == nil {
+			progressAt = time.Now()
+			socket.reportProgress()
+		}
+		if err == nil {
+			return socket.SetWriteDeadline(time.Time{})
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(progressAt) >= frameTimeout {
+			return err
+		}
 	}
-	if _, err := socket.Conn.Write(socket.unsent); err != nil {
-		return err
+}
+
+func (socket *socket) writeUnsent() (size int, err error) {
+	if len(socket.unsent) > 0 {
+		size, err = socket.Conn.Write(socket.unsent)
+		socket.unsent = socket.unsent[size:]
 	}
-	return socket.SetWriteDeadline(time.Time{})
+	if err != nil {
+		return size, err
+	}
+	return size, socket.direct.waitUntilDrained()
 }
 
 func (socket *socket) releaseFlushing() {

@@ -1,0 +1,106 @@
+package piecerpc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/rpc/linkshare"
+)
+
+const (
+	// maxSmallTransferSize is one TLS record. A message up to this size never waits for its share of a link.
+	maxSmallTransferSize = 16 << 10
+	// maxShareSize gives the size of a response from the stripe count of its request.
+	maxShareSize = 4 << 10
+
+	// A response that would wait longer than these delays for the node's link is refused as busy. Under a rate
+	// limit, background responses therefore yield to foreground ones, and both leave room for small ones.
+	maxBackgroundDelay = 750 * time.Millisecond
+	maxForegroundDelay = 1250 * time.Millisecond
+)
+
+// egress shares the node's upstream link between the responses of all connections. Only the node sees their
+// total. TCP divides the link equally between the connections that send, so the node decides which do: small
+// and foreground responses at once, and background ones while each transfer keeps a useful rate.
+type egress struct {
+	transfers linkshare.Limiter
+	// bytesPerSecond is the owner's limit, or 0.
+	bytesPerSecond int64
+
+	mutex sync.Mutex
+	// idleAt is the monotonic time at which all responses so far fit the limit. smallIdleAt counts only small
+	// ones, which thus cannot be starved by a large one, and cannot exceed the limit by themselves.
+	idleAt      time.Duration
+	smallIdleAt time.Duration
+}
+
+// estimateResponseSize returns the piece bytes that items request.
+func estimateResponseSize(items []GetItem) (size int64) {
+	for index := range items {
+		itemSize := int64(items[index].Order.SizeLimit)
+		if stripeCount := int64(items[index].StripeCount); stripeCount > 0 {
+			itemSize = min(itemSize, stripeCount*maxShareSize)
+		}
+		size += itemSize
+	}
+	return size
+}
+
+// admitTransfer precedes the reading of a response of about size bytes. The permit is nil for a small one.
+func (egress *egress) admitTransfer(ctx context.Context, priority Priority, size int64) (_ *linkshare.Permit, isAdmitted bool) {
+	if _, isAdmitted := egress.scheduleSend(priority, size, false); !isAdmitted {
+		return nil, false
+	}
+	switch {
+	case size <= maxFramePayload:
+		return nil, true
+	case priority == Foreground:
+		return egress.transfers.AcquireExempt(), true
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxBackgroundDelay)
+	defer cancel()
+	permit, err := egress.transfers.Acquire(ctx, false)
+	return permit, err == nil
+}
+
+// scheduleSend returns the time for which a response of size bytes must wait under the owner's limit. If it is
+// admitted and isFinal is set, the bytes are charged.
+func (egress *egress) scheduleSend(priority Priority, size int64, isFinal bool) (delay time.Duration, isAdmitted bool) {
+	if egress.bytesPerSecond == 0 {
+		return 0, true
+	}
+	egress.mutex.Lock()
+	defer egress.mutex.Unlock()
+	now := getMonotonicTime()
+	isSmall := size <= maxSmallTransferSize
+	switch {
+	case isSmall:
+		isAdmitted = egress.smallIdleAt-now <= maxForegroundDelay
+	case priority == Foreground:
+		delay = max(0, egress.idleAt-now)
+		isAdmitted = delay <= maxForegroundDelay
+	default:
+		delay = max(0, egress.idleAt-now)
+		isAdmitted = delay <= maxBackgroundDelay
+	}
+	if isAdmitted && isFinal {
+		duration := time.Duration(size * int64(time.Second) / egress.bytesPerSecond)
+		egress.idleAt = max(egress.idleAt, now) + duration
+		if isSmall {
+			egress.smallIdleAt = max(egress.smallIdleAt, now) + duration
+		}
+	}
+	return delay, isAdmitted
+}
+
+// egressTransfer is a response that holds a permit until its bytes have left the socket.
+type egressTransfer struct {
+	permit    *linkshare.Permit
+	size      int
+	startedAt time.Duration
+}
+
+func (transfer egressTransfer) complete() {
+	transfer.permit.Complete(transfer.size, getMonotonicTime()-transfer.startedAt)
+}
