@@ -117,6 +117,7 @@ type sharedState struct {
 	router     *router.Router
 	pool       *piecerpc.Pool
 	engine     *transfer.Engine
+	scheduler  *transfer.Scheduler
 	recorder   *servicereport.Recorder
 	reporter   *servicereport.Reporter
 	buckets    bucketCache
@@ -156,15 +157,18 @@ func New(options Options) (*Client, error) {
 		DialTimeout:    options.NodeTimeout,
 		StallTimeout:   options.NodeTimeout,
 	})
+	recorder := &servicereport.Recorder{}
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool, Recorder: recorder})
 	// At the default limit the unit is 16 MiB, and the budgets hold two segments
-	// of plaintext, the pieces of two segments, and about 16 download windows.
+	// of plaintext, the pieces of two segments, and about 35 download windows.
 	unit := options.MemoryLimit / 64
 	root := Client{shared: &sharedState{
 		options:         options,
 		router:          coordinators,
 		pool:            pool,
-		engine:          transfer.NewEngine(pool),
-		recorder:        &servicereport.Recorder{},
+		engine:          transfer.NewEngine(scheduler),
+		scheduler:       scheduler,
+		recorder:        recorder,
 		subsetSeed:      rand.Uint32(),
 		plaintextMemory: membudget.New(1*unit, 8*unit),
 		pieceMemory:     membudget.New(2*unit, 24*unit),

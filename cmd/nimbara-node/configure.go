@@ -26,6 +26,7 @@ func listConfigFlags(config *storagenode.Config) []configFlag {
 		{"allocation", "disk space that the node may use, such as 1TB or 500GiB", &config.Allocation},
 		{"listen-address", "local HOST:PORT (default: the port of --address on every interface)", &config.ListenAddress},
 		{"status-address", "loopback HOST:PORT of the status page (default: no page)", &config.StatusAddress},
+		{"send-limit", "bytes a second that the node may send, such as 5MB (default: 0, no limit)", &config.SendLimit},
 	}
 }
 

@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,6 +29,9 @@ const (
 // minAllocation holds a few of the largest pieces and the compaction reserve.
 const minAllocation = 16 << 20
 
+// minSendLimit is 2 Mbit/s in bytes a second, which leaves a margin over the rate that audits of service require.
+const minSendLimit = 250_000
+
 // Config is the content of a node's configuration file.
 type Config struct {
 	// JoinToken is an encoded jointoken.Token. The node trusts its CA for as long
@@ -42,6 +46,8 @@ type Config struct {
 	Allocation string `toml:"allocation" comment:"Disk space that the node may use, such as 1TB or 500GiB."`
 	// StatusAddress is empty, or the loopback HOST:PORT of the status page.
 	StatusAddress string `toml:"status_address" comment:"Loopback HOST:PORT of the status page. Empty disables it."`
+	// SendLimit is empty, or a byte count per second such as "5MB".
+	SendLimit string `toml:"send_limit,omitempty" comment:"Bytes a second that the node may send, such as 5MB."`
 }
 
 // Validate returns an error that names the first invalid key.
@@ -70,8 +76,24 @@ func (config Config) Validate() error {
 			return fmt.Errorf("status_address %q is not a loopback address, expected a form such as 127.0.0.1:7778", config.StatusAddress)
 		}
 	}
+	if _, err := config.parseSendLimit(); err != nil {
+		return err
+	}
 	_, err = config.parseAllocation()
 	return err
+}
+
+// parseSendLimit returns 0 for no limit.
+func (config Config) parseSendLimit() (int64, error) {
+	limit, err := settings.ParseBytes(cmp.Or(config.SendLimit, "0"))
+	if err != nil {
+		return 0, fmt.Errorf("send_limit: %w", err)
+	}
+	if limit != 0 && limit < minSendLimit {
+		return 0, fmt.Errorf("send_limit %q is %d bytes a second, expected at least %dkB, or 0 for no limit",
+			config.SendLimit, limit, minSendLimit/1000)
+	}
+	return limit, nil
 }
 
 func (config Config) parseAllocation() (int64, error) {

@@ -84,6 +84,10 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 }
 
 func (n *node) serveRequests(ctx context.Context) error {
+	sendLimit, err := n.config.parseSendLimit()
+	if err != nil {
+		return err
+	}
 	// The listener precedes the first heartbeat, because coordinators dial back.
 	// The piece server closes idle connections itself, so it needs no TCP keep-alive.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.WithoutCancel(ctx), "tcp", n.config.getListenAddress())
@@ -105,7 +109,13 @@ func (n *node) serveRequests(ctx context.Context) error {
 	if n.options.WrapHandler != nil {
 		pieceHandler = n.options.WrapHandler(pieceHandler)
 	}
-	server := piecerpc.NewServer(piecerpc.ServerConfig{TLS: pki.NewNodeServerTLS(n.certificate), Handler: pieceHandler, IsOrderValid: n.handler.isOrderValid, Logger: n.logger})
+	server := piecerpc.NewServer(piecerpc.ServerConfig{
+		TLS:                pki.NewNodeServerTLS(n.certificate),
+		Handler:            pieceHandler,
+		IsOrderValid:       n.handler.isOrderValid,
+		Logger:             n.logger,
+		SendBytesPerSecond: sendLimit,
+	})
 	recorder := newStateRecorder(n)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return n.runHeartbeats(ctx) })

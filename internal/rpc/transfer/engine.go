@@ -26,9 +26,8 @@ type Engine struct {
 	nodes map[uint32]*fleet.Node
 }
 
-// NewEngine returns an engine that transfers pieces through pool.
-func NewEngine(pool *piecerpc.Pool) *Engine {
-	scheduler := NewScheduler(SchedulerConfig{Pool: pool})
+// NewEngine returns an engine that transfers pieces through scheduler.
+func NewEngine(scheduler *Scheduler) *Engine {
 	return &Engine{scheduler: scheduler, nodes: make(map[uint32]*fleet.Node)}
 }
 

@@ -26,6 +26,7 @@ func resolveToLoopback(_ context.Context, aliases []uint32) (addresses []*metada
 func FuzzNewSource(f *testing.F) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	f.Cleanup(pool.Close)
+	scheduler := NewScheduler(SchedulerConfig{Pool: pool})
 	layout, err := segment.NewLayout(1000)
 	testcheck.RequireNoError(f, err)
 	valid := &metadatapb.Segment{
@@ -37,7 +38,7 @@ func FuzzNewSource(f *testing.F) {
 			KeyVersions: []uint32{0, 1}, Macs: make([]byte, 2*order.MACSize),
 		},
 	}
-	_, err = NewEngine(pool).NewSource(f.Context(), resolveToLoopback, valid)
+	_, err = NewEngine(scheduler).NewSource(f.Context(), resolveToLoopback, valid)
 	testcheck.RequireNoError(f, err)
 	encoded, err := proto.Marshal(valid)
 	testcheck.RequireNoError(f, err)
@@ -48,7 +49,7 @@ func FuzzNewSource(f *testing.F) {
 		if proto.Unmarshal(encoded, record) != nil {
 			return
 		}
-		source, err := NewEngine(pool).NewSource(t.Context(), resolveToLoopback, record)
+		source, err := NewEngine(scheduler).NewSource(t.Context(), resolveToLoopback, record)
 		if err != nil {
 			return
 		}
