@@ -52,8 +52,9 @@ func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
 		return nil, err
 	}
 	pool, credentials := piecerpc.NewPool(piecerpc.PoolConfig{}), r.GetCredentials()
+	engine := transfer.NewEngine(transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool}))
 	return &staleStore{
-		store: goStore{r.Client}, ctx: ctx, router: r.Router, pool: pool, engine: transfer.NewEngine(pool), report: r.report,
+		store: goStore{r.Client}, ctx: ctx, router: r.Router, pool: pool, engine: engine, report: r.report,
 		headers: metadata.Pairs(controlapi.AccessKeyHeader, credentials.AccessKey, controlapi.SecretKeyHeader, credentials.SecretKey),
 		bucket:  ids.BucketID(bucket.GetBucketId()), shardCount: r.options.ShardCount,
 	}, nil

@@ -59,8 +59,8 @@ type StoreRequest struct {
 	Resolve   Resolver
 	// SelectNodes completes request with the bucket and the key, and sends it.
 	SelectNodes func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error)
-	// ReportMemory receives the bytes that the pieces still occupy, whenever a receipt has freed one. It is
-	// called within the methods of the Store.
+	// ReportMemory, if not nil, receives the bytes that the pieces still occupy, whenever a receipt has freed
+	// one. It is called within the methods of the Store.
 	ReportMemory func(size int)
 }
 

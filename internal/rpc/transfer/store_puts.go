@@ -162,7 +162,11 @@ func (store *Store) handleEndedPut(put *piecePut) {
 	default:
 		store.lastFailure = put.Err
 	}
-	if piece.isConfirmed && piece.activeCount == 0 && store.encoded.ReleasePiece(put.Number) {
+	if !piece.isConfirmed || piece.activeCount > 0 {
+		return
+	}
+	hasFreedMemory := store.encoded.ReleasePiece(put.Number)
+	if hasFreedMemory && store.request.ReportMemory != nil {
 		store.request.ReportMemory(store.encoded.GetMemorySize())
 	}
 }
