@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 const (
@@ -106,8 +107,8 @@ func (r *run) refillBacklog(ctx context.Context) error {
 	for range (requiredBytes - int(status.Repair.QueuedBytes)) / (2 * backlogSize) {
 		size := r.allocateSize(backlogSize)
 		puts.Go(func() error {
-			options := client.PutOptions{MaxPieces: lowHealth}
-			return r.newGoCustomer("backlog").runPut(ctx, fmt.Sprintf("backlog/%d", size), size, options)
+			ctx := transfer.WithPieceCount(ctx, lowHealth)
+			return r.newGoCustomer("backlog").runPut(ctx, fmt.Sprintf("backlog/%d", size), size, client.PutOptions{})
 		})
 	}
 	return puts.Wait()
