@@ -40,6 +40,7 @@ type shardObserver struct {
 	previous  shardScan
 	// sizes has the plaintext size of every segment that any scan listed.
 	sizes map[ids.SegmentID]int
+	gains map[ids.SegmentID]segmentGain
 }
 
 func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan, err error) {
@@ -102,6 +103,7 @@ func (observer *shardObserver) checkScan(scan shardScan) {
 		if before == nil {
 			before = &record.Segment{}
 		}
+		observer.recordGain(before, segment)
 		for number, slot := range segment.Slots {
 			if previous := before.Slots[number]; slot != previous {
 				observer.checkSlotChange(scan, ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}, previous, slot)
@@ -136,7 +138,8 @@ func (observer *shardObserver) checkSlotChange(scan shardScan, piece ids.PieceID
 		return
 	}
 	facts, isConstant := observer.getConstantFacts(scan, before.Alias)
-	wasGood := isConstant && facts.IsHealthy() && !before.Lost && !observer.isDamaged[before.Alias]
+	wasGood := isConstant && facts.IsHealthy() && !before.Lost && !observer.isDamaged[before.Alias] &&
+		!mayHoldExcess(observer.previous.segments[piece.Segment], before.Alias, scan.nodesAfter)
 	report.expect(CheckGoodPieceKept, !wasGood && !after.IsEmpty() && after.Generation > before.Generation,
 		"the slot of piece %s changed from %+v to %+v; its holder was healthy throughout: %t", piece, before, after, wasGood)
 }

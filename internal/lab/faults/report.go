@@ -29,6 +29,7 @@ const (
 	CheckCheaterCaught  Check = "cheater_caught"
 	CheckRepairCap      Check = "repair_cap"
 	CheckRepairOrder    Check = "repair_order"
+	CheckRepairProgress Check = "repair_progress"
 	CheckClusterTime    Check = "cluster_time"
 	CheckLiveness       Check = "liveness"
 	CheckAvailability   Check = "availability"
@@ -38,7 +39,7 @@ const (
 var allChecks = []Check{
 	CheckLinearizable, CheckExactBytes, CheckDurableAtAck, CheckSyncedReceipt, CheckNoRevival, CheckGoodPieceKept, CheckPiecesPresent, CheckFence,
 	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
-	CheckNoWrongRefusal, CheckClusterTime, CheckAvailability,
+	CheckNoWrongRefusal, CheckRepairProgress, CheckClusterTime, CheckAvailability,
 }
 
 // maxExamples bounds the messages that are kept for one check.
@@ -71,6 +72,8 @@ type Result struct {
 	SegmentsRepaired uint64  `json:"segments_repaired"`
 	PiecesTrashed    int     `json:"pieces_trashed"`
 	PiecesPurged     int     `json:"pieces_purged"`
+	// UsefulRepairFraction is the part of the repair bytes that raised the health of a segment.
+	UsefulRepairFraction float64 `json:"useful_repair_fraction"`
 	// HealSeconds is the time from the end of the last fault to full health.
 	HealSeconds float64 `json:"heal_seconds"`
 	// LastToHeal is the last condition of full health that was unmet.

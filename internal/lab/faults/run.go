@@ -308,6 +308,7 @@ func (r *run) checkRecords() error {
 	}
 	checkDurability(r.report, traces, segmentSizes, r.acknowledgements)
 	checkRepairCap(r.report, listRepairTransfers(traces, r.capRemovedAt, r.releases), repairCap)
+	checkRepairProgress(r.report, listRepairTransfers(traces, trace.GetTime(), nil), r.shards)
 	checkRepairOrder(r.report, listRepairTransfers(traces, r.faultsStartedAt, nil), preloadedHealth)
 	for _, outcome := range r.report.PartialOutcomes {
 		checkPartialOutcome(r.report, outcome, listRepairTransfers(traces, outcome.windowEnd, nil))

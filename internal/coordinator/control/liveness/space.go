@@ -21,7 +21,7 @@ type SpaceMonitor struct {
 
 // AddUpdates adds to update the nodes whose space differs from view by a step, or is on the
 // other side of the repair reserve. To bound the rate at which one node advances the fleet
-// epoch, its free space rises at most once per node.offline_timeout.
+// epoch, only reaching the reserve is replicated more than once per node.offline_timeout.
 func (monitor *SpaceMonitor) AddUpdates(
 	update *controlpb.UpdateLiveness, view fleet.View, tracker *Tracker, now time.Duration,
 ) {
@@ -38,11 +38,10 @@ func (monitor *SpaceMonitor) AddUpdates(
 		if !status.HasHeartbeat || !differsMaterially(node.Space, reported, reserve) {
 			continue
 		}
-		minInterval := GetHeartbeatInterval(view.Settings) / 2
-		if reported.FreeBytes >= node.Space.FreeBytes {
-			minInterval = settings.NodeOfflineTimeout.Get(view.Settings)
-		}
-		if updatedAt, found := monitor.updatedAt[node.Alias]; found && now-updatedAt < minInterval {
+		updatedAt, wasUpdated := monitor.updatedAt[node.Alias]
+		isRecent := wasUpdated && now-updatedAt < settings.NodeOfflineTimeout.Get(view.Settings)
+		entersReserve := reserve.IsReached(reported) && !reserve.IsReached(node.Space)
+		if isRecent && !entersReserve {
 			continue
 		}
 		monitor.updatedAt[node.Alias] = now
