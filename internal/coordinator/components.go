@@ -62,7 +62,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	auditService := audit.NewService(audit.Config{
 		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers},
-		Fallback: auditFallback, Router: peers, Logger: logger,
+		Fallback: auditFallback, Keys: keys, Router: peers, Logger: logger,
 	})
 	segmentChecker := checker.New(checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger})
 	with.machines.checker.Store(segmentChecker)
@@ -82,6 +82,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		AllowsCollection: with.machines.allowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),
 		ClusterID: with.clusterID, SpoolDirectory: with.dataDirectory, Logger: logger,
 	})
+	reconciler := &reconciliation.Server{
+		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,
+	}
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
 
 	prometheus.MustRegister(&coordinatormetrics.Collector{
@@ -90,20 +93,21 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host, state: state, fence: with.fence})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
-		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, &reconciliation.Server{Groups: host, Control: state},
+		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,
 		with.fence,
 	} {
 		component.Register(registrar)
 	}
 	return []func(context.Context) error{
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
-		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run,
+		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run, reconciler.Run,
 	}
 }
 
 // setNodeHooks connects the node service to the components that are created after it.
 func setNodeHooks(hooks *controlapi.NodeHooks, machines *stateMachines, auditService *audit.Service, exits *exit.Monitor) {
 	hooks.AllowsDisqualification = auditService.AllowsDisqualification
+	hooks.AnswersNoAudit = auditService.AnswersNoAudit
 	hooks.GetFilterGeneration = machines.garbage.GetFilterGeneration
 	hooks.MarkPiecesLost = auditService.ReportDamagedPieces
 	hooks.StatusProviders = append(hooks.StatusProviders,

@@ -42,7 +42,7 @@ func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.St
 
 // allowsGarbageCollection reports whether the node alias may get filters.
 func (machines *stateMachines) allowsGarbageCollection(alias ids.NodeAlias) bool {
-	return machines.audits.AllowsGarbageCollection(alias)
+	return machines.audits.AllowsGarbageCollection(alias) && !machines.control.IsUnlisted(alias)
 }
 
 // NewStateMachineFactory returns the replication.Config.NewStateMachine of a coordinator

@@ -150,7 +150,8 @@ func restoreReplica(ctx context.Context, state *storage.State, replica *storage.
 	}
 	initial := replica.State
 	initial.Index, initial.Configuration.Index = dumped.Index, dumped.Index
-	initial.Time, initial.FeatureVersion = max(initial.Time, dumped.Time), dumped.FeatureVersion
+	initial.Time = max(initial.Time, dumped.Time)
+	initial.FeatureVersion = max(initial.FeatureVersion, dumped.FeatureVersion)
 	if config.Amend == nil {
 		return dumped, nil
 	}

@@ -7,6 +7,7 @@
 package restorepb
 
 import (
+	shardpb "github.com/nimbara/nimbara/proto/shardpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -304,11 +305,300 @@ func (*MarkSlotsLostResponse) Descriptor() ([]byte, []int) {
 	return file_restorepb_restore_proto_rawDescGZIP(), []int{5}
 }
 
+type AdoptPiecesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Command       *shardpb.AdoptPieces   `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptPiecesRequest) Reset() {
+	*x = AdoptPiecesRequest{}
+	mi := &file_restorepb_restore_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptPiecesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptPiecesRequest) ProtoMessage() {}
+
+func (x *AdoptPiecesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptPiecesRequest.ProtoReflect.Descriptor instead.
+func (*AdoptPiecesRequest) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AdoptPiecesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *AdoptPiecesRequest) GetCommand() *shardpb.AdoptPieces {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+type AdoptPiecesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AdoptedCount  uint32                 `protobuf:"varint,1,opt,name=adopted_count,json=adoptedCount,proto3" json:"adopted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptPiecesResponse) Reset() {
+	*x = AdoptPiecesResponse{}
+	mi := &file_restorepb_restore_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptPiecesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptPiecesResponse) ProtoMessage() {}
+
+func (x *AdoptPiecesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptPiecesResponse.ProtoReflect.Descriptor instead.
+func (*AdoptPiecesResponse) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AdoptPiecesResponse) GetAdoptedCount() uint32 {
+	if x != nil {
+		return x.AdoptedCount
+	}
+	return 0
+}
+
+type FindLostUploadsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The maximum length of the response's list.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Aborts every upload that is found.
+	Aborts        bool `protobuf:"varint,3,opt,name=aborts,proto3" json:"aborts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLostUploadsRequest) Reset() {
+	*x = FindLostUploadsRequest{}
+	mi := &file_restorepb_restore_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLostUploadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLostUploadsRequest) ProtoMessage() {}
+
+func (x *FindLostUploadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLostUploadsRequest.ProtoReflect.Descriptor instead.
+func (*FindLostUploadsRequest) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindLostUploadsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindLostUploadsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *FindLostUploadsRequest) GetAborts() bool {
+	if x != nil {
+		return x.Aborts
+	}
+	return false
+}
+
+type FindLostUploadsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TotalCount    uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	Uploads       []*LostUpload          `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLostUploadsResponse) Reset() {
+	*x = FindLostUploadsResponse{}
+	mi := &file_restorepb_restore_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLostUploadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLostUploadsResponse) ProtoMessage() {}
+
+func (x *FindLostUploadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLostUploadsResponse.ProtoReflect.Descriptor instead.
+func (*FindLostUploadsResponse) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindLostUploadsResponse) GetTotalCount() uint64 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
+}
+
+func (x *FindLostUploadsResponse) GetUploads() []*LostUpload {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
+type LostUpload struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Empty for a stream, which gets its key only at the commit.
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// The number of unrecoverable segments.
+	SegmentCount uint32 `protobuf:"varint,4,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	// The time until the upload expires.
+	RemainingNanos int64 `protobuf:"varint,5,opt,name=remaining_nanos,json=remainingNanos,proto3" json:"remaining_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LostUpload) Reset() {
+	*x = LostUpload{}
+	mi := &file_restorepb_restore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostUpload) ProtoMessage() {}
+
+func (x *LostUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_restore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostUpload.ProtoReflect.Descriptor instead.
+func (*LostUpload) Descriptor() ([]byte, []int) {
+	return file_restorepb_restore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LostUpload) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *LostUpload) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *LostUpload) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LostUpload) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *LostUpload) GetRemainingNanos() int64 {
+	if x != nil {
+		return x.RemainingNanos
+	}
+	return 0
+}
+
 var File_restorepb_restore_proto protoreflect.FileDescriptor
 
 const file_restorepb_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\x1a\x1brestorepb/incarnation.proto\"\x18\n" +
+	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\x1a\x1brestorepb/incarnation.proto\x1a\x16shardpb/commands.proto\"\x18\n" +
 	"\x16ExecuteCommandResponse\"\x14\n" +
 	"\x12GetProgressRequest\"x\n" +
 	"\bProgress\x12A\n" +
@@ -323,10 +613,32 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\rpiece_numbers\x18\x02 \x03(\rR\fpieceNumbers\x12\x18\n" +
 	"\aaliases\x18\x03 \x03(\rR\aaliases\x12 \n" +
 	"\vgenerations\x18\x04 \x03(\rR\vgenerations\"\x17\n" +
-	"\x15MarkSlotsLostResponse2\xa6\x02\n" +
+	"\x15MarkSlotsLostResponse\"c\n" +
+	"\x12AdoptPiecesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
+	"\acommand\x18\x02 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesR\acommand\":\n" +
+	"\x13AdoptPiecesResponse\x12#\n" +
+	"\radopted_count\x18\x01 \x01(\rR\fadoptedCount\"\\\n" +
+	"\x16FindLostUploadsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06aborts\x18\x03 \x01(\bR\x06aborts\"t\n" +
+	"\x17FindLostUploadsResponse\x12\x1f\n" +
+	"\vtotal_count\x18\x01 \x01(\x04R\n" +
+	"totalCount\x128\n" +
+	"\auploads\x18\x02 \x03(\v2\x1e.nimbara.restore.v1.LostUploadR\auploads\"\x9e\x01\n" +
+	"\n" +
+	"LostUpload\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12#\n" +
+	"\rsegment_count\x18\x04 \x01(\rR\fsegmentCount\x12'\n" +
+	"\x0fremaining_nanos\x18\x05 \x01(\x03R\x0eremainingNanos2\xf2\x03\n" +
 	"\x0eReconciliation\x12Y\n" +
 	"\x0eExecuteCommand\x12\x1b.nimbara.restore.v1.Command\x1a*.nimbara.restore.v1.ExecuteCommandResponse\x12S\n" +
-	"\vGetProgress\x12&.nimbara.restore.v1.GetProgressRequest\x1a\x1c.nimbara.restore.v1.Progress\x12d\n" +
+	"\vGetProgress\x12&.nimbara.restore.v1.GetProgressRequest\x1a\x1c.nimbara.restore.v1.Progress\x12^\n" +
+	"\vAdoptPieces\x12&.nimbara.restore.v1.AdoptPiecesRequest\x1a'.nimbara.restore.v1.AdoptPiecesResponse\x12j\n" +
+	"\x0fFindLostUploads\x12*.nimbara.restore.v1.FindLostUploadsRequest\x1a+.nimbara.restore.v1.FindLostUploadsResponse\x12d\n" +
 	"\rMarkSlotsLost\x12(.nimbara.restore.v1.MarkSlotsLostRequest\x1a).nimbara.restore.v1.MarkSlotsLostResponseB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
 
 var (
@@ -341,31 +653,43 @@ func file_restorepb_restore_proto_rawDescGZIP() []byte {
 	return file_restorepb_restore_proto_rawDescData
 }
 
-var file_restorepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_restorepb_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_restorepb_restore_proto_goTypes = []any{
-	(*ExecuteCommandResponse)(nil), // 0: nimbara.restore.v1.ExecuteCommandResponse
-	(*GetProgressRequest)(nil),     // 1: nimbara.restore.v1.GetProgressRequest
-	(*Progress)(nil),               // 2: nimbara.restore.v1.Progress
-	(*MarkSlotsLostRequest)(nil),   // 3: nimbara.restore.v1.MarkSlotsLostRequest
-	(*SegmentSlots)(nil),           // 4: nimbara.restore.v1.SegmentSlots
-	(*MarkSlotsLostResponse)(nil),  // 5: nimbara.restore.v1.MarkSlotsLostResponse
-	(*Incarnation)(nil),            // 6: nimbara.restore.v1.Incarnation
-	(*Command)(nil),                // 7: nimbara.restore.v1.Command
+	(*ExecuteCommandResponse)(nil),  // 0: nimbara.restore.v1.ExecuteCommandResponse
+	(*GetProgressRequest)(nil),      // 1: nimbara.restore.v1.GetProgressRequest
+	(*Progress)(nil),                // 2: nimbara.restore.v1.Progress
+	(*MarkSlotsLostRequest)(nil),    // 3: nimbara.restore.v1.MarkSlotsLostRequest
+	(*SegmentSlots)(nil),            // 4: nimbara.restore.v1.SegmentSlots
+	(*MarkSlotsLostResponse)(nil),   // 5: nimbara.restore.v1.MarkSlotsLostResponse
+	(*AdoptPiecesRequest)(nil),      // 6: nimbara.restore.v1.AdoptPiecesRequest
+	(*AdoptPiecesResponse)(nil),     // 7: nimbara.restore.v1.AdoptPiecesResponse
+	(*FindLostUploadsRequest)(nil),  // 8: nimbara.restore.v1.FindLostUploadsRequest
+	(*FindLostUploadsResponse)(nil), // 9: nimbara.restore.v1.FindLostUploadsResponse
+	(*LostUpload)(nil),              // 10: nimbara.restore.v1.LostUpload
+	(*Incarnation)(nil),             // 11: nimbara.restore.v1.Incarnation
+	(*shardpb.AdoptPieces)(nil),     // 12: nimbara.shard.v1.AdoptPieces
+	(*Command)(nil),                 // 13: nimbara.restore.v1.Command
 }
 var file_restorepb_restore_proto_depIdxs = []int32{
-	6, // 0: nimbara.restore.v1.Progress.incarnation:type_name -> nimbara.restore.v1.Incarnation
-	4, // 1: nimbara.restore.v1.MarkSlotsLostRequest.segments:type_name -> nimbara.restore.v1.SegmentSlots
-	7, // 2: nimbara.restore.v1.Reconciliation.ExecuteCommand:input_type -> nimbara.restore.v1.Command
-	1, // 3: nimbara.restore.v1.Reconciliation.GetProgress:input_type -> nimbara.restore.v1.GetProgressRequest
-	3, // 4: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
-	0, // 5: nimbara.restore.v1.Reconciliation.ExecuteCommand:output_type -> nimbara.restore.v1.ExecuteCommandResponse
-	2, // 6: nimbara.restore.v1.Reconciliation.GetProgress:output_type -> nimbara.restore.v1.Progress
-	5, // 7: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	11, // 0: nimbara.restore.v1.Progress.incarnation:type_name -> nimbara.restore.v1.Incarnation
+	4,  // 1: nimbara.restore.v1.MarkSlotsLostRequest.segments:type_name -> nimbara.restore.v1.SegmentSlots
+	12, // 2: nimbara.restore.v1.AdoptPiecesRequest.command:type_name -> nimbara.shard.v1.AdoptPieces
+	10, // 3: nimbara.restore.v1.FindLostUploadsResponse.uploads:type_name -> nimbara.restore.v1.LostUpload
+	13, // 4: nimbara.restore.v1.Reconciliation.ExecuteCommand:input_type -> nimbara.restore.v1.Command
+	1,  // 5: nimbara.restore.v1.Reconciliation.GetProgress:input_type -> nimbara.restore.v1.GetProgressRequest
+	6,  // 6: nimbara.restore.v1.Reconciliation.AdoptPieces:input_type -> nimbara.restore.v1.AdoptPiecesRequest
+	8,  // 7: nimbara.restore.v1.Reconciliation.FindLostUploads:input_type -> nimbara.restore.v1.FindLostUploadsRequest
+	3,  // 8: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
+	0,  // 9: nimbara.restore.v1.Reconciliation.ExecuteCommand:output_type -> nimbara.restore.v1.ExecuteCommandResponse
+	2,  // 10: nimbara.restore.v1.Reconciliation.GetProgress:output_type -> nimbara.restore.v1.Progress
+	7,  // 11: nimbara.restore.v1.Reconciliation.AdoptPieces:output_type -> nimbara.restore.v1.AdoptPiecesResponse
+	9,  // 12: nimbara.restore.v1.Reconciliation.FindLostUploads:output_type -> nimbara.restore.v1.FindLostUploadsResponse
+	5,  // 13: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_restorepb_restore_proto_init() }
@@ -380,7 +704,7 @@ func file_restorepb_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_restore_proto_rawDesc), len(file_restorepb_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

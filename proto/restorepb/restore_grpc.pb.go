@@ -19,9 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Reconciliation_ExecuteCommand_FullMethodName = "/nimbara.restore.v1.Reconciliation/ExecuteCommand"
-	Reconciliation_GetProgress_FullMethodName    = "/nimbara.restore.v1.Reconciliation/GetProgress"
-	Reconciliation_MarkSlotsLost_FullMethodName  = "/nimbara.restore.v1.Reconciliation/MarkSlotsLost"
+	Reconciliation_ExecuteCommand_FullMethodName  = "/nimbara.restore.v1.Reconciliation/ExecuteCommand"
+	Reconciliation_GetProgress_FullMethodName     = "/nimbara.restore.v1.Reconciliation/GetProgress"
+	Reconciliation_AdoptPieces_FullMethodName     = "/nimbara.restore.v1.Reconciliation/AdoptPieces"
+	Reconciliation_FindLostUploads_FullMethodName = "/nimbara.restore.v1.Reconciliation/FindLostUploads"
+	Reconciliation_MarkSlotsLost_FullMethodName   = "/nimbara.restore.v1.Reconciliation/MarkSlotsLost"
 )
 
 // ReconciliationClient is the client API for Reconciliation service.
@@ -33,6 +35,10 @@ const (
 type ReconciliationClient interface {
 	ExecuteCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ExecuteCommandResponse, error)
 	GetProgress(ctx context.Context, in *GetProgressRequest, opts ...grpc.CallOption) (*Progress, error)
+	// AdoptPieces is refused if a new holder may be getting garbage collection filters.
+	AdoptPieces(ctx context.Context, in *AdoptPiecesRequest, opts ...grpc.CallOption) (*AdoptPiecesResponse, error)
+	// FindLostUploads finds the unfinished uploads with an unrecoverable segment.
+	FindLostUploads(ctx context.Context, in *FindLostUploadsRequest, opts ...grpc.CallOption) (*FindLostUploadsResponse, error)
 	// MarkSlotsLost penalizes no node. It skips a slot whose holder or generation has changed.
 	MarkSlotsLost(ctx context.Context, in *MarkSlotsLostRequest, opts ...grpc.CallOption) (*MarkSlotsLostResponse, error)
 }
@@ -65,6 +71,26 @@ func (c *reconciliationClient) GetProgress(ctx context.Context, in *GetProgressR
 	return out, nil
 }
 
+func (c *reconciliationClient) AdoptPieces(ctx context.Context, in *AdoptPiecesRequest, opts ...grpc.CallOption) (*AdoptPiecesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdoptPiecesResponse)
+	err := c.cc.Invoke(ctx, Reconciliation_AdoptPieces_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *reconciliationClient) FindLostUploads(ctx context.Context, in *FindLostUploadsRequest, opts ...grpc.CallOption) (*FindLostUploadsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindLostUploadsResponse)
+	err := c.cc.Invoke(ctx, Reconciliation_FindLostUploads_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *reconciliationClient) MarkSlotsLost(ctx context.Context, in *MarkSlotsLostRequest, opts ...grpc.CallOption) (*MarkSlotsLostResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MarkSlotsLostResponse)
@@ -84,6 +110,10 @@ func (c *reconciliationClient) MarkSlotsLost(ctx context.Context, in *MarkSlotsL
 type ReconciliationServer interface {
 	ExecuteCommand(context.Context, *Command) (*ExecuteCommandResponse, error)
 	GetProgress(context.Context, *GetProgressRequest) (*Progress, error)
+	// AdoptPieces is refused if a new holder may be getting garbage collection filters.
+	AdoptPieces(context.Context, *AdoptPiecesRequest) (*AdoptPiecesResponse, error)
+	// FindLostUploads finds the unfinished uploads with an unrecoverable segment.
+	FindLostUploads(context.Context, *FindLostUploadsRequest) (*FindLostUploadsResponse, error)
 	// MarkSlotsLost penalizes no node. It skips a slot whose holder or generation has changed.
 	MarkSlotsLost(context.Context, *MarkSlotsLostRequest) (*MarkSlotsLostResponse, error)
 	mustEmbedUnimplementedReconciliationServer()
@@ -101,6 +131,12 @@ func (UnimplementedReconciliationServer) ExecuteCommand(context.Context, *Comman
 }
 func (UnimplementedReconciliationServer) GetProgress(context.Context, *GetProgressRequest) (*Progress, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetProgress not implemented")
+}
+func (UnimplementedReconciliationServer) AdoptPieces(context.Context, *AdoptPiecesRequest) (*AdoptPiecesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdoptPieces not implemented")
+}
+func (UnimplementedReconciliationServer) FindLostUploads(context.Context, *FindLostUploadsRequest) (*FindLostUploadsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindLostUploads not implemented")
 }
 func (UnimplementedReconciliationServer) MarkSlotsLost(context.Context, *MarkSlotsLostRequest) (*MarkSlotsLostResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MarkSlotsLost not implemented")
@@ -162,6 +198,42 @@ func _Reconciliation_GetProgress_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Reconciliation_AdoptPieces_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdoptPiecesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReconciliationServer).AdoptPieces(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reconciliation_AdoptPieces_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReconciliationServer).AdoptPieces(ctx, req.(*AdoptPiecesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Reconciliation_FindLostUploads_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindLostUploadsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReconciliationServer).FindLostUploads(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Reconciliation_FindLostUploads_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReconciliationServer).FindLostUploads(ctx, req.(*FindLostUploadsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Reconciliation_MarkSlotsLost_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MarkSlotsLostRequest)
 	if err := dec(in); err != nil {
@@ -194,6 +266,14 @@ var Reconciliation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetProgress",
 			Handler:    _Reconciliation_GetProgress_Handler,
+		},
+		{
+			MethodName: "AdoptPieces",
+			Handler:    _Reconciliation_AdoptPieces_Handler,
+		},
+		{
+			MethodName: "FindLostUploads",
+			Handler:    _Reconciliation_FindLostUploads_Handler,
 		},
 		{
 			MethodName: "MarkSlotsLost",

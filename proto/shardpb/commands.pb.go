@@ -84,6 +84,8 @@ type Command struct {
 	//	*Command_SetSeal
 	//	*Command_AbortStream
 	//	*Command_Sweep
+	//	*Command_AdoptPieces
+	//	*Command_RemoveBucket
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -180,6 +182,24 @@ func (x *Command) GetSweep() *Sweep {
 	return nil
 }
 
+func (x *Command) GetAdoptPieces() *AdoptPieces {
+	if x != nil {
+		if x, ok := x.Command.(*Command_AdoptPieces); ok {
+			return x.AdoptPieces
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemoveBucket() *RemoveBucket {
+	if x != nil {
+		if x, ok := x.Command.(*Command_RemoveBucket); ok {
+			return x.RemoveBucket
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -208,6 +228,14 @@ type Command_Sweep struct {
 	Sweep *Sweep `protobuf:"bytes,6,opt,name=sweep,proto3,oneof"`
 }
 
+type Command_AdoptPieces struct {
+	AdoptPieces *AdoptPieces `protobuf:"bytes,20,opt,name=adopt_pieces,json=adoptPieces,proto3,oneof"`
+}
+
+type Command_RemoveBucket struct {
+	RemoveBucket *RemoveBucket `protobuf:"bytes,21,opt,name=remove_bucket,json=removeBucket,proto3,oneof"`
+}
+
 func (*Command_Mutation) isCommand_Command() {}
 
 func (*Command_ChangeSegments) isCommand_Command() {}
@@ -219,6 +247,10 @@ func (*Command_SetSeal) isCommand_Command() {}
 func (*Command_AbortStream) isCommand_Command() {}
 
 func (*Command_Sweep) isCommand_Command() {}
+
+func (*Command_AdoptPieces) isCommand_Command() {}
+
+func (*Command_RemoveBucket) isCommand_Command() {}
 
 // Mutation is a customer's write. It takes effect at most once per id.
 type Mutation struct {
@@ -1364,6 +1396,191 @@ func (x *Sweep) GetRowLimit() uint32 {
 	return 0
 }
 
+// AdoptPieces lists pieces that only lost entries had listed. Its proposer has verified them.
+type AdoptPieces struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Adoptions     []*Adoption            `protobuf:"bytes,1,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptPieces) Reset() {
+	*x = AdoptPieces{}
+	mi := &file_shardpb_commands_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptPieces) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptPieces) ProtoMessage() {}
+
+func (x *AdoptPieces) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptPieces.ProtoReflect.Descriptor instead.
+func (*AdoptPieces) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AdoptPieces) GetAdoptions() []*Adoption {
+	if x != nil {
+		return x.Adoptions
+	}
+	return nil
+}
+
+type Adoption struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SegmentId   []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	PieceNumber uint32                 `protobuf:"varint,2,opt,name=piece_number,json=pieceNumber,proto3" json:"piece_number,omitempty"`
+	// The slot as the proposer read it.
+	Holder     uint32 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	NewHolder  uint32 `protobuf:"varint,5,opt,name=new_holder,json=newHolder,proto3" json:"new_holder,omitempty"`
+	// Another slot that names new_holder, which no longer has that piece.
+	VacatedNumber *uint32 `protobuf:"varint,6,opt,name=vacated_number,json=vacatedNumber,proto3,oneof" json:"vacated_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adoption) Reset() {
+	*x = Adoption{}
+	mi := &file_shardpb_commands_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adoption) ProtoMessage() {}
+
+func (x *Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
+func (*Adoption) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Adoption) GetSegmentId() []byte {
+	if x != nil {
+		return x.SegmentId
+	}
+	return nil
+}
+
+func (x *Adoption) GetPieceNumber() uint32 {
+	if x != nil {
+		return x.PieceNumber
+	}
+	return 0
+}
+
+func (x *Adoption) GetHolder() uint32 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Adoption) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Adoption) GetNewHolder() uint32 {
+	if x != nil {
+		return x.NewHolder
+	}
+	return 0
+}
+
+func (x *Adoption) GetVacatedNumber() uint32 {
+	if x != nil && x.VacatedNumber != nil {
+		return *x.VacatedNumber
+	}
+	return 0
+}
+
+// RemoveBucket deletes every row of a bucket that the control group lacks.
+type RemoveBucket struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// The bucket's seal outlives the other rows by this long.
+	SealRetentionNanos int64 `protobuf:"varint,2,opt,name=seal_retention_nanos,json=sealRetentionNanos,proto3" json:"seal_retention_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RemoveBucket) Reset() {
+	*x = RemoveBucket{}
+	mi := &file_shardpb_commands_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveBucket) ProtoMessage() {}
+
+func (x *RemoveBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveBucket.ProtoReflect.Descriptor instead.
+func (*RemoveBucket) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RemoveBucket) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *RemoveBucket) GetSealRetentionNanos() int64 {
+	if x != nil {
+		return x.SealRetentionNanos
+	}
+	return 0
+}
+
 type DeleteObjects_Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1374,7 +1591,7 @@ type DeleteObjects_Target struct {
 
 func (x *DeleteObjects_Target) Reset() {
 	*x = DeleteObjects_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[16]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1603,7 @@ func (x *DeleteObjects_Target) String() string {
 func (*DeleteObjects_Target) ProtoMessage() {}
 
 func (x *DeleteObjects_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[16]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1647,7 @@ type ChangeSegments_Segment struct {
 
 func (x *ChangeSegments_Segment) Reset() {
 	*x = ChangeSegments_Segment{}
-	mi := &file_shardpb_commands_proto_msgTypes[17]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1659,7 @@ func (x *ChangeSegments_Segment) String() string {
 func (*ChangeSegments_Segment) ProtoMessage() {}
 
 func (x *ChangeSegments_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[17]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1707,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\x89\x03\n" +
+	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\x94\x04\n" +
 	"\aCommand\x128\n" +
 	"\bmutation\x18\x01 \x01(\v2\x1a.nimbara.shard.v1.MutationH\x00R\bmutation\x12K\n" +
 	"\x0fchange_segments\x18\x02 \x01(\v2 .nimbara.shard.v1.ChangeSegmentsH\x00R\x0echangeSegments\x12?\n" +
@@ -1498,7 +1715,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"fleetDelta\x126\n" +
 	"\bset_seal\x18\x04 \x01(\v2\x19.nimbara.shard.v1.SetSealH\x00R\asetSeal\x12B\n" +
 	"\fabort_stream\x18\x05 \x01(\v2\x1d.nimbara.shard.v1.AbortStreamH\x00R\vabortStream\x12/\n" +
-	"\x05sweep\x18\x06 \x01(\v2\x17.nimbara.shard.v1.SweepH\x00R\x05sweepB\t\n" +
+	"\x05sweep\x18\x06 \x01(\v2\x17.nimbara.shard.v1.SweepH\x00R\x05sweep\x12B\n" +
+	"\fadopt_pieces\x18\x14 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesH\x00R\vadoptPieces\x12E\n" +
+	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucketB\t\n" +
 	"\acommand\"\xfc\x05\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -1616,7 +1835,24 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\vAbortStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"$\n" +
 	"\x05Sweep\x12\x1b\n" +
-	"\trow_limit\x18\x01 \x01(\rR\browLimitB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\trow_limit\x18\x01 \x01(\rR\browLimit\"G\n" +
+	"\vAdoptPieces\x128\n" +
+	"\tadoptions\x18\x01 \x03(\v2\x1a.nimbara.shard.v1.AdoptionR\tadoptions\"\xe2\x01\n" +
+	"\bAdoption\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12!\n" +
+	"\fpiece_number\x18\x02 \x01(\rR\vpieceNumber\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\rR\x06holder\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"new_holder\x18\x05 \x01(\rR\tnewHolder\x12*\n" +
+	"\x0evacated_number\x18\x06 \x01(\rH\x00R\rvacatedNumber\x88\x01\x01B\x11\n" +
+	"\x0f_vacated_number\"]\n" +
+	"\fRemoveBucket\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x120\n" +
+	"\x14seal_retention_nanos\x18\x02 \x01(\x03R\x12sealRetentionNanosB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_commands_proto_rawDescOnce sync.Once
@@ -1631,7 +1867,7 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_shardpb_commands_proto_goTypes = []any{
 	(SetSeal_Action)(0),              // 0: nimbara.shard.v1.SetSeal.Action
 	(*Command)(nil),                  // 1: nimbara.shard.v1.Command
@@ -1650,13 +1886,16 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*SetSeal)(nil),                  // 14: nimbara.shard.v1.SetSeal
 	(*AbortStream)(nil),              // 15: nimbara.shard.v1.AbortStream
 	(*Sweep)(nil),                    // 16: nimbara.shard.v1.Sweep
-	(*DeleteObjects_Target)(nil),     // 17: nimbara.shard.v1.DeleteObjects.Target
-	(*ChangeSegments_Segment)(nil),   // 18: nimbara.shard.v1.ChangeSegments.Segment
-	(*metadatapb.Checksum)(nil),      // 19: nimbara.metadata.v1.Checksum
-	(*metadatapb.Attributes)(nil),    // 20: nimbara.metadata.v1.Attributes
-	(*metadatapb.Conditions)(nil),    // 21: nimbara.metadata.v1.Conditions
-	(*metadatapb.CompletedPart)(nil), // 22: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                 // 23: nimbara.shard.v1.FleetRow
+	(*AdoptPieces)(nil),              // 17: nimbara.shard.v1.AdoptPieces
+	(*Adoption)(nil),                 // 18: nimbara.shard.v1.Adoption
+	(*RemoveBucket)(nil),             // 19: nimbara.shard.v1.RemoveBucket
+	(*DeleteObjects_Target)(nil),     // 20: nimbara.shard.v1.DeleteObjects.Target
+	(*ChangeSegments_Segment)(nil),   // 21: nimbara.shard.v1.ChangeSegments.Segment
+	(*metadatapb.Checksum)(nil),      // 22: nimbara.metadata.v1.Checksum
+	(*metadatapb.Attributes)(nil),    // 23: nimbara.metadata.v1.Attributes
+	(*metadatapb.Conditions)(nil),    // 24: nimbara.metadata.v1.Conditions
+	(*metadatapb.CompletedPart)(nil), // 25: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                 // 26: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
@@ -1665,38 +1904,41 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	14, // 3: nimbara.shard.v1.Command.set_seal:type_name -> nimbara.shard.v1.SetSeal
 	15, // 4: nimbara.shard.v1.Command.abort_stream:type_name -> nimbara.shard.v1.AbortStream
 	16, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
-	4,  // 6: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
-	5,  // 7: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
-	6,  // 8: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
-	7,  // 9: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
-	8,  // 10: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
-	9,  // 11: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
-	10, // 12: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
-	11, // 13: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
-	3,  // 14: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
-	19, // 15: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	20, // 16: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	21, // 17: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	17, // 18: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	20, // 19: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	21, // 20: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	19, // 21: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	20, // 22: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	19, // 23: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	3,  // 24: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	19, // 25: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	22, // 26: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	19, // 27: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	21, // 28: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
-	18, // 29: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	23, // 30: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
-	0,  // 31: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	21, // 32: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
+	19, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
+	4,  // 8: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
+	5,  // 9: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
+	6,  // 10: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
+	7,  // 11: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
+	8,  // 12: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
+	9,  // 13: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
+	10, // 14: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
+	11, // 15: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
+	3,  // 16: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
+	22, // 17: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	23, // 18: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	24, // 19: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	20, // 20: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
+	23, // 21: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	24, // 22: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	22, // 23: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	23, // 24: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	22, // 25: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	3,  // 26: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
+	22, // 27: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	25, // 28: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	22, // 29: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	24, // 30: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	21, // 31: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
+	26, // 32: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	0,  // 33: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
+	18, // 34: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	24, // 35: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1712,6 +1954,8 @@ func file_shardpb_commands_proto_init() {
 		(*Command_SetSeal)(nil),
 		(*Command_AbortStream)(nil),
 		(*Command_Sweep)(nil),
+		(*Command_AdoptPieces)(nil),
+		(*Command_RemoveBucket)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_CommitSegment)(nil),
@@ -1724,13 +1968,14 @@ func file_shardpb_commands_proto_init() {
 		(*Mutation_AbortUpload)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[9].OneofWrappers = []any{}
+	file_shardpb_commands_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

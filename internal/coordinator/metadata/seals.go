@@ -31,6 +31,9 @@ func (apply *applier) setSeal(command *shardpb.SetSeal) error {
 	}
 	switch command.GetAction() {
 	case shardpb.SetSeal_ACTION_UNSEAL:
+		if attempt == RemovalAttempt {
+			return apply.deleteRemovalSeal(bucket)
+		}
 		if attempt < row.GetAttempt() {
 			return nil
 		}

@@ -101,6 +101,10 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 		return &shardpb.Result{}, apply.setSeal(command.SetSeal)
 	case *shardpb.Command_AbortStream:
 		return &shardpb.Result{}, apply.abortStream(command.AbortStream.GetStreamId())
+	case *shardpb.Command_AdoptPieces:
+		return apply.adoptPieces(command.AdoptPieces)
+	case *shardpb.Command_RemoveBucket:
+		return &shardpb.Result{}, apply.removeBucket(command.RemoveBucket)
 	case *shardpb.Command_Sweep:
 		return apply.sweepTimers(int(command.Sweep.GetRowLimit()))
 	default:

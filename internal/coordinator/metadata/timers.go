@@ -24,8 +24,10 @@ const (
 	timerDeleteStream
 	timerDeletePendingParts
 	timerDeleteCompletedParts
-	// timerDeleteUploads has a bucket ID as its ID.
+	// The next three have a bucket ID as their ID.
 	timerDeleteUploads
+	timerDeleteObjects
+	timerDeleteSeal
 )
 
 // addTimeout returns the time at which timeout ends. Overflow and negative values
@@ -78,6 +80,8 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 	switch kind {
 	case timerResult:
 		return true, nil
+	case timerDeleteSeal:
+		return true, apply.deleteRemovalSeal(decodeBucketID(id))
 	case timerStreamExpiry:
 		stream, err := readRow[shardpb.StreamRow](apply.store, makeIDKey(tableStream, id))
 		if err != nil || stream == nil || stream.GetIsClosed() || apply.postponeTimer(timer, stream.GetExpiresAt()) {
@@ -140,6 +144,8 @@ func (apply *applier) continueDeletion(kind timerKind, id []byte) (isDone bool, 
 		return apply.deleteRows(makeIDKey(tablePendingPart, id), apply.deletePart)
 	case timerDeleteCompletedParts:
 		return apply.deleteRows(makeIDKey(tableCompletedPart, id), apply.deletePart)
+	case timerDeleteObjects:
+		return apply.deleteBucketObjects(decodeBucketID(id))
 	case timerDeleteUploads:
 		return apply.deleteRows(makeIDKey(tableUpload, id), func(row rawRow) error { return apply.deleteUpload(row.key) })
 	default:

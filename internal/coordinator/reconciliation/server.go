@@ -4,18 +4,21 @@ package reconciliation
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // ErrAuditsRunning refuses a reconciliation outside a restore, where it would excuse
@@ -27,6 +30,9 @@ type Server struct {
 	restorepb.UnimplementedReconciliationServer
 	Groups  replication.Groups
 	Control *control.State
+	// SynchronizeControl returns once Control has every command that was acknowledged before the call.
+	SynchronizeControl func(ctx context.Context) error
+	Logger             *slog.Logger
 }
 
 // Register adds the Reconciliation service.
@@ -34,11 +40,53 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	restorepb.RegisterReconciliationServer(registrar, server)
 }
 
+func (server *Server) getShardGroup(shard uint32) (replication.Group, error) {
+	if shardCount := server.Groups.GetShardCount(); int64(shard) >= int64(shardCount) {
+		return nil, fmt.Errorf("shard is %d, expected below %d: %w", shard, shardCount, rpcerror.ErrInvalidArgument)
+	}
+	return server.Groups.GetGroup(ids.ShardID(shard).Group()), nil
+}
+
+// AdoptPieces implements restorepb.ReconciliationServer.
+func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptPiecesRequest,
+) (*restorepb.AdoptPiecesResponse, error) {
+	group, err := server.getShardGroup(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	adoptions := request.GetCommand().GetAdoptions()
+	if count := len(adoptions); count == 0 || count > metadata.MaxAdoptions {
+		return nil, fmt.Errorf("request has %d adoptions, expected 1 to %d: %w",
+			count, metadata.MaxAdoptions, rpcerror.ErrInvalidArgument)
+	}
+	// A filter from before the adoption could purge the piece, and its node would fail an audit.
+	view, _ := server.Control.GetView()
+	for _, adoption := range adoptions {
+		if !settings.GCPaused.Get(view.Settings) && !server.Control.IsUnlisted(ids.NodeAlias(adoption.NewHolder)) {
+			return nil, fmt.Errorf("node %d gets filters, so adoption requires gc.paused=true: %w",
+				adoption.NewHolder, controlerror.ErrConflict)
+		}
+	}
+	command := &shardpb.Command{Command: &shardpb.Command_AdoptPieces{AdoptPieces: request.Command}}
+	result, err := metadata.Propose(ctx, group, command)
+	response := &restorepb.AdoptPiecesResponse{}
+	for _, outcome := range result.GetOutcomes() {
+		if metadata.SlotOutcome(outcome).IsApplied() {
+			response.AdoptedCount++
+		}
+	}
+	return response, err
+}
+
 // MarkSlotsLost implements restorepb.ReconciliationServer.
 func (server *Server) MarkSlotsLost(ctx context.Context, request *restorepb.MarkSlotsLostRequest) (*restorepb.MarkSlotsLostResponse, error) {
-	if shardCount := server.Groups.GetShardCount(); int(request.Shard) >= shardCount || len(request.Segments) > metadata.MaxBatchSegments {
-		return nil, fmt.Errorf("request has shard %d and %d segments, expected a shard below %d and at most %d: %w",
-			request.Shard, len(request.Segments), shardCount, metadata.MaxBatchSegments, rpcerror.ErrInvalidArgument)
+	group, err := server.getShardGroup(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(request.Segments); count > metadata.MaxBatchSegments {
+		return nil, fmt.Errorf("request has %d segments, expected at most %d: %w",
+			count, metadata.MaxBatchSegments, rpcerror.ErrInvalidArgument)
 	}
 	if view, _ := server.Control.GetView(); !settings.AuditPaused.Get(view.Settings) {
 		return nil, ErrAuditsRunning
@@ -51,7 +99,7 @@ func (server *Server) MarkSlotsLost(ctx context.Context, request *restorepb.Mark
 		}
 		batch.Segments = append(batch.Segments, change)
 	}
-	_, err := metadata.ChangeSegments(ctx, server.Groups.GetGroup(ids.ShardID(request.Shard).Group()), batch)
+	_, err = metadata.ChangeSegments(ctx, group, batch)
 	return &restorepb.MarkSlotsLostResponse{}, err
 }
 

@@ -2,26 +2,35 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-// markTimeout bounds one call to a shard's leader, with its retries across a failover.
-const markTimeout = time.Minute
+// callTimeout bounds one call to a leader, with its retries across a failover.
+const callTimeout = time.Minute
 
 // Reconciliation is the result of Reconcile.
 type Reconciliation struct {
 	Segments int `json:"segments"`
 	// UnrecoverableSegments have too few pieces that were read.
 	UnrecoverableSegments int `json:"unrecoverable_segments"`
+	// AdoptedPieces were stored by the lost history, and are listed again since this run.
+	AdoptedPieces int `json:"adopted_pieces"`
+	// UnlistedNodes have not listed their pieces, and get no garbage collection filter.
+	UnlistedNodes int `json:"unlisted_nodes"`
 	// MarkedPieces were marked lost by this run.
 	MarkedPieces int `json:"marked_pieces"`
 	// UncheckedPieces could not be read from nodes that may return, and are still
@@ -29,13 +38,69 @@ type Reconciliation struct {
 	UncheckedPieces int `json:"unchecked_pieces"`
 }
 
-// Reconcile reads a share of every listed piece and marks the absent ones lost, without
+// CallReconciliation calls a method of the Reconciliation service at the leader of group.
+// The router needs role admin.
+func CallReconciliation[Request, Response any](ctx context.Context, coordinators *router.Router, group ids.GroupID,
+	method func(restorepb.ReconciliationClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return router.CallMethod(ctx, coordinators, group, restorepb.NewReconciliationClient, method, request)
+}
+
+// Reconcile makes the metadata agree with the nodes after a restore or an override. It
+// adopts the pieces that were stored in the lost history and, while audits are paused, marks
+// those that are gone. excusesUnread stops waiting for the nodes that cannot answer. It is
+// safe to repeat. The router needs role admin.
+func Reconcile(ctx context.Context, coordinators *router.Router, config verify.Config, excusesUnread bool,
+) (result Reconciliation, err error) {
+	progress, err := CallReconciliation(ctx, coordinators, ids.ControlGroup,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	if err != nil {
+		return result, err
+	}
+	view, _ := config.Cluster.GetView()
+	isAuditPaused := settings.AuditPaused.Get(view.Settings)
+	if !isAuditPaused && len(progress.UnlistedAliases) == 0 {
+		return result, reconciliation.ErrAuditsRunning
+	}
+	config.FirstShareOnly = true
+	run := newAdopter(coordinators, config, progress)
+	if err := run.adoptAll(ctx); err != nil {
+		return result, err
+	}
+	if isAuditPaused {
+		if result, err = markAbsentPieces(ctx, coordinators, config, excusesUnread); err != nil {
+			return result, err
+		}
+	}
+	result.AdoptedPieces = run.adoptedCount
+
+	// A node of an earlier release never lists, and its pieces matter only to an unrecoverable segment.
+	excusesOldNodes := excusesUnread || isAuditPaused && result.UnrecoverableSegments == 0
+	listed := &restorepb.RecordListedNodes{Incarnation: progress.GetIncarnation().GetNumber()}
+	for _, alias := range progress.UnlistedAliases {
+		listError := run.listErrors[ids.NodeAlias(alias)]
+		if listError == nil || excusesOldNodes && errors.Is(listError, errListingUnsupported) {
+			listed.Aliases = append(listed.Aliases, alias)
+		}
+	}
+	result.UnlistedNodes = len(progress.UnlistedAliases) - len(listed.Aliases)
+	if len(listed.Aliases) > 0 {
+		_, err = CallReconciliation(ctx, coordinators, ids.ControlGroup, restorepb.ReconciliationClient.ExecuteCommand,
+			&restorepb.Command{Operation: &restorepb.Command_RecordListedNodes{RecordListedNodes: listed}})
+	}
+	return result, err
+}
+
+// markAbsentPieces reads every listed piece and marks the absent ones lost, without
 // a penalty. A node has rightly collected a piece that was deleted or replaced after
 // the backup, and audits skip lost slots. marksUnread also marks the pieces that could
-// not be read. It is safe to repeat. The router needs role admin.
-func Reconcile(ctx context.Context, coordinators *router.Router, config verify.Config, marksUnread bool) (result Reconciliation, err error) {
+// not be read.
+func markAbsentPieces(ctx context.Context, coordinators *router.Router, config verify.Config, marksUnread bool,
+) (result Reconciliation, err error) {
 	var resultMutex sync.Mutex
-	config.FirstShareOnly = true
 	config.ReportDefects = func(ctx context.Context, defects []verify.Defects) error {
 		view, _ := config.Cluster.GetView()
 		var segments []*restorepb.SegmentSlots
@@ -71,10 +136,8 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 func markSlotsLost(ctx context.Context, coordinators *router.Router, segments []*restorepb.SegmentSlots) error {
 	for batch := range slices.Chunk(segments, metadata.MaxBatchSegments) {
 		shard := ids.SegmentID(batch[0].SegmentId).Shard()
-		callContext, cancel := context.WithTimeout(ctx, markTimeout)
-		_, err := router.CallMethod(callContext, coordinators, shard.Group(),
-			restorepb.NewReconciliationClient, restorepb.ReconciliationClient.MarkSlotsLost, &restorepb.MarkSlotsLostRequest{Shard: uint32(shard), Segments: batch})
-		cancel()
+		_, err := CallReconciliation(ctx, coordinators, shard.Group(), restorepb.ReconciliationClient.MarkSlotsLost,
+			&restorepb.MarkSlotsLostRequest{Shard: uint32(shard), Segments: batch})
 		if err != nil {
 			return fmt.Errorf("mark slots of shard %d lost: %w", shard, err)
 		}

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,7 +13,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
@@ -117,23 +115,20 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 	if err := clustersetup.CreateEmptyDirectory(dataDirectory); err != nil {
 		return err
 	}
-	core := control.NewState()
 	return replication.Restore(ctx, dataDirectory, name, replication.RestoreConfig{
 		BootstrapConfig: restorer.bootstrap,
 		OpenDump:        func(group ids.GroupID) (io.ReadCloser, error) { return os.Open(getDumpPath(restorer.directory, group)) },
-		// The control group is amended first.
 		Amend: func(group ids.GroupID, store kv.Transaction, now clustertime.Time) error {
-			if group == ids.ControlGroup {
-				return restorer.amendControl(core, store, now)
+			if group != ids.ControlGroup {
+				return nil // Each shard's leader reconciles its buckets, as after an override.
 			}
-			bucketExists := func(bucket ids.BucketID) bool { return core.GetBucket(bucket) != nil }
-			return errors.Join(metadata.RemoveSeals(store, bucketExists), metadata.PurgeDeletedBuckets(store, bucketExists))
+			return restorer.amendControl(store, now)
 		},
 	})
 }
 
-// amendControl loads store into the new state core.
-func (restorer *Restorer) amendControl(core *control.State, store kv.Transaction, now clustertime.Time) error {
+func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Time) error {
+	core := control.NewState()
 	auditstate.Register(core)
 	ledger := accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{

@@ -100,7 +100,7 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 
 	store := group.CloneStore()
 	restorer := Restorer{aliasGap: DefaultAliasGap, incarnation: &restorepb.Incarnation{Number: 1_900_000_000}}
-	testcheck.RequireNoError(t, restorer.amendControl(control.NewState(), store, group.GetTime().Add(time.Hour)))
+	testcheck.RequireNoError(t, restorer.amendControl(store, group.GetTime().Add(time.Hour)))
 	restored := control.NewState()
 	audits := auditstate.Register(restored)
 	testcheck.RequireNoError(t, restored.Load(store))

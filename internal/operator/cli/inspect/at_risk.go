@@ -56,6 +56,7 @@ type objectRisk struct {
 type atRiskReport struct {
 	Threshold uint32 `json:"threshold"`
 	riskTotals
+	lostUploadReport
 	// Accounts is ordered by name.
 	Accounts []accountRisk `json:"accounts"`
 	// Objects has the worst ones, worst first.
@@ -75,7 +76,12 @@ func newAtRiskCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&options.offlineRegions, "without-region", nil, "assume that these regions are offline (comma-separated or repeated)")
 	command.Flags().Uint32Var(&options.threshold, "below", 0, "report health below this number (default: repair.threshold)")
 	command.Flags().Uint32Var(&options.objectLimit, "limit", defaultObjectLimit, "list at most this many objects; the totals cover all")
-	return bindAction(command, options.findAtRisk, formatAtRisk)
+	return bindAction(command, options.findAtRisk, func(report *atRiskReport) []string {
+		if report.LostUploadCount == 0 {
+			return formatAtRisk(report)
+		}
+		return slices.Concat(formatAtRisk(report), []string{""}, report.formatLines(abortAdvice))
+	})
 }
 
 func findRegions(names []string, nodes *fleet.Table, getRegionName func(fleet.RegionID) string) ([]uint32, error) {
@@ -105,6 +111,10 @@ func (options *atRiskOptions) findAtRisk(ctx context.Context, cluster cluster, _
 	var reportMutex sync.Mutex
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(concurrentShards)
+	shards.Go(func() (err error) {
+		report.lostUploadReport, err = cluster.findLostUploads(ctx, options.objectLimit, false)
+		return err
+	})
 	for shard := range ids.ShardID(cluster.shardCount) {
 		shards.Go(func() (err error) {
 			var page *shardpb.FindAtRiskObjectsResponse

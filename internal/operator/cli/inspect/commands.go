@@ -1,5 +1,5 @@
 // Package inspect defines the subcommands of "nimbara admin" that examine stored
-// data: object, verify, at-risk and reconcile.
+// data: object, verify, at-risk, lost-uploads and reconcile.
 package inspect
 
 import (
@@ -24,7 +24,9 @@ const connectTimeout = 30 * time.Second
 
 // NewCommands returns the commands to mount under "admin".
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newObjectCommand(), newVerifyCommand(), newAtRiskCommand(), newReconcileCommand()}
+	return []*cobra.Command{
+		newObjectCommand(), newVerifyCommand(), newAtRiskCommand(), newLostUploadsCommand(), newReconcileCommand(),
+	}
 }
 
 // cluster is the connection of one command to the cluster of $NIMBARA_CONFIG.

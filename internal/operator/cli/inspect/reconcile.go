@@ -6,8 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/backup"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 )
@@ -15,26 +13,28 @@ import (
 func newReconcileCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reconcile",
-		Short: "After a restore, mark the pieces that nodes no longer hold as lost, without a penalty",
-		Long: "After a restore, mark the pieces that nodes no longer hold as lost, without a penalty.\n\n" +
-			"It reads one share of every listed piece, is safe to repeat, and fails while some piece could not be read.",
+		Short: "After a restore or an override, make the metadata agree with the pieces on the nodes",
+		Long: "After a restore or an override, make the metadata agree with the pieces on the nodes.\n\n" +
+			"It adopts the pieces that were rebuilt or moved since. While audits are paused, it also marks the pieces\n" +
+			"that are gone as lost, without a penalty. It is safe to repeat, and fails while some piece could not be read.",
 		Args: cobra.NoArgs,
 	}
-	marksUnread := command.Flags().Bool("mark-unread", false, "also mark the pieces of nodes that do not answer; repair then replaces them")
+	marksUnread := command.Flags().Bool("mark-unread", false,
+		"also mark the pieces of nodes that do not answer, and stop waiting for nodes too old to list theirs")
 	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
-		if view, _ := cluster.fleet.GetView(); !settings.AuditPaused.Get(view.Settings) {
-			return result, reconciliation.ErrAuditsRunning
-		}
 		config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
 		defer stop()
 		if result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread); err == nil && result.UncheckedPieces > 0 {
-			err = fmt.Errorf("%d pieces were marked lost, but %d could not be read, and their nodes may fail audits: repeat when they are online, or pass --mark-unread",
-				result.MarkedPieces, result.UncheckedPieces)
+			err = fmt.Errorf("%d pieces were adopted and %d marked lost, but %d could not be read, "+
+				"and their nodes may fail audits: repeat when they are online, or pass --mark-unread",
+				result.AdoptedPieces, result.MarkedPieces, result.UncheckedPieces)
 		}
 		return result, err
 	}, func(result backup.Reconciliation) []string {
 		return []string{
 			fmt.Sprintf("segments\t%d", result.Segments),
+			fmt.Sprintf("pieces adopted\t%d", result.AdoptedPieces),
+			fmt.Sprintf("unlisted nodes\t%d (they collect no garbage until a later run reaches them)", result.UnlistedNodes),
 			fmt.Sprintf("pieces marked lost\t%d", result.MarkedPieces),
 			fmt.Sprintf("unrecoverable segments\t%d (\"nimbara admin at-risk --below 29\" lists their objects)", result.UnrecoverableSegments),
 		}

@@ -1,0 +1,81 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// RemovalAttempt is the attempt of the seal that RemoveBucket writes. It is above that of every deletion.
+const RemovalAttempt = math.MaxUint64
+
+// removeBucket deletes all rows of a bucket. The seal is last, because it refuses the
+// writes that were authorized before the bucket's deletion.
+func (apply *applier) removeBucket(command *shardpb.RemoveBucket) error {
+	if err := apply.writeSeal(ids.BucketID(command.GetBucketId()), RemovalAttempt, true); err != nil {
+		return err
+	}
+	id := encodeBucketID(command.GetBucketId())
+	sealExpiry := apply.addTimeout(time.Duration(command.GetSealRetentionNanos()))
+	apply.store.Set(makeTimerKey(sealExpiry, timerDeleteSeal, id), nil)
+	if err := apply.startDeletion(timerDeleteObjects, id); err != nil {
+		return err
+	}
+	return apply.startDeletion(timerDeleteUploads, id)
+}
+
+func (apply *applier) deleteBucketObjects(bucket ids.BucketID) (isDone bool, err error) {
+	if !apply.sealedBuckets[bucket] {
+		return true, nil // An override has revived the bucket, which may have new objects.
+	}
+	return apply.deleteRows(makeNamePrefix(tableObject, bucket, ""), func(row rawRow) error {
+		_, err := apply.deleteObject(row.key, nil)
+		return err
+	})
+}
+
+// deleteRemovalSeal deletes the seal of bucket if removeBucket wrote it.
+func (apply *applier) deleteRemovalSeal(bucket ids.BucketID) error {
+	row, err := readRow[shardpb.SealRow](apply.store, makeSealKey(bucket))
+	if row.GetAttempt() == RemovalAttempt {
+		apply.store.Delete(makeSealKey(bucket))
+		delete(apply.sealedBuckets, bucket)
+	}
+	return err
+}
+
+// ReadSeals returns the seal row of each bucket that has one in store.
+func ReadSeals(store kv.Reader) (map[ids.BucketID]*shardpb.SealRow, error) {
+	seals := map[ids.BucketID]*shardpb.SealRow{}
+	err := kv.ScanPrefix(store, []byte{tableSeal}, func(key, value []byte) (err error) {
+		bucket, _ := parseName(key)
+		seals[bucket], err = decodeRow[shardpb.SealRow](key, value)
+		return err
+	})
+	return seals, err
+}
+
+// ListOccupiedBuckets returns the buckets with objects, then those with uploads. It costs one seek each.
+func ListOccupiedBuckets(store kv.Reader) (buckets []ids.BucketID, err error) {
+	for _, table := range []table{tableObject, tableUpload} {
+		for lower := []byte{table}; ; {
+			first, _, err := readRange(store, lower, []byte{table + 1}, 1)
+			if err != nil {
+				return nil, err
+			}
+			if len(first) == 0 {
+				break
+			}
+			prefix := first[0].key[:bucketPrefixSize]
+			buckets = append(buckets, decodeBucketID(prefix[1:]))
+			lower = kv.PrefixEnd(prefix)
+		}
+	}
+	return buckets, nil
+}
+
+func decodeBucketID(id []byte) ids.BucketID { return ids.BucketID(binary.BigEndian.Uint64(id)) }

@@ -1,0 +1,81 @@
+package reconciliation
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const abortTimeout = time.Minute
+
+// FindLostUploads implements restorepb.ReconciliationServer.
+func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.FindLostUploadsRequest,
+) (*restorepb.FindLostUploadsResponse, error) {
+	group, err := server.getShardGroup(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := group.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	view, _ := server.Control.GetView()
+	assessor := ranking.NewAssessor(view)
+	response := &restorepb.FindLostUploadsResponse{}
+	err = metadata.ScanUnfinishedUploads(snapshot, func(upload metadata.UnfinishedUpload) error {
+		lost := &restorepb.LostUpload{Key: upload.Key, RemainingNanos: int64(upload.ExpiresAt.Sub(snapshot.Time()))}
+		var bucketID ids.BucketID
+		err := upload.VisitSegments(snapshot, func(segment record.View) error {
+			bucketID = segment.GetBucket()
+			if assessor.AssessRecord(segment).Counts.Retrievable < ids.RequiredPieces {
+				lost.SegmentCount++
+			}
+			return nil
+		})
+		if err != nil || lost.SegmentCount == 0 {
+			return err
+		}
+		response.TotalCount++
+		if len(response.Uploads) < int(request.Limit) {
+			bucket := server.Control.GetBucket(bucketID)
+			lost.Bucket = bucket.GetName()
+			lost.Account = server.Control.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
+			response.Uploads = append(response.Uploads, lost)
+		}
+		if !request.Aborts {
+			return nil
+		}
+		command := newAbortCommand(ids.ShardID(request.Shard), bucketID, upload, group.GetTime())
+		if _, err := metadata.Propose(ctx, group, command); !errors.Is(err, objecterror.ErrUploadNotFound) {
+			return err
+		}
+		return nil
+	})
+	return response, err
+}
+
+func newAbortCommand(shard ids.ShardID, bucket ids.BucketID, upload metadata.UnfinishedUpload, now clustertime.Time,
+) *shardpb.Command {
+	if upload.StreamID != nil {
+		abort := &shardpb.AbortStream{StreamId: upload.StreamID}
+		return &shardpb.Command{Command: &shardpb.Command_AbortStream{AbortStream: abort}}
+	}
+	id := ids.NewSegmentID(shard, now)
+	return &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: &shardpb.Mutation{
+		Id:        id[:],
+		Deadline:  int64(now.Add(abortTimeout)),
+		BucketId:  uint64(bucket),
+		Key:       upload.Key,
+		Operation: &shardpb.Mutation_AbortUpload{AbortUpload: &shardpb.AbortUpload{UploadId: upload.UploadID}},
+	}}}
+}

@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// heldPiece is one node's copy of a piece.
+type heldPiece struct {
+	ids.PieceID
+	alias ids.NodeAlias
+}
+
+func getHeldPiece(segment record.View, number ids.PieceNumber) heldPiece {
+	return heldPiece{ids.PieceID{Segment: segment.GetID(), Number: number}, segment.GetSlot(number).Alias}
+}
+
+// defect is the result of reading a heldPiece.
+type defect uint8
+
+const (
+	defectNone    defect = iota // The piece verified.
+	defectInvalid               // It is missing or corrupt.
+	defectUnread                // Its node did not serve it.
+)
+
+// segmentOffers is a stored record and the offers for it. An offer is a piece that a node
+// claims to hold, and that the record does not list as intact on that node.
+type segmentOffers struct {
+	stored record.View
+	offers []heldPiece
+}
+
+func (segment *segmentOffers) addOffers(alias ids.NodeAlias, numbers []ids.PieceNumber) {
+	for _, number := range numbers[:min(len(numbers), maxOffersPerNode)] {
+		if slot := segment.stored.GetSlot(number); slot.Alias != alias || slot.Lost {
+			piece := ids.PieceID{Segment: segment.stored.GetID(), Number: number}
+			segment.offers = append(segment.offers, heldPiece{piece, alias})
+		}
+	}
+}
+
+// encodeOffers returns records that together have a slot for each offer, for package verify to read.
+func (segment *segmentOffers) encodeOffers() (views []record.View, err error) {
+	decoded, err := record.Decode(segment.stored.GetID(), segment.stored.EncodeWithoutKey())
+	if err != nil {
+		return nil, err
+	}
+	for remaining := segment.offers; len(remaining) > 0; {
+		clear(decoded.Slots[:])
+		var conflicting []heldPiece
+		for _, offer := range remaining {
+			if _, isHolder := decoded.FindSlot(offer.alias); isHolder || !decoded.Slots[offer.Number].IsEmpty() {
+				conflicting = append(conflicting, offer)
+			} else {
+				decoded.Slots[offer.Number].Alias = offer.alias
+			}
+		}
+		remaining = conflicting
+		encoded, err := decoded.Encode()
+		if err != nil {
+			return nil, err
+		}
+		view, err := record.NewView(decoded.ID, encoded)
+		if err != nil {
+			return nil, err
+		}
+		views = append(views, view)
+	}
+	return views, nil
+}
+
+// selectAdoptions gives each slot at most one verified offer, and each node at most one slot.
+// It displaces a verified piece only if that is unhealthy and the offer is healthy.
+func (segment *segmentOffers) selectAdoptions(defects map[heldPiece]defect, nodes *fleet.Table) []*shardpb.Adoption {
+	stored := segment.stored
+	heldNumbers := map[ids.NodeAlias]ids.PieceNumber{}
+	isVerified := map[ids.PieceNumber]bool{}
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		if piece := getHeldPiece(stored, number); piece.alias != 0 {
+			heldNumbers[piece.alias] = number
+			isVerified[number] = defects[piece] == defectNone
+		}
+	}
+	var adoptions []*shardpb.Adoption
+	filledNumbers := map[ids.PieceNumber]bool{}
+	newHolders := map[ids.NodeAlias]bool{}
+	for _, offer := range segment.offers {
+		if defects[offer] != defectNone || filledNumbers[offer.Number] || newHolders[offer.alias] {
+			continue
+		}
+		slot := stored.GetSlot(offer.Number)
+		isHealthy := !slot.Lost && nodes.GetFacts(slot.Alias).IsHealthy()
+		if isVerified[offer.Number] && (isHealthy || !nodes.GetFacts(offer.alias).IsHealthy()) {
+			continue
+		}
+		adoption := &shardpb.Adoption{
+			SegmentId:   offer.Segment[:],
+			PieceNumber: uint32(offer.Number),
+			Holder:      uint32(slot.Alias),
+			Generation:  uint32(slot.Generation),
+			NewHolder:   uint32(offer.alias),
+		}
+		if heldNumber, isHolder := heldNumbers[offer.alias]; isHolder && heldNumber != offer.Number {
+			if defects[getHeldPiece(stored, heldNumber)] != defectInvalid {
+				continue
+			}
+			adoption.VacatedNumber = new(uint32(heldNumber))
+		}
+		filledNumbers[offer.Number] = true
+		newHolders[offer.alias] = true
+		adoptions = append(adoptions, adoption)
+	}
+	return adoptions
+}

@@ -1,0 +1,89 @@
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/backup"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+// lostUpload is an unfinished upload with an unrecoverable segment.
+type lostUpload struct {
+	Account string `json:"account"`
+	Bucket  string `json:"bucket"`
+	// Key is empty unless the upload is a multipart one.
+	Key              string `json:"key"`
+	SegmentCount     uint32 `json:"unrecoverable_segments"`
+	ExpiresInSeconds int64  `json:"expires_in_seconds"`
+}
+
+type lostUploadReport struct {
+	LostUploadCount int          `json:"lost_upload_count"`
+	LostUploads     []lostUpload `json:"lost_uploads"`
+}
+
+func newLostUploadsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lost-uploads",
+		Short: "List or abort the unfinished uploads that have an unrecoverable segment",
+		Long: "List or abort the unfinished uploads that have an unrecoverable segment.\n\n" +
+			"They belong to no object, and cannot be completed unless their nodes return.",
+		Args: cobra.NoArgs,
+	}
+	aborts := command.Flags().Bool("abort", false, "abort them instead of waiting for their expiry")
+	limit := command.Flags().Uint32("limit", defaultObjectLimit, "list at most this many; --abort covers all")
+	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (lostUploadReport, error) {
+		return cluster.findLostUploads(ctx, *limit, *aborts)
+	}, func(report lostUploadReport) []string {
+		if *aborts {
+			return report.formatLines("they were aborted")
+		}
+		return report.formatLines(abortAdvice)
+	})
+}
+
+const abortAdvice = `"nimbara admin lost-uploads --abort" removes them`
+
+func (cluster cluster) findLostUploads(ctx context.Context, limit uint32, aborts bool) (lostUploadReport, error) {
+	report := lostUploadReport{LostUploads: []lostUpload{}}
+	for shard := range ids.ShardID(cluster.shardCount) {
+		response, err := backup.CallReconciliation(ctx, cluster.coordinators, shard.Group(),
+			restorepb.ReconciliationClient.FindLostUploads,
+			&restorepb.FindLostUploadsRequest{Shard: uint32(shard), Limit: limit - uint32(len(report.LostUploads)), Aborts: aborts})
+		if err != nil {
+			return report, fmt.Errorf("scan the uploads of shard %d: %w", shard, err)
+		}
+		report.LostUploadCount += int(response.TotalCount)
+		for _, upload := range response.Uploads {
+			report.LostUploads = append(report.LostUploads, lostUpload{
+				Account:          upload.Account,
+				Bucket:           upload.Bucket,
+				Key:              upload.Key,
+				SegmentCount:     upload.SegmentCount,
+				ExpiresInSeconds: upload.RemainingNanos / int64(time.Second),
+			})
+		}
+	}
+	return report, nil
+}
+
+func (report lostUploadReport) formatLines(remark string) []string {
+	if report.LostUploadCount == 0 {
+		return []string{"No unfinished upload has an unrecoverable segment."}
+	}
+	lines := []string{
+		fmt.Sprintf("%d unfinished uploads have an unrecoverable segment; %s", report.LostUploadCount, remark),
+		"",
+		"ACCOUNT\tBUCKET\tKEY\tUNRECOVERABLE SEGMENTS\tEXPIRES IN",
+	}
+	for _, upload := range report.LostUploads {
+		lines = append(lines, fmt.Sprintf("%s\t%s\t%q\t%d\t%s", upload.Account, upload.Bucket, upload.Key,
+			upload.SegmentCount, time.Duration(upload.ExpiresInSeconds)*time.Second))
+	}
+	return lines
+}
