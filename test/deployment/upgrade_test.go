@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +16,8 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/s3client"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -25,6 +27,10 @@ func (site *site) waitForStatus(onlineCount int, alertPrefixes ...string) {
 	devtest.WaitUntil(site.t, func(context.Context) error {
 		var status admin.Status
 		testcheck.RequireNoError(site.t, json.Unmarshal(site.runCommand("nimbara admin status --json"), &status))
+		// The test clusters are too small for these guarantees.
+		status.Alerts = slices.DeleteFunc(status.Alerts, func(alert admin.Alert) bool {
+			return alert.Name == "two_region_guarantee_unavailable" || alert.Name == "repair_space_low"
+		})
 		hasPrefix := func(alert admin.Alert, prefix string) bool { return strings.HasPrefix(alert.Message, prefix) }
 		if status.Nodes["online"] != onlineCount || !slices.EqualFunc(status.Alerts, alertPrefixes, hasPrefix) {
 			return fmt.Errorf("nodes are %v and alerts %v, expected %d online and alerts %q", status.Nodes, status.Alerts, onlineCount, alertPrefixes)
@@ -95,43 +101,23 @@ func checkServedCertificate(t *testing.T, configPath string) {
 	}
 }
 
-func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
-	const newVersion, preloadCount, requestsPerStep = "v0.0.0-upgraded", 40, 100
-	site, newBinaryDirectory := newSite(t), t.TempDir()
-	build := exec.Command("go", "build", "-o", newBinaryDirectory, "-ldflags", "-X github.com/nimbara/nimbara/internal/operator/cli.version="+newVersion, repositoryRoot+"/cmd/nimbara")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%s: %v\n%s", build, err, output)
-	}
-	coordinators := []string{"a", "b", "c"}
-	hosts, store := site.startCluster(coordinators, 80)
-	defer store.Close()
-	objects, err := workload.NewObjects("upgrade", 30_000)
-	testcheck.RequireNoError(t, err)
-	testcheck.RequireNoError(t, store.CreateBucket(t.Context(), "upgrade"))
-	for range preloadCount {
-		testcheck.RequireNoError(t, objects.Put(t.Context(), store, objects.AddKey()))
-	}
+// upgrade is a cluster of the previous release with customer traffic.
+type upgrade struct {
+	*site
+	hosts   map[string]string
+	store   *s3client.Client
+	objects *workload.Objects
+}
 
-	traffic := workload.StartTraffic(t.Context(), objects, []workload.Store{store}, workload.TrafficOptions{WriteRate: 25, ReadRate: 50, Seed: 1})
-	site.binaryDirectory = newBinaryDirectory
-	site.renewCertificate("admin", "admin")
-	for _, name := range coordinators {
+// runUnderTraffic calls each step, and fails the test if a customer's request fails meanwhile.
+func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)) {
+	const requestsPerStep = 100
+	t := cluster.t
+	options := workload.TrafficOptions{WriteRate: 25, ReadRate: 50, Seed: 1}
+	traffic := workload.StartTraffic(t.Context(), cluster.objects, []workload.Store{cluster.store}, options)
+	for _, name := range names {
+		runStep(name)
 		requiredCount := len(traffic.GetSamples()) + requestsPerStep
-		configPath := site.renewCertificate("coordinator", name)
-		site.runCommand("nimbara admin coordinator safe-to-stop %s", name)
-		site.stopService(name)
-		other := coordinators[0]
-		if name == other {
-			other = coordinators[1]
-		}
-		if err := site.newCommand("nimbara admin coordinator safe-to-stop " + other).Run(); err == nil {
-			t.Errorf("safe-to-stop %s succeeded while %s was stopped", other, name)
-		}
-		site.startService("coordinator", name, hosts[name])
-		site.runCommand("nimbara admin coordinator wait --timeout %s", devtest.WaitTimeout)
-		waitForPage(t, "http://"+hosts[name]+":7110/ready", "ready")
-		waitForPage(t, "http://"+hosts[name]+":7110/metrics", `version="`+newVersion+`"`)
-		checkServedCertificate(t, configPath)
 		devtest.WaitUntil(t, func(context.Context) error {
 			if count := len(traffic.GetSamples()); count < requiredCount {
 				return fmt.Errorf("%d requests have finished, expected %d", count, requiredCount)
@@ -141,19 +127,100 @@ func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 	}
 	traffic.Stop()
 	samples := traffic.GetSamples()
-	t.Logf("%d requests, the slowest took %.0f ms", len(samples), samples.GetQuantileMilliseconds(1))
+	t.Logf("%v: %d requests, the slowest took %.0f ms", names, len(samples), samples.GetQuantileMilliseconds(1))
 	if firstError := traffic.FirstError.Load(); firstError != nil {
-		t.Errorf("a request failed during the upgrade: %v", *firstError)
+		t.Errorf("a request failed during the upgrade of %v: %v", names, *firstError)
+	}
+}
+
+// formatNewSettingCommand returns a command that the previous release cannot apply.
+func formatNewSettingCommand(t *testing.T) string {
+	for _, definition := range settings.ListDefinitions() {
+		if feature.GetSettingVersion(definition.Name) == feature.Latest && definition.Default != "" {
+			return fmt.Sprintf("nimbara admin set %s=%s", definition.Name, definition.Default)
+		}
+	}
+	t.Fatalf("feature version %d has no setting of its own", feature.Latest)
+	return ""
+}
+
+var upgradeCoordinators = []string{"a", "b", "c"}
+
+func (cluster upgrade) upgradeCoordinator(name string) {
+	t := cluster.t
+	if command := cluster.newCommand(formatNewSettingCommand(t)); command.Run() == nil {
+		t.Errorf("%s succeeded before the upgrade of coordinator %s", command, name)
+	}
+	configPath := cluster.renewCertificate("coordinator", name)
+	cluster.runCommand("nimbara admin coordinator safe-to-stop %s", name)
+	cluster.stopService(name)
+	other := upgradeCoordinators[(slices.Index(upgradeCoordinators, name)+1)%len(upgradeCoordinators)]
+	if err := cluster.newCommand("nimbara admin coordinator safe-to-stop " + other).Run(); err == nil {
+		t.Errorf("safe-to-stop %s succeeded while %s was stopped", other, name)
+	}
+	cluster.startService("coordinator", name, cluster.hosts[name])
+	cluster.runCommand("nimbara admin coordinator wait --timeout %s", devtest.WaitTimeout)
+	waitForPage(t, "http://"+cluster.hosts[name]+":7110/ready", "ready")
+	checkServedCertificate(t, configPath)
+}
+
+func (cluster upgrade) restartService(role string) {
+	cluster.renewCertificate(role, role)
+	cluster.stopService(role)
+	cluster.startService(role, role, cluster.hosts[role])
+	port := map[string]string{"worker": ":7111", "gateway": ":7112"}[role]
+	waitForPage(cluster.t, "http://"+cluster.hosts[role]+port+"/ready", "ready")
+}
+
+func (cluster upgrade) restartNodes(namePrefix string) {
+	for _, name := range slices.Sorted(maps.Keys(cluster.processes)) {
+		if strings.HasPrefix(name, namePrefix) {
+			cluster.stopService(name)
+			cluster.startProcess(name, "nimbara-node run --data-dir "+name)
+		}
+	}
+}
+
+func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
+	t.Parallel()
+	const nodeCount, preloadCount = 80, 40
+	cluster := upgrade{site: newSite(t)}
+	currentBinaries := cluster.binaryDirectory
+	previousBinaries := getPreviousBinaryDirectory(t)
+	cluster.binaryDirectory = previousBinaries
+	cluster.hosts, cluster.store = cluster.startCluster(upgradeCoordinators, nodeCount)
+	defer cluster.store.Close()
+	var err error
+	cluster.objects, err = workload.NewObjects("upgrade", 30_000)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, cluster.store.CreateBucket(t.Context(), "upgrade"))
+	for range preloadCount {
+		testcheck.RequireNoError(t, cluster.objects.Put(t.Context(), cluster.store, cluster.objects.AddKey()))
 	}
 
-	for role, port := range map[string]string{"worker": ":7111", "gateway": ":7112"} {
-		site.renewCertificate(role, role)
-		site.stopService(role)
-		site.startService(role, role, hosts[role])
-		waitForPage(t, "http://"+hosts[role]+port+"/ready", "ready")
+	cluster.binaryDirectory = currentBinaries
+	cluster.renewCertificate("admin", "admin")
+	cluster.runUnderTraffic(upgradeCoordinators, cluster.upgradeCoordinator)
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.newCommand(formatNewSettingCommand(t)).Run() })
+
+	// A worker of the previous release must not receive that setting.
+	cluster.binaryDirectory = previousBinaries
+	cluster.restartService("worker")
+	cluster.binaryDirectory = currentBinaries
+	cluster.runUnderTraffic([]string{"worker"}, cluster.restartService)
+	cluster.restartService("gateway")
+	cluster.store.Close()
+	cluster.runUnderTraffic([]string{"node-0-", "node-1-", "node-2-", "node-3-", "node-4-"}, cluster.restartNodes)
+
+	cluster.requireEveryPiece(cluster.objects.CountKeys())
+	for index := range cluster.objects.CountKeys() {
+		testcheck.RequireNoError(t, cluster.objects.Get(t.Context(), cluster.store, index))
 	}
-	store.Close()
-	for index := range objects.CountKeys() {
-		testcheck.RequireNoError(t, objects.Get(t.Context(), store, index))
+	var nodes []admin.Node
+	testcheck.RequireNoError(t, json.Unmarshal(cluster.runCommand("nimbara admin nodes --json"), &nodes))
+	for _, node := range nodes {
+		if node.AuditsFailed != 0 {
+			t.Errorf("node %s failed %d audits, expected none", node.NodeID, node.AuditsFailed)
+		}
 	}
 }

@@ -1,0 +1,90 @@
+package deployment
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/gcpb"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// recordedEntry is one line of the log that testdata/version1/record.sh writes.
+type recordedEntry struct {
+	replication.Entry
+	Group ids.GroupID
+	// StateHash is the result of hashStore after the entry.
+	StateHash []byte
+}
+
+func hashStore(t *testing.T, store kv.Reader) []byte {
+	hash := sha256.New()
+	testcheck.RequireNoError(t, kv.ScanPrefix(store, nil, func(key, value []byte) error {
+		_, err := fmt.Fprintf(hash, "%d %d %s%s", len(key), len(value), key, value)
+		return err
+	}))
+	return hash.Sum(nil)[:8]
+}
+
+func (entry recordedEntry) decodeCommand(t *testing.T) proto.Message {
+	var command proto.Message = &shardpb.Command{}
+	encoded := entry.Command
+	if entry.Group == ids.ControlGroup {
+		command = map[control.Tag]proto.Message{
+			control.TagCore:       &controlpb.Command{},
+			control.TagAudit:      &auditpb.Command{},
+			control.TagAccounting: &ledgerpb.RecordInterval{},
+			control.TagGC:         &gcpb.Cycle{},
+		}[control.Tag(encoded[0])]
+		encoded = encoded[1:]
+	}
+	testcheck.RequireNoError(t, proto.Unmarshal(encoded, command))
+	return command
+}
+
+// During an upgrade, replicas of both releases apply the same entries.
+func TestVersion1LogProducesTheRecordedStates(t *testing.T) {
+	file, err := os.Open("testdata/version1/log.jsonl.gz")
+	testcheck.RequireNoError(t, err)
+	defer file.Close()
+	content, err := gzip.NewReader(file)
+	testcheck.RequireNoError(t, err)
+
+	newStateMachine := coordinator.NewStateMachineFactory()
+	machines := map[ids.GroupID]replication.StateMachine{}
+	stores := map[ids.GroupID]*kv.Memory{}
+	for decoder := json.NewDecoder(content); decoder.More(); {
+		entry := recordedEntry{Entry: replication.Entry{FeatureVersion: feature.Version1}}
+		testcheck.RequireNoError(t, decoder.Decode(&entry))
+		if machines[entry.Group] == nil {
+			machines[entry.Group] = newStateMachine(entry.Group)
+			stores[entry.Group] = kv.NewMemory()
+			testcheck.RequireNoError(t, machines[entry.Group].Load(stores[entry.Group]))
+		}
+		_, err := machines[entry.Group].Apply(stores[entry.Group], entry.Entry)
+		testcheck.RequireNoError(t, err)
+		if actual := hashStore(t, stores[entry.Group]); !bytes.Equal(actual, entry.StateHash) {
+			t.Fatalf("the state hash after entry %d of group %s is %x, expected %x; the command is %T{%.1000[5]v}",
+				entry.Index, entry.Group, actual, entry.StateHash, entry.decodeCommand(t))
+		}
+	}
+	if len(machines) != 3 {
+		t.Errorf("the log has entries of %d groups, expected 3", len(machines))
+	}
+}

@@ -1,0 +1,129 @@
+package deployment
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/lab/s3client"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+	"github.com/nimbara/nimbara/internal/operator/verify"
+)
+
+// These describe the cluster that testdata/version1/record.sh wrote.
+const (
+	storedHost = "127.163.0.1"
+	// The nodes below firstActiveNode are disqualified or have exited.
+	firstActiveNode    = 2
+	storedNodeCount    = 44
+	storedObjectCount  = 15
+	storedSegmentCount = 16
+)
+
+func runTool(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+}
+
+// extractStoredCluster waits until no other test uses storedHost.
+func (site *site) extractStoredCluster() {
+	lockPath := filepath.Join(os.TempDir(), fmt.Sprintf("nimbara-test-%d-%s.lock", os.Getuid(), storedHost))
+	lock, err := os.OpenFile(lockPath, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	testcheck.RequireNoError(site.t, err)
+	site.t.Cleanup(func() { testcheck.RequireNoError(site.t, lock.Close()) })
+	testcheck.RequireNoError(site.t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+
+	runTool(site.t, exec.Command("tar", "-xzf", "testdata/version1/cluster.tar.gz", "-C", site.directory))
+	// The stored certificates expire.
+	site.renewCertificate("coordinator", "a")
+	for _, role := range []string{"admin", "worker", "gateway"} {
+		site.renewCertificate(role, role)
+	}
+}
+
+func formatSequence(lineCount int) string {
+	var content strings.Builder
+	for number := range lineCount {
+		fmt.Fprintln(&content, number+1)
+	}
+	return content.String()
+}
+
+func requireStoredObjects(t *testing.T, store *s3client.Client) {
+	t.Helper()
+	lineCounts := map[string]int{"multipart": 2000}
+	for index := range storedObjectCount {
+		lineCounts[fmt.Sprint("object-", index)] = 100 * index
+	}
+	for key, lineCount := range lineCounts {
+		var content strings.Builder
+		devtest.WaitUntil(t, func(ctx context.Context) error {
+			content.Reset()
+			return store.Get(ctx, "kept", key, &content)
+		})
+		if content.String() != formatSequence(lineCount) {
+			t.Errorf("object %s is %.50q, expected the numbers up to %d", key, content.String(), lineCount)
+		}
+	}
+}
+
+func (site *site) requireEveryPiece(segmentCount int) {
+	site.t.Helper()
+	devtest.WaitUntil(site.t, func(context.Context) error {
+		output, _ := site.newCommand("nimbara admin verify --json").Output() // The report shows a failure.
+		var report verify.Report
+		if err := json.Unmarshal(output, &report); err != nil {
+			return err
+		}
+		if report.Segments != segmentCount || report.BelowThreshold != 0 {
+			return fmt.Errorf("verify reported %s, expected %d segments and none below the threshold", output, segmentCount)
+		}
+		return nil
+	})
+}
+
+func TestVersion1ClusterAndBackupOpenWhole(t *testing.T) {
+	t.Parallel()
+	site := newSite(t)
+	site.extractStoredCluster()
+	site.startService("coordinator", "a", storedHost)
+	site.startService("worker", "worker", storedHost)
+	site.startService("gateway", "gateway", storedHost)
+	for index := firstActiveNode; index < storedNodeCount; index++ {
+		name := fmt.Sprint("node-", index)
+		site.startProcess(name, "nimbara-node run --data-dir "+name)
+	}
+	encodedKey, err := os.ReadFile(filepath.Join(site.directory, "key.json"))
+	testcheck.RequireNoError(t, err)
+	var key admin.Key
+	testcheck.RequireNoError(t, json.Unmarshal(encodedKey, &key))
+	store := s3client.New("http://"+storedHost+":7180", key.AccessKey, key.SecretKey)
+	defer store.Close()
+
+	site.requireEveryPiece(storedSegmentCount)
+	requireStoredObjects(t, store)
+	testcheck.RequireNoError(t, store.Put(t.Context(), "kept", "after-upgrade", []byte("content")))
+	site.requireEveryPiece(storedSegmentCount + 1)
+
+	site.stopService("a")
+	site.runCommand("nimbara cluster restore --dir cluster --backup backup --output restored")
+	dataDirectory := filepath.Join(site.directory, "cluster/a/data")
+	testcheck.RequireNoError(t, os.RemoveAll(dataDirectory))
+	testcheck.RequireNoError(t, os.Rename(filepath.Join(site.directory, "restored/a/data"), dataDirectory))
+	site.startService("coordinator", "a", storedHost)
+
+	site.requireEveryPiece(storedSegmentCount)
+	site.runCommand("nimbara admin reconcile")
+	requireStoredObjects(t, store)
+	testcheck.RequireNoError(t, store.Put(t.Context(), "kept", "after-restore", []byte("content")))
+}
