@@ -28,6 +28,7 @@ var audiences = map[string]audience{
 	"nimbara.audit.v1.AuditSuspects":    forRoles(pki.RoleWorker, pki.RoleCoordinator),
 	"nimbara.repair.v1.ScheduleService": forRoles(pki.RoleWorker, pki.RoleCoordinator),
 	"nimbara.control.v1.Fleet":          forRoles(pki.RoleWorker, pki.RoleAdmin),
+	"nimbara.repair.v1.WorkerService":   forRoles(pki.RoleWorker, pki.RoleAdmin),
 	"nimbara.repair.v1.ReportService":   forRoles(pki.RoleWorker, pki.RoleAdmin, pki.RoleCoordinator),
 
 	"nimbara.admin.v1.Admin":                  forRoles(pki.RoleAdmin),

@@ -3,6 +3,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"runtime/debug"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/monitoring"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
@@ -19,15 +21,14 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/servicereport"
 	"github.com/nimbara/nimbara/internal/rpc/suspect"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/internal/worker/auditor"
+	"github.com/nimbara/nimbara/internal/worker/fitness"
 	"github.com/nimbara/nimbara/internal/worker/rebuild"
 )
 
 const (
-	// runtimeMemoryLimit makes the garbage collector keep the process below 1 GiB,
-	// apart from its node connections.
-	runtimeMemoryLimit = 2 * rebuild.DefaultMemoryLimit
-	// gcPercent lets the heap reach that limit with 2 collections instead of 7, which
+	// gcPercent lets the heap reach its limit with 2 collections instead of 7, which
 	// would all fall into the first second of a repair.
 	gcPercent = 400
 	// warmDialsPerSecond opens 13,500 connections in 54 s. A worker that dials them when
@@ -47,6 +48,14 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 
 // RunWithPool is Run with a configuration for the connections to the nodes.
 func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecerpc.PoolConfig, logger *slog.Logger) error {
+	identity, err := pki.GetRoleIdentity(settings.GetCertificate())
+	if err != nil {
+		return err
+	}
+	memoryBudget, err := getMemoryBudget(settings)
+	if err != nil {
+		return err
+	}
 	coordinators, err := settings.NewRouter()
 	if err != nil {
 		return err
@@ -66,18 +75,31 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	})
 	suspects := suspect.NewReporter(coordinators, logger)
 	auditWorker := auditor.NewWorker(auditor.Config{Router: coordinators, Fleet: watcher, Pool: pool, Keys: watcher.GetKeyring(), Logger: logger})
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{
+		Pool: pool, Keys: watcher.GetKeyring(), GetControlTime: watcher.GetControlTime, Recorder: recorder,
+	})
+	monitor := fitness.NewMonitor(fitness.Config{
+		WorkerName: identity.Name, Fleet: watcher, PoolConfig: poolConfig, Coordinators: coordinators, Logger: logger,
+	})
 	repairWorker := rebuild.NewWorker(rebuild.Config{
-		Coordinator: rebuild.NewCoordinator(coordinators), Fleet: watcher, Pool: pool, Keys: watcher.GetKeyring(),
-		GetControlTime: watcher.GetControlTime, ReportSuspect: suspects.ReportPiece, Logger: logger,
+		Coordinator:   rebuild.NewCoordinator(coordinators),
+		Fleet:         watcher,
+		Transfers:     scheduler,
+		Fitness:       monitor,
+		ReportSuspect: suspects.ReportPiece,
+		MemoryBudget:  memoryBudget,
+		Logger:        logger,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{watcher.Run, watcher.RunProbes, suspects.Run, auditWorker.Run, repairWorker.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
-	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, watcher.Refresh) })
+	group.Go(func() error { return monitor.Run(ctx, repairWorker.GetBottleneck) })
+	checkReady := func(ctx context.Context) error { return errors.Join(watcher.Refresh(ctx), monitor.CheckReady()) }
+	group.Go(func() error { return monitoring.Serve(ctx, settings.MetricsListen, checkReady) })
 	group.Go(func() error {
-		processlimit.AdjustMemoryLimit(ctx, runtimeMemoryLimit, pool.GetConnectionCount)
+		processlimit.AdjustMemoryLimit(ctx, memoryBudget+runtimeOverhead, pool.GetConnectionCount)
 		return nil
 	})
 	group.Go(func() error {
@@ -90,6 +112,6 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 		reporter.Run(ctx)
 		return nil
 	})
-	logger.Info("worker started")
+	logger.Info("worker started", "memory_budget_bytes", memoryBudget)
 	return group.Wait()
 }

@@ -123,9 +123,13 @@ type PlanBatchRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	MaxSegments uint32                 `protobuf:"varint,1,opt,name=max_segments,json=maxSegments,proto3" json:"max_segments,omitempty"`
 	// A batch of one segment may exceed max_bytes.
-	MaxBytes      uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// These exclude the kinds of work that the worker has no room for.
+	IsUrgentOnly    bool `protobuf:"varint,3,opt,name=is_urgent_only,json=isUrgentOnly,proto3" json:"is_urgent_only,omitempty"`
+	SkipsMoves      bool `protobuf:"varint,4,opt,name=skips_moves,json=skipsMoves,proto3" json:"skips_moves,omitempty"`
+	SkipsBackground bool `protobuf:"varint,5,opt,name=skips_background,json=skipsBackground,proto3" json:"skips_background,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanBatchRequest) Reset() {
@@ -170,6 +174,27 @@ func (x *PlanBatchRequest) GetMaxBytes() uint64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *PlanBatchRequest) GetIsUrgentOnly() bool {
+	if x != nil {
+		return x.IsUrgentOnly
+	}
+	return false
+}
+
+func (x *PlanBatchRequest) GetSkipsMoves() bool {
+	if x != nil {
+		return x.SkipsMoves
+	}
+	return false
+}
+
+func (x *PlanBatchRequest) GetSkipsBackground() bool {
+	if x != nil {
+		return x.SkipsBackground
+	}
+	return false
 }
 
 type PlanBatchResponse struct {
@@ -384,9 +409,11 @@ type LeaseSegmentsResponse struct {
 	// Concatenated 16-byte segment IDs.
 	SegmentIds []byte `protobuf:"bytes,4,opt,name=segment_ids,json=segmentIds,proto3" json:"segment_ids,omitempty"`
 	// The stored record of each segment.
-	Records       [][]byte `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records [][]byte `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	// The time from the lease to commit_deadline.
+	CommitWindowMs uint64 `protobuf:"varint,6,opt,name=commit_window_ms,json=commitWindowMs,proto3" json:"commit_window_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaseSegmentsResponse) Reset() {
@@ -452,6 +479,13 @@ func (x *LeaseSegmentsResponse) GetRecords() [][]byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *LeaseSegmentsResponse) GetCommitWindowMs() uint64 {
+	if x != nil {
+		return x.CommitWindowMs
+	}
+	return 0
 }
 
 // Traffic is the piece bytes that a worker has requested from and sent to nodes for one
@@ -816,10 +850,14 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x0esegment_counts\x18\x02 \x03(\x04R\rsegmentCounts\x12\x1f\n" +
 	"\vbyte_counts\x18\x03 \x03(\x04R\n" +
 	"byteCounts\"\x15\n" +
-	"\x13ReportQueueResponse\"R\n" +
+	"\x13ReportQueueResponse\"\xc4\x01\n" +
 	"\x10PlanBatchRequest\x12!\n" +
 	"\fmax_segments\x18\x01 \x01(\rR\vmaxSegments\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"^\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12$\n" +
+	"\x0eis_urgent_only\x18\x03 \x01(\bR\fisUrgentOnly\x12\x1f\n" +
+	"\vskips_moves\x18\x04 \x01(\bR\n" +
+	"skipsMoves\x12)\n" +
+	"\x10skips_background\x18\x05 \x01(\bR\x0fskipsBackground\"^\n" +
 	"\x11PlanBatchResponse\x12I\n" +
 	"\vassignments\x18\x01 \x03(\v2'.nimbara.repair.v1.LeaseSegmentsRequestR\vassignments\"2\n" +
 	"\x11LeaseBytesRequest\x12\x1d\n" +
@@ -832,7 +870,7 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bmax_rank\x18\x02 \x01(\rR\amaxRank\x12!\n" +
 	"\fmax_segments\x18\x03 \x01(\rR\vmaxSegments\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xb7\x01\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xe1\x01\n" +
 	"\x15LeaseSegmentsResponse\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12'\n" +
 	"\x0fcommit_deadline\x18\x02 \x01(\x03R\x0ecommitDeadline\x12\x1f\n" +
@@ -840,7 +878,8 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"fleetEpoch\x12\x1f\n" +
 	"\vsegment_ids\x18\x04 \x01(\fR\n" +
 	"segmentIds\x12\x18\n" +
-	"\arecords\x18\x05 \x03(\fR\arecords\"h\n" +
+	"\arecords\x18\x05 \x03(\fR\arecords\x12(\n" +
+	"\x10commit_window_ms\x18\x06 \x01(\x04R\x0ecommitWindowMs\"h\n" +
 	"\aTraffic\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
 	"\n" +

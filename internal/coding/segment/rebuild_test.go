@@ -2,41 +2,75 @@ package segment
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-func TestAddPiecesRejectsOnlyCorruptPieces(t *testing.T) {
-	// The last size is divided among three goroutines.
-	for _, size := range []int{1, 29 << 10, 1 << 20, 3 * stripesPerGoroutine * ids.RequiredPieces * ShareSize} {
-		plaintext := make([]byte, size)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(plaintext)
-		encoded, err := Encode(NewKey(), ids.SegmentID{}, plaintext)
-		if err != nil {
-			t.Fatal(err)
-		}
-		inputs := slices.Clone(encoded.Pieces[20 : 20+ids.RequiredPieces+3])
-		inputs[0].Data = inputs[0].Data[1:]
-		inputs[10].Path = inputs[11].Path
-		inputs[30].Data = bytes.Clone(inputs[30].Data)
-		inputs[30].Data[len(inputs[30].Data)-1] ^= 1
-		var rebuilder Rebuilder
-		rebuilder.Reset(encoded.Root, encoded.Layout)
-		corrupt, expected := rebuilder.AddPieces(inputs), []ids.PieceNumber{20, 30, 50}
-		if !slices.Equal(corrupt, expected) {
-			t.Fatalf("size %d: pieces %v are corrupt, expected %v", size, corrupt, expected)
-		}
-		rebuilt, err := rebuilder.Rebuild(append(corrupt, 0, 79), nil)
-		if err != nil {
-			t.Fatalf("size %d: %v", size, err)
-		}
-		for _, piece := range rebuilt {
-			if original := encoded.Pieces[piece.Number]; !bytes.Equal(piece.Data, original.Data) || !bytes.Equal(piece.Path, original.Path) {
-				t.Errorf("size %d: rebuilt piece %d differs from the original", size, piece.Number)
+func addSources(t testing.TB, rebuilder *Rebuilder, encoded *Encoded, sources []ids.PieceNumber) {
+	for _, number := range sources {
+		piece := encoded.Pieces[number]
+		pieceRoot := merkle.HashPiece(encoded.Layout.Geometry, number, piece.Data)
+		testcheck.RequireNoError(t, rebuilder.AddSource(number, pieceRoot, piece.Path))
+	}
+}
+
+func allocateRanges(numbers []ids.PieceNumber, length int) *Ranges {
+	var ranges Ranges
+	for _, number := range numbers {
+		ranges[number] = make([]byte, length)
+	}
+	return &ranges
+}
+
+func TestRangesFromDifferentSourcesRebuildTheOriginals(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 0))
+	var rebuilder Rebuilder
+	for _, size := range []int{1, 29 << 10, 2*StripePlaintextSize + 5} {
+		_, encoded := encodeTestSegment(t, size)
+		for range 80 {
+			numbers := permuteNumbers(random)[:random.IntN(52)]
+			rebuilder.Reset(encoded.Root, encoded.Layout, numbers)
+			for _, stripeIndex := range random.Perm(encoded.Layout.GetStripeCount()) {
+				stripes := merkle.StripeRange{First: stripeIndex, Count: 1}
+				sources := permuteNumbers(random)[:ids.RequiredPieces+random.IntN(3)]
+				addSources(t, &rebuilder, encoded, sources)
+				offset, length := encoded.Layout.GetByteRange(stripes)
+				outputs := allocateRanges(numbers, length)
+				testcheck.RequireNoError(t, rebuilder.RebuildRange(stripes, selectRanges(encoded, sources, stripes), outputs))
+				for _, number := range numbers {
+					if !bytes.Equal(outputs[number], encoded.Pieces[number].Data[offset:][:length]) {
+						t.Fatalf("size %d: stripe %d of piece %d differs from the original", size, stripeIndex, number)
+					}
+				}
+			}
+			paths, err := rebuilder.VerifyOutputs()
+			testcheck.RequireNoError(t, err)
+			for _, number := range numbers {
+				if !bytes.Equal(takePrefix(&paths, merkle.PathSize), encoded.Pieces[number].Path) {
+					t.Fatalf("size %d: the path of piece %d differs from the original", size, number)
+				}
 			}
 		}
+	}
+}
+
+func TestIncompleteRebuildIsNotAnInconsistentUpload(t *testing.T) {
+	_, encoded := encodeTestSegment(t, 1000)
+	numbers := permuteNumbers(rand.New(rand.NewPCG(4, 0)))
+	stripes := encoded.Layout.GetFullRange()
+	var rebuilder Rebuilder
+	rebuilder.Reset(encoded.Root, encoded.Layout, numbers[30:])
+	outputs := allocateRanges(numbers[30:], encoded.Layout.PieceLength)
+	err := rebuilder.RebuildRange(stripes, selectRanges(encoded, numbers[:28], stripes), outputs)
+	if !errors.Is(err, ErrTooFewPieces) {
+		t.Errorf("RebuildRange from 28 pieces returned %v, expected %v", err, ErrTooFewPieces)
+	}
+	if _, err := rebuilder.VerifyOutputs(); !errors.Is(err, merkle.ErrInvalidGeometry) {
+		t.Errorf("VerifyOutputs returned %v, expected %v", err, merkle.ErrInvalidGeometry)
 	}
 }

@@ -46,15 +46,6 @@ func selectRanges(encoded *Encoded, numbers []ids.PieceNumber, stripes merkle.St
 	return &ranges
 }
 
-func addPieces(t testing.TB, rebuilder *Rebuilder, encoded *Encoded, numbers []ids.PieceNumber) {
-	rebuilder.Reset(encoded.Root, encoded.Layout)
-	for _, number := range numbers {
-		if err := rebuilder.AddPiece(encoded.Pieces[number]); err != nil {
-			t.Fatalf("AddPiece(%d): %v", number, err)
-		}
-	}
-}
-
 // A change to these values makes all stored data unreadable.
 func TestFormatMatchesGoldenVectors(t *testing.T) {
 	for size, expected := range map[int]string{
@@ -134,44 +125,6 @@ func TestDecodeRejectsInvalidInput(t *testing.T) {
 	}
 }
 
-func TestRebuiltPiecesEqualOriginals(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 0))
-	var rebuilder Rebuilder
-	for _, size := range []int{1, 29 << 10, 2*StripePlaintextSize + 5} {
-		_, encoded := encodeTestSegment(t, size)
-		for range 40 {
-			addPieces(t, &rebuilder, encoded, permuteNumbers(random)[:ids.RequiredPieces+random.IntN(3)])
-			for range 2 {
-				numbers := permuteNumbers(random)[:random.IntN(52)]
-				pieces, err := rebuilder.Rebuild(numbers, nil)
-				if err != nil {
-					t.Fatalf("size %d: Rebuild(%v): %v", size, numbers, err)
-				}
-				for index, number := range numbers {
-					actual, expected := pieces[index], encoded.Pieces[number]
-					if actual.Number != number || !bytes.Equal(actual.Data, expected.Data) || !bytes.Equal(actual.Path, expected.Path) {
-						t.Fatalf("size %d: rebuilt piece %d differs from the original", size, number)
-					}
-				}
-			}
-		}
-	}
-}
-
-func TestRebuilderIgnoresCorruptPiece(t *testing.T) {
-	_, encoded := encodeTestSegment(t, 1000)
-	numbers := permuteNumbers(rand.New(rand.NewPCG(4, 0)))
-	var rebuilder Rebuilder
-	addPieces(t, &rebuilder, encoded, append(numbers[:28:28], numbers[0]))
-	encoded.Pieces[numbers[28]].Data[0] ^= 1
-	if err := rebuilder.AddPiece(encoded.Pieces[numbers[28]]); !errors.Is(err, merkle.ErrInvalidProof) {
-		t.Fatalf("AddPiece returned %v, expected %v", err, merkle.ErrInvalidProof)
-	}
-	if _, err := rebuilder.Rebuild(numbers[30:], nil); rebuilder.GetPieceCount() != 28 || !errors.Is(err, ErrTooFewPieces) {
-		t.Fatalf("Rebuild from %d pieces returned %v, expected %v", rebuilder.GetPieceCount(), err, ErrTooFewPieces)
-	}
-}
-
 func TestRebuildDetectsInconsistentUpload(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 0))
 	for iteration := range 60 {
@@ -189,11 +142,16 @@ func TestRebuildDetectsInconsistentUpload(t *testing.T) {
 			tree.AppendPath(piece.Path[:0], piece.Number)
 		}
 		var rebuilder Rebuilder
-		addPieces(t, &rebuilder, encoded, numbers[:29])
-		for range 2 {
-			if _, err := rebuilder.Rebuild(numbers[29:30], nil); !errors.Is(err, ErrInconsistentUpload) {
-				t.Fatalf("iteration %d: Rebuild returned %v, expected %v", iteration, err, ErrInconsistentUpload)
-			}
+		rebuilder.Reset(encoded.Root, encoded.Layout, numbers[29:30])
+		addSources(t, &rebuilder, encoded, numbers[:29])
+		stripes := encoded.Layout.GetFullRange()
+		outputs := allocateRanges(numbers[29:30], encoded.Layout.PieceLength)
+		err := rebuilder.RebuildRange(stripes, selectRanges(encoded, numbers[:29], stripes), outputs)
+		if err == nil {
+			_, err = rebuilder.VerifyOutputs()
+		}
+		if !errors.Is(err, ErrInconsistentUpload) {
+			t.Fatalf("iteration %d: the rebuild returned %v, expected %v", iteration, err, ErrInconsistentUpload)
 		}
 	}
 }
@@ -221,7 +179,7 @@ func BenchmarkSegment(b *testing.B) {
 		plaintext, encoded := encodeTestSegment(b, size)
 		layout, numbers := encoded.Layout, permuteNumbers(rand.New(rand.NewPCG(6, 0)))
 		ranges := selectRanges(encoded, numbers[:ids.RequiredPieces], layout.GetFullRange())
-		buffer := make([]byte, max(size, layout.GetRebuildSize(32)))
+		buffer := make([]byte, size)
 		var rebuilder Rebuilder
 		runBenchmark := func(name string, operation func() error) {
 			b.Run(fmt.Sprintf("%s/%d", name, size), func(b *testing.B) {
@@ -248,9 +206,14 @@ func BenchmarkSegment(b *testing.B) {
 			_, err := Decode(buffer[:0], testKey, testID, layout, layout.GetFullRange(), ranges)
 			return err
 		})
+		outputs := allocateRanges(numbers[48:], layout.PieceLength)
 		runBenchmark("verify and rebuild 32", func() error {
-			addPieces(b, &rebuilder, encoded, numbers[:ids.RequiredPieces])
-			_, err := rebuilder.Rebuild(numbers[48:], buffer)
+			rebuilder.Reset(encoded.Root, layout, numbers[48:])
+			addSources(b, &rebuilder, encoded, numbers[:ids.RequiredPieces])
+			if err := rebuilder.RebuildRange(layout.GetFullRange(), ranges, outputs); err != nil {
+				return err
+			}
+			_, err := rebuilder.VerifyOutputs()
 			return err
 		})
 	}

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair"
+	"github.com/nimbara/nimbara/internal/lab/links"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -26,6 +28,9 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/internal/worker/fitness"
 	"github.com/nimbara/nimbara/internal/worker/rebuild"
 	"github.com/nimbara/nimbara/proto/repairpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -49,18 +54,26 @@ type testCluster struct {
 	groups     *replicationtest.Groups
 	maintainer *metadata.Maintainer
 	keys       *order.Keyring
+	// links has the link of each node, from alias 1.
+	links *links.Emulator
 	// nodes is indexed by alias.
 	nodes   []*testNode
 	uploads []*upload
 	// beforeCommit, if set, runs before each CommitResults of a worker.
 	beforeCommit atomic.Pointer[func(context.Context, *repairpb.CommitResultsRequest) error]
 	suspects     sync.Map
-	// workerMemoryLimit is rebuild.Config.MemoryLimit.
-	workerMemoryLimit int64
+	// workerMemoryBudget is rebuild.Config.MemoryBudget.
+	workerMemoryBudget int64
 
 	mutex       sync.Mutex
 	view        fleet.View
 	viewChanged chan struct{}
+}
+
+// testNode stores any piece with a valid order, so that the tests see what the worker sends.
+type testNode struct {
+	*piecetest.Node
+	row fleet.Node
 }
 
 type upload struct {
@@ -73,6 +86,8 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 		t: t, keys: order.NewKeyring(order.RootKey{1}), nodes: make([]*testNode, 1),
 		view: fleet.View{Nodes: &fleet.Table{}}, viewChanged: make(chan struct{}),
 	}
+	cluster.links = links.New(links.Config{Profile: links.Unlimited})
+	t.Cleanup(func() { testcheck.RequireNoError(t, cluster.links.Close()) })
 	t.Cleanup(cluster.tasks.Wait)
 	logger := slog.New(slog.DiscardHandler)
 	var scanner *checker.Checker
@@ -118,10 +133,17 @@ func (cluster *testCluster) startWorker() (stop context.CancelFunc) {
 	ctx, stop := context.WithCancel(cluster.t.Context())
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	worker := rebuild.NewWorker(rebuild.Config{
-		Coordinator: cluster, Fleet: cluster, Pool: pool, Keys: cluster.keys, Logger: slog.New(slog.DiscardHandler),
-		MemoryLimit:    cluster.workerMemoryLimit,
-		GetControlTime: func() clustertime.Time { return replicationtest.StartTime },
-		ReportSuspect:  func(alias ids.NodeAlias, _ ids.PieceID) { cluster.suspects.Store(alias, true) },
+		Coordinator: cluster,
+		Fleet:       cluster,
+		Transfers: transfer.NewScheduler(transfer.SchedulerConfig{
+			Pool:           pool,
+			Keys:           cluster.keys,
+			GetControlTime: func() clustertime.Time { return replicationtest.StartTime },
+		}),
+		Fitness:       fitness.NewMonitor(fitness.Config{}),
+		MemoryBudget:  cmp.Or(cluster.workerMemoryBudget, 1<<30),
+		Logger:        slog.New(slog.DiscardHandler),
+		ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) { cluster.suspects.Store(alias, true) },
 	})
 	cluster.tasks.Go(func() {
 		defer pool.Close()
@@ -153,7 +175,15 @@ func (cluster *testCluster) publishView(changes []fleet.Node, overrides map[stri
 func (cluster *testCluster) addNodes(count int) {
 	var rows []fleet.Node
 	for range count {
-		node := startNode(cluster.t, &cluster.tasks, ids.NodeAlias(len(cluster.nodes)), cluster.keys)
+		alias := ids.NodeAlias(len(cluster.nodes))
+		nodeConfig := piecetest.Config{Keys: cluster.keys, ControlTime: replicationtest.StartTime}
+		node := &testNode{Node: piecetest.StartNode(cluster.t, nodeConfig)}
+		address, err := cluster.links.AddLink(node.Address)
+		testcheck.RequireNoError(cluster.t, err)
+		node.row = fleet.Node{
+			Alias: alias, ID: node.ID, Address: address,
+			Region: fleet.RegionID(alias % regionCount), Subnet: fleet.SubnetID(alias),
+		}
 		cluster.nodes, rows = append(cluster.nodes, node), append(rows, node.row)
 	}
 	cluster.publishView(rows, nil)
@@ -169,9 +199,9 @@ func (cluster *testCluster) setFacts(lastAlias int, facts fleet.Facts) {
 	cluster.publishView(rows, nil)
 }
 
-func (cluster *testCluster) setBehavior(first, last int, next behavior) {
+func (cluster *testCluster) setBehavior(first, last int, behavior piecetest.Behavior) {
 	for _, node := range cluster.nodes[first : last+1] {
-		node.setBehavior(next)
+		node.SetBehavior(behavior)
 	}
 }
 
@@ -194,7 +224,7 @@ func (cluster *testCluster) commitSegment(added *upload, health int) {
 	for index, number := range rand.New(rand.NewPCG(uint64(len(cluster.uploads)), 0)).Perm(ids.TotalPieces)[:health] {
 		piece := added.encoded.Pieces[number]
 		stored.Slots[number].Alias = ids.NodeAlias(index + 1)
-		cluster.nodes[index+1].storePiece(ids.PieceID{Segment: added.id, Number: piece.Number}, piece.Data, piece.Path)
+		cluster.nodes[index+1].StorePiece(ids.PieceID{Segment: added.id, Number: piece.Number}, piece.Data, piece.Path)
 	}
 	encoded, err := stored.Encode()
 	testcheck.RequireNoError(cluster.t, err)
@@ -295,7 +325,7 @@ func (cluster *testCluster) verifySegment(checked *upload) (health int, err erro
 			continue
 		}
 		expected := checked.encoded.Pieces[number]
-		piece, _ := cluster.nodes[slot.Alias].loadPiece(ids.PieceID{Segment: checked.id, Number: expected.Number})
+		piece, _ := cluster.nodes[slot.Alias].LoadPiece(ids.PieceID{Segment: checked.id, Number: expected.Number})
 		if !bytes.Equal(piece.Data, expected.Data) || !bytes.Equal(piece.Path, expected.Path) {
 			return health, fmt.Errorf("piece %d on node %d differs from the upload", number, slot.Alias)
 		}
@@ -306,9 +336,9 @@ func (cluster *testCluster) verifySegment(checked *upload) (health int, err erro
 
 func (cluster *testCluster) countTransfers() (getCount, putCount, putCallCount int64) {
 	for _, node := range cluster.nodes[1:] {
-		getCount += node.getCount.Load()
-		putCount += node.putCount.Load()
-		putCallCount += node.putCallCount.Load()
+		getCount += node.GetCount.Load()
+		putCount += node.PutCount.Load()
+		putCallCount += node.PutCallCount.Load()
 	}
 	return getCount, putCount, putCallCount
 }

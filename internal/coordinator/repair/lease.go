@@ -79,7 +79,9 @@ func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.Lea
 		// The lease expires.
 		return nil, err
 	}
-	response.CommitDeadline = int64(now.Add(getCommitWindow(byteCount, settings.RepairBandwidthLimit.Get(view.Settings))))
+	commitWindow := getCommitWindow(byteCount, settings.RepairBandwidthLimit.Get(view.Settings))
+	response.CommitDeadline = int64(now.Add(commitWindow))
+	response.CommitWindowMs = uint64(commitWindow.Milliseconds())
 	current.traffic.recordTraffic(&repairpb.Traffic{LeaseId: response.LeaseId}, time.Now())
 	return response, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -63,7 +64,7 @@ func TestUrgentSegmentDoesNotRaiseThePriorityOfItsBatch(t *testing.T) {
 
 	var foregroundCount int64
 	for _, node := range cluster.nodes[1:] {
-		foregroundCount += node.foregroundPutCount.Load()
+		foregroundCount += node.ForegroundPutCount.Load()
 	}
 	// On a loaded machine a piece can be sent to up to 4 targets.
 	if expected := int64(ids.TotalPieces - urgentHealth); foregroundCount < expected || foregroundCount > 4*expected {
@@ -84,8 +85,8 @@ func TestMissingAndCorruptInputsAreRebuiltInTheSameJob(t *testing.T) {
 	cluster := startCluster(t, 120, 0)
 	// Exactly 29 holders are honest, so nearly every other holder is tried.
 	cluster.addSegments(10, smallSize, 45)
-	cluster.setBehavior(1, 8, behaviorCorrupt)
-	cluster.setBehavior(9, 16, behaviorMissing)
+	cluster.setBehavior(1, 8, piecetest.Corrupting)
+	cluster.setBehavior(9, 16, piecetest.Missing)
 	cluster.startWorker()
 	if sum := cluster.waitUntilRepaired(); sum.repaired != 10 {
 		t.Errorf("%d repairs were counted, expected 10", sum.repaired)
@@ -111,9 +112,9 @@ func TestMissingAndCorruptInputsAreRebuiltInTheSameJob(t *testing.T) {
 func TestStalledAndForgingNodesDoNotPreventRepair(t *testing.T) {
 	cluster := startCluster(t, 120, 0)
 	cluster.addSegments(20, smallSize, 45)
-	cluster.setBehavior(1, 8, behaviorStall)
-	cluster.setBehavior(101, 110, behaviorStall)
-	cluster.setBehavior(111, 120, behaviorForgeReceipts)
+	cluster.setBehavior(1, 8, piecetest.Frozen)
+	cluster.setBehavior(101, 110, piecetest.Frozen)
+	cluster.setBehavior(111, 120, piecetest.ForgingReceipts)
 	cluster.startWorker()
 	if sum := cluster.waitUntilRepaired(); sum.repaired != 20 {
 		t.Errorf("%d repairs were counted, expected 20", sum.repaired)
@@ -321,8 +322,8 @@ func TestExitCopiesEachPieceWithOneRead(t *testing.T) {
 func TestExitRebuildsPiecesThatCannotBeCopied(t *testing.T) {
 	cluster := startCluster(t, 100, 0)
 	cluster.addSegments(10, smallSize, 60)
-	cluster.nodes[1].setBehavior(behaviorMissing)
-	cluster.nodes[2].setBehavior(behaviorCorrupt)
+	cluster.nodes[1].SetBehavior(piecetest.Missing)
+	cluster.nodes[2].SetBehavior(piecetest.Corrupting)
 	cluster.setFacts(3, fleet.Exiting)
 	cluster.startWorker()
 	cluster.waitUntilRepaired()
@@ -343,11 +344,11 @@ func TestExitIsBlockedUntilASpareNodeJoins(t *testing.T) {
 func TestEveryStageReleasesItsMemory(t *testing.T) {
 	cluster := startCluster(t, 120, 0)
 	// Each rebuild reserves the whole limit, so one leaked byte stops the worker.
-	cluster.workerMemoryLimit = 50_000
+	cluster.workerMemoryBudget = 50_000
 	cluster.addSegments(4, smallSize, 45)
 	cluster.addSegments(4, smallSize, 80)
-	cluster.setBehavior(1, 2, behaviorMissing)
-	cluster.setBehavior(111, 120, behaviorForgeReceipts)
+	cluster.setBehavior(1, 2, piecetest.Missing)
+	cluster.setBehavior(111, 120, piecetest.ForgingReceipts)
 	cluster.setFacts(3, fleet.Exiting)
 	cluster.startWorker()
 	cluster.waitUntilRepaired()

@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 )
 
 // An uploader can store a segment that is never repaired and so loses its other holders.
@@ -21,13 +22,13 @@ func TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt(t *testing.T) {
 				rows[len(rows)-1].Facts = offlineBeyondGrace
 			}
 			cluster.publishView(rows, nil)
-			cluster.setBehavior(2, holderCount/2, behaviorMissing)
+			cluster.setBehavior(2, holderCount/2, piecetest.Missing)
 		},
 		"the other holders have lost their pieces": func(_ *testing.T, cluster *testCluster) {
-			cluster.setBehavior(2, holderCount/2, behaviorMissing)
+			cluster.setBehavior(2, holderCount/2, piecetest.Missing)
 		},
 		"the coding is inconsistent and another exiting node has lost its piece": func(t *testing.T, cluster *testCluster) {
-			cluster.setBehavior(2, holderCount/2, behaviorMissing)
+			cluster.setBehavior(2, holderCount/2, piecetest.Missing)
 			for _, added := range cluster.uploads {
 				stored := cluster.readSegment(added.id)
 				number, _ := stored.FindSlot(2)
@@ -59,7 +60,7 @@ func TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt(t *testing.T) {
 					if slot.Generation == 0 {
 						continue
 					}
-					piece, _ := cluster.nodes[slot.Alias].loadPiece(ids.PieceID{Segment: added.id, Number: ids.PieceNumber(number)})
+					piece, _ := cluster.nodes[slot.Alias].LoadPiece(ids.PieceID{Segment: added.id, Number: ids.PieceNumber(number)})
 					if string(piece.Data) != string(added.encoded.Pieces[number].Data) {
 						t.Errorf("piece %d of segment %s on node %d differs from the upload", number, added.id, slot.Alias)
 					}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -116,19 +117,34 @@ func (input sample) decodeDataPieces() error {
 	return err
 }
 
+var rebuilders = sync.Pool{New: func() any { return new(segment.Rebuilder) }}
+
 func (input sample) rebuildPieces() error {
 	pieces := input.Pieces
 	rand.Shuffle(len(pieces), func(left, right int) { pieces[left], pieces[right] = pieces[right], pieces[left] })
-	var rebuilder segment.Rebuilder
-	rebuilder.Reset(input.Root, input.Layout)
-	rebuilder.AddPieces(pieces[:ids.RequiredPieces]) // Rebuild fails if one is corrupt.
+	layout := input.Layout
+	output := bufferpool.Get(repairedPieceCount * layout.PieceLength)
+	defer output.Release()
+	var inputs, outputs segment.Ranges
 	numbers := make([]ids.PieceNumber, repairedPieceCount)
 	for index := range numbers {
 		numbers[index] = pieces[ids.RequiredPieces+index].Number
+		outputs[numbers[index]] = output.Bytes[index*layout.PieceLength:][:layout.PieceLength]
 	}
-	output := bufferpool.Get(input.Layout.GetRebuildSize(len(numbers)))
-	defer output.Release()
-	_, err := rebuilder.Rebuild(numbers, output.Bytes)
+	rebuilder := rebuilders.Get().(*segment.Rebuilder)
+	defer rebuilders.Put(rebuilder)
+	rebuilder.Reset(input.Root, layout, numbers)
+	for _, piece := range pieces[:ids.RequiredPieces] {
+		inputs[piece.Number] = piece.Data
+		pieceRoot := merkle.HashPiece(layout.Geometry, piece.Number, piece.Data)
+		if err := rebuilder.AddSource(piece.Number, pieceRoot, piece.Path); err != nil {
+			return err
+		}
+	}
+	if err := rebuilder.RebuildRange(layout.GetFullRange(), &inputs, &outputs); err != nil {
+		return err
+	}
+	_, err := rebuilder.VerifyOutputs()
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
@@ -25,12 +26,16 @@ func (storm *run) startCheaters(ctx context.Context) error {
 	if len(storm.cheaters) == 0 {
 		return nil
 	}
-	storm.Logf("Dropping half of the pieces of %d nodes", len(storm.cheaters))
+	dropFraction := cheaterDropFraction
+	if storm.options.WipesCheaters {
+		dropFraction = 1
+	}
+	storm.Logf("Dropping %.0f%% of the pieces of %d nodes", 100*dropFraction, len(storm.cheaters))
 	for _, node := range storm.cheaters {
 		if err := storm.Kill(node.Name); err != nil {
 			return err
 		}
-		damage := faultynode.Damage{Action: faultynode.Drop, Fraction: cheaterDropFraction, Selection: faultynode.SelectRandom, Seed: storm.options.Seed}
+		damage := faultynode.Damage{Action: faultynode.Drop, Fraction: dropFraction, Selection: faultynode.SelectRandom, Seed: storm.options.Seed}
 		if _, err := faultynode.ApplyDamage(ctx, node.DataDirectory, damage); err != nil {
 			return err
 		}
@@ -74,7 +79,7 @@ func (result *NodeFigures) CheckNodes(ctx context.Context, session *testbed.Sess
 	return poll.WaitUntil(repairContext, time.Second, func() error {
 		view, _ := session.Fleet.GetView()
 		current, err := observe(repairContext, session, true)
-		if err == nil && (current.belowThreshold > 0 || current.fleetEpoch < view.Nodes.GetEpoch()) {
+		if err == nil && (current.belowThreshold > current.unrecoverable || current.fleetEpoch < view.Nodes.GetEpoch()) {
 			err = fmt.Errorf("%d segments are below the threshold at fleet epoch %d", current.belowThreshold, current.fleetEpoch)
 		}
 		return err
@@ -93,13 +98,18 @@ func (storm *run) checkData(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	storm.result.MinVerifiedPieces, storm.result.VerifiedBelowThreshold = report.MinVerifiedPieces, report.BelowThreshold
-	storm.Logf("Reading %d objects back", storm.objects.CountKeys())
-	check := storm.objects.CheckAll(ctx, workload.ClientStore{Client: storm.Client}, min(storm.getConcurrency(), 64))
-	storm.result.LostObjects = max(check.LostCount, report.Unrecoverable)
-	storm.result.WrongObjects += check.WrongCount
-	if check.FirstError != nil {
-		storm.Logf("First failed read: %v", check.FirstError)
+	storm.result.MinVerifiedPieces = report.MinVerifiedPieces
+	storm.result.VerifiedBelowThreshold = max(0, report.BelowThreshold-storm.result.UnrecoverableSegments)
+	lostCount := 0
+	for _, objects := range slices.Compact([]*workload.Objects{storm.objects, storm.trafficObjects}) {
+		storm.Logf("Reading %d objects back", objects.CountKeys())
+		check := objects.CheckAll(ctx, workload.ClientStore{Client: storm.Client}, min(storm.getConcurrency(), 64))
+		lostCount += check.LostCount
+		storm.result.WrongObjects += check.WrongCount
+		if check.FirstError != nil {
+			storm.Logf("First failed read: %v", check.FirstError)
+		}
 	}
+	storm.result.LostObjects = max(0, max(lostCount, report.Unrecoverable)-storm.result.UnrecoverableSegments)
 	return ctx.Err()
 }

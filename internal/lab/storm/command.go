@@ -43,6 +43,9 @@ func NewCommand() *cobra.Command {
 	flags.Lookup("second-loss").NoOptDefVal = "0.05"
 	flags.IntVar(&options.CheaterCount, "cheaters", 0, "number of nodes that drop half of their pieces before the loss")
 	flags.Lookup("cheaters").NoOptDefVal = "4"
+	flags.BoolVar(&options.WipesCheaters, "wipe", false,
+		"the cheaters drop every piece, and repair is paused until the loss is detected")
+	flags.Var(&options.TrafficSize, "traffic-size", "give the traffic its own objects of this size (default: the preloaded ones)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the traffic and of the preloaded health")
 	return command
 }

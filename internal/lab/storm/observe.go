@@ -73,6 +73,9 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 	ctx, cancel := context.WithTimeout(ctx, storm.options.RepairTimeout)
 	defer cancel()
 	loss := Loss{FirstNodes: newNodeIDSet(storm.lostNodes), AllNodes: newNodeIDSet(slices.Concat(storm.lostNodes, storm.secondLoss))}
+	if storm.options.WipesCheaters {
+		loss.WipedNodes = newNodeIDSet(storm.cheaters)
+	}
 	if storm.options.KillsLeader || len(storm.secondLoss) > 0 {
 		loss.InjectSecondFault = storm.injectSecondFault
 	}
@@ -80,6 +83,11 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 	if err != nil {
 		return frozenAt, err
 	}
+	recordsBefore, err := storm.readRecords(ctx)
+	if err != nil {
+		return frozenAt, err
+	}
+	trafficBefore := storm.Links.SumTraffic()
 	storm.Logf("Freezing the %d nodes of %s: %d segments fall below the threshold", len(storm.lostNodes), lostRegion, observer.Figures.InjuredSegments)
 	cpuBefore, err := storm.CPU.Read()
 	frozenAt = time.Now()
@@ -91,13 +99,22 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 		return frozenAt, err
 	}
 	cpuAfter, err := storm.CPU.Read()
+	if err != nil {
+		return frozenAt, err
+	}
+	traffic := storm.Links.SumTraffic()
+	linkBytes := traffic.ToNodeBytes + traffic.FromNodeBytes - trafficBefore.ToNodeBytes - trafficBefore.FromNodeBytes
 	repairCPU := cpuAfter.Subtract(cpuBefore, 1).Subtract(calm.cpu, time.Since(frozenAt).Seconds()/calm.end.Sub(calm.start).Seconds())
 
 	result := &storm.result
 	result.RepairFigures, result.DetectionSeconds = observer.Figures, detectedAt.Sub(frozenAt).Seconds()
 	result.CPUMillisecondsPerSegment, result.CPUMillisecondsByRole = repairCPU.DivideMilliseconds(result.InjuredSegments)
 	result.GrossCPUMillisecondsPerSegment, _ = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(result.InjuredSegments)
-	return frozenAt, err
+	work, err := storm.measureWork(ctx, recordsBefore)
+	if err != nil {
+		return frozenAt, err
+	}
+	return frozenAt, storm.setEfficiency(work, cpuAfter[devcluster.RoleWorker]-cpuBefore[devcluster.RoleWorker], linkBytes)
 }
 
 func (storm *run) injectSecondFault(ctx context.Context) error {

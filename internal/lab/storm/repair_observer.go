@@ -30,6 +30,8 @@ type NodeIDSet map[string]bool
 type Loss struct {
 	// AllNodes is FirstNodes and those of the second fault.
 	FirstNodes, AllNodes NodeIDSet
+	// WipedNodes are online without their pieces. If there are any, repair is paused until the detection.
+	WipedNodes NodeIDSet
 	// InjectSecondFault, if not nil, is called when a third of the segments are repaired.
 	InjectSecondFault func(context.Context) error
 }
@@ -71,10 +73,13 @@ func CountRepairedSegments(ctx context.Context, session *testbed.Session) (uint6
 func (observer *RepairObserver) countInjuries(ctx context.Context) error {
 	view, _ := observer.session.Fleet.GetView()
 	assessor := ranking.NewAssessorWithout(view, func(node *fleet.Node) bool {
-		return observer.loss.AllNodes[node.ID.String()]
+		return observer.loss.AllNodes[node.ID.String()] || observer.loss.WipedNodes[node.ID.String()]
 	})
 	return observer.session.VisitSegments(ctx, func(segment record.View) {
-		if health := assessor.AssessRecord(segment).Counts.Health; health < assessor.Threshold {
+		counts := assessor.AssessRecord(segment).Counts
+		if counts.IsUnrecoverable() && len(observer.loss.WipedNodes) > 0 {
+			observer.Figures.UnrecoverableSegments++
+		} else if health := counts.Health; health < assessor.Threshold {
 			observer.Figures.InjuredSegments++
 			observer.Figures.MinimumBytes += uint64(ids.RequiredPieces+ids.TotalPieces-health) * uint64(segment.GetPieceSize())
 		}
@@ -89,6 +94,12 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 	}
 	detectedAt = time.Now()
 	observer.session.Logf("The first lost node is offline")
+	if len(observer.loss.WipedNodes) > 0 {
+		resumption := map[string]string{settings.RepairPaused.GetName(): "false"}
+		if err := observer.session.Admin.SetSettings(ctx, resumption); err != nil {
+			return detectedAt, err
+		}
+	}
 	observer.first.time = detectedAt
 	line, err := observer.recordTimeline(ctx)
 	if err != nil {
@@ -148,7 +159,9 @@ func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, e
 				return line, err
 			}
 		}
-		if current.queued == 0 && !hasSecondFault {
+		// An unrecoverable segment may stay queued for further attempts.
+		unrecoverableCount := uint64(observer.Figures.UnrecoverableSegments)
+		if current.queued <= unrecoverableCount && !hasSecondFault {
 			view, err := observer.waitForOffline(ctx, observer.loss.AllNodes, len(observer.loss.AllNodes))
 			if err != nil {
 				return line, err
@@ -156,7 +169,7 @@ func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, e
 			if current, err = observe(ctx, observer.session, true); err != nil {
 				return line, err
 			}
-			if current.fleetEpoch >= view.Nodes.GetEpoch() && current.belowThreshold == 0 {
+			if current.fleetEpoch >= view.Nodes.GetEpoch() && current.belowThreshold <= unrecoverableCount {
 				return append(line, current), nil
 			}
 		}

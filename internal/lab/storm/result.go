@@ -11,6 +11,7 @@ import (
 // Result is the report of one run.
 type Result struct {
 	RepairFigures
+	EfficiencyFigures
 	DetectionSeconds          float64                     `json:"detection_seconds"`
 	CPUMillisecondsPerSegment float64                     `json:"cpu_ms_per_segment"`
 	CPUMillisecondsByRole     map[devcluster.Role]float64 `json:"cpu_ms_per_segment_by_role"`
@@ -34,10 +35,13 @@ type Result struct {
 // moment at which the first lost node is marked offline.
 type RepairFigures struct {
 	// InjuredSegments is the number of segments that the loss takes below the threshold.
-	InjuredSegments   int     `json:"injured_segments"`
-	SecondsToFloor    float64 `json:"seconds_to_floor"`
-	SecondsToSafe     float64 `json:"seconds_to_safe"`
-	SegmentsPerSecond float64 `json:"segments_per_second"`
+	InjuredSegments int `json:"injured_segments"`
+	// UnrecoverableSegments are destroyed by Loss.WipedNodes. They are not part of InjuredSegments,
+	// nor of the counts of lost objects.
+	UnrecoverableSegments int     `json:"unrecoverable_segments"`
+	SecondsToFloor        float64 `json:"seconds_to_floor"`
+	SecondsToSafe         float64 `json:"seconds_to_safe"`
+	SegmentsPerSecond     float64 `json:"segments_per_second"`
 
 	BytesMoved         uint64  `json:"bytes_moved"`
 	MinimumBytes       uint64  `json:"minimum_bytes"`

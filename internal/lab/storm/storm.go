@@ -30,6 +30,8 @@ const (
 	// that many puts share each node's fsync.
 	concurrentBytes = 256 << 20
 	maxConcurrency  = 1024
+	// The traffic's own objects are in trafficBucket.
+	trafficBucket = "traffic"
 )
 
 // Options configures Run.
@@ -43,6 +45,10 @@ type Options struct {
 	CalmDuration, RepairTimeout time.Duration
 	SecondLossFraction          float64
 	CheaterCount                int
+	// WipesCheaters makes the cheaters part of the measured loss.
+	WipesCheaters bool
+	// TrafficSize, if not 0, separates the objects of the traffic from the preloaded ones.
+	TrafficSize workload.ObjectSize
 	// KillsLeader adds the loss of a coordinator, which the plain benchmark does not include.
 	KillsLeader bool
 }
@@ -52,6 +58,9 @@ type run struct {
 	*testbed.Testbed
 	options Options
 	objects *workload.Objects
+	// trafficObjects is objects, unless Options.TrafficSize is set.
+	trafficObjects *workload.Objects
+	nodes          []devcluster.Process
 	// lostNodes, secondLoss and cheaters are disjoint.
 	lostNodes, secondLoss, cheaters []devcluster.Process
 	result                          Result
@@ -76,9 +85,11 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		otherRegionCount := options.RegionCount - 1
 		return 1 + (nodeIndex+nodeIndex/otherRegionCount)%otherRegionCount
 	}
-	overrides := map[string]string{settings.RepairBandwidthLimit.GetName(): strconv.FormatInt(int64(options.BandwidthLimit), 10)}
-	// Background repair would raise the preloaded health before the loss.
-	overrides[settings.RepairBackgroundThreshold.GetName()] = "0"
+	overrides := map[string]string{
+		settings.RepairBandwidthLimit.GetName():      strconv.FormatInt(int64(options.BandwidthLimit), 10),
+		settings.RepairPaused.GetName():              strconv.FormatBool(options.WipesCheaters),
+		settings.RepairBackgroundThreshold.GetName(): "0",
+	}
 	maps.Copy(overrides, options.Settings)
 	options.Settings = overrides
 
@@ -86,15 +97,18 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	storm := &run{options: options, objects: objects}
+	storm := &run{options: options, objects: objects, trafficObjects: objects}
 	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) error {
 		nodes, err := bed.ListProcesses(devcluster.RoleNode)
 		if err != nil {
 			return err
 		}
 		storm.Testbed = bed
+		storm.nodes = nodes
 		storm.lostNodes, storm.secondLoss, storm.cheaters = nodes[:lostCount], nodes[lostCount:secondLossEnd], nodes[len(nodes)-options.CheaterCount:]
-		for _, step := range []func(context.Context) error{storm.preload, storm.startCheaters, storm.measure, storm.checkNodes, storm.checkData} {
+		for _, step := range []func(context.Context) error{
+			storm.preload, storm.preloadTrafficObjects, storm.startCheaters, storm.measure, storm.checkNodes, storm.checkData,
+		} {
 			if err := step(ctx); err != nil {
 				return err
 			}
@@ -123,13 +137,35 @@ func (storm *run) preload(ctx context.Context) error {
 	})
 }
 
+func (storm *run) preloadTrafficObjects(ctx context.Context) (err error) {
+	size := storm.options.TrafficSize
+	if size == 0 {
+		return nil
+	}
+	defer storm.BypassLinks()()
+	if storm.trafficObjects, err = workload.NewObjects(trafficBucket, int(size)); err != nil {
+		return err
+	}
+	if err := storm.Gateways[0].CreateBucket(ctx, trafficBucket); err != nil {
+		return err
+	}
+	objectCount := max(1, min(maxConcurrency, concurrentBytes/size.GetMeanBytes()))
+	return workload.ForEachIndex(objectCount, min(objectCount, 16), func(int) error {
+		return storm.trafficObjects.Put(ctx, workload.ClientStore{Client: storm.Client}, storm.trafficObjects.AddKey())
+	})
+}
+
 // measure runs the traffic through the calm and the loss.
 func (storm *run) measure(ctx context.Context) error {
+	// A connection that was opened during the preload has measured a round trip without its link.
+	for _, link := range storm.Links.ListLinks() {
+		link.ResetConnections()
+	}
 	var stores []workload.Store
 	for _, gateway := range storm.Gateways {
 		stores = append(stores, gateway)
 	}
-	traffic := workload.StartTraffic(ctx, storm.objects, stores, storm.options.TrafficOptions)
+	traffic := workload.StartTraffic(ctx, storm.trafficObjects, stores, storm.options.TrafficOptions)
 	defer traffic.Stop()
 	storm.Logf("Running calm traffic for %s", storm.options.CalmDuration)
 	calm, err := storm.observeCalm(ctx)

@@ -14,6 +14,7 @@ type observation struct {
 	// fleetEpoch is the oldest epoch among the shards' scans.
 	fleetEpoch                      fleet.Epoch
 	belowFloor, belowThreshold      uint64
+	unrecoverable                   uint64
 	queued, repaired, transferBytes uint64
 }
 
@@ -27,6 +28,7 @@ func newObservation(reports []*repairpb.ShardReport) observation {
 			}
 		}
 		sum.belowThreshold += report.GetBelowThreshold()
+		sum.unrecoverable += report.GetUnrecoverable()
 		sum.queued += report.GetRepair().GetQueued()
 		sum.repaired += report.GetRepair().GetSegmentsRepaired()
 		sum.transferBytes += report.GetRepair().GetBytesRead() + report.GetRepair().GetBytesWritten()

@@ -67,6 +67,35 @@ func TestLeasesUseMostOfTheLimit(t *testing.T) {
 	}
 }
 
+func isNeverUrgent() bool { return false }
+
+func TestPacerAdmitsATransferFirstOnceItIsUrgent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, transferCount = 1000, 10
+		pacer := NewPacer(func() int64 { return limit }, func(context.Context, int64) (time.Time, error) {
+			time.Sleep(time.Second)
+			return time.Now().Add(LeasePeriod), nil
+		})
+		var isUrgent [transferCount]atomic.Bool
+		admissions := make(chan int, transferCount)
+		for index := range transferCount {
+			go func() {
+				if pacer.WaitForLease(t.Context(), limit, isUrgent[index].Load) == nil {
+					admissions <- index
+				}
+			}()
+			synctest.Wait()
+		}
+		isUrgent[7].Store(true)
+		go pacer.Run(t.Context())
+		for _, expected := range []int{7, 0, 1, 2, 3, 4, 5, 6, 8, 9} {
+			if index := <-admissions; index != expected {
+				t.Errorf("transfer %d was admitted, expected %d", index, expected)
+			}
+		}
+	})
+}
+
 func TestPacerAdmitsOnlyUnderValidLeases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, transferSize, transferCount = 100_000, 1000, 20
@@ -91,19 +120,26 @@ func TestPacerAdmitsOnlyUnderValidLeases(t *testing.T) {
 				t.Fatalf("%d bytes are leased and %d admitted, expected %d and %d", leased, admitted, expectedLeased, expectedAdmitted)
 			}
 		}
-		admit := func() { admittedBytes.Add(transferSize) }
+		startTransfer := func(ctx context.Context) {
+			go func() {
+				if pacer.WaitForLease(ctx, transferSize, isNeverUrgent) == nil {
+					admittedBytes.Add(transferSize)
+				}
+			}()
+			synctest.Wait()
+		}
 		canceled, cancel := context.WithCancel(t.Context())
-		pacer.Request(canceled, transferSize, admit)
+		startTransfer(canceled)
 		cancel()
 		for range transferCount {
-			pacer.Request(t.Context(), transferSize, admit)
+			startTransfer(t.Context())
 		}
 		checkBytes(0, 0)
 		isLeaseValid.Store(true)
 		checkBytes(transferCount*transferSize, transferCount*transferSize)
 
 		isLeaseValid.Store(false)
-		pacer.Request(t.Context(), transferSize, admit)
+		startTransfer(t.Context())
 		limitSetting.Store(0)
 		checkBytes(transferCount*transferSize, (transferCount+1)*transferSize)
 	})
@@ -113,22 +149,23 @@ func TestPacerSpacesTransfersAndStopsAtLeaseExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, transferSize, transferCount = 100_000, 1000, 20
 		const transferTime = time.Second * transferSize / limit
-		// Only the pacer's goroutine uses expiry.
-		var expiry time.Time
+		var expiry atomic.Value
 		pacer := NewPacer(func() int64 { return limit }, func(context.Context, int64) (time.Time, error) {
 			time.Sleep(transferTime)
-			expiry = time.Now().Add(2 * transferTime)
-			return expiry, nil
+			expiry.Store(time.Now().Add(2 * transferTime))
+			return expiry.Load().(time.Time), nil
 		})
 		admissions := make(chan time.Time, transferCount)
 		for range transferCount {
-			pacer.Request(t.Context(), transferSize, func() {
-				if late := time.Since(expiry); late >= 0 {
-					t.Errorf("a transfer started %s after its lease expired", late)
+			go func() {
+				err := pacer.WaitForLease(t.Context(), transferSize, isNeverUrgent)
+				if late := time.Since(expiry.Load().(time.Time)); err != nil || late >= 0 {
+					t.Errorf("WaitForLease returned %v at %s after the expiry, expected nil before it", err, late)
 				}
 				admissions <- time.Now()
-			})
+			}()
 		}
+		synctest.Wait()
 		go pacer.Run(t.Context())
 		var previous time.Time
 		for range transferCount {

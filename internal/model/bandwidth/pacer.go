@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 // retryDelay follows a lease request that failed or whose lease arrived expired.
@@ -21,18 +23,19 @@ type LeaseFunc func(ctx context.Context, byteCount int64) (expiry time.Time, err
 type waiter struct {
 	ctx       context.Context
 	byteCount int64
-	admit     func()
+	isUrgent  func() bool
+	admitted  chan struct{}
 }
 
-// Pacer admits the transfers of one worker in arrival order. It leases exactly the
-// bytes of transfers that already wait, so no leased byte expires unused.
+// Pacer admits the transfers of one worker: urgent ones first, and otherwise in arrival order. It
+// leases exactly the bytes of transfers that already wait, so no leased byte expires unused.
 type Pacer struct {
 	getLimit func() int64
 	lease    LeaseFunc
 	arrived  chan struct{}
 
 	mutex   sync.Mutex
-	waiters []waiter
+	waiters []*waiter
 }
 
 // NewPacer returns a Pacer. getLimit returns the current limit in bytes per second,
@@ -41,38 +44,45 @@ func NewPacer(getLimit func() int64, lease LeaseFunc) *Pacer {
 	return &Pacer{getLimit: getLimit, lease: lease, arrived: make(chan struct{}, 1)}
 }
 
-// Request calls admit when the caller may transfer byteCount bytes, which exceeds
-// GetLeaseSize only for a single piece. It may never call admit if ctx ends first.
-// admit must not block.
-func (pacer *Pacer) Request(ctx context.Context, byteCount int64, admit func()) {
+// WaitForLease returns nil when the caller may transfer byteCount bytes, which exceeds GetLeaseSize
+// only for a single piece. The result of isUrgent may change during the wait.
+func (pacer *Pacer) WaitForLease(ctx context.Context, byteCount int64, isUrgent func() bool) error {
 	if pacer.getLimit() == 0 {
-		admit()
-		return
+		return nil
 	}
+	waiter := &waiter{ctx: ctx, byteCount: byteCount, isUrgent: isUrgent, admitted: make(chan struct{})}
 	pacer.mutex.Lock()
-	pacer.waiters = append(pacer.waiters, waiter{ctx: ctx, byteCount: byteCount, admit: admit})
+	pacer.waiters = append(pacer.waiters, waiter)
 	pacer.mutex.Unlock()
 	select {
 	case pacer.arrived <- struct{}{}:
 	default:
 	}
+	select {
+	case <-waiter.admitted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
-// GetBacklog returns the bytes that wait for a lease.
-func (pacer *Pacer) GetBacklog() (byteCount int64) {
+// GetBacklog returns the waiting bytes that would precede a transfer of the given urgency.
+func (pacer *Pacer) GetBacklog(isUrgent bool) (byteCount int64) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	for _, pending := range pacer.waiters {
-		byteCount += pending.byteCount
+	for _, waiter := range pacer.waiters {
+		if !isUrgent || waiter.isUrgent() {
+			byteCount += waiter.byteCount
+		}
 	}
 	return byteCount
 }
 
-// Run serves Request until ctx is canceled.
+// Run serves WaitForLease until ctx is canceled.
 func (pacer *Pacer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		waiterCount, byteCount := pacer.selectWaiters()
-		if waiterCount == 0 {
+		selected, byteCount := pacer.selectWaiters()
+		if len(selected) == 0 {
 			select {
 			case <-pacer.arrived:
 			case <-ctx.Done():
@@ -83,56 +93,57 @@ func (pacer *Pacer) Run(ctx context.Context) {
 		if pacer.getLimit() != 0 {
 			var err error
 			if expiry, err = pacer.lease(ctx, byteCount); err != nil || !time.Now().Before(expiry) {
-				sleepUntil(ctx, time.Now().Add(retryDelay))
+				_ = poll.SleepFor(ctx, retryDelay) // The loop checks ctx.
 				continue
 			}
 		}
-		pacer.admitWaiters(ctx, waiterCount, expiry)
+		pacer.admitWaiters(ctx, selected, expiry)
 	}
 }
 
-// admitWaiters admits the first waiterCount waiters, or those that are due before
-// expiry. It spaces them, because customers' pieces would queue behind a burst. expiry
-// is zero if there is no limit.
-func (pacer *Pacer) admitWaiters(ctx context.Context, waiterCount int, expiry time.Time) {
-	limit, admissionTime := pacer.getLimit(), time.Now()
-	for range waiterCount {
-		if sleepUntil(ctx, admissionTime); !expiry.IsZero() && !time.Now().Before(expiry) {
+// admitWaiters admits those of selected that are due before expiry. It spaces them, because
+// customers' pieces would queue behind a burst. expiry is zero if there is no limit.
+func (pacer *Pacer) admitWaiters(ctx context.Context, selected []*waiter, expiry time.Time) {
+	bytesPerSecond := admissionRateFactor * float64(pacer.getLimit())
+	admissionTime := time.Now()
+	for _, waiter := range selected {
+		if delay := time.Until(admissionTime); delay > 0 && poll.SleepFor(ctx, delay) != nil {
+			return
+		}
+		if !expiry.IsZero() && !time.Now().Before(expiry) {
 			return
 		}
 		pacer.mutex.Lock()
-		admitted := pacer.waiters[0]
-		pacer.waiters[0], pacer.waiters = waiter{}, pacer.waiters[1:]
+		index := slices.Index(pacer.waiters, waiter)
+		pacer.waiters = slices.Delete(pacer.waiters, index, index+1)
 		pacer.mutex.Unlock()
-		admitted.admit()
-		if limit != 0 {
-			admissionTime = admissionTime.Add(time.Duration(float64(admitted.byteCount) / (admissionRateFactor * float64(limit)) * float64(time.Second)))
+		close(waiter.admitted)
+		if bytesPerSecond != 0 {
+			admissionTime = admissionTime.Add(time.Duration(float64(waiter.byteCount) / bytesPerSecond * float64(time.Second)))
 		}
 	}
 }
 
-func sleepUntil(ctx context.Context, end time.Time) {
-	if delay := time.Until(end); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// selectWaiters returns the longest prefix of waiters that fits one lease, and at
-// least one waiter if there is any.
-func (pacer *Pacer) selectWaiters() (waiterCount int, byteCount int64) {
+// selectWaiters returns the next waiters that fit one lease, and at least one if there is any.
+func (pacer *Pacer) selectWaiters() (selected []*waiter, byteCount int64) {
 	leaseSize := GetLeaseSize(pacer.getLimit())
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	pacer.waiters = slices.DeleteFunc(pacer.waiters, func(pending waiter) bool { return pending.ctx.Err() != nil })
-	for _, pending := range pacer.waiters {
-		if waiterCount > 0 && byteCount+pending.byteCount > leaseSize {
+	pacer.waiters = slices.DeleteFunc(pacer.waiters, func(waiter *waiter) bool { return waiter.ctx.Err() != nil })
+	var urgent, nonUrgent []*waiter
+	for _, waiter := range pacer.waiters {
+		if waiter.isUrgent() {
+			urgent = append(urgent, waiter)
+		} else {
+			nonUrgent = append(nonUrgent, waiter)
+		}
+	}
+	for _, waiter := range append(urgent, nonUrgent...) {
+		if len(selected) > 0 && byteCount+waiter.byteCount > leaseSize {
 			break
 		}
-		waiterCount++
-		byteCount += pending.byteCount
+		selected = append(selected, waiter)
+		byteCount += waiter.byteCount
 	}
-	return waiterCount, byteCount
+	return selected, byteCount
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 // ClientVariable is the environment variable that names the Client file.
@@ -111,6 +112,25 @@ func LoadCoordinator(path string) (*Coordinator, error) {
 // Worker configures a repair and audit worker.
 type Worker struct {
 	Service
+	MemoryBudget string `toml:"memory_budget,omitempty" comment:"Memory for pieces under repair, such as 4GiB."`
+	// MemoryBudgetBytes is the parsed MemoryBudget, or 0 for the default.
+	MemoryBudgetBytes int64 `toml:"-"`
+}
+
+// MinWorkerMemoryBudget fits the largest rebuild beside the reserve for urgent repair.
+const MinWorkerMemoryBudget = 256 << 20
+
+func (worker *Worker) parseMemoryBudget() (err error) {
+	if worker.MemoryBudget == "" {
+		return nil
+	}
+	if worker.MemoryBudgetBytes, err = settings.ParseBytes(worker.MemoryBudget); err != nil {
+		return fmt.Errorf("memory_budget: %w", err)
+	}
+	if worker.MemoryBudgetBytes < MinWorkerMemoryBudget {
+		return fmt.Errorf("memory_budget is %q, expected at least %dMiB", worker.MemoryBudget, MinWorkerMemoryBudget>>20)
+	}
+	return nil
 }
 
 // LoadWorker reads a Worker file.
@@ -120,7 +140,7 @@ func LoadWorker(path string) (*Worker, error) {
 		if err := worker.loadFiles(directory); err != nil {
 			return err
 		}
-		return worker.CheckRole(pki.RoleWorker)
+		return errors.Join(worker.parseMemoryBudget(), worker.CheckRole(pki.RoleWorker))
 	})
 }
 

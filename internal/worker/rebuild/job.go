@@ -1,8 +1,6 @@
 package rebuild
 
 import (
-	"slices"
-
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
@@ -10,152 +8,209 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
-	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
 // pieceOverhead is the memory of one piece besides its data: its path, its order and
 // the structures that refer to it.
-const pieceOverhead = merkle.PathSize + 256
+const pieceOverhead = merkle.PathSize + 512
 
-// readState is the progress of reading one slot.
-type readState uint8
+// jobPhase is the progress of a job's reads.
+type jobPhase uint8
 
 const (
-	readNotTried readState = iota
-	readPending
-	// readStraggling is pending, but another source is asked as well.
-	readStraggling
-	// readReceived pieces are in job.inputs and may be unverified.
-	readReceived
-	readFailed
-	// readLost means that the holder lacks the piece or returned a corrupt one.
-	readLost
+	// phaseCopying reads each output from its holder.
+	phaseCopying jobPhase = iota
+	// phaseProbing reads one share of each doubtful piece of an unrecoverable segment.
+	phaseProbing
+	// phaseRebuilding reads any 29 pieces.
+	phaseRebuilding
+	// phaseWriting needs no further read.
+	phaseWriting
+	// phaseFinished has only stored and failed outputs.
+	phaseFinished
 )
 
-// output is one slot to replace. It has no pointers, because the garbage collector
-// would follow them for 200,000 pieces in every cycle.
+// outputState is the progress of one piece.
+type outputState uint8
+
+const (
+	outputReading outputState = iota
+	// outputUnsent is complete and needs a write, or another one after a failure or a straggler.
+	outputUnsent
+	outputSent
+	outputStored
+	outputFailed
+)
+
+// output is one slot to replace.
 type output struct {
-	// target is the node of the next put, or noTarget if one must be selected.
-	target   ids.NodeAlias
-	number   ids.PieceNumber
-	isStored bool
+	number ids.PieceNumber
+	state  outputState
+	// writeCount counts all writes of the piece, and activeWriteCount those that have not ended.
+	writeCount, activeWriteCount uint8
+	// target is the node of the next or the latest write, and then the new holder. It is nil
+	// while one must be selected.
+	target *fleet.Node
+	// blocks has the data of each range of the piece, or nil for a range that is not complete.
+	blocks []*bufferpool.Buffer
+	path   []byte
 }
 
-// noTarget is the alias of no node.
-const noTarget ids.NodeAlias = 0
+func (output *output) hasEnded() bool {
+	return output.state == outputStored || output.state == outputFailed
+}
 
-// job is the work on one segment. One goroutine uses it at a time.
+// releaseBlocks recycles the data, which no write may reference any longer.
+func (output *output) releaseBlocks() {
+	for _, block := range output.blocks {
+		block.Release()
+	}
+	output.blocks = nil
+}
+
+// job is the work on one segment. One goroutine uses it at a time, except for record, which is constant.
 type job struct {
-	lease  *lease
-	record record.View
-	layout segment.Layout
-	plan   ranking.Plan
-	// isCopy means that every output is read from its holder instead of rebuilt.
-	isCopy   bool
-	isUrgent bool
-	// isReading is cleared when the job leaves the read stage. Only that stage uses it.
-	isReading bool
+	lease   *lease
+	record  record.View
+	layout  segment.Layout
+	segment transfer.Segment
+	plan    ranking.Plan
+	class   workClass
 
-	readStates [ids.TotalPieces]readState
-	inputs     []segment.Piece
-	outputs    []output
-	// outputBuffer holds the data and the paths of the outputs once they are computed.
-	// The length and the order of outputs do not change afterwards.
-	outputBuffer *bufferpool.Buffer
-	// outputReservation is the part of the worker's memory that the outputs hold.
-	outputReservation int64
-	// triedTargets holds every node that was sent a piece, and storedTargets those
-	// that returned a receipt.
-	triedTargets, storedTargets []ids.NodeAlias
+	phase   jobPhase
+	outputs []output
+	// endedReads have not been processed. They own the memory of the inputs.
+	endedReads []*transfer.Read
+	// rebuilder is set from the first range of phaseRebuilding to the last.
+	rebuilder         *segment.Rebuilder
+	rebuiltRangeCount int
+	// isFoundLost is set for each piece that its holder lacks or has corrupted.
+	isFoundLost [ids.TotalPieces]bool
+	// writes holds every write that was started, and storedTargets the nodes whose receipts count.
+	writes        []*transfer.Write
+	storedTargets []ids.NodeAlias
+	// uncopiedSlots are the slots of a move that must be rebuilt after the copies.
+	uncopiedSlots []ids.PieceNumber
+	// failure is the result of the job if it stores no piece.
+	failure jobResult
+
+	// accountedMemory is the job's part of jobGroup.memorySize.
+	accountedMemory int64
+	// transferBytes is the job's part of its backlog.
+	transferBytes int64
 
 	// The changes that have not been committed, encoded by workwire.
 	lostSlots, replacements []byte
-	isInconsistent          bool
 	// hasProgressed is set once replacements have been committed.
 	hasProgressed bool
 }
 
 // newJob lists the slots to replace. A job without outputs only ends its lease.
-func newJob(held *lease, stored record.View, assessor *ranking.Assessor) *job {
-	plan := assessor.PlanJob(stored)
-	created := &job{lease: held, record: stored, plan: plan, isUrgent: int(plan.Rank) < assessor.UrgentThreshold}
-	var err error
-	created.layout, err = segment.NewLayout(int(stored.GetPlaintextSize()))
-	if err != nil || created.layout.PieceLength != int(stored.GetPieceSize()) || created.layout.ShareSize != int(stored.GetShareSize()) {
+func newJob(lease *lease, stored record.View, assessor *ranking.Assessor) *job {
+	job := &job{lease: lease, record: stored, plan: assessor.PlanJob(stored), phase: phaseRebuilding}
+	job.class = classifyWork(&job.plan.Assessment)
+	layout, err := segment.NewLayout(int(stored.GetPlaintextSize()))
+	if err != nil || layout.PieceLength != int(stored.GetPieceSize()) || layout.ShareSize != int(stored.GetShareSize()) {
 		// Reading with a wrong geometry would blame every holder.
-		return created
+		return job
 	}
-	created.isCopy = plan.Action == ranking.ActionMove && plan.WriteCount == plan.Counts.Copyable
-	for _, number := range plan.Slots {
-		created.outputs = append(created.outputs, output{number: number})
+	job.layout = layout
+	job.segment = transfer.Segment{ID: stored.GetID(), Root: stored.GetRoot(), Geometry: layout.Geometry}
+	if job.plan.Action == ranking.ActionMove {
+		job.planCopies(assessor.GetView().Nodes)
+		return job
 	}
-	return created
+	if job.plan.Action == ranking.ActionSalvage {
+		job.phase = phaseProbing
+	}
+	job.setOutputs(job.plan.Slots)
+	return job
 }
 
-func (current *job) getMemorySizes() (inputSize, outputSize int64) {
-	pieceSize := int64(current.layout.PieceLength + pieceOverhead)
-	return int64(current.getRequiredInputCount()) * pieceSize, int64(len(current.outputs)) * pieceSize
+func (job *job) setOutputs(numbers []ids.PieceNumber) {
+	job.outputs = make([]output, len(numbers))
+	for index, number := range numbers {
+		job.outputs[index].number = number
+	}
 }
 
-func (current *job) getPieceID(number ids.PieceNumber) ids.PieceID {
-	return ids.PieceID{Segment: current.record.GetID(), Number: number}
+// allOutputs iterates over pointers to the outputs.
+func (job *job) allOutputs(yield func(*output) bool) {
+	for index := range job.outputs {
+		if !yield(&job.outputs[index]) {
+			return
+		}
+	}
 }
 
-func (current *job) getExpectedSlot(number ids.PieceNumber) workwire.Slot {
-	slot := current.record.GetSlot(number)
+// findOutput returns nil if the job does not replace the slot number.
+func (job *job) findOutput(number ids.PieceNumber) *output {
+	for output := range job.allOutputs {
+		if output.number == number {
+			return output
+		}
+	}
+	return nil
+}
+
+func (job *job) countOutputs(state outputState) (count int) {
+	for output := range job.allOutputs {
+		if output.state == state {
+			count++
+		}
+	}
+	return count
+}
+
+// failOutputs ends a job that has started no write.
+func (job *job) failOutputs(failure jobResult) {
+	job.failure = failure
+	for output := range job.allOutputs {
+		output.state = outputFailed
+		output.releaseBlocks()
+	}
+}
+
+func (job *job) isLarge() bool { return job.layout.PieceLength >= minLargePieceLength }
+
+func (job *job) getRangeCount() int {
+	return (job.layout.GetStripeCount() + transfer.RangeStripeCount - 1) / transfer.RangeStripeCount
+}
+
+// countInputs returns the number of whole pieces that the job's phase reads.
+func (job *job) countInputs() int {
+	switch {
+	case job.phase >= phaseWriting:
+		return 0
+	case job.phase == phaseCopying || len(job.outputs) == 0:
+		return len(job.outputs)
+	default:
+		return ids.RequiredPieces
+	}
+}
+
+// getMemorySize returns the most memory that the job needs from now on. The outputs of a range
+// replace its inputs, so the two do not add up.
+func (job *job) getMemorySize() int64 {
+	outputCount := 0
+	for output := range job.allOutputs {
+		if output.state == outputReading || output.blocks != nil {
+			outputCount++
+		}
+	}
+	return int64(max(job.countInputs(), outputCount)) * int64(job.layout.PieceLength+pieceOverhead)
+}
+
+func (job *job) getExpectedSlot(number ids.PieceNumber) workwire.Slot {
+	slot := job.record.GetSlot(number)
 	return workwire.Slot{Number: number, Alias: slot.Alias, Generation: slot.Generation}
 }
 
-// findOutput returns the index of number in outputs, or -1.
-func (current *job) findOutput(number ids.PieceNumber) int {
-	return slices.IndexFunc(current.outputs, func(next output) bool { return next.number == number })
-}
-
-func (current *job) getOutputPiece(index int) (data, path []byte) {
-	return current.layout.GetRebuiltPiece(current.outputBuffer.Bytes, index)
-}
-
-// markLost records that the holder of number lacks a valid copy, and adds the slot to
-// the outputs.
-func (current *job) markLost(number ids.PieceNumber) {
-	current.readStates[number] = readLost
-	if !current.record.GetSlot(number).Lost {
-		current.lostSlots = workwire.AppendSlot(current.lostSlots, current.getExpectedSlot(number))
-	}
-	if current.findOutput(number) < 0 {
-		current.outputs = append(current.outputs, output{number: number})
-	}
-}
-
-// getRequiredInputCount returns the number of verified inputs that the job needs.
-func (current *job) getRequiredInputCount() int {
-	if current.isCopy {
-		return len(current.outputs)
-	}
-	return ids.RequiredPieces
-}
-
-// awaitsChallenge reports whether a failed copy must be deferred instead of rebuilt. A
-// holder that neither served a piece nor admitted its loss has been reported for a
-// challenge. Replacing all its pieces first would void that, and let it exit unaudited.
-func (current *job) awaitsChallenge(view fleet.View) bool {
-	const settledFacts = fleet.Contained | fleet.ContainmentOverdue | fleet.Offline | fleet.Suspended | fleet.Disqualified
-	return !settings.AuditPaused.Get(view.Settings) && slices.ContainsFunc(current.outputs, func(next output) bool {
-		state := current.readStates[next.number]
-		return state != readReceived && state != readLost && !view.Nodes.GetFacts(current.record.GetSlot(next.number).Alias).HasAny(settledFacts)
-	})
-}
-
-// switchToRebuild prepares a failed copy for another read stage.
-func (current *job) switchToRebuild() {
-	current.isCopy, current.inputs = false, nil
-	for number, state := range current.readStates {
-		if state == readReceived {
-			current.readStates[number] = readNotTried
-		}
-	}
-	for index := range current.outputs {
-		current.outputs[index].target = noTarget
-	}
+// getSlot returns the slot of the record, marked lost if the job has found it so.
+func (job *job) getSlot(number ids.PieceNumber) record.Slot {
+	slot := job.record.GetSlot(number)
+	slot.Lost = slot.Lost || job.isFoundLost[number]
+	return slot
 }

@@ -2,229 +2,229 @@ package rebuild
 
 import (
 	"errors"
-	"math/rand/v2"
-	"slices"
-	"sync/atomic"
-	"time"
+	"fmt"
+	"sync"
 
-	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
-// minHedgeDelays are several round trips within a continent, and between continents.
-var minHedgeDelays = stragglerDelays{unlimited: 100 * time.Millisecond, limited: 400 * time.Millisecond}
+var rebuilders = sync.Pool{New: func() any { return new(segment.Rebuilder) }}
 
-var getItemSlices bufferpool.SlicePool[piecerpc.GetItem]
-
-// The tiers of sources, in order of preference. Any listed holder may serve, since
-// every piece is verified.
-const (
-	tierHealthy = iota
-	tierUnhealthy
-	tierAvoided
-	tierLost
-	tierOffline
-)
-
-// readStage reads and verifies the inputs of jobs, and computes their outputs.
-type readStage struct {
-	batch    *batch
-	exchange *exchange
-	// seed orders the nodes of a tier. All jobs use the same order, so the batch
-	// reads many pieces from each of few nodes.
-	seed uint32
-	// answeredCalls own the memory of the inputs.
-	answeredCalls []*piecerpc.Call
-}
-
-func newReadStage(owner *batch) *readStage {
-	stage := &readStage{batch: owner, seed: owner.worker.selectSourceSeed()}
-	stage.exchange = newExchange(owner, stage, minHedgeDelays)
-	return stage
-}
-
-// selectSourceSeed returns a new order of sources for each batch, which spreads the
-// reads evenly. If the pool cannot connect to every node, it returns the worker's fixed
-// order instead: its batches then need the same two thirds of the fleet, and reuse
-// connections instead of evicting them (journal/fleet-scale.md).
-func (worker *Worker) selectSourceSeed() uint32 {
-	if view, _ := worker.Fleet.GetView(); view.Nodes.GetAliasLimit() > worker.Pool.GetMaxConnections() {
-		return worker.sourceSeed
+// startReads requests all ranges that the phases of jobs need.
+func (group *jobGroup) startReads(jobs []*job) {
+	view, _ := group.worker.Fleet.GetView()
+	var reads []*transfer.Read
+	for _, job := range jobs {
+		switch job.phase {
+		case phaseCopying:
+			for _, holder := range job.listHolders(view.Nodes) {
+				if job.findOutput(holder.Number) != nil {
+					reads = job.appendReads(reads, job.layout.GetFullRange(), []transfer.Holder{holder}, 1)
+				}
+			}
+		case phaseProbing:
+			doubtfulHolders, requiredCount := job.listDoubtfulHolders(view.Nodes)
+			reads = job.appendReads(reads, merkle.StripeRange{Count: 1}, doubtfulHolders, requiredCount)
+		case phaseRebuilding:
+			reads = job.appendReads(reads, job.layout.GetFullRange(), job.listHolders(view.Nodes), ids.RequiredPieces)
+		case phaseWriting, phaseFinished:
+		}
 	}
-	return rand.Uint32()
+	group.session.AddReads(reads...)
 }
 
-// readJobs passes the jobs whose outputs have been computed to write after each round,
-// and returns the others. The inputs are invalid once it has returned.
-func (stage *readStage) readJobs(pending []*job, write func(ready []*job)) (failed []*job) {
-	defer stage.releaseInputs()
-	defer stage.exchange.close()
-	for _, next := range pending {
-		next.isReading, next.inputs = true, make([]segment.Piece, 0, next.getRequiredInputCount())
+func (job *job) appendReads(
+	reads []*transfer.Read, stripes merkle.StripeRange, holders []transfer.Holder, requiredCount int,
+) []*transfer.Read {
+	for _, part := range transfer.SplitStripes(stripes) {
+		reads = append(reads, &transfer.Read{
+			Segment:       &job.segment,
+			Stripes:       part,
+			Holders:       holders,
+			RequiredCount: requiredCount,
+			Traffic:       &job.lease.bytesRead,
+			Tag:           job,
+		})
 	}
-	transfers := stage.planReads(pending)
-	for isFirstRound := true; len(pending) > 0 && stage.exchange.runRound(transfers); isFirstRound = false {
-		var complete, incomplete []*job
-		for _, next := range pending {
-			if len(next.inputs) >= next.getRequiredInputCount() {
-				complete = append(complete, next)
-			} else {
-				incomplete = append(incomplete, next)
-			}
-		}
-		// A write costs a sync at every target however few its jobs are, so a minority
-		// waits for one round of hedges.
-		if isFirstRound && len(complete) < len(incomplete) {
-			if transfers = stage.planReads(incomplete); len(transfers) > 0 {
-				continue
-			}
-		}
-		stage.computeOutputs(complete)
-		var ready []*job
-		for _, next := range complete {
-			switch {
-			case next.isInconsistent:
-				next.isReading, failed = false, append(failed, next)
-			case len(next.inputs) < next.getRequiredInputCount():
-				incomplete = append(incomplete, next)
-			default:
-				next.isReading, next.inputs, ready = false, nil, append(ready, next)
-			}
-		}
-		if len(ready) > 0 {
-			write(ready)
-		}
-		pending, transfers = incomplete, stage.planReads(incomplete)
-	}
-	return append(failed, pending...)
+	return reads
 }
 
-// planReads requests, for each job, the inputs that are neither received nor expected soon.
-func (stage *readStage) planReads(jobs []*job) []*transfer {
-	worker := stage.batch.worker
-	view, _ := worker.Fleet.GetView()
-	isAvoided := worker.avoided.getFlags(view.Nodes.GetAliasLimit())
-	plan := newTransferPlan(view.Nodes, worker.getBandwidthLimit())
-	candidates := make([]uint32, 0, ids.TotalPieces)
-	for _, next := range jobs {
-		candidates = candidates[:0]
-		stragglerCount := 0
-		for number := range ids.PieceNumber(ids.TotalPieces) {
-			if next.readStates[number] == readStraggling {
-				stragglerCount++
-			}
-			if next.readStates[number] != readNotTried || (next.isCopy && next.findOutput(number) < 0) {
-				continue
-			}
-			slot := next.record.GetSlot(number)
-			if node := view.Nodes.GetNode(slot.Alias); node != nil {
-				position := getSourcePosition(slot.Alias, stage.seed)
-				candidates = append(candidates, getSourceTier(node.Facts, slot.Lost, isAvoided[slot.Alias])<<28|position<<8|uint32(number))
-			}
-		}
-		missingCount := next.getRequiredInputCount() - len(next.inputs)
-		if len(candidates)+stragglerCount < missingCount {
+// listHolders returns every listed holder. Any may serve, since every range is verified.
+func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
+	holders := make([]transfer.Holder, 0, ids.TotalPieces)
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		slot := job.getSlot(number)
+		holder := transfer.Holder{Node: nodes.GetNode(slot.Alias), Number: number}
+		switch {
+		case holder.Node == nil:
 			continue
+		case slot.Lost || !holder.Node.Facts.IsRetrievable():
+			holder.Tier = transfer.TierLastResort
+		case !holder.Node.Facts.IsHealthy():
+			holder.Tier = transfer.TierFallback
 		}
-		slices.Sort(candidates)
-		for _, candidate := range candidates[:min(missingCount, len(candidates))] {
-			number := ids.PieceNumber(candidate)
-			next.readStates[number] = readPending
-			plan.addPiece(view.Nodes.GetNode(next.record.GetSlot(number).Alias), pieceRef{job: next, number: number})
-		}
+		holders = append(holders, holder)
 	}
-	return plan.transfers
+	return holders
 }
 
-func getSourceTier(facts fleet.Facts, isLost, isAvoided bool) uint32 {
+// listDoubtfulHolders returns the online holders that are not expected to serve, and how many of
+// them the segment needs. Asking them first keeps a hopeless attempt from reading whole pieces.
+func (job *job) listDoubtfulHolders(nodes *fleet.Table) (holders []transfer.Holder, requiredCount int) {
+	requiredCount = ids.RequiredPieces
+	for _, holder := range job.listHolders(nodes) {
+		if holder.Tier != transfer.TierLastResort {
+			requiredCount--
+		} else if holder.Node.Facts.IsReachable() {
+			holders = append(holders, holder)
+		}
+	}
+	return holders, max(requiredCount, 0)
+}
+
+// handleReads turns ended reads into outputs, releases them, and returns their jobs.
+func (group *jobGroup) handleReads(reads []*transfer.Read) (jobs []*job) {
+	for _, read := range reads {
+		job := read.Tag.(*job)
+		if len(job.endedReads) == 0 {
+			jobs = append(jobs, job)
+		}
+		job.endedReads = append(job.endedReads, read)
+	}
+	group.worker.cores.forEachJob(jobs, group.isUrgent(), func(job *job) {
+		for _, read := range job.endedReads {
+			group.handleRead(job, read)
+			read.Release()
+		}
+		job.endedReads = nil
+	})
+	return jobs
+}
+
+func (group *jobGroup) handleRead(reader *job, read *transfer.Read) {
+	group.recordFailures(reader, read.Failures)
 	switch {
-	case !facts.IsReachable():
-		return tierOffline
-	case isLost:
-		return tierLost
-	case isAvoided:
-		return tierAvoided
-	case !facts.IsHealthy():
-		return tierUnhealthy
+	case reader.phase == phaseCopying:
+		group.handleCopiedRange(reader, read)
+	case reader.phase >= phaseWriting || reader.countOutputs(outputFailed) > 0:
+		// Another range has failed.
+	case !read.IsComplete():
+		reader.failOutputs(classifyFailedRead(read))
+	case reader.phase == phaseProbing:
+		reader.phase = phaseRebuilding
+		group.startReads([]*job{reader})
 	default:
-		return tierHealthy
-	}
-}
-
-func (stage *readStage) performCall(next *transfer) {
-	worker := stage.batch.worker
-	key, expiry := worker.Keys.GetKey(next.node.ID, next.node.KeyVersion), worker.GetControlTime().Add(orderLifetime)
-	storage := getItemSlices.Get(len(next.pieces))
-	defer storage.Release()
-	items := storage.Items
-	for index, piece := range next.pieces {
-		items[index].Order = order.Order{
-			Action: order.ActionGet, Piece: piece.job.getPieceID(piece.number),
-			SizeLimit: uint32(piece.job.layout.PieceLength), Expiry: expiry, KeyVersion: next.node.KeyVersion,
-		}
-	}
-	key.SignOrders(len(items), func(index int) *order.Order { return &items[index].Order })
-	next.countTraffic(func(held *lease) *atomic.Uint64 { return &held.bytesRead })
-	next.call.Gets = items
-	next.completeCall(worker.Pool)
-}
-
-func (stage *readStage) handleStraggler(late *transfer) {
-	for _, piece := range late.pieces {
-		if piece.job.isReading {
-			piece.job.readStates[piece.number] = readStraggling
+		err := reader.rebuildRange(read)
+		if errors.Is(err, segment.ErrInconsistentUpload) {
+			group.worker.Logger.Warn("segment was coded inconsistently by its uploader", "segment", reader.segment.ID)
+			reader.failOutputs(resultInconsistent)
+		} else if err != nil {
+			panic(fmt.Sprintf("rebuild segment %s from verified ranges: %v", reader.segment.ID, err))
 		}
 	}
 }
 
-func (stage *readStage) handleCompletion(completed *transfer) {
-	if err := completed.call.Err; err != nil {
-		for _, piece := range completed.pieces {
-			if piece.job.isReading {
-				piece.job.readStates[piece.number] = readFailed
+// recordFailures marks the pieces that are missing or corrupt as lost, and reports suspects. A
+// timeout alone marks nothing.
+func (group *jobGroup) recordFailures(job *job, failures []transfer.Failure) {
+	for _, failure := range failures {
+		holder := failure.Holder
+		if job.getSlot(holder.Number).Lost {
+			continue // It has been accounted for.
+		}
+		switch failure.Outcome {
+		case transfer.OutcomeMissing, transfer.OutcomeCorrupt:
+			job.isFoundLost[holder.Number] = true
+			job.lostSlots = workwire.AppendSlot(job.lostSlots, job.getExpectedSlot(holder.Number))
+		case transfer.OutcomeRejected, transfer.OutcomeUnanswered:
+			if !holder.Node.Facts.IsReachable() {
+				continue
 			}
-		}
-		if !isLocalFailure(completed) && !errors.Is(err, piecerpc.ErrBusy) && completed.node.Facts.IsReachable() {
-			stage.reportSuspect(completed.pieces[rand.IntN(len(completed.pieces))])
-		}
-		return
-	}
-	stage.answeredCalls = append(stage.answeredCalls, &completed.call)
-	for index, piece := range completed.pieces {
-		if !piece.job.isReading {
+		default:
 			continue
 		}
-		switch result := &completed.call.GetResults[index]; result.Status {
-		case piecerpc.StatusOK:
-			piece.job.readStates[piece.number] = readReceived
-			piece.job.inputs = append(piece.job.inputs, segment.Piece{Number: piece.number, Data: result.Data, Path: result.Proof})
-		case piecerpc.StatusNotFound, piecerpc.StatusCorrupt:
-			stage.markLost(piece)
-		default:
-			piece.job.readStates[piece.number] = readFailed
-			stage.reportSuspect(piece)
+		group.worker.ReportSuspect(holder.Node.Alias, ids.PieceID{Segment: job.segment.ID, Number: holder.Number})
+	}
+}
+
+// classifyFailedRead returns resultUnanswered if a holder that was expected to answer did not.
+func classifyFailedRead(read *transfer.Read) jobResult {
+	for _, failure := range read.Failures {
+		if isUnanswered(failure.Outcome) && failure.Holder.Tier != transfer.TierLastResort {
+			return resultUnanswered
 		}
 	}
+	return resultTooFewSources
 }
 
-func (stage *readStage) markLost(piece pieceRef) {
-	piece.job.markLost(piece.number)
-	stage.reportSuspect(piece)
+func isUnanswered(outcome transfer.Outcome) bool {
+	return outcome == transfer.OutcomeUnanswered || outcome == transfer.OutcomeLocal
 }
 
-func (stage *readStage) reportSuspect(piece pieceRef) {
-	// A slot that is already lost has been accounted for.
-	if slot := piece.job.record.GetSlot(piece.number); !slot.Lost {
-		stage.batch.worker.ReportSuspect(slot.Alias, piece.job.getPieceID(piece.number))
+// rebuildRange computes one range of every output. After the last range it verifies the outputs.
+func (job *job) rebuildRange(read *transfer.Read) error {
+	if job.rebuilder == nil {
+		job.startRebuilder()
 	}
+	var inputs, outputs segment.Ranges
+	for _, input := range read.Ranges {
+		inputs[input.Number] = input.Data
+		if err := job.rebuilder.AddSource(input.Number, input.PieceRoot, input.Path); err != nil {
+			return err
+		}
+	}
+	for output := range job.allOutputs {
+		outputs[output.number] = job.allocateBlock(output, read.Stripes)
+	}
+	if err := job.rebuilder.RebuildRange(read.Stripes, &inputs, &outputs); err != nil {
+		return err
+	}
+	job.rebuiltRangeCount++
+	if job.rebuiltRangeCount < job.getRangeCount() {
+		return nil
+	}
+
+	paths, err := job.rebuilder.VerifyOutputs()
+	rebuilders.Put(job.rebuilder)
+	job.rebuilder = nil
+	if err != nil {
+		return err
+	}
+	for index := range job.outputs {
+		job.outputs[index].path = paths[index*merkle.PathSize:][:merkle.PathSize]
+		job.outputs[index].state = outputUnsent
+	}
+	return nil
 }
 
-func (stage *readStage) releaseInputs() {
-	for _, call := range stage.answeredCalls {
-		call.Release()
+// startRebuilder fixes the outputs. The pieces that have been found lost until now join them.
+func (job *job) startRebuilder() {
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		if job.isFoundLost[number] && job.findOutput(number) == nil {
+			job.outputs = append(job.outputs, output{number: number})
+		}
 	}
+	numbers := make([]ids.PieceNumber, 0, len(job.outputs))
+	for output := range job.allOutputs {
+		numbers = append(numbers, output.number)
+	}
+	job.rebuilder = rebuilders.Get().(*segment.Rebuilder)
+	job.rebuilder.Reset(job.segment.Root, job.layout, numbers)
+}
+
+// allocateBlock returns the memory of one range of output.
+func (job *job) allocateBlock(output *output, stripes merkle.StripeRange) []byte {
+	if output.blocks == nil {
+		output.blocks = make([]*bufferpool.Buffer, job.getRangeCount())
+	}
+	_, length := job.layout.GetByteRange(stripes)
+	block := bufferpool.Get(length)
+	output.blocks[stripes.First/transfer.RangeStripeCount] = block
+	return block.Bytes
 }

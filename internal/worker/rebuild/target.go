@@ -1,144 +1,177 @@
 package rebuild
 
 import (
-	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 const (
-	// piecesPerTarget sizes the subset of targets. A node stores a call with one
+	// piecesPerTarget sizes the subset of targets for small pieces. A node stores a call with one
 	// fsync, so its cost per piece falls with the size of the call.
 	piecesPerTarget = 384
 	// minSubsetSize leaves room for the holders and the diversity rules of a segment.
 	minSubsetSize = ids.TotalPieces * 6 / 5
 )
 
-// needsTarget reports whether the output should be sent to another node. Any pending
-// put is a straggler, because targets are selected between rounds.
-func (current *output) needsTarget() bool { return !current.isStored && current.target == noTarget }
+func (worker *Worker) getTargetPolicy() *targetPolicy {
+	view, _ := worker.Fleet.GetView()
+	return worker.policies.getTargetPolicy(view, worker.Transfers.ListFailingNodes)
+}
+
+// placeJobs selects targets before anything is read, and drops the outputs that have none. A job
+// with too few targets loses all its outputs, and costs neither memory nor a read.
+func (group *jobGroup) placeJobs() {
+	group.selectTargets(group.jobs, group.worker.getTargetPolicy())
+	for _, job := range group.jobs {
+		if len(job.outputs) == 0 {
+			continue
+		}
+		job.outputs = slices.DeleteFunc(job.outputs, func(output output) bool { return output.target == nil })
+		if len(job.outputs) < job.plan.MinTargetCount {
+			job.failure = resultTooFewTargets
+			job.outputs = nil
+		}
+	}
+}
+
+// confirmTargets gives the unsent outputs of jobs their final targets. Nodes may have failed or
+// become busy while the inputs were read.
+func (group *jobGroup) confirmTargets(jobs []*job) {
+	policy := group.worker.getTargetPolicy()
+	responsiveNodes := policy.responsive.GetView().Nodes
+	for _, job := range jobs {
+		for output := range job.allOutputs {
+			if output.state != outputUnsent || output.target == nil {
+				continue
+			}
+			output.target = responsiveNodes.GetNode(output.target.Alias)
+			if output.target != nil && !output.target.Facts.IsSelectable() {
+				output.target = nil
+			}
+		}
+	}
+	group.selectTargets(jobs, policy)
+	for _, job := range jobs {
+		if job.isLarge() {
+			job.balanceTargets(&group.worker.balancer, policy)
+		}
+	}
+}
 
 // selectTargets gives a target to every output that needs one and can have one.
-func (current *batch) selectTargets(jobs []*job) {
+func (group *jobGroup) selectTargets(jobs []*job, policy *targetPolicy) {
 	pieceCount := 0
-	for _, next := range jobs {
-		pieceCount += next.countUnplacedOutputs()
+	for _, job := range jobs {
+		pieceCount += job.countUnplacedOutputs()
 	}
 	if pieceCount == 0 {
 		return
 	}
-	view, _ := current.worker.Fleet.GetView()
-	subsetSize := max(pieceCount/piecesPerTarget, minSubsetSize)
-	responsiveView, hasAvoided := current.worker.excludeAvoidedNodes(view)
-	preferred := placement.NewSelector(responsiveView).NewRandomSubset(subsetSize, current.targetSeed)
-	getFallback := sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) })
-	current.runOnCores(len(jobs), func() func(int) {
-		request, random := new(placement.Request), newRandom()
-		return func(index int) {
-			next := jobs[index]
-			if next.selectTargets(preferred, request, random) == 0 {
-				return
-			}
-			if hasAvoided {
-				next.selectTargets(getFallback(), request, random)
-			}
-			next.targetLostHolders(view.Nodes)
+	preferred := policy.responsive
+	if len(group.jobs) > 1 {
+		preferred = preferred.NewRandomSubset(max(pieceCount/piecesPerTarget, minSubsetSize), group.targetSeed)
+	}
+	group.worker.cores.forEachJob(jobs, group.isUrgent(), func(job *job) {
+		job.selectTargets(preferred)
+		if job.countUnplacedOutputs() > 0 {
+			job.selectTargets(policy.getFallback())
+			job.targetLostHolders(policy.view.Nodes)
 		}
 	})
 }
 
-func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+func (output *output) needsTarget() bool { return output.target == nil && output.state <= outputUnsent }
 
-// clearAvoidedTargets clears the targets that have straggled or become unselectable
-// while the inputs were read.
-func (current *batch) clearAvoidedTargets(jobs []*job) {
-	view, _ := current.worker.Fleet.GetView()
-	isAvoided := current.worker.avoided.getFlags(view.Nodes.GetAliasLimit())
-	for _, next := range jobs {
-		for index := range next.outputs {
-			piece := &next.outputs[index]
-			if piece.target != noTarget && (isAvoided[piece.target] || !view.Nodes.GetFacts(piece.target).IsSelectable()) {
-				piece.target = noTarget
-			}
-		}
-	}
-}
-
-// excludeAvoidedNodes returns view with the avoided nodes marked as full.
-func (worker *Worker) excludeAvoidedNodes(view fleet.View) (result fleet.View, hasAvoided bool) {
-	var changes []fleet.Node
-	for alias, isAvoided := range worker.avoided.getFlags(view.Nodes.GetAliasLimit()) {
-		if node := view.Nodes.GetNode(ids.NodeAlias(alias)); isAvoided && node != nil && node.Facts.IsSelectable() {
-			changes = append(changes, *node)
-			changes[len(changes)-1].Facts |= fleet.Full
-		}
-	}
-	if len(changes) > 0 {
-		view.Nodes = view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes)
-	}
-	return view, len(changes) > 0
-}
-
-func (current *job) countUnplacedOutputs() (count int) {
-	for index := range current.outputs {
-		if current.outputs[index].needsTarget() {
+func (job *job) countUnplacedOutputs() (count int) {
+	for output := range job.allOutputs {
+		if output.needsTarget() {
 			count++
 		}
 	}
 	return count
 }
 
-// selectTargets returns the number of outputs that still need a target. request only
-// provides reusable memory.
-func (current *job) selectTargets(selector *placement.Selector, request *placement.Request, random *rand.Rand) int {
-	if request.Count = current.countUnplacedOutputs(); request.Count == 0 {
-		return 0
+// newPlacementRequest describes the nodes that the segment has, and those that it will have.
+func (job *job) newPlacementRequest() placement.Request {
+	request := placement.Request{
+		Count:   job.countUnplacedOutputs(),
+		Holders: make([]ids.NodeAlias, 0, ids.TotalPieces),
+		Purpose: job.plan.Purpose,
 	}
-	request.Purpose = current.plan.Purpose
-	request.Holders = append(request.Holders[:0], current.storedTargets...)
-	request.Excluded = append(request.Excluded[:0], current.triedTargets...)
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		if slot := current.record.GetSlot(number); slot.Lost || current.readStates[number] == readLost {
+		if slot := job.getSlot(number); slot.Lost {
 			request.Excluded = append(request.Excluded, slot.Alias)
 		} else {
 			request.Holders = append(request.Holders, slot.Alias)
 		}
 	}
-	for index := range current.outputs {
-		if target := current.outputs[index].target; target != noTarget {
-			request.Holders = append(request.Holders, target)
+	request.Holders = append(request.Holders, job.storedTargets...)
+	for output := range job.allOutputs {
+		if output.target != nil && !output.hasEnded() {
+			request.Holders = append(request.Holders, output.target.Alias)
 		}
 	}
-	selected := selector.SelectNodes(*request, random)
-	unplacedCount := request.Count - len(selected)
-	for index := range current.outputs {
-		if next := &current.outputs[index]; next.needsTarget() && len(selected) > 0 {
-			next.target, selected = selected[0].Alias, selected[1:]
+	for _, write := range job.writes {
+		if !slices.Contains(request.Holders, write.Node.Alias) {
+			request.Excluded = append(request.Excluded, write.Node.Alias)
 		}
 	}
-	return unplacedCount
+	return request
+}
+
+func (job *job) selectTargets(selector *placement.Selector) {
+	if job.countUnplacedOutputs() == 0 {
+		return
+	}
+	selected := selector.SelectNodes(job.newPlacementRequest(), placement.SharedRandom)
+	for output := range job.allOutputs {
+		if output.needsTarget() && len(selected) > 0 {
+			output.target = selected[0]
+			selected = selected[1:]
+		}
+	}
 }
 
 // targetLostHolders lets the holder of a lost slot store the piece again, which is the
 // last resort of a fleet without spare nodes.
-func (current *job) targetLostHolders(nodes *fleet.Table) {
-	for index := range current.outputs {
-		next := &current.outputs[index]
-		slot := current.record.GetSlot(next.number)
-		isLost := slot.Lost || current.readStates[next.number] == readLost
-		if next.needsTarget() && isLost && nodes.GetFacts(slot.Alias).IsSelectable() && !slices.Contains(current.triedTargets, slot.Alias) {
-			next.target = slot.Alias
+func (job *job) targetLostHolders(nodes *fleet.Table) {
+	for output := range job.allOutputs {
+		slot := job.getSlot(output.number)
+		if !output.needsTarget() || !slot.Lost || !nodes.GetFacts(slot.Alias).IsSelectable() {
+			continue
+		}
+		if !slices.ContainsFunc(job.writes, func(write *transfer.Write) bool { return write.Node.Alias == slot.Alias }) {
+			output.target = nodes.GetNode(slot.Alias)
 		}
 	}
 }
 
-func (current *job) dropUnplacedOutputs() {
-	current.outputs = slices.DeleteFunc(current.outputs, func(next output) bool { return next.target == noTarget })
-	if len(current.inputs) == 0 && len(current.outputs) < current.plan.MinTargetCount {
-		current.outputs = nil
+// balanceTargets lets balancer exchange the target of each unsent output.
+func (job *job) balanceTargets(balancer *targetBalancer, policy *targetPolicy) {
+	// An exchange stays within a region. The exchanged target keeps its subnet and its owner occupied.
+	rules := policy.responsive.GetRules()
+	rules.RegionCap = 2 * ids.TotalPieces
+	occupancy := rules.NewOccupancy()
+	request := job.newPlacementRequest()
+	for _, alias := range request.Holders {
+		occupancy.AddSlot(policy.view.Nodes, alias, false)
+	}
+	for _, alias := range request.Excluded {
+		occupancy.AddSlot(policy.view.Nodes, alias, true)
+	}
+	hasRoom := func(node *fleet.Node) bool { return occupancy.CheckRoom(node) == nil }
+	for output := range job.allOutputs {
+		if output.state != outputUnsent || output.target == nil {
+			continue
+		}
+		selected := balancer.selectTarget(output.target, job.layout.PieceLength, policy.getPeers(), hasRoom)
+		if selected != output.target {
+			occupancy.AddHolder(selected)
+			output.target = selected
+		}
 	}
 }

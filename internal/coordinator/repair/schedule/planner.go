@@ -60,6 +60,8 @@ func (planner *Planner) SetHistogram(shard ids.ShardID, waiting ranking.Histogra
 // exclusive.
 type RankBounds struct {
 	UrgentEnd, NormalEnd, BackgroundEnd ranking.Rank
+	// SkipsMoves and SkipsSalvage exclude the two ranks that are not repairs.
+	SkipsMoves, SkipsSalvage bool
 }
 
 // NewRankBounds returns the bounds under values.
@@ -81,9 +83,9 @@ func (planner *Planner) PlanBatch(limit ranking.Load, bounds RankBounds, now tim
 		}
 	}
 	planner.firstShard = (planner.firstShard + 1) % len(planner.shards)
-	hasSalvage := planner.hasWork(ranking.RankSalvage, ranking.RankMove)
+	hasSalvage := !bounds.SkipsSalvage && planner.hasWork(ranking.RankSalvage, ranking.RankMove)
 	if !hasSalvage || planner.salvageCredit <= 0 {
-		if assignments, byteCount := planner.takeRecoverable(limit, bounds); len(assignments) > 0 {
+		if assignments, byteCount := planner.takeRecoverable(limit, bounds); len(assignments) > 0 || !hasSalvage {
 			if hasSalvage {
 				planner.salvageCredit += byteCount
 			}
@@ -111,7 +113,7 @@ func (planner *Planner) hasWork(start, end ranking.Rank) bool {
 
 func (planner *Planner) takeRecoverable(limit ranking.Load, bounds RankBounds) ([]Assignment, int64) {
 	hasRepairs := planner.hasWork(0, bounds.NormalEnd)
-	hasMoves := planner.hasWork(ranking.RankMove, ranking.RankMove+1)
+	hasMoves := !bounds.SkipsMoves && planner.hasWork(ranking.RankMove, ranking.RankMove+1)
 	isShared := hasRepairs && hasMoves && !planner.hasWork(0, bounds.UrgentEnd)
 	switch {
 	case !hasRepairs && !hasMoves:

@@ -26,12 +26,17 @@ import (
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
-// planTimeout bounds the time for which PlanBatch waits for work.
-const planTimeout = time.Second
+const (
+	// planTimeout bounds the time for which PlanBatch waits for work.
+	planTimeout = time.Second
+	// restrictedPlanTimeout applies if the worker may soon have room for work that its request skips.
+	restrictedPlanTimeout = 50 * time.Millisecond
+)
 
-// Service implements repairpb.ScheduleService.
+// Service implements repairpb.ScheduleService and repairpb.WorkerService.
 type Service struct {
 	repairpb.UnimplementedScheduleServiceServer
+	repairpb.UnimplementedWorkerServiceServer
 	groups replication.Groups
 	fleet  fleet.Source
 	// term is nil unless this coordinator leads the control group.
@@ -44,6 +49,7 @@ type term struct {
 	// leaseLock admits LeaseBytes calls one at a time in arrival order, and guards allocator.
 	leaseLock chan struct{}
 	allocator *bandwidth.Allocator
+	workers   workerRegistry
 
 	mutex   sync.Mutex
 	planner *Planner
@@ -59,6 +65,7 @@ func NewService(groups replication.Groups, source fleet.Source) *Service {
 // Register adds the service to registrar.
 func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 	repairpb.RegisterScheduleServiceServer(registrar, service)
+	repairpb.RegisterWorkerServiceServer(registrar, service)
 }
 
 // Run returns when ctx is canceled.
@@ -122,13 +129,13 @@ func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBat
 	}
 	limit := ranking.Load{SegmentCount: int64(request.MaxSegments), ByteCount: clampCount(request.MaxBytes)}
 	timeout := time.After(planTimeout)
+	if !request.IsUrgentOnly && (request.SkipsMoves || request.SkipsBackground) {
+		timeout = time.After(restrictedPlanTimeout)
+	}
 	response := &repairpb.PlanBatchResponse{}
 	for {
 		view, viewChanged := service.fleet.GetView()
-		bounds := NewRankBounds(view.Settings)
-		if feature.GetCallerVersion(ctx) < feature.Version2 {
-			bounds.BackgroundEnd = bounds.NormalEnd
-		}
+		bounds := getRequestBounds(ctx, request, view.Settings)
 		var assignments []Assignment
 		current.mutex.Lock()
 		if !settings.RepairPaused.Get(view.Settings) {
@@ -156,6 +163,20 @@ func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBat
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// getRequestBounds excludes the ranks that the caller does not accept.
+func getRequestBounds(ctx context.Context, request *repairpb.PlanBatchRequest, values settings.Values) RankBounds {
+	bounds := NewRankBounds(values)
+	bounds.SkipsMoves = request.IsUrgentOnly || request.SkipsMoves
+	bounds.SkipsSalvage = request.IsUrgentOnly
+	if request.IsUrgentOnly {
+		bounds.NormalEnd = bounds.UrgentEnd
+	}
+	if request.IsUrgentOnly || request.SkipsBackground || feature.GetCallerVersion(ctx) < feature.Version2 {
+		bounds.BackgroundEnd = bounds.NormalEnd
+	}
+	return bounds
 }
 
 // LeaseBytes implements repairpb.ScheduleServiceServer.

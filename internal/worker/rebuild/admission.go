@@ -1,0 +1,91 @@
+package rebuild
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+const (
+	// A batch is one large segment, or about 1,000 segments of 29 KiB.
+	maxBatchSegments = 4096
+	maxBatchBytes    = 64 << 20
+	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
+	// the limit. Work that is leased further ahead would weaken the order.
+	cappedBatchSpan = 250 * time.Millisecond
+
+	// Several loops lease batches, because one takes two round trips and a linearizable read. The
+	// loop urgentLoopIndex leases only urgent work, so it never waits behind other work. Under a
+	// bandwidth limit, only the first cappedLeaseLoopCount run.
+	leaseLoopCount       = 5
+	urgentLoopIndex      = 0
+	cappedLeaseLoopCount = 2
+
+	// admissionPollInterval is short against cappedBatchSpan.
+	admissionPollInterval = 10 * time.Millisecond
+	// errorDelay follows a failed request for work.
+	errorDelay = 500 * time.Millisecond
+)
+
+// runLeaseLoop leases batches and starts them on tasks, until ctx is canceled.
+func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sync.WaitGroup) {
+	for delay := time.Duration(0); poll.SleepFor(ctx, delay) == nil && ctx.Err() == nil; {
+		isCapped := worker.getBandwidthLimit() != 0
+		if isCapped && loopIndex >= cappedLeaseLoopCount {
+			delay = cappedBatchSpan
+			continue
+		}
+		delay = admissionPollInterval
+		request := worker.newPlanRequest(loopIndex == urgentLoopIndex)
+		if request == nil {
+			continue
+		}
+		batch, err := worker.leaseBatch(ctx, request)
+		if batch != nil {
+			// At most one batch of each loop waits for memory, so other workers can take the rest.
+			batch.startJobs(tasks)
+		}
+		if err != nil && ctx.Err() == nil {
+			worker.Logger.Warn("cannot lease repair work", "error", err)
+			delay = errorDelay
+		} else if !isCapped {
+			delay = 0
+		}
+	}
+}
+
+// newPlanRequest asks for the classes of work that the worker has room for. It returns nil if
+// the loop must wait.
+func (worker *Worker) newPlanRequest(isUrgentOnly bool) *repairpb.PlanBatchRequest {
+	if !worker.hasRoomFor(classUrgent) || (!isUrgentOnly && !worker.hasRoomFor(classNormal)) {
+		return nil
+	}
+	return &repairpb.PlanBatchRequest{
+		MaxSegments:     maxBatchSegments,
+		MaxBytes:        uint64(worker.getBatchByteLimit()),
+		IsUrgentOnly:    isUrgentOnly,
+		SkipsMoves:      !worker.hasRoomFor(classMove),
+		SkipsBackground: !worker.hasRoomFor(classBackground),
+	}
+}
+
+func (worker *Worker) hasRoomFor(class workClass) bool {
+	limits := backlogLimits{
+		memoryBudget:   worker.MemoryBudget,
+		bandwidthLimit: worker.getBandwidthLimit(),
+		workShare:      worker.Fitness.GetWorkShare(),
+	}
+	return worker.backlogs[class].hasRoom(class, limits, time.Now()) &&
+		worker.pacer.GetBacklog(class == classUrgent) <= worker.getBatchByteLimit()
+}
+
+func (worker *Worker) getBatchByteLimit() int64 {
+	byteLimit := min(maxBatchBytes, worker.MemoryBudget/4)
+	if limit := worker.getBandwidthLimit(); limit != 0 {
+		return min(byteLimit, int64(float64(limit)*cappedBatchSpan.Seconds()))
+	}
+	return byteLimit
+}

@@ -1,0 +1,112 @@
+package rebuild
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+// workClass separates the kinds of work whose backlogs must not block each other.
+type workClass uint8
+
+const (
+	classUrgent workClass = iota
+	classNormal
+	classMove
+	classBackground
+	workClassCount
+)
+
+func classifyWork(assessment *ranking.Assessment) workClass {
+	switch {
+	case assessment.Action == ranking.ActionMove:
+		return classMove
+	case assessment.Action == ranking.ActionRepair && assessment.Priority == ranking.PriorityUrgent:
+		return classUrgent
+	case assessment.Priority == ranking.PriorityBackground:
+		return classBackground
+	default:
+		return classNormal
+	}
+}
+
+const (
+	// A backlog may exceed its initial size by the work of the last backlogSpan. So the worker
+	// leases less when the nodes are slow, and up to its memory budget when they are fast.
+	backlogSpan = 4 * time.Second
+	// cappedBacklogSpan bounds the initial size under a bandwidth limit, as time at the limit.
+	cappedBacklogSpan = 2 * time.Second
+	// minBacklogJobs lets one job read while another writes, whatever their size.
+	minBacklogJobs = 3
+	// maxBacklogJobs is under a second of work on kilobyte pieces.
+	maxBacklogJobs = 8192
+)
+
+// initialBacklogBytes is small for moves, because all of them may read from one node.
+var initialBacklogBytes = [workClassCount]float64{
+	classUrgent:     1 << 30,
+	classNormal:     1 << 30,
+	classMove:       32 << 20,
+	classBackground: 256 << 20,
+}
+
+// backlogLimits are the inputs of backlog.hasRoom that are common to all classes.
+type backlogLimits struct {
+	memoryBudget int64
+	// bandwidthLimit is in bytes per second, or 0.
+	bandwidthLimit int64
+	workShare      float64
+}
+
+// backlog is the leased and unfinished work of one class, in bytes to read plus write. It is safe
+// for concurrent use.
+type backlog struct {
+	mutex      sync.Mutex
+	unfinished ranking.Load
+	// recentBytes is the successful work up to updatedAt. It decays with the time constant backlogSpan.
+	recentBytes float64
+	updatedAt   time.Time
+}
+
+func (backlog *backlog) addWork(load ranking.Load) {
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	backlog.unfinished.SegmentCount += load.SegmentCount
+	backlog.unfinished.ByteCount += load.ByteCount
+}
+
+// removeWork ends load, of which usefulBytes belonged to jobs that stored a piece.
+func (backlog *backlog) removeWork(load ranking.Load, usefulBytes int64, now time.Time) {
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	backlog.unfinished.SegmentCount -= load.SegmentCount
+	backlog.unfinished.ByteCount -= load.ByteCount
+	backlog.recentBytes = backlog.getRecentBytes(now) + float64(usefulBytes)
+	backlog.updatedAt = now
+}
+
+func (backlog *backlog) getRecentBytes(now time.Time) float64 {
+	return backlog.recentBytes * math.Exp(-now.Sub(backlog.updatedAt).Seconds()/backlogSpan.Seconds())
+}
+
+// hasRoom reports whether another batch of class may be leased.
+func (backlog *backlog) hasRoom(class workClass, limits backlogLimits, now time.Time) bool {
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	byteLimit := initialBacklogBytes[class]
+	if limits.bandwidthLimit != 0 {
+		byteLimit = min(byteLimit, float64(limits.bandwidthLimit)*cappedBacklogSpan.Seconds())
+	}
+	byteLimit += backlog.getRecentBytes(now)
+	if class == classMove || class == classBackground {
+		// A job holds about half of its bytes in memory, so each class gets a quarter of the budget.
+		byteLimit = min(byteLimit, float64(limits.memoryBudget)/2)
+	}
+	jobCount := float64(backlog.unfinished.SegmentCount)
+	if jobCount < minBacklogJobs*limits.workShare {
+		return true
+	}
+	return jobCount < maxBacklogJobs*limits.workShare && float64(backlog.unfinished.ByteCount) < byteLimit*limits.workShare
+}

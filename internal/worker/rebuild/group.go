@@ -1,0 +1,238 @@
+package rebuild
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+)
+
+const (
+	// flushInterval bounds the wait of a small job for the others of its group. A write costs a sync
+	// at every target, and a commit a log entry, however few their jobs are.
+	flushInterval = 200 * time.Millisecond
+	// partialCommitInterval bounds the time for which a slow target delays the other pieces of its segment.
+	partialCommitInterval = time.Second
+)
+
+// jobGroup runs jobs of one class in one transfer session. Only promoteIfUrgent may be called
+// concurrently with runJobs.
+type jobGroup struct {
+	worker  *Worker
+	ctx     context.Context
+	jobs    []*job
+	backlog *backlog
+	session *transfer.Session
+	// nonUrgentContext ends with ctx, or when markUrgent is called.
+	nonUrgentContext context.Context
+	markUrgent       context.CancelFunc
+	// lastAssessor is that of the last call of promoteIfUrgent.
+	lastAssessor *ranking.Assessor
+	// targetSeed orders the targets. It is the same for every selection, so that the
+	// replacements of failed targets share the calls to the others.
+	targetSeed uint64
+
+	memory *reservation
+	// memorySize is the memory that the jobs need from now on.
+	memorySize int64
+	// readingCount counts the jobs before phaseWriting, and unfinishedCount those before phaseFinished.
+	readingCount, unfinishedCount int
+	// writableJobs have unsent outputs.
+	writableJobs map[*job]struct{}
+	// finishedJobs have not been committed.
+	finishedJobs []*job
+}
+
+func newJobGroup(batch *batch, jobs []*job) *jobGroup {
+	worker := batch.worker
+	group := &jobGroup{
+		worker:          worker,
+		ctx:             batch.ctx,
+		jobs:            jobs,
+		backlog:         &worker.backlogs[jobs[0].class],
+		targetSeed:      rand.Uint64(),
+		memory:          &reservation{},
+		readingCount:    len(jobs),
+		unfinishedCount: len(jobs),
+		writableJobs:    map[*job]struct{}{},
+	}
+	group.nonUrgentContext, group.markUrgent = context.WithCancel(batch.ctx)
+	group.session = worker.Transfers.NewSession(transfer.SessionConfig{
+		Priority:    piecerpc.Background,
+		MaxCallSize: int(bandwidth.GetLeaseSize(worker.getBandwidthLimit())),
+		Admit: func(ctx context.Context, byteCount int64) error {
+			return worker.pacer.WaitForLease(ctx, byteCount, group.isUrgent)
+		},
+	})
+	if jobs[0].class == classUrgent {
+		group.promoteJobs()
+	}
+	return group
+}
+
+func (group *jobGroup) isUrgent() bool { return group.nonUrgentContext.Err() != nil }
+
+func (group *jobGroup) promoteJobs() {
+	group.session.Promote()
+	group.markUrgent()
+}
+
+// promoteIfUrgent gives the group the memory, cores and link share of urgent work if one of its
+// segments has become urgent since it was leased.
+func (group *jobGroup) promoteIfUrgent(assessor *ranking.Assessor) {
+	if group.isUrgent() || assessor == group.lastAssessor {
+		return
+	}
+	group.lastAssessor = assessor
+	for _, job := range group.jobs {
+		if assessment := assessor.AssessRecord(job.record); classifyWork(&assessment) == classUrgent {
+			group.promoteJobs()
+			return
+		}
+	}
+}
+
+// runJobs calls notifyStarted once the group no longer waits for memory. It returns the jobs
+// that have slots left to rebuild after their copies.
+func (group *jobGroup) runJobs(notifyStarted func()) (rebuilds []*job) {
+	worker := group.worker
+	worker.groups.addMember(group)
+	defer worker.groups.removeMember(group)
+
+	group.placeJobs()
+	group.accountJobs()
+	group.advanceJobs(group.jobs)
+	memory, err := worker.memory.reserveBytes(group.ctx, group.nonUrgentContext, group.memorySize)
+	notifyStarted()
+	if err == nil {
+		group.memory = memory
+		group.startReads(group.jobs)
+		group.handleEventsUntilFinished()
+	}
+	group.closeSession()
+	if group.ctx.Err() != nil {
+		return nil
+	}
+	group.commitJobs(false)
+	for _, job := range group.jobs {
+		if len(job.uncopiedSlots) > 0 {
+			job.switchToRebuild()
+			rebuilds = append(rebuilds, job)
+		}
+	}
+	return rebuilds
+}
+
+// accountJobs adds the jobs to the counters from which advanceJobs removes them.
+func (group *jobGroup) accountJobs() {
+	load := ranking.Load{SegmentCount: int64(len(group.jobs))}
+	for _, job := range group.jobs {
+		job.transferBytes = int64(job.countInputs()+len(job.outputs)) * int64(job.layout.PieceLength)
+		load.ByteCount += job.transferBytes
+	}
+	group.backlog.addWork(load)
+	group.worker.statistics.readingJobCount.Add(load.SegmentCount)
+}
+
+func (group *jobGroup) handleEventsUntilFinished() {
+	flushTicker := time.NewTicker(flushInterval)
+	defer flushTicker.Stop()
+	commitTicker := time.NewTicker(partialCommitInterval)
+	defer commitTicker.Stop()
+	_, viewChanged := group.worker.Fleet.GetView()
+	for group.unfinishedCount > 0 {
+		select {
+		case <-group.session.Ready():
+			if len(group.writableJobs)+len(group.finishedJobs) == 0 {
+				flushTicker.Reset(flushInterval)
+			}
+			events := group.session.TakeEvents()
+			group.advanceJobs(group.handleReads(events.Reads))
+			group.advanceJobs(group.handleWrites(events.Writes, events.Stragglers))
+			if group.readingCount == 0 {
+				group.startWrites()
+			}
+		case <-viewChanged:
+			var view fleet.View
+			view, viewChanged = group.worker.Fleet.GetView()
+			group.advanceJobs(group.handleWrites(nil, group.listWritesToOfflineNodes(view.Nodes)))
+		case <-flushTicker.C:
+			group.startWrites()
+			group.commitJobs(false)
+		case <-commitTicker.C:
+			group.commitJobs(true)
+		case <-group.ctx.Done():
+			return
+		}
+	}
+}
+
+// advanceJobs updates the phases of jobs, whose outputs have changed, and frees their resources.
+func (group *jobGroup) advanceJobs(jobs []*job) {
+	statistics := &group.worker.statistics
+	var finished []*job
+	for _, job := range jobs {
+		if job.phase < phaseWriting && job.countOutputs(outputReading) == 0 {
+			job.phase = phaseWriting
+			group.readingCount--
+			statistics.readingJobCount.Add(-1)
+			statistics.writingJobCount.Add(1)
+		}
+		if job.countOutputs(outputUnsent) > 0 {
+			group.writableJobs[job] = struct{}{}
+		} else if job.phase == phaseWriting && job.countOutputs(outputSent) == 0 {
+			job.phase = phaseFinished
+			finished = append(finished, job)
+		}
+		memorySize := job.getMemorySize()
+		group.memorySize += memorySize - job.accountedMemory
+		job.accountedMemory = memorySize
+	}
+	group.memory.shrinkTo(group.memorySize)
+	if len(finished) > 0 {
+		group.recordFinishedJobs(finished)
+	}
+}
+
+func (group *jobGroup) recordFinishedJobs(finished []*job) {
+	group.unfinishedCount -= len(finished)
+	group.finishedJobs = append(group.finishedJobs, finished...)
+	load := ranking.Load{SegmentCount: int64(len(finished))}
+	var usefulBytes int64
+	var results jobResultCounts
+	for _, job := range finished {
+		load.ByteCount += job.transferBytes
+		if job.countOutputs(outputStored) > 0 {
+			usefulBytes += job.transferBytes
+			results[resultStored]++
+		} else {
+			results[job.failure]++
+		}
+	}
+	group.backlog.removeWork(load, usefulBytes, time.Now())
+	group.worker.statistics.writingJobCount.Add(-load.SegmentCount)
+	group.worker.statistics.addResults(results)
+	if finished[0].class == classMove {
+		results[resultUnanswered] = 0 // A copy depends on one node, so its failure says nothing about the worker.
+	}
+	group.worker.Fitness.RecordJobs(results[resultStored], results[resultUnanswered])
+}
+
+// closeSession cancels the remaining transfers, ends every job and frees all memory.
+func (group *jobGroup) closeSession() {
+	group.session.Close()
+	for _, job := range group.jobs {
+		for output := range job.allOutputs {
+			output.releaseBlocks()
+			if !output.hasEnded() {
+				output.state = outputFailed
+			}
+		}
+	}
+	group.advanceJobs(group.jobs)
+}

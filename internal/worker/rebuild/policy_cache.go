@@ -1,0 +1,72 @@
+package rebuild
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+// maxTargetPolicyAge is the delay with which selection learns of a failing node. Building a
+// policy visits every node.
+const maxTargetPolicyAge = 100 * time.Millisecond
+
+// policyCache holds what the jobs derive from one fleet view. A change of settings also
+// replaces the view's table. It is safe for concurrent use.
+type policyCache struct {
+	mutex    sync.Mutex
+	assessor *ranking.Assessor
+	targets  *targetPolicy
+}
+
+// targetPolicy is the state from which targets are selected. It is immutable.
+type targetPolicy struct {
+	view      fleet.View
+	createdAt time.Time
+	// responsive omits the nodes whose transfers fail, and getFallback includes them.
+	responsive  *placement.Selector
+	getFallback func() *placement.Selector
+	getPeers    func() peerIndex
+}
+
+func (cache *policyCache) getAssessor(view fleet.View) *ranking.Assessor {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.assessor == nil || cache.assessor.GetView().Nodes != view.Nodes {
+		cache.assessor = ranking.NewAssessor(view)
+	}
+	return cache.assessor
+}
+
+func (cache *policyCache) getTargetPolicy(view fleet.View, listFailingNodes func() []ids.NodeAlias) *targetPolicy {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cached := cache.targets
+	if cached == nil || cached.view.Nodes != view.Nodes || time.Since(cached.createdAt) > maxTargetPolicyAge {
+		cache.targets = newTargetPolicy(view, listFailingNodes())
+	}
+	return cache.targets
+}
+
+func newTargetPolicy(view fleet.View, failingNodes []ids.NodeAlias) *targetPolicy {
+	var changes []fleet.Node
+	for _, alias := range failingNodes {
+		if node := view.Nodes.GetNode(alias); node != nil {
+			excluded := *node
+			excluded.Facts |= fleet.Full
+			changes = append(changes, excluded)
+		}
+	}
+	responsiveView := view
+	responsiveView.Nodes = view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes)
+	return &targetPolicy{
+		view:        view,
+		createdAt:   time.Now(),
+		responsive:  placement.NewSelector(responsiveView),
+		getFallback: sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) }),
+		getPeers:    sync.OnceValue(func() peerIndex { return newPeerIndex(responsiveView.Nodes) }),
+	}
+}
