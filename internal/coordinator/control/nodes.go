@@ -98,7 +98,7 @@ func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
 			change.UpdateFacts(ids.NodeAlias(alias), add, remove)
 		}
 	}
-	updateAll(command.Online, 0, fleet.Offline|fleet.OfflineBeyondGrace|fleet.OfflineBeyondBackgroundGrace)
+	updateAll(command.Online, 0, fleet.OfflineBeyondEveryGrace)
 	updateAll(command.Offline, fleet.Offline, 0)
 	updateAll(command.Full, fleet.Full, 0)
 	updateAll(command.NotFull, 0, fleet.Full)
@@ -117,6 +117,8 @@ func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
 	updateIfOfflineFor(command.BeyondGrace, grace, fleet.OfflineBeyondGrace)
 	backgroundGrace := settings.RepairBackgroundGrace.Get(change.settings)
 	updateIfOfflineFor(command.BeyondBackgroundGrace, backgroundGrace, fleet.OfflineBeyondBackgroundGrace)
+	regionGrace := settings.RepairRegionGrace.Get(change.settings)
+	updateIfOfflineFor(command.BeyondRegionGrace, regionGrace, fleet.OfflineBeyondRegionGrace)
 	updateIfOfflineFor(command.Disqualified, settings.NodeOfflineDisqualifyAfter.Get(change.settings), fleet.Disqualified)
 }
 

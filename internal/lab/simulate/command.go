@@ -47,6 +47,7 @@ func NewCommand() *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of all randomness")
 	flags.BoolVar(&options.ComparesPolicies, "compare", false, "repeat the durability run for every variant")
 	flags.StringSliceVar(&options.VariantNames, "variant", nil, "repeat the durability run for these variants")
+	flags.BoolVar(&options.SkipsDetection, "skip-detection", false, "run only the durability model")
 	flags.StringVar(&plotDirectory, "plots", "", "directory in which to write detection.svg and storm.svg")
 	flags.BoolVar(&isJSON, "json", false, "print the result as JSON")
 	command.AddCommand(validation.NewCommand())

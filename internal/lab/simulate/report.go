@@ -38,28 +38,35 @@ func formatBytes(count float64) string { return humanize.SIWithDigits(count, 2, 
 // WriteText writes the result as tables.
 func (result *Result) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "All figures are simulated (seed %d).\n\np99 of %d trials, from the loss of pieces:\n", result.Seed, result.TrialCount)
-	text.WriteString("DROPPED\tRESPONSE\tNODE\tPIECES\tPAID FOR\tSUSPENDED\tTARGET\tMET\tNAIVE\n")
-	for _, row := range result.Detection {
-		naive := "-"
-		if row.NaiveSeconds != nil {
-			naive = formatTrialSeconds(row.NaiveSeconds.P99, detection.NaiveTrialLimit)
-		}
-		fmt.Fprintf(&text, "%d%% %s\t%s\t%s\t%d\t%s\t%s\t%s\t%t\t%s\n", row.DroppedPercent, row.Selection, row.Response, row.Node, row.PieceCount,
-			formatTrialSeconds(row.PaidSeconds.P99, detection.TrialLimit), formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
-			formatSeconds(row.TargetSeconds), row.MeetsTarget, naive)
+	fmt.Fprintf(&text, "All figures are simulated (seed %d).\n", result.Seed)
+	if result.Detection != nil {
+		result.writeDetectionTables(&text)
 	}
-	traffic := result.Traffic
-	honest := result.Honest
-	fmt.Fprintf(&text, "\nAudit traffic with %d cheaters (%d suspended in %s): mean %s/s, peak %s/s\n", traffic.Cheaters, traffic.CheatersSuspended,
-		formatSeconds(traffic.Seconds), formatBytes(traffic.MeanBytesPerSecond), formatBytes(traffic.PeakBytesPerSecond))
-	fmt.Fprintf(&text, "Honest nodes: %.0f node-years, %d outages, %d failed challenges, highest score %.1f, %d suspended, %d disqualified\n",
-		honest.NodeYears, honest.Outages, honest.FailedChallenges, honest.MaxScore, honest.Suspensions, honest.Disqualifications)
-	result.writeServiceTable(&text)
 	result.writeDurabilityTables(&text)
 	writer := cli.NewTable(output)
 	if _, err := io.WriteString(writer, text.String()); err != nil {
 		return err
 	}
 	return writer.Flush()
+}
+
+func (result *Result) writeDetectionTables(text *strings.Builder) {
+	fmt.Fprintf(text, "\np99 of %d trials, from the loss of pieces:\n", result.TrialCount)
+	text.WriteString("DROPPED\tRESPONSE\tNODE\tPIECES\tPAID FOR\tSUSPENDED\tTARGET\tMET\tNAIVE\n")
+	for _, row := range result.Detection {
+		naive := "-"
+		if row.NaiveSeconds != nil {
+			naive = formatTrialSeconds(row.NaiveSeconds.P99, detection.NaiveTrialLimit)
+		}
+		fmt.Fprintf(text, "%d%% %s\t%s\t%s\t%d\t%s\t%s\t%s\t%t\t%s\n", row.DroppedPercent, row.Selection, row.Response, row.Node, row.PieceCount,
+			formatTrialSeconds(row.PaidSeconds.P99, detection.TrialLimit), formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
+			formatSeconds(row.TargetSeconds), row.MeetsTarget, naive)
+	}
+	traffic := result.Traffic
+	honest := result.Honest
+	fmt.Fprintf(text, "\nAudit traffic with %d cheaters (%d suspended in %s): mean %s/s, peak %s/s\n", traffic.Cheaters, traffic.CheatersSuspended,
+		formatSeconds(traffic.Seconds), formatBytes(traffic.MeanBytesPerSecond), formatBytes(traffic.PeakBytesPerSecond))
+	fmt.Fprintf(text, "Honest nodes: %.0f node-years, %d outages, %d failed challenges, highest score %.1f, %d suspended, %d disqualified\n",
+		honest.NodeYears, honest.Outages, honest.FailedChallenges, honest.MaxScore, honest.Suspensions, honest.Disqualifications)
+	result.writeServiceTable(text)
 }

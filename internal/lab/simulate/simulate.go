@@ -40,6 +40,8 @@ type Options struct {
 	// VariantNames those that it names.
 	ComparesPolicies bool
 	VariantNames     []string
+	// SkipsDetection leaves only the durability runs.
+	SkipsDetection bool
 }
 
 // Result is the report of one run. Every figure is simulated.
@@ -101,11 +103,14 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	result := &Result{IsSimulated: true, Seed: options.Seed, TrialCount: options.TrialCount, Detection: listDetectionRows(options)}
+	result := &Result{IsSimulated: true, Seed: options.Seed, TrialCount: options.TrialCount}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(options.WorkerCount)
 	if err := startDurabilityRuns(groupContext, group, options, values, result); err != nil {
 		return nil, err
+	}
+	if options.SkipsDetection {
+		return result, group.Wait()
 	}
 
 	seeds := rand.New(rand.NewPCG(options.Seed, 0))
@@ -121,6 +126,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	model := detection.NewModel(values, options.NodeCount, int64(options.SegmentCount), seeds)
 	startTask(func(random *rand.Rand) { result.Traffic = model.MeasureTraffic(trafficDuration, random) })
 	result.startServiceTasks(model, options, startTask)
+	result.Detection = listDetectionRows(options)
 	for index := range result.Detection {
 		startTask(func(random *rand.Rand) { result.Detection[index].measure(model, options.TrialCount, random) })
 	}

@@ -1,7 +1,13 @@
 package fleet
 
-// OfflineBeyondBackgroundGrace holds, with Offline, after repair.background_grace.
-const OfflineBeyondBackgroundGrace Facts = 1 << 15
+const (
+	// OfflineBeyondRegionGrace holds, with Offline, after repair.region_grace.
+	OfflineBeyondRegionGrace Facts = 1 << 14
+	// OfflineBeyondBackgroundGrace holds, with Offline, after repair.background_grace.
+	OfflineBeyondBackgroundGrace Facts = 1 << 15
+	// OfflineBeyondEveryGrace is the facts of a long outage. A node's return clears them.
+	OfflineBeyondEveryGrace = Offline | OfflineBeyondGrace | OfflineBeyondBackgroundGrace | OfflineBeyondRegionGrace
+)
 
 // IsRetrievable reports whether a read of the node's pieces is expected to succeed: the
 // node is healthy, or unhealthy only because it is exiting.

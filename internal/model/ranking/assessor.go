@@ -47,7 +47,7 @@ func NewAssessorWithout(view fleet.View, isLost func(*fleet.Node) bool) *Assesso
 	for node := range view.Nodes.AllNodes() {
 		if isLost(node) {
 			lostNode := *node
-			lostNode.Facts |= fleet.Offline | fleet.OfflineBeyondGrace | fleet.OfflineBeyondBackgroundGrace
+			lostNode.Facts |= fleet.OfflineBeyondEveryGrace
 			changes = append(changes, lostNode)
 		}
 	}

@@ -73,7 +73,8 @@ func tallyFacts(facts fleet.Facts, isRegionOffline bool) (sum tally) {
 		}
 	}
 	add(tallyOffline, facts.IsOnlyOffline())
-	add(tallyKept, facts.IsWithinBackgroundGrace() || (facts.IsOnlyOffline() && isRegionOffline))
+	isWithinRegionGrace := isRegionOffline && facts.IsOnlyOffline() && !facts.HasAny(fleet.OfflineBeyondRegionGrace)
+	add(tallyKept, facts.IsWithinBackgroundGrace() || isWithinRegionGrace)
 	add(tallyRetrievable, facts.IsRetrievable())
 	add(tallyReachable, facts.IsReachable())
 	add(tallyExiting, IsExitInProgress(facts))

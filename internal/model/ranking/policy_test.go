@@ -97,7 +97,7 @@ func TestWorkOfASegment(t *testing.T) {
 	}
 }
 
-func TestSlotsOfAnOfflineRegionStayListedBeyondEveryGrace(t *testing.T) {
+func TestSlotsOfAnOfflineRegionStayListed(t *testing.T) {
 	online := fleettest.NewEvenView(7, 20)
 	outage := fleettest.ModifyNodes(online, func(node *fleet.Node) {
 		if node.Region == 0 {

@@ -24,6 +24,10 @@ var (
 		Name: "repair.background_grace", Default: "12h", Development: "10s",
 		Help: "Pieces on nodes offline for less than this still count toward the background threshold, and stay listed.",
 	}, 0)
+	RepairRegionGrace = defineDuration(Definition{
+		Name: "repair.region_grace", Default: "12h",
+		Help: "While most of a region is offline, repair leaves its pieces listed for this long.",
+	}, 0)
 	RepairSpaceReserve = defineFloat(Definition{
 		Name: "repair.space_reserve", Default: "0.1",
 		Help: "Fraction of each node's allocation that uploads leave free for repair.",

@@ -31,8 +31,19 @@ func NewOutageMonitor(now clustertime.Time) *OutageMonitor { return &OutageMonit
 func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, view fleet.View,
 	getRecord func(ids.NodeAlias) *controlpb.NodeRecord, now clustertime.Time,
 ) {
-	grace, limit := settings.RepairOfflineGrace.Get(view.Settings), settings.NodeOfflineDisqualifyAfter.Get(view.Settings)
-	backgroundGrace := settings.RepairBackgroundGrace.Get(view.Settings)
+	limit := settings.NodeOfflineDisqualifyAfter.Get(view.Settings)
+	gracePeriods := []struct {
+		duration time.Duration
+		fact     fleet.Facts
+		aliases  *[]uint32
+	}{
+		{settings.RepairOfflineGrace.Get(view.Settings), fleet.OfflineBeyondGrace, &update.BeyondGrace},
+		{settings.RepairRegionGrace.Get(view.Settings), fleet.OfflineBeyondRegionGrace, &update.BeyondRegionGrace},
+		{
+			settings.RepairBackgroundGrace.Get(view.Settings),
+			fleet.OfflineBeyondBackgroundGrace, &update.BeyondBackgroundGrace,
+		},
+	}
 	var overdue []uint32
 	memberCount, offlineCount := 0, 0
 	for node := range view.Nodes.AllNodes() {
@@ -45,12 +56,10 @@ func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, v
 		}
 		offlineCount++
 		record := getRecord(node.Alias)
-		if !node.Facts.HasAny(fleet.OfflineBeyondGrace) && control.HasBeenOfflineFor(record, grace, now) {
-			update.BeyondGrace = append(update.BeyondGrace, uint32(node.Alias))
-		}
-		isBeyondBackgroundGrace := control.HasBeenOfflineFor(record, backgroundGrace, now)
-		if isBeyondBackgroundGrace && !node.Facts.HasAny(fleet.OfflineBeyondBackgroundGrace) {
-			update.BeyondBackgroundGrace = append(update.BeyondBackgroundGrace, uint32(node.Alias))
+		for _, grace := range gracePeriods {
+			if !node.Facts.HasAny(grace.fact) && control.HasBeenOfflineFor(record, grace.duration, now) {
+				*grace.aliases = append(*grace.aliases, uint32(node.Alias))
+			}
 		}
 		if control.HasBeenOfflineFor(record, limit, now) {
 			overdue = append(overdue, uint32(node.Alias))

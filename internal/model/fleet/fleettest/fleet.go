@@ -8,7 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// Vanished is the facts of a node that has been offline beyond every grace period.
+// Vanished is the facts of a node that has been offline beyond the grace periods of a single node.
 const Vanished = fleet.Offline | fleet.OfflineBeyondGrace | fleet.OfflineBeyondBackgroundGrace
 
 // NewView returns vetted, healthy nodes in distinct subnets, with default settings. The aliases
