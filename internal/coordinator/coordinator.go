@@ -78,11 +78,13 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
 	})
 
+	loops = append(loops, incarnationFence.Run, addressResolver{host, routerConfig.TLS}.resolveConflicts)
+
 	// The loops outlive ctx, because draining needs replication and the server.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, runContext := errgroup.WithContext(runContext)
-	for _, run := range append(loops, host.Run, incarnationFence.Run, processlimit.PaceCollector) {
+	for _, run := range append(loops, host.Run, processlimit.PaceCollector) {
 		group.Go(func() error { return run(runContext) })
 	}
 	group.Go(func() error { return grpcServer.Serve(runContext, listener) })

@@ -61,6 +61,8 @@ type Host struct {
 	diskSpace DiskSpace
 	// membership is the version that the transport's peers were taken from.
 	membership *pb.Membership
+	// usesConfiguredAddress has the arguments of ResolveAddressConflict.
+	usesConfiguredAddress map[AddressConflict]bool
 }
 
 // Open loads the local replicas. Call Register, serve gRPC, call Run, and call
@@ -79,6 +81,7 @@ func Open(config Config) (*Host, error) {
 		config: config, disk: disk, startTime: time.Now(),
 		requests: newQueue[func(*consensus.Node)](), logWrites: newQueue[consensus.LogWrite](), snapshotSends: newQueue[snapshotSend](),
 		flushRequests: make(chan struct{}, 1), stopped: make(chan struct{}),
+		usesConfiguredAddress: map[AddressConflict]bool{},
 	}
 	h.transport = transport.New(transport.Config{
 		Name: config.Name, ShardCount: config.ShardCount, TLS: config.TLS, Handler: hostAdapter{h}, Logger: config.Logger,

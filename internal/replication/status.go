@@ -108,7 +108,11 @@ func (h *Host) listMembers() []Member {
 	for index, member := range membership.Members {
 		members[index] = Member{Name: member.Name, Address: member.Address}
 		configured := slices.IndexFunc(h.config.Members, func(other Member) bool { return other.Name == member.Name })
-		if configured >= 0 && !member.OverridesConfiguredAddress {
+		if configured < 0 {
+			continue
+		}
+		conflict := AddressConflict{member.Name, member.Address, h.config.Members[configured].Address}
+		if !member.OverridesConfiguredAddress || h.usesConfiguredAddress[conflict] {
 			members[index] = h.config.Members[configured]
 		}
 	}

@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+)
+
+const (
+	addressProbeInterval = time.Second
+	addressProbeTimeout  = 3 * time.Second
+)
+
+// addressResolver gives each member with two addresses the one at which it answers.
+type addressResolver struct {
+	host      *replication.Host
+	clientTLS *tls.Config
+}
+
+func (resolver addressResolver) resolveConflicts(ctx context.Context) error {
+	poll.RunNowAndAtEachTick(ctx, addressProbeInterval, func() {
+		var probes sync.WaitGroup
+		for _, conflict := range resolver.host.ListAddressConflicts() {
+			probes.Go(func() {
+				switch conflict.Name {
+				case resolver.fetchName(ctx, conflict.Replicated):
+					resolver.host.ResolveAddressConflict(conflict, false)
+				case resolver.fetchName(ctx, conflict.Configured):
+					resolver.host.ResolveAddressConflict(conflict, true)
+				}
+			})
+		}
+		probes.Wait()
+	})
+	return nil
+}
+
+// fetchName returns the name of the coordinator at address, or "" if none answers.
+func (resolver addressResolver) fetchName(ctx context.Context, address string) string {
+	connection, err := grpc.NewClient("passthrough:///"+address, router.NewDialOptions(resolver.clientTLS)...)
+	if err != nil {
+		return ""
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, addressProbeTimeout)
+	defer cancel()
+	topology, err := clusterpb.NewTopologyClient(connection).GetTopology(ctx, &clusterpb.GetTopologyRequest{})
+	if err != nil {
+		return ""
+	}
+	return topology.GetName()
+}
