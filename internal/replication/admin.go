@@ -36,7 +36,9 @@ func (s adminServer) GetReplicationStatus(context.Context, *pb.GetReplicationSta
 		})
 	}
 	for id := range ids.GroupID(len(h.groups)) {
-		status.Groups = append(status.Groups, h.node.GetGroupStatus(id))
+		groupStatus := h.node.GetGroupStatus(id)
+		groupStatus.AppliedTime = int64(h.groups[id].GetTime())
+		status.Groups = append(status.Groups, groupStatus)
 	}
 	return status, nil
 }

@@ -159,7 +159,9 @@ type GroupStatus struct {
 	// The local replica is one of voters and has recovered.
 	IsActiveVoter bool `protobuf:"varint,9,opt,name=is_active_voter,json=isActiveVoter,proto3" json:"is_active_voter,omitempty"`
 	// The group has a leader and exactly its intended replicas.
-	IsSettled     bool `protobuf:"varint,10,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	IsSettled bool `protobuf:"varint,10,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// The time of the entry at applied_index.
+	AppliedTime   int64 `protobuf:"varint,20,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *GroupStatus) GetIsSettled() bool {
 		return x.IsSettled
 	}
 	return false
+}
+
+func (x *GroupStatus) GetAppliedTime() int64 {
+	if x != nil {
+		return x.AppliedTime
+	}
+	return 0
 }
 
 type ChangeMembershipRequest struct {
@@ -788,7 +797,7 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2#.nimbara.replication.v1.GroupStatusR\x06groups\x12'\n" +
 	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\x12>\n" +
 	"\afitness\x18\x05 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\afitness\x12;\n" +
-	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\"\xd5\x02\n" +
+	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\"\xf8\x02\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -803,7 +812,8 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x0fis_active_voter\x18\t \x01(\bR\risActiveVoter\x12\x1d\n" +
 	"\n" +
 	"is_settled\x18\n" +
-	" \x01(\bR\tisSettled\"\x9a\x04\n" +
+	" \x01(\bR\tisSettled\x12!\n" +
+	"\fapplied_time\x18\x14 \x01(\x03R\vappliedTime\"\x9a\x04\n" +
 	"\x17ChangeMembershipRequest\x12G\n" +
 	"\x03add\x18\x01 \x01(\v23.nimbara.replication.v1.ChangeMembershipRequest.AddH\x00R\x03add\x12P\n" +
 	"\x06remove\x18\x02 \x01(\v26.nimbara.replication.v1.ChangeMembershipRequest.RemoveH\x00R\x06remove\x12S\n" +

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 // statusTimeout is the time after which GetStatus reports a part as unavailable. It
@@ -68,14 +69,15 @@ type Alert struct {
 
 // statusSources holds the answers that a Status is composed of.
 type statusSources struct {
-	topology   router.Topology
-	nodes      *adminpb.ListNodesResponse
-	nodesErr   error
-	reports    []*repairpb.ShardReport
-	reportsErr error
-	audit      *auditpb.AuditStatus
-	auditErr   error
-	gateways   []*controlpb.GatewayStatus
+	topology       router.Topology
+	nodes          *adminpb.ListNodesResponse
+	nodesErr       error
+	reports        []*repairpb.ShardReport
+	reportsErr     error
+	audit          *auditpb.AuditStatus
+	auditErr       error
+	gateways       []*controlpb.GatewayStatus
+	reconciliation *restorepb.Progress
 	// settings is nil if they could not be read.
 	settings *settings.Values
 
@@ -116,6 +118,7 @@ func (client *Client) fetchStatusSources(ctx context.Context, maxAge time.Durati
 		}
 	})
 	calls.Go(func() { sources.gateways = client.fetchGateways(ctx) })
+	calls.Go(func() { sources.reconciliation = client.fetchReconciliation(ctx) })
 	calls.Wait()
 	if err != nil {
 		return statusSources{}, fmt.Errorf("get status: %w", err)
@@ -157,6 +160,7 @@ func composeStatus(sources statusSources) Status {
 		}
 	}
 	status.Alerts = append(status.Alerts, sources.coordinatorAlerts...)
+	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
 	status.addGatewayAlerts(sources.gateways)
 	return status
 }

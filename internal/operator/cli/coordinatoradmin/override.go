@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,7 +80,15 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 // startIncarnation fences the excluded coordinators, as a restore does.
 func (cluster clusterReport) startIncarnation(ctx context.Context, coordinators *router.Router) error {
 	incarnation := &restorepb.Incarnation{
-		Number: uint64(coordinators.GetIncarnation().GetNext(time.Now())),
+		Number:    uint64(coordinators.GetIncarnation().GetNext(time.Now())),
+		LostSince: math.MaxInt64,
+	}
+	for _, report := range cluster.reports {
+		for _, group := range report.GetGroups() {
+			if group.ReplicaId != 0 && group.AppliedIndex != 0 {
+				incarnation.LostSince = min(incarnation.LostSince, group.AppliedTime)
+			}
+		}
 	}
 	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup,
 		restorepb.NewReconciliationClient, restorepb.ReconciliationClient.ExecuteCommand,

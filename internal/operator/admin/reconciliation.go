@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+// fetchReconciliation returns nil after a failure, which the alert control_unavailable covers.
+func (client *Client) fetchReconciliation(ctx context.Context) *restorepb.Progress {
+	progress, _ := callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	return progress
+}
+
+// addReconciliationAlert ignores offline nodes, which no command can reach.
+func (status *Status) addReconciliationAlert(progress *restorepb.Progress, nodes *adminpb.ListNodesResponse) {
+	unlistedAliases := slices.Sorted(slices.Values(progress.GetUnlistedAliases()))
+	nodeCount := 0
+	for _, node := range nodes.GetNodes() {
+		_, isUnlisted := slices.BinarySearch(unlistedAliases, node.Record.GetAlias())
+		if isUnlisted && fleet.Facts(node.Record.GetFacts()).IsReachable() {
+			nodeCount++
+		}
+	}
+	if nodeCount > 0 {
+		status.addAlert("reconciliation_pending",
+			`%d online nodes may hold pieces that the metadata lost in a restore or an override: run "nimbara admin reconcile"`,
+			nodeCount)
+	}
+}
