@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -31,15 +32,23 @@ func requireRunRefusal(t *testing.T, cluster *devtest.Cluster, dataDirectory, ex
 	}
 }
 
-func TestOutdatedCopyOfNodeStaysRefusedUntilAdopted(t *testing.T) {
-	t.Parallel()
-	const reason = "outdated copy"
-	cluster := startSmallCluster(t, nil)
+// copyFirstNode returns a copy of the first node's data directory, made during a restart.
+func copyFirstNode(t *testing.T, cluster *smallCluster) string {
 	original := cluster.nodes[0]
 	copyDirectory := filepath.Join(t.TempDir(), "copy")
 	testcheck.RequireNoError(t, cluster.Terminate(original.Name))
 	testcheck.RequireNoError(t, os.CopyFS(copyDirectory, os.DirFS(original.DataDirectory)))
 	testcheck.RequireNoError(t, cluster.Start(original.Name))
+	waitForNodeListener(t, original.Address)
+	return copyDirectory
+}
+
+func TestOutdatedCopyOfNodeStaysRefusedUntilAdopted(t *testing.T) {
+	t.Parallel()
+	const reason = "outdated copy"
+	cluster := startSmallCluster(t, nil)
+	original := cluster.nodes[0]
+	copyDirectory := copyFirstNode(t, cluster)
 	waitForOriginal := func(isRunning bool, problem string) {
 		t.Helper()
 		devtest.WaitUntil(t, func(ctx context.Context) error {
@@ -51,7 +60,6 @@ func TestOutdatedCopyOfNodeStaysRefusedUntilAdopted(t *testing.T) {
 			return err
 		})
 	}
-	waitForNodeListener(t, original.Address)
 	waitForOriginal(true, "")
 	cluster.Run(t, "nimbara-node", "configure", "--data-dir", copyDirectory, "--address", nodetest.FindFreeAddress(t))
 	requireRunRefusal(t, cluster.Cluster, copyDirectory, reason)
@@ -79,11 +87,7 @@ func TestCopyOfNodeIsOutdatedByLaterUploads(t *testing.T) {
 	t.Parallel()
 	cluster := startSmallCluster(t, nil)
 	original := cluster.nodes[0]
-	copyDirectory := filepath.Join(t.TempDir(), "copy")
-	testcheck.RequireNoError(t, cluster.Terminate(original.Name))
-	testcheck.RequireNoError(t, os.CopyFS(copyDirectory, os.DirFS(original.DataDirectory)))
-	testcheck.RequireNoError(t, cluster.Start(original.Name))
-	waitForNodeListener(t, original.Address)
+	copyDirectory := copyFirstNode(t, cluster)
 	for index := range 5 {
 		devtest.WaitUntil(t, func(ctx context.Context) error { return cluster.putObject(ctx, index) })
 	}
@@ -92,4 +96,9 @@ func TestCopyOfNodeIsOutdatedByLaterUploads(t *testing.T) {
 	cluster.requireNoPenalty()
 	testcheck.RequireNoError(t, cluster.Kill(original.Name))
 	requireRunRefusal(t, cluster.Cluster, copyDirectory, "outdated copy")
+
+	// Without its manifest the copy does not pass for a store from before manifests.
+	manifestPath := filepath.Join(storagenode.GetPieceDirectory(copyDirectory), piecestore.ManifestFileName)
+	testcheck.RequireNoError(t, os.Remove(manifestPath))
+	requireRunRefusal(t, cluster.Cluster, copyDirectory, "mount the node's disk")
 }

@@ -74,6 +74,23 @@ func TestPowerLossDuringCompactionOfFullDiskLosesNoPiece(t *testing.T) {
 	}
 }
 
+func TestTruncationKeepsUnreadableRecord(t *testing.T) {
+	root := newMemoryDirectory()
+	store := openTestStore(t, root, smallAllocation)
+	pieces := newPieces(4, 40_000) // The first log holds three.
+	putEachPiece(t, store, pieces...)
+	testcheck.RequireNoError(t, store.Purge(listPieceIDs(pieces[1])))
+	file, offset := findRecord(store, pieces[2].ID)
+	file.unreadableByte = int64(offset)
+	root.capacity = root.getUsedBytes()
+	if err := store.Compact(t.Context()); !errors.Is(err, ErrFull) {
+		t.Fatalf("compaction returned %v, expected %v", err, ErrFull)
+	}
+	if expected := offset + len(pieces[2].Data); len(file.content) < expected {
+		t.Fatalf("log has %d bytes, expected at least %d", len(file.content), expected)
+	}
+}
+
 func TestTruncationWaitsForOpenReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openTestStore(t, newMemoryDirectory(), smallAllocation)

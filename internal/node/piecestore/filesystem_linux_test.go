@@ -1,10 +1,26 @@
 package piecestore
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
+
+// Linux refuses to open a running executable for writing, even to root.
+func TestUnwritableFileIsOpenedForReading(t *testing.T) {
+	path, err := os.Executable()
+	testcheck.RequireNoError(t, err)
+	root := &osDirectory{path: filepath.Dir(path)}
+	file, err := root.OpenFile(filepath.Base(path), false)
+	testcheck.RequireNoError(t, err)
+	defer file.Close()
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	testcheck.RequireNoError(t, err)
+}
 
 func TestAvailableBytesUseTheFragmentSize(t *testing.T) {
 	statistics := unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096, Bavail: 1000}
