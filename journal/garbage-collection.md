@@ -16,7 +16,7 @@ them at their own pace, and a pass must not disturb the coordinator's other work
   a malformed row before any filter is built. It is about 4% of a pass.
 - **One control read per pass**, after the snapshot, instead of one per fetch. The local audit state only gets newer, so
   checking it at each fetch is as safe.
-- **False positive rate 3%.** A false positive restores a trashed piece, so a purge needs 8 misses in a row at the
+- **False positive rate 3%.** When it was chosen, a false positive restored a trashed piece, so a purge needed 8 misses in a row at the
   default retention. Expected cycles until the purge, computed, and measured size for 7.9 million pieces:
 
   | Rate | Cycles | Filter bytes |
@@ -24,6 +24,19 @@ them at their own pace, and a pass must not disturb the coordinator's other work
   | 10% | 13.2 | 4.7 MB |
   | 3% | 9.2 | 7.2 MB |
   | 1% | 8.4 | 9.5 MB |
+
+- **A false positive no longer restores a trashed piece.** The table above assumed daily cycles. Hourly ones need 169 misses in a
+  row. Only a restore or an override can list a trashed piece again, so each filter carries a history ID, and a match restores
+  a piece only in the first filter of a history, or as the sixth in a row. The node keeps both in memory: after a restart it
+  restores on a match, which keeps more data and needs no new file format. Two rules were rejected. Never restarting the
+  retention would purge a relisted piece right after its second delete, while a backup lists it. Counting matches alone
+  does the same to a piece that is deleted again within a few cycles. Pieces left of 1,000 after 9 days, with simulated filters:
+
+  | Interval | Restore on each match | History ID |
+  |---|---|---|
+  | 10 minutes | 1,000 | 0 |
+  | 1 hour | 985 | 0 |
+  | 1 day | 174 | 2 |
 
 ## Cost of a pass
 

@@ -1,5 +1,8 @@
 # The piece store
 
+Pieces are in append-only logs, with an index in memory. [disk-faults.md](disk-faults.md) and
+[store-identity.md](store-identity.md) have the later decisions.
+
 ## Problem
 
 A node receives mostly kilobyte pieces, and may issue a receipt only after the piece is durable. One

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -53,9 +52,10 @@ func TestOutdatedCopyOfNodeStaysRefusedUntilAdopted(t *testing.T) {
 		t.Helper()
 		devtest.WaitUntil(t, func(ctx context.Context) error {
 			status, err := storagenode.GetStatus(ctx, original.DataDirectory)
-			hasProblem := status.HeartbeatProblem != ""
-			if status.Running != isRunning || hasProblem != (problem != "") || !strings.Contains(status.String(), problem) {
-				return errors.Join(err, fmt.Errorf("status is %q, expected running=%t and problem %q", status, isRunning, problem))
+			actual := status.HeartbeatProblem
+			matchesProblem := strings.Contains(actual, problem) && (problem != "" || actual == "")
+			if err == nil && (status.Running != isRunning || !matchesProblem) {
+				return fmt.Errorf("status is %q, expected running=%t and problem %q", status, isRunning, problem)
 			}
 			return err
 		})

@@ -54,7 +54,9 @@ func (store *Store) RunMaintenance(ctx context.Context) {
 
 // maintainLogs calls maintain for each log, with maintenanceMutex held. It returns one of
 // the errors, which is ErrFull if any is.
-func (store *Store) maintainLogs(ctx context.Context, action string, logs []*logFile, maintain func(*logFile) error) error {
+func (store *Store) maintainLogs(
+	ctx context.Context, action string, logs []*logFile, maintain func(*logFile) error,
+) error {
 	reportProgress := limitProgressReports(func(completedCount int) {
 		store.logger.Info("maintaining the piece store",
 			"action", action, "completed_logs", completedCount, "total_logs", len(logs))

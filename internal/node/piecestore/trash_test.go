@@ -197,7 +197,8 @@ func TestFalsePositivesDoNotRestartRetention(t *testing.T) {
 		store := openTestStore(t, newMemoryDirectory(), smallAllocation)
 		testcheck.RequireNoError(t, errors.Join(store.Put(newPieces(pieceCount, 1))...))
 		random := rand.New(rand.NewPCG(1, 0))
-		filter := Filter{Retention: 7 * day, HistoryID: 1, Contains: func(ids.PieceID) bool { return random.IntN(100) < 3 }}
+		filter := Filter{Retention: 7 * day, HistoryID: 1}
+		filter.Contains = func(ids.PieceID) bool { return random.IntN(100) < 3 }
 		for elapsed := interval; elapsed <= 9*day; elapsed += interval {
 			filter.Time = testDeadline.Add(elapsed)
 			result, err := store.ApplyFilter(filter)

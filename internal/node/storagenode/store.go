@@ -52,7 +52,7 @@ func (n *node) openStoreWithStatus() (*piecestore.Store, error) {
 		Logger: n.logger, WrapFile: n.options.WrapFile, RequiredContent: n.getRequiredContent(),
 		ReportProgress: func(completedLogCount, logCount int) {
 			n.logger.Info("opening the piece store", "completed_logs", completedLogCount, "total_logs", logCount)
-			n.saveStartProblem(fmt.Sprintf("the node is starting, and has read %d of %d logs", completedLogCount, logCount))
+			n.saveStartProblem(fmt.Sprintf("starting: %d of %d logs read", completedLogCount, logCount))
 		},
 	})
 	if err != nil && !errors.Is(err, piecestore.ErrLocked) {
@@ -111,7 +111,7 @@ func checkTokenCluster(dataDirectory string, config Config) (ids.ClusterID, erro
 		return "", err
 	}
 	if joined := findJoinedCluster(dataDirectory); joined != "" && joined != cluster {
-		return "", fmt.Errorf("%w: its cluster is %s, expected %s; use \"nimbara-node init\" with a new directory for that one",
+		return "", fmt.Errorf("%w: its cluster is %s, expected %s; that cluster needs a new data directory",
 			ErrOtherCluster, cluster, joined)
 	}
 	return cluster, nil

@@ -1,0 +1,60 @@
+# Disk faults and space on a node
+
+**Decision.** A failed write makes the node offer no space until a probe succeeds. One list of errors defines a read fault
+for the scrub, compaction, recovery and puts. Bytes that cannot be parsed are copied aside before their log goes. Compaction
+copies a log from its end, so that truncation can make room, and finds a log's pieces through its index file.
+
+Times are from a 32-core virtual machine that other builds and tests loaded, at a load average of up to 90.
+
+## A disk that another program has filled
+
+Compaction needed space before it freed any, so a store with 90% garbage stayed full.
+
+| Option | Outcome |
+|---|---|
+| A reserve file | Not built. It takes 256 MiB per node, and the other program takes that space once it is released. |
+| Punching holes | Not built. Not every file system has it, and sizes would no longer measure space. |
+| Copy from the start, and shorten the log in a separate step | Not built. The ordinary copy would use up what the other step frees. |
+| **Copy from the end, and truncate when a copy finds no space** | On a simulated disk without a free byte, 1,319,774 bytes fell to 131,088 with 90% purged, and to 655,104 with half. |
+
+A truncation waits for the log's readers: a read that began at the old location would otherwise fail an audit. If no log ends
+in garbage and no single piece fits, nothing is freed until more is purged.
+
+Two related faults: a trash file that could not be written was not retried, and its error ended the fetch of the other shards' filters.
+
+## Bytes that cannot be parsed
+
+Keeping such bytes and returning their log's space conflict. Scanning each log before its removal would read terabytes of
+purged data. Instead the ranges go to an `.unparsed` file when they become known: before a scanned log is indexed, or when
+compaction meets a damaged record. A bad sector first gets an hour to recover, while its piece is already reported.
+
+A damaged last record used to pass for a torn write and vanished. It is now kept and reported; the report of a piece that was
+never listed has no effect. A header with one wrong byte is identified by trying all 21,420 single-byte changes against its
+checksum, only for the report.
+
+**A wrong guess.** The first version started without an unindexed log that failed to open. The crash test failed for 8 of 100
+seeds: compaction copied older records of that log's pieces into a later log, where they superseded the newer ones. Such a
+log now prevents the start, with a message. A log that has an index file is safe, and its pieces are reported. An unreadable
+page at the start has the same weakness, but only for a piece on that page that was stored twice.
+
+## The cost of compaction
+
+Listing one log's pieces searched the whole index, for compaction, for each index file and for each step of the scrub. A
+list per log in memory would add 17 bytes to each piece's 50. The index file already is that list, so only logs without one
+keep it in memory. Filters now wait for one log instead of the whole pass.
+
+`BenchmarkCompactManyLogs` on tmpfs: half of the pieces purged, 235 empty pieces per log, alternating runs.
+
+| Pieces | Logs | Search of the index | Index file |
+|---|---|---|---|
+| 1 million | 4,256 | 64.0, 61.9, 64.9 s | 2.3, 2.4, 3.3 s |
+| 17 million | 72,341 | not run | 56 s (one run, load average 130) |
+
+A start reads 32 index files at once. That is tested with simulated seeks, and was not measured on a hard disk.
+
+## Removing the sync thread
+
+The thread that synced outside the Go scheduler linked to two private symbols of the runtime. It had saved 29 of 230 µs of CPU
+per small put ([data-path-speed.md](data-path-speed.md)), and its code is in a299222. `BenchmarkPut` of 5,000 kilobyte pieces on one
+processor took 0.77, 0.73 and 0.85 s of CPU with it, and 1.04, 0.91 and 0.63 s without. The medians differ by 28 µs a put,
+which agrees with that figure but is within this machine's noise.
