@@ -26,6 +26,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/gateway/readiness"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/rpc/reachability"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
@@ -123,6 +124,7 @@ func Run(ctx context.Context, settings Config) error {
 	startClientTasks(requestContext, &tasks, cluster, settings, func() {
 		tasks.Go(func() { monitorReadiness(requestContext, coordinators, cluster, settings) })
 	})
+	tasks.Go(func() { reachability.ReportLinks(requestContext, coordinators) })
 	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
 	app, err := newApp(settings, newRequestFilter(requestContext, cluster, credentials, settings))
 	if err != nil {

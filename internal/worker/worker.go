@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/reachability"
 	"github.com/nimbara/nimbara/internal/rpc/servicereport"
 	"github.com/nimbara/nimbara/internal/rpc/suspect"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -110,6 +111,10 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	})
 	group.Go(func() error {
 		reporter.Run(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		reachability.ReportLinks(ctx, coordinators)
 		return nil
 	})
 	logger.Info("worker started", "memory_budget_bytes", memoryBudget)

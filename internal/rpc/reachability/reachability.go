@@ -108,7 +108,7 @@ func (r *reporter) sendReport(ctx context.Context, name string, request *cluster
 		return err
 	}
 	_, err = clusterpb.NewReachabilityClient(connection).ReportLinks(ctx, request)
-	if status.Code(err) == codes.Unimplemented { // A coordinator of feature version 1 has answered.
+	if status.Code(err) == codes.PermissionDenied { // A coordinator of feature version 1 refuses unknown services.
 		return nil
 	}
 	return err

@@ -72,7 +72,7 @@ func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
 		"refusing":      {map[string]linkFault{"b": {err: status.Error(codes.Unavailable, "")}}, []string{"b"}},
 		"slow":          {map[string]linkFault{"b": slow}, []string{"b"}},
 		"all slow":      {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
-		"older program": {map[string]linkFault{"b": {err: status.Error(codes.Unimplemented, "")}}, nil},
+		"older program": {map[string]linkFault{"b": {err: status.Error(codes.PermissionDenied, "")}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
