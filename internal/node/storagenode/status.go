@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -52,6 +53,8 @@ type NetworkStatus struct {
 	PaidPieceCount          uint64        `json:"paid_piece_count"`
 	PaidBytes               uint64        `json:"paid_bytes"`
 	Earnings                Earnings      `json:"earnings"`
+	// Serving is false while the node leaves too many reads unserved.
+	Serving bool `json:"serving"`
 	// Exit is nil unless the node has requested an exit.
 	Exit *ExitProgress `json:"exit"`
 }
@@ -136,7 +139,8 @@ func convertNetworkStatus(reply *nodepb.GetStatusResponse) *NetworkStatus {
 	vetting, earnings := reply.GetVetting(), reply.GetEarnings()
 	result := &NetworkStatus{
 		State: reply.GetState(), Region: reply.GetRegion(),
-		Vetted: vetting.GetVetted(), VettingRequiredPasses: vetting.GetRequiredPasses(),
+		Serving: !fleet.Facts(reply.GetFacts()).HasAny(fleet.Unserving),
+		Vetted:  vetting.GetVetted(), VettingRequiredPasses: vetting.GetRequiredPasses(),
 		VettingRemainingSeconds: vetting.GetRemainingNanos() / int64(time.Second),
 		AuditsPassed:            reply.GetAuditsPassed(), AuditsFailed: reply.GetAuditsFailed(),
 		OwedAudits: convertAuditRecords(reply.GetOwedAudits()), FailedAudits: convertAuditRecords(reply.GetFailedAudits()),

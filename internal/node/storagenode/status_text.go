@@ -61,6 +61,9 @@ func (status Status) listRows() statusRows {
 
 func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 	rows.addRow("State", "%s", network.State)
+	if !network.Serving {
+		rows.addRow("Problem", "too many reads fail or are too slow, so the node is unpaid; check its link and its disk")
+	}
 	rows.addRow("Region", "%s", network.Region)
 	rows.addRow("Paid", "%s in %d pieces", formatBytes(network.PaidBytes), network.PaidPieceCount)
 	earnings := network.Earnings

@@ -11,11 +11,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
-
-// rangeStripeCount gives requests of 128 KiB, like those of downloads and repairs.
-const rangeStripeCount = 32
 
 // pieceRead is a validated auditpb.PieceChallenge.
 type pieceRead struct {
@@ -24,6 +22,7 @@ type pieceRead struct {
 	root     ids.Hash
 	geometry merkle.Geometry
 	stripes  merkle.StripeRange
+	priority piecerpc.Priority
 }
 
 func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) {
@@ -51,7 +50,8 @@ func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) 
 	return read, geometry.ValidateRange(read.stripes)
 }
 
-// PieceReader executes piece challenges. It is safe for concurrent use.
+// PieceReader executes piece challenges. It bypasses transfer.Scheduler, because a wait in
+// this process's queue must not count against the node. It is safe for concurrent use.
 type PieceReader struct {
 	Pool *piecerpc.Pool
 	// Priority is that of most of the process's own reads.
@@ -67,19 +67,25 @@ func (reader PieceReader) ReadPiece(
 	if err != nil {
 		return nil, fmt.Errorf("piece challenge of node %d: %w", challenge.Alias, err)
 	}
+	read.priority = reader.Priority
 	_, requestedBytes := read.geometry.GetByteRange(read.stripes)
 	result := &auditpb.PieceChallengeResult{
 		Alias: challenge.Alias, RequestedBytes: uint64(requestedBytes), IsRouteCheck: challenge.IsRouteCheck,
 	}
 	deadline := time.Now().Add(time.Duration(challenge.ResponseTimeoutNanos))
-	for first := 0; first < read.stripes.Count && err == nil; first += rangeStripeCount {
-		stripes := merkle.StripeRange{First: first, Count: min(rangeStripeCount, read.stripes.Count-first)}
+	for _, stripes := range transfer.SplitStripes(read.stripes) {
 		_, byteCount := read.geometry.GetByteRange(stripes)
 		deadline = deadline.Add(time.Duration(int64(byteCount) * int64(time.Second) / challenge.MinimumBytesPerSecond))
 		err = reader.readRange(ctx, read, stripes, deadline)
-		if err == nil {
-			result.VerifiedBytes += uint64(byteCount)
+		// A node declines background reads for customers whose reads nobody reports.
+		if errors.Is(err, piecerpc.ErrBusy) && read.priority == piecerpc.Background {
+			read.priority = piecerpc.Foreground
+			err = reader.readRange(ctx, read, stripes, deadline)
 		}
+		if err != nil {
+			break
+		}
+		result.VerifiedBytes += uint64(byteCount)
 	}
 	if errors.Is(err, piecerpc.ErrLocal) {
 		return nil, err
@@ -93,7 +99,7 @@ func (reader PieceReader) readRange(
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	item := piecerpc.GetItem{Order: read.order, FirstStripe: uint32(stripes.First), StripeCount: uint32(stripes.Count)}
-	call := &piecerpc.Call{Node: read.node, Priority: reader.Priority, Gets: []piecerpc.GetItem{item}}
+	call := &piecerpc.Call{Node: read.node, Priority: read.priority, Gets: []piecerpc.GetItem{item}}
 	done := make(chan *piecerpc.Call, 1)
 	reader.Pool.Start(ctx, call, done)
 	<-done
