@@ -39,6 +39,8 @@ const (
 	maxLogSizeLimit   = 256 << 20
 	// visitBatchLength bounds the time for which an index scan blocks other callers.
 	visitBatchLength = 2048
+	// growthSignalsPerAllocation makes a step a fifth of the space reserved for repair.
+	growthSignalsPerAllocation = 50
 )
 
 // Options configures a Store.
@@ -101,6 +103,7 @@ type Store struct {
 	maintenanceMutex  sync.Mutex
 	maintenanceNeeded chan struct{}
 	probeNeeded       chan struct{}
+	growthSignal      chan struct{}
 
 	queueMutex sync.Mutex
 	queue      []*commitRequest
@@ -123,6 +126,8 @@ type Store struct {
 	damagedPieces []ids.PieceID
 	// availableBytes estimates the file system's free space between calls of GetUsage.
 	availableBytes int64
+	// unsignaledBytes counts the appends since the last growth signal.
+	unsignaledBytes int64
 }
 
 // Usage is the store's account of its space.
@@ -165,6 +170,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		logSizeLimit:      min(max(options.Allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit),
 		owner:             options.Owner,
 		maintenanceNeeded: make(chan struct{}, 1),
+		growthSignal:      make(chan struct{}, 1),
 		probeNeeded:       make(chan struct{}, 1),
 		commitToken:       make(chan struct{}, 1),
 		shards:            map[ids.ShardID]*shardState{},
@@ -204,6 +210,19 @@ func (store *Store) GetUsage() Usage {
 		usage.FreeBytes = store.getFreeBytes()
 	}
 	return usage
+}
+
+// GetGrowthSignal returns a channel that receives whenever appends have taken another
+// 1/growthSignalsPerAllocation of the allocation.
+func (store *Store) GetGrowthSignal() <-chan struct{} { return store.growthSignal }
+
+// recordGrowth counts an append of size bytes. The caller holds mutex.
+func (store *Store) recordGrowth(size int64) {
+	store.unsignaledBytes += size
+	if store.unsignaledBytes >= store.allocation/growthSignalsPerAllocation {
+		store.unsignaledBytes = 0
+		signalChannel(store.growthSignal)
+	}
 }
 
 // getFreeBytes keeps room for the copy of one log, and for the derived files that

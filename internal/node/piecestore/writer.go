@@ -117,6 +117,7 @@ func (store *Store) appendRecords(records []*pendingRecord, size int64) error {
 	log.size = end
 	store.resizeFile(&log.fileSize, fileSize)
 	store.publishRecords(records)
+	store.recordGrowth(size)
 	return nil
 }
 

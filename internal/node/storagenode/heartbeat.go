@@ -20,6 +20,8 @@ const (
 	joinTimeout = 20 * time.Second
 	// minRetryDelay doubles after each failed round, up to the heartbeat interval.
 	minRetryDelay = 100 * time.Millisecond
+	// minHeartbeatGap keeps early heartbeats at half of the coordinators' rate limit.
+	minHeartbeatGap = 200 * time.Millisecond
 	// maxTokenRefusals ends a node whose token is refused. The retries before it
 	// cover a coordinator that has not yet applied the token's creation.
 	maxTokenRefusals = 6
@@ -73,10 +75,25 @@ func (n *node) runHeartbeats(ctx context.Context) error {
 			delay = retryDelay/2 + rand.N(retryDelay/2)
 			retryDelay = min(2*retryDelay, current.heartbeatInterval)
 		}
-		if poll.SleepFor(ctx, delay) != nil {
+		if n.waitForNextHeartbeat(ctx, delay) != nil {
 			return nil
 		}
 	}
+}
+
+// waitForNextHeartbeat returns before delay if the store fills quickly, because the
+// coordinators keep uploads out of the repair reserve by the reported free space.
+func (n *node) waitForNextHeartbeat(ctx context.Context, delay time.Duration) error {
+	timeout := time.After(delay)
+	if err := poll.SleepFor(ctx, min(delay, minHeartbeatGap)); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case <-timeout:
+	case <-n.store.GetGrowthSignal():
+	}
+	return ctx.Err()
 }
 
 func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
@@ -118,5 +119,17 @@ func TestNodeWithUnwritableDiskServesReadsAndTellsItsOwner(t *testing.T) {
 			return strings.Contains(actual.String(), syscall.EROFS.Error())
 		})
 		testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
+	})
+}
+
+func TestQuicklyFillingStoreSendsEarlyHeartbeat(t *testing.T) {
+	t.Parallel()
+	node := nodetest.NewNetwork(t, 1).InitNode(t)
+	node.Network.AccessState(func(state *nodetest.State) { state.HeartbeatInterval = time.Hour })
+	node.Start(t, storagenode.Options{})
+	node.WaitForKeys(t)
+	node.StorePieces(t, node.NewPut(t, 12<<20))
+	node.Network.WaitForState(t, "a heartbeat with the piece", func(state *nodetest.State) bool {
+		return state.LastHeartbeat.GetPieceCount() == 1
 	})
 }
