@@ -74,6 +74,7 @@ func TestGateway(t *testing.T) {
 	t.Run("AbandonedWritesAreDropped", func(t *testing.T) { testAbandonedWritesAreDropped(t, cluster) })
 	t.Run("SlowCopyKeepsItsConnectionAlive", func(t *testing.T) { testSlowCopyKeepsItsConnectionAlive(t, cluster) })
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
+	t.Run("AccountsAreIsolated", func(t *testing.T) { testStalledAccountLeavesCapacityForAnother(t, cluster) })
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
 	t.Run("UnreachableDataIsUnavailable", func(t *testing.T) {
 		testUnreachableDataIsUnavailable(t, newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", useSmallSegments)))

@@ -1,0 +1,59 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/gateway"
+	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+// The stalled transfers take all connections that one account may have, and ask for more than all memory.
+func testStalledAccountLeavesCapacityForAnother(t *testing.T, cluster *devtest.Cluster) {
+	const maxConnections, accountShare = 64, 48
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(config *gateway.Config) {
+		config.MaxConnections = maxConnections
+		config.Client.MemoryLimit = 256 << 20
+		config.StallTimeout = time.Hour
+	}))
+	_, err := cluster.Admin.CreateAccount(t.Context(), "other", admin.AccountLimits{})
+	testcheck.RequireNoError(t, err)
+	other := f.withNewKey(t, "other", admin.KeyScope{}).withNewBucket(t)
+	largeContent := newContent(12 << 20)
+	f.put(t, "object", largeContent)
+
+	var connections []net.Conn
+	for range accountShare / 2 {
+		reader := f.sendPrefix(t, f.newRequest(t, http.MethodGet, "/object", nil), nil, 0)
+		_, err := reader.Read(make([]byte, 1))
+		testcheck.RequireNoError(t, err)
+		writer := f.sendExpectation(t, largeContent)
+		checkEqual(t, "interim status", readStatus(t, writer), http.StatusContinue)
+		_, err = writer.Write(largeContent[:96<<10])
+		testcheck.RequireNoError(t, err)
+		connections = append(connections, reader, writer)
+	}
+	f.checkGetError(t, "object", s3.GetObjectInput{}, "SlowDown")
+	content := newContent(3 << 20)
+	other.put(t, "object", content)
+	other.checkContent(t, "object", s3.GetObjectInput{}, content)
+
+	for _, connection := range connections {
+		_ = connection.Close()
+	}
+	devtest.WaitUntil(t, func(context.Context) error {
+		if err := f.tryPut(t, "object", content); err != nil {
+			return fmt.Errorf("put after the stalled clients have left: %w", err)
+		}
+		return nil
+	})
+}
