@@ -9,19 +9,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 const (
-	// batchBytes is the size at which a call takes no further piece.
+	// batchBytes is the size at which a batch takes no further piece.
 	batchBytes = 1 << 20
-	// orderLifetime only has to cover one call and the error of the time estimate.
-	orderLifetime = time.Hour
 	// offlineTimeoutDivisor shortens the handshake timeout for a node that is already offline.
 	offlineTimeoutDivisor = 5
 	// maxAttempts calls that time out last longer than the cluster takes to mark a
@@ -35,7 +33,7 @@ const (
 var errRefused = errors.New("node did not serve a piece")
 
 // nodeState serializes the calls to one node, so that a frozen node costs its
-// timeouts once and holds the memory of at most one call.
+// timeouts once and holds the memory of at most one batch.
 type nodeState struct {
 	mutex sync.Mutex
 	// isFailing is set while the last batch failed. The next then gets one attempt.
@@ -114,7 +112,7 @@ func (run *verifier) readWithRetries(ctx context.Context, node *fleet.Node, read
 	}
 }
 
-// measureBatch returns the number of reads in the next call, and their size.
+// measureBatch returns the number of reads in the next batch, and their size.
 func (run *verifier) measureBatch(reads []pieceRead) (count int, byteCount int64) {
 	for count < min(len(reads), piecerpc.MaxItems) && byteCount < batchBytes {
 		size := reads[count].segment.GetPieceSize()
@@ -128,9 +126,8 @@ func (run *verifier) measureBatch(reads []pieceRead) (count int, byteCount int64
 }
 
 func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pieceRead, byteCount int64) error {
-	call := &piecerpc.Call{Node: piecerpc.Node{ID: node.ID, Address: node.Address}, Priority: piecerpc.Background}
 	// Connecting first keeps the nodes that never answer from occupying the memory limit.
-	if err := run.connectNode(ctx, call.Node, node.Facts); err != nil {
+	if err := run.connectNode(ctx, piecerpc.Node{ID: node.ID, Address: node.Address}, node.Facts); err != nil {
 		return err
 	}
 	if err := run.memory.Acquire(ctx, byteCount); err != nil {
@@ -138,34 +135,85 @@ func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pi
 	}
 	defer run.memory.Release(byteCount)
 
-	keys, expiry := run.config.Cluster.GetKeyring(), run.config.Cluster.GetControlTime().Add(orderLifetime)
-	call.Gets = make([]piecerpc.GetItem, len(reads))
-	for index, read := range reads {
-		call.Gets[index].Order = order.Order{
-			Action:     order.ActionGet,
-			Piece:      ids.PieceID{Segment: read.segment.GetID(), Number: read.number},
-			SizeLimit:  read.segment.GetPieceSize(),
-			Expiry:     expiry,
-			KeyVersion: node.KeyVersion,
+	session := run.scheduler.NewSession(transfer.SessionConfig{
+		Priority:   piecerpc.Background,
+		MaxSilence: run.config.NodeTimeout,
+	})
+	defer session.Close()
+	ranges := run.splitReads(node, reads)
+	session.AddReads(ranges...)
+	var lastFailure error
+	for pendingCount := len(ranges); pendingCount > 0; {
+		events, err := session.Wait(ctx)
+		if err != nil {
+			return err
 		}
+		pendingCount -= len(events.Reads)
+		for _, ended := range events.Reads {
+			lastFailure = cmp.Or(ended.Tag.(*pieceProgress).addRange(ended), lastFailure)
+			ended.Release()
+		}
+		if lastFailure != nil && !errors.Is(lastFailure, errRefused) {
+			break // Each further call would wait for the same timeout.
+		}
+	}
+	return lastFailure
+}
+
+// pieceProgress combines the ranges of one piece.
+type pieceProgress struct {
+	segment         transfer.Segment
+	holders         [1]transfer.Holder
+	outcome         *pieceOutcome
+	unverifiedCount int
+}
+
+func (run *verifier) splitReads(node *fleet.Node, reads []pieceRead) (ranges []*transfer.Read) {
+	pieces := make([]pieceProgress, len(reads))
+	for index, read := range reads {
+		geometry, err := merkle.NewGeometry(int(read.segment.GetPieceSize()), int(read.segment.GetShareSize()))
+		if err != nil {
+			*read.outcome = pieceCorrupt
+			continue
+		}
+		stripes := geometry.GetFullRange()
 		if run.config.FirstShareOnly {
-			call.Gets[index].StripeCount = 1
+			stripes.Count = 1
 		}
-		keys.SignOrder(node.ID, &call.Gets[index].Order)
-	}
-	callContext, cancel := context.WithTimeout(ctx, run.config.NodeTimeout)
-	defer cancel()
-	if err := run.config.Pool.Do(callContext, call); err != nil {
-		return err
-	}
-	defer call.Release()
-	var refusal error
-	for index, read := range reads {
-		if *read.outcome = run.classifyResult(read, call.GetResults[index]); *read.outcome == pieceUnread {
-			refusal = fmt.Errorf("%w: status is %q", errRefused, call.GetResults[index].Status)
+		piece := &pieces[index]
+		piece.segment = transfer.Segment{ID: read.segment.GetID(), Root: read.segment.GetRoot(), Geometry: geometry}
+		piece.holders[0] = transfer.Holder{Node: node, Number: read.number}
+		piece.outcome = read.outcome
+		for _, part := range transfer.SplitStripes(stripes) {
+			piece.unverifiedCount++
+			ranges = append(ranges, &transfer.Read{
+				Segment: &piece.segment, Stripes: part, Holders: piece.holders[:], RequiredCount: 1, Tag: piece,
+			})
 		}
 	}
-	return refusal
+	return ranges
+}
+
+// addRange returns the failure of a range that remains unread.
+func (piece *pieceProgress) addRange(ended *transfer.Read) error {
+	if ended.IsComplete() {
+		piece.unverifiedCount--
+		if piece.unverifiedCount == 0 {
+			*piece.outcome = pieceVerified
+		}
+		return nil
+	}
+	switch failure := ended.Failures[0]; failure.Outcome {
+	case transfer.OutcomeMissing:
+		*piece.outcome = pieceMissing
+	case transfer.OutcomeCorrupt:
+		*piece.outcome = pieceCorrupt
+	case transfer.OutcomeRejected:
+		return fmt.Errorf("%w: %w", errRefused, failure.Err)
+	default:
+		return failure.Err
+	}
+	return nil
 }
 
 func (run *verifier) connectNode(ctx context.Context, node piecerpc.Node, facts fleet.Facts) error {
@@ -176,25 +224,4 @@ func (run *verifier) connectNode(ctx context.Context, node piecerpc.Node, facts 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return run.config.Pool.Connect(ctx, node)
-}
-
-func (run *verifier) classifyResult(read pieceRead, result piecerpc.GetResult) pieceOutcome {
-	switch result.Status {
-	case piecerpc.StatusOK:
-		geometry := merkle.Geometry{PieceLength: int(read.segment.GetPieceSize()), ShareSize: int(read.segment.GetShareSize())}
-		stripes := geometry.GetFullRange()
-		if run.config.FirstShareOnly {
-			stripes.Count = 1
-		}
-		if merkle.VerifyRange(read.segment.GetRoot(), geometry, read.number, stripes, result.Data, result.Proof) != nil {
-			return pieceCorrupt
-		}
-		return pieceVerified
-	case piecerpc.StatusNotFound:
-		return pieceMissing
-	case piecerpc.StatusCorrupt:
-		return pieceCorrupt
-	default:
-		return pieceUnread
-	}
 }

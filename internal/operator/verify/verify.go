@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 const (
@@ -49,7 +50,7 @@ type PageSource func(ctx context.Context, visit func([]record.View) error) error
 type Config struct {
 	Cluster Cluster
 	Pool    *piecerpc.Pool
-	// NodeTimeout limits one call to a node. A failed call is repeated while the cluster
+	// NodeTimeout limits the silence of a node. A failed call is repeated while the cluster
 	// considers the node online, for at most maxAttempts in all.
 	NodeTimeout time.Duration
 	// RetryDelay precedes the second attempt, and doubles for each further one.
@@ -88,8 +89,9 @@ type pieceRead struct {
 }
 
 type verifier struct {
-	config Config
-	memory *semaphore.Weighted
+	config    Config
+	memory    *semaphore.Weighted
+	scheduler *transfer.Scheduler
 
 	// mutex guards the following fields.
 	mutex       sync.Mutex
@@ -103,7 +105,13 @@ type verifier struct {
 // earlier pieces.
 func VerifySegments(ctx context.Context, config Config, source PageSource) (Report, error) {
 	config.NodeTimeout, config.RetryDelay = cmp.Or(config.NodeTimeout, DefaultNodeTimeout), cmp.Or(config.RetryDelay, defaultRetryDelay)
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{
+		Pool:           config.Pool,
+		Keys:           config.Cluster.GetKeyring(),
+		GetControlTime: config.Cluster.GetControlTime,
+	})
 	run := &verifier{
+		scheduler:   scheduler,
 		config:      config,
 		memory:      semaphore.NewWeighted(memoryLimit),
 		nodes:       map[ids.NodeAlias]*nodeState{},

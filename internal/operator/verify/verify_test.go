@@ -2,21 +2,18 @@ package verify_test
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"math"
 	"net"
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
-	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -25,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 )
 
 // The node of piece number N has alias N+1. These pieces are faulty in every segment.
@@ -42,8 +40,7 @@ type testCluster struct {
 	nodes   *fleet.Table
 	keys    *order.Keyring
 	encoded *segment.Encoded
-	// refusalCount is the number of further gets of refusedPiece that are refused.
-	refusalCount atomic.Int64
+	servers [ids.TotalPieces]*piecetest.Node
 }
 
 func (cluster *testCluster) GetView() (fleet.View, <-chan struct{}) {
@@ -52,51 +49,25 @@ func (cluster *testCluster) GetView() (fleet.View, <-chan struct{}) {
 func (cluster *testCluster) GetKeyring() *order.Keyring       { return cluster.keys }
 func (cluster *testCluster) GetControlTime() clustertime.Time { return 0 }
 
-func (cluster *testCluster) Put(context.Context, piecerpc.Priority, []piecerpc.PutItem, []piecerpc.PutResult) {
-}
-
-func (cluster *testCluster) Get(_ context.Context, _ piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
-	piece := cluster.encoded.Pieces[item.Order.Piece.Number]
-	if piece.Number == missingPiece {
-		return piecerpc.StatusNotFound
-	}
-	if piece.Number == refusedPiece && cluster.refusalCount.Add(-1) >= 0 {
-		return piecerpc.StatusUnavailable
-	}
-	data, proof, status := output.Allocate(len(piece.Data), len(piece.Path))
-	copy(data, piece.Data)
-	copy(proof, piece.Path)
-	if piece.Number == corruptPiece && status == piecerpc.StatusOK {
-		data[len(data)-1] ^= 1
-	}
-	return status
-}
-
 func startCluster(t testing.TB) verify.Config {
 	encoded, err := segment.Encode(segment.Key{}, ids.SegmentID{}, make([]byte, 29<<10))
 	testcheck.RequireNoError(t, err)
 	cluster := &testCluster{keys: order.NewKeyring(order.RootKey{}), encoded: encoded}
-	var servers sync.WaitGroup
-	t.Cleanup(servers.Wait)
 	var nodes []fleet.Node
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		publicKey, privateKey, err := ed25519.GenerateKey(nil)
-		testcheck.RequireNoError(t, err)
-		certificate, err := pki.NewNodeCertificate(privateKey)
-		testcheck.RequireNoError(t, err)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		testcheck.RequireNoError(t, err)
-		t.Cleanup(func() { _ = listener.Close() })
-		node := fleet.Node{Alias: ids.NodeAlias(number) + 1, ID: ids.NodeID(publicKey), Address: listener.Addr().String()}
-		node.Subnet = fleet.SubnetID(number)
-		if number == frozenPiece {
-			node.Facts = fleet.Offline
-		} else {
-			server := piecerpc.NewServer(piecerpc.ServerConfig{TLS: pki.NewNodeServerTLS(certificate), Handler: cluster})
-			servers.Go(func() { _ = server.Serve(t.Context(), listener) })
-		}
-		nodes = append(nodes, node)
+		server := piecetest.StartNode(t, piecetest.Config{Keys: cluster.keys})
+		cluster.servers[number] = server
+		nodes = append(nodes, fleet.Node{
+			Alias: ids.NodeAlias(number) + 1, ID: server.ID, Address: server.Address, Subnet: fleet.SubnetID(number),
+		})
 	}
+	cluster.servers[missingPiece].SetBehavior(piecetest.Missing)
+	cluster.servers[corruptPiece].SetBehavior(piecetest.Corrupting)
+	silentListener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { _ = silentListener.Close() })
+	nodes[frozenPiece].Address = silentListener.Addr().String()
+	nodes[frozenPiece].Facts = fleet.Offline
 	cluster.nodes = new(fleet.Table).WithChanges(1, nodes)
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	t.Cleanup(pool.Close)
@@ -105,14 +76,18 @@ func startCluster(t testing.TB) verify.Config {
 
 // newRecord returns a record with pieceCount slots, whose ID starts with that count.
 func newRecord(t testing.TB, config verify.Config, pieceCount int) record.View {
-	encoded := config.Cluster.(*testCluster).encoded
+	cluster := config.Cluster.(*testCluster)
+	encoded := cluster.encoded
+	id := ids.SegmentID{byte(pieceCount)}
 	stored := record.Segment{ShareSize: segment.ShareSize, PlaintextSize: 1, PieceSize: uint32(encoded.Layout.PieceLength), Root: encoded.Root}
 	for number := range pieceCount {
 		stored.Slots[number].Alias = ids.NodeAlias(number + 1)
+		piece := encoded.Pieces[number]
+		cluster.servers[number].StorePiece(ids.PieceID{Segment: id, Number: piece.Number}, piece.Data, piece.Path)
 	}
 	row, err := stored.Encode()
 	testcheck.RequireNoError(t, err)
-	view, err := record.NewView(ids.SegmentID{byte(pieceCount)}, row)
+	view, err := record.NewView(id, row)
 	testcheck.RequireNoError(t, err)
 	return view
 }
@@ -182,7 +157,7 @@ func TestOnlineNodeIsRetried(t *testing.T) {
 	for expectedError, refuse := range map[string]func(*testing.T, *verify.Config, int64){
 		"connection refused": refuseDials,
 		"unavailable": func(_ *testing.T, config *verify.Config, refusalCount int64) {
-			config.Cluster.(*testCluster).refusalCount.Store(refusalCount)
+			config.Cluster.(*testCluster).servers[refusedPiece].UnavailableCount.Store(refusalCount)
 		},
 	} {
 		t.Run(expectedError, func(t *testing.T) {

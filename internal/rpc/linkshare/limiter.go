@@ -18,6 +18,10 @@ const (
 	initialLimit = 8
 	// minLimit keeps the link in use during the round trip of one transfer.
 	minLimit = 2
+	// urgentLimitFactor reserves permits for urgent transfers, which then need not wait for the end of others.
+	urgentLimitFactor = 2
+	// probeInterval bounds the transfers that exceed the limit.
+	probeInterval = 5 * time.Second
 	// minEvidenceCount slow transfers at once are not explained by slow peers.
 	minEvidenceCount = 16
 )
@@ -31,23 +35,21 @@ const (
 type Limiter struct {
 	mutex sync.Mutex
 	// limit is 0 until it first changes from initialLimit.
-	limit int
-	// activeCount counts all permits, and exemptCount those from AcquireExempt.
+	limit       int
 	activeCount int
-	exemptCount int
 	// waiters is in the order of admission.
 	waiters []*Permit
 	// activeSeconds is the integral of activeCount until integratedAt.
 	activeSeconds float64
 	integratedAt  time.Time
 	lastFastAt    time.Time
+	lastProbeAt   time.Time
 }
 
 // Permit is the admission of one transfer. A nil Permit is valid and has no effect.
 type Permit struct {
 	limiter  *Limiter
 	isUrgent bool
-	isExempt bool
 	granted  chan struct{}
 
 	// The limiter's mutex guards these fields.
@@ -77,13 +79,18 @@ func (limiter *Limiter) Acquire(ctx context.Context, isUrgent bool) (*Permit, er
 	}
 }
 
-// AcquireExempt returns a permit at once. It counts against the limit, but leaves Acquire its minimum.
-func (limiter *Limiter) AcquireExempt() *Permit {
-	permit := &Permit{limiter: limiter, isExempt: true}
+// TryAcquireProbe returns a permit beyond the limit, or nil if it has done so within probeInterval. If only the
+// peers of the active transfers are slow, the probe is fast and raises the limit.
+func (limiter *Limiter) TryAcquireProbe() *Permit {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	limiter.exemptCount++
-	limiter.activatePermit(permit, time.Now())
+	now := time.Now()
+	if now.Sub(limiter.lastProbeAt) < probeInterval {
+		return nil
+	}
+	limiter.lastProbeAt = now
+	permit := &Permit{limiter: limiter}
+	limiter.activatePermit(permit, now)
 	return permit
 }
 
@@ -106,9 +113,6 @@ func (permit *Permit) Complete(byteCount int, duration time.Duration) {
 	now := time.Now()
 	limiter.addActiveCount(-1, now)
 	permit.isActive = false
-	if permit.isExempt {
-		limiter.exemptCount--
-	}
 	if byteCount > 0 {
 		limiter.adjustLimit(permit, float64(byteCount)/max(duration, time.Millisecond).Seconds(), now)
 	}
@@ -140,10 +144,14 @@ func (limiter *Limiter) adjustLimit(completed *Permit, bytesPerSecond float64, n
 
 func (limiter *Limiter) admitWaiters(now time.Time) {
 	for len(limiter.waiters) > 0 {
-		if limiter.activeCount >= limiter.getLimit() && limiter.activeCount-limiter.exemptCount >= minLimit {
+		permit := limiter.waiters[0]
+		limit := limiter.getLimit()
+		if permit.isUrgent {
+			limit *= urgentLimitFactor
+		}
+		if limiter.activeCount >= limit {
 			return
 		}
-		permit := limiter.waiters[0]
 		limiter.waiters[0] = nil
 		limiter.waiters = limiter.waiters[1:]
 		limiter.activatePermit(permit, now)

@@ -2,6 +2,7 @@ package piecerpc
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -13,16 +14,15 @@ const (
 	maxSmallTransferSize = 16 << 10
 	// maxShareSize gives the size of a response from the stripe count of its request.
 	maxShareSize = 4 << 10
-
-	// A response that would wait longer than these delays for the node's link is refused as busy. Under a rate
-	// limit, background responses therefore yield to foreground ones, and both leave room for small ones.
-	maxBackgroundDelay = 750 * time.Millisecond
-	maxForegroundDelay = 1250 * time.Millisecond
 )
 
+// maxEgressDelays are the waits for the node's link after which a response is refused as busy. Under the owner's
+// limit, their difference makes background responses yield.
+var maxEgressDelays = [...]time.Duration{Foreground: 1250 * time.Millisecond, Background: 750 * time.Millisecond}
+
 // egress shares the node's upstream link between the responses of all connections. Only the node sees their
-// total. TCP divides the link equally between the connections that send, so the node decides which do: small
-// and foreground responses at once, and background ones while each transfer keeps a useful rate.
+// total. TCP divides the link equally between the connections that send, so the node decides which do: a response
+// of one frame at once, and others while each transfer keeps a useful rate, foreground first.
 type egress struct {
 	transfers linkshare.Limiter
 	// bytesPerSecond is the owner's limit, or 0.
@@ -52,16 +52,16 @@ func (egress *egress) admitTransfer(ctx context.Context, priority Priority, size
 	if _, isAdmitted := egress.scheduleSend(priority, size, false); !isAdmitted {
 		return nil, false
 	}
-	switch {
-	case size <= maxFramePayload:
+	if size <= maxFramePayload {
 		return nil, true
-	case priority == Foreground:
-		return egress.transfers.AcquireExempt(), true
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxBackgroundDelay)
+	ctx, cancel := context.WithTimeout(ctx, maxEgressDelays[priority])
 	defer cancel()
-	permit, err := egress.transfers.Acquire(ctx, false)
-	return permit, err == nil
+	permit, err := egress.transfers.Acquire(ctx, priority == Foreground)
+	if errors.Is(err, context.DeadlineExceeded) {
+		permit = egress.transfers.TryAcquireProbe()
+	}
+	return permit, permit != nil
 }
 
 // scheduleSend returns the time for which a response of size bytes must wait under the owner's limit. If it is
@@ -74,15 +74,11 @@ func (egress *egress) scheduleSend(priority Priority, size int64, isFinal bool) 
 	defer egress.mutex.Unlock()
 	now := getMonotonicTime()
 	isSmall := size <= maxSmallTransferSize
-	switch {
-	case isSmall:
-		isAdmitted = egress.smallIdleAt-now <= maxForegroundDelay
-	case priority == Foreground:
+	if isSmall {
+		isAdmitted = egress.smallIdleAt-now <= maxEgressDelays[Foreground]
+	} else {
 		delay = max(0, egress.idleAt-now)
-		isAdmitted = delay <= maxForegroundDelay
-	default:
-		delay = max(0, egress.idleAt-now)
-		isAdmitted = delay <= maxBackgroundDelay
+		isAdmitted = delay <= maxEgressDelays[priority]
 	}
 	if isAdmitted && isFinal {
 		duration := time.Duration(size * int64(time.Second) / egress.bytesPerSecond)

@@ -70,6 +70,7 @@ type call struct {
 	mutex          sync.Mutex
 	phase          callPhase
 	phaseStartedAt time.Time
+	dialDuration   time.Duration
 	permit         *linkshare.Permit
 	abortCause     error
 
@@ -95,11 +96,21 @@ func (call *call) getPhase() (phase callPhase, since time.Time) {
 func (call *call) setPhase(phase callPhase) {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
+	now := time.Now()
+	if call.phase == phaseDialing {
+		call.dialDuration = now.Sub(call.phaseStartedAt)
+	}
 	call.phase = phase
-	call.phaseStartedAt = time.Now()
+	call.phaseStartedAt = now
 }
 
-// getAge returns the time for which the call has been waiting for its node.
+func (call *call) getDialDuration() time.Duration {
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	return call.dialDuration
+}
+
+// getAge returns the time for which the call has been waiting for its node in the current phase.
 func (call *call) getAge(now time.Time) time.Duration {
 	phase, since := call.getPhase()
 	if phase == phaseWaiting {

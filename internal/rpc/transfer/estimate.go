@@ -14,6 +14,8 @@ const (
 
 	// rateSampleDecay is the weight that earlier samples keep after a further MiB or second of transfer.
 	rateSampleDecay = 0.7
+	// maxRateHistory bounds the weight of earlier samples, so that the estimate soon recovers from slow ones.
+	maxRateHistory = time.Second
 	// After these periods without a sample, half of a node's disadvantage is forgotten, so that every
 	// node is eventually read from again.
 	rateHalfLife    = 5 * time.Minute
@@ -78,6 +80,7 @@ func (estimate *rateEstimate) hasSample() bool { return estimate.secondSum > 0 }
 func (estimate *rateEstimate) addSample(byteCount int, duration time.Duration, typical *typicalSpeed, now time.Time) {
 	weight := math.Pow(rateSampleDecay, max(float64(byteCount)/(1<<20), duration.Seconds()))
 	weight *= getRemainingWeight(now.Sub(estimate.sampledAt), rateHalfLife)
+	weight = min(weight, maxRateHistory.Seconds()/estimate.secondSum)
 	estimate.byteSum = weight*estimate.byteSum + float64(byteCount)
 	estimate.secondSum = weight*estimate.secondSum + max(duration, 10*time.Microsecond).Seconds()
 	estimate.sampledAt = now

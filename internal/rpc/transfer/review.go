@@ -19,9 +19,10 @@ const (
 	reviewIntervalPerCall = 50 * time.Microsecond
 
 	// Once most calls of a session are answered, a call may be duplicated at hedgeLatencyFactor times their
-	// mean latency. Until then this process may be the slow party, and uncomparedHedgeAge applies.
-	hedgeLatencyFactor = 2
-	uncomparedHedgeAge = 250 * time.Millisecond
+	// mean latency. Until then this process or the whole fleet may be slow, so the other two values apply.
+	hedgeLatencyFactor  = 2
+	minorityHedgeFactor = 8
+	unansweredHedgeAge  = 5 * time.Second
 	// minHedgeSpeedup is the factor by which a duplicate must be predicted to end sooner.
 	minHedgeSpeedup = 2
 	// An unsent call moves to a holder that is predicted to end a fifth and minMoveGain sooner.
@@ -115,7 +116,7 @@ func (session *Session) abortIfExpired(call *call, now time.Time) bool {
 		return false
 	}
 	// A call that has spent most of the timeout in this process says nothing about its node.
-	if session.hasTimedOut(now) && age < session.config.Timeout/2 {
+	if session.hasTimedOut(now) && age+call.getDialDuration() < session.config.Timeout/2 {
 		call.abort(fmt.Errorf("call to node at %s was queued for most of its timeout of %s: %w",
 			call.node.Address, session.config.Timeout, piecerpc.ErrLocal))
 	} else {
@@ -130,6 +131,9 @@ func (session *Session) detectStall(call *call, forecast callForecast, now time.
 	if silence > minStallSilence {
 		progressAt := session.scheduler.config.Pool.GetConnectionStatus(call.node.ID).ProgressAt
 		silence = min(silence, now.Sub(progressAt))
+	}
+	if maxSilence := session.config.MaxSilence; maxSilence != 0 && silence > maxSilence {
+		call.abort(fmt.Errorf("node at %s was silent for %s: %w", call.node.Address, maxSilence, piecerpc.ErrTimeout))
 	}
 	if silence > maxPermitSilence {
 		call.getPermit().Release()
@@ -148,7 +152,14 @@ func (session *Session) detectStall(call *call, forecast callForecast, now time.
 func (session *Session) isOldEnoughToDuplicate(call *call, now time.Time) bool {
 	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
 	age := now.Sub(call.createdAt)
-	return age >= hedgeLatencyFactor*meanLatency && (isComparable || age >= uncomparedHedgeAge)
+	switch {
+	case isComparable:
+		return age >= hedgeLatencyFactor*meanLatency
+	case meanLatency > 0:
+		return age >= max(minorityHedgeFactor*meanLatency, minStallSilence)
+	default:
+		return age >= unansweredHedgeAge
+	}
 }
 
 // replaceSlowRead asks other holders for the ranges of call if that is worthwhile. A call that has been sent

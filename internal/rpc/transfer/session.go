@@ -20,6 +20,8 @@ type SessionConfig struct {
 	// Timeout, if not 0, ends every transfer that long after the session's creation. Without it, transfers
 	// continue while they make progress.
 	Timeout time.Duration
+	// MaxSilence, if not 0, ends a call whose node is silent for that long, before the pool's StallTimeout.
+	MaxSilence time.Duration
 	// Admit, if not nil, is called last before each call is sent, with its piece bytes. It is called
 	// concurrently, and may block until ctx ends.
 	Admit func(ctx context.Context, byteCount int64) error

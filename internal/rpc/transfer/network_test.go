@@ -1,0 +1,129 @@
+package transfer_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	megabit = 1e6 / 8
+	// linkQueueDelay is the queue of a simulated link, and chunkSize the unit in which connections share it.
+	linkQueueDelay = 100 * time.Millisecond
+	chunkSize      = 8 << 10
+)
+
+// transmitter is one direction of a simulated link. A rate of 0 is unlimited.
+type transmitter struct {
+	bytesPerSecond atomic.Int64
+	byteCount      atomic.Int64
+
+	mutex  sync.Mutex
+	idleAt time.Time
+}
+
+func (transmitter *transmitter) enqueueBytes(size int) (sentAt time.Time) {
+	transmitter.byteCount.Add(int64(size))
+	transmitter.mutex.Lock()
+	defer transmitter.mutex.Unlock()
+	if transmitter.idleAt.Before(time.Now()) {
+		transmitter.idleAt = time.Now()
+	}
+	if rate := transmitter.bytesPerSecond.Load(); rate != 0 {
+		transmitter.idleAt = transmitter.idleAt.Add(time.Duration(int64(size) * int64(time.Second) / rate))
+	}
+	return transmitter.idleAt
+}
+
+// simulatedLink is the net.Listener of one node. Unlike a socket, it works in the virtual time of synctest.
+type simulatedLink struct {
+	address          string
+	roundTrip        time.Duration
+	toNode, fromNode transmitter
+	// epoch is increased to make all open connections discard their bytes.
+	epoch atomic.Int64
+
+	accepted chan net.Conn
+	closed   chan struct{}
+}
+
+func (link *simulatedLink) Accept() (net.Conn, error) {
+	select {
+	case connection := <-link.accepted:
+		return connection, nil
+	case <-link.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (link *simulatedLink) Close() error {
+	close(link.closed)
+	return nil
+}
+
+func (link *simulatedLink) Addr() net.Addr { return &net.UnixAddr{Name: link.address} }
+
+func (link *simulatedLink) setRate(bytesPerSecond int64) {
+	link.toNode.bytesPerSecond.Store(bytesPerSecond)
+	link.fromNode.bytesPerSecond.Store(bytesPerSecond)
+}
+
+// simulatedNetwork connects clients, which share one link, to nodes.
+type simulatedNetwork struct {
+	linksByAddress               map[string]*simulatedLink
+	clientUplink, clientDownlink transmitter
+	goroutines                   sync.WaitGroup
+}
+
+func (network *simulatedNetwork) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
+	link := network.linksByAddress[address]
+	time.Sleep(link.roundTrip)
+	client, clientPeer := net.Pipe()
+	node, nodePeer := net.Pipe()
+	select {
+	case link.accepted <- node:
+	case <-link.closed:
+		return nil, net.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	network.forwardStream(link, clientPeer, nodePeer, &link.toNode, &network.clientUplink)
+	network.forwardStream(link, nodePeer, clientPeer, &link.fromNode, &network.clientDownlink)
+	return client, nil
+}
+
+func (network *simulatedNetwork) forwardStream(
+	link *simulatedLink, source, destination net.Conn, nodeSide, clientSide *transmitter,
+) {
+	type chunk struct {
+		data      []byte
+		deliverAt time.Time
+	}
+	chunks := make(chan chunk, 512)
+	epoch := link.epoch.Load()
+	network.goroutines.Go(func() {
+		defer close(chunks)
+		buffer := make([]byte, chunkSize)
+		for {
+			size, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			delay := max(time.Until(nodeSide.enqueueBytes(size)), time.Until(clientSide.enqueueBytes(size)))
+			chunks <- chunk{data: bytes.Clone(buffer[:size]), deliverAt: time.Now().Add(delay + link.roundTrip/2)}
+			time.Sleep(delay - linkQueueDelay)
+		}
+	})
+	network.goroutines.Go(func() {
+		defer destination.Close()
+		for chunk := range chunks {
+			time.Sleep(time.Until(chunk.deliverAt))
+			if link.epoch.Load() == epoch {
+				_, _ = destination.Write(chunk.data) // The other stream ends when destination closes.
+			}
+		}
+	})
+}
