@@ -7,15 +7,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -86,5 +91,32 @@ func TestVersion1LogProducesTheRecordedStates(t *testing.T) {
 	}
 	if len(machines) != 3 {
 		t.Errorf("the log has entries of %d groups, expected 3", len(machines))
+	}
+}
+
+// A renamed message would count as new, and its commands would be refused during an upgrade.
+func TestReleasedSchemaIsStillDefined(t *testing.T) {
+	for line := range strings.Lines(readRepositoryFile(t, "internal/model/feature/version1.txt")) {
+		words := strings.Fields(line)
+		if words[0] == "setting" {
+			testcheck.RequireNoError(t, settings.CheckOverrides(map[string]string{words[1]: words[2]}, feature.Version1))
+			continue
+		}
+		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(words[1]))
+		testcheck.RequireNoError(t, err)
+		for _, word := range words[2:] {
+			number, err := strconv.Atoi(word)
+			testcheck.RequireNoError(t, err)
+			var isDefined bool
+			switch parent := descriptor.(type) {
+			case protoreflect.MessageDescriptor:
+				isDefined = parent.Fields().ByNumber(protoreflect.FieldNumber(number)) != nil
+			case protoreflect.EnumDescriptor:
+				isDefined = parent.Values().ByNumber(protoreflect.EnumNumber(number)) != nil
+			}
+			if !isDefined {
+				t.Errorf("%s %s lacks the released number %d", words[0], words[1], number)
+			}
+		}
 	}
 }

@@ -61,7 +61,7 @@ func (apply *applier) adoptPiece(segment *record.Segment, adoption *shardpb.Adop
 		if adoption.VacatedNumber == nil || adoption.GetVacatedNumber() != uint32(heldNumber) {
 			return SlotPlacementViolated
 		}
-		segment.Slots[heldNumber] = record.Slot{Generation: segment.Slots[heldNumber].Generation}
+		segment.Slots[heldNumber] = record.Slot{}
 	}
 	segment.Slots[number] = record.Slot{Alias: node.Alias, Generation: slot.Generation + 1}
 	return SlotApplied

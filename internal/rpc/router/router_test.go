@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -30,6 +32,9 @@ type fakeCluster struct {
 	leader  string
 	term    uint64
 	frozen  string
+	// restored answers late, as the only member of restoredIncarnation.
+	restored          string
+	restoredCallCount atomic.Int32
 	// frozenCalls receives one value for each health check that the frozen coordinator holds.
 	frozenCalls chan struct{}
 }
@@ -55,7 +60,23 @@ func (coordinator *fakeCoordinator) readState() (leadership *clusterpb.Leadershi
 	return &clusterpb.Leadership{Leader: cluster.leader, Term: cluster.term}, cluster.frozen == coordinator.name
 }
 
+const restoredIncarnation = 7
+
+func (coordinator *fakeCoordinator) isRestored() bool {
+	coordinator.cluster.mutex.Lock()
+	defer coordinator.cluster.mutex.Unlock()
+	return coordinator.cluster.restored == coordinator.name
+}
+
 func (coordinator *fakeCoordinator) GetTopology(ctx context.Context, _ *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
+	if coordinator.isRestored() {
+		time.Sleep(pollTimeout / 20)
+		leadership := &clusterpb.Leadership{Leader: coordinator.name}
+		return &clusterpb.GetTopologyResponse{
+			Name: coordinator.name, Current: true, Incarnation: restoredIncarnation,
+			Members: coordinator.cluster.members[2:], Groups: []*clusterpb.Leadership{leadership, leadership},
+		}, nil
+	}
 	leadership, isFrozen := coordinator.readState()
 	if isFrozen {
 		<-ctx.Done()
@@ -68,6 +89,10 @@ func (coordinator *fakeCoordinator) GetTopology(ctx context.Context, _ *clusterp
 
 func (coordinator *fakeCoordinator) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	switch leadership, isFrozen := coordinator.readState(); {
+	case coordinator.isRestored():
+		coordinator.cluster.restoredCallCount.Add(1)
+		incarnation.SetReplyValue(ctx, restoredIncarnation)
+		return &grpc_health_v1.HealthCheckResponse{}, nil
 	case isFrozen:
 		coordinator.cluster.frozenCalls <- struct{}{}
 		<-ctx.Done()
