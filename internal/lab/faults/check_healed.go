@@ -103,6 +103,7 @@ func (r *run) describeNode(ctx context.Context, node admin.Node, includesHistory
 
 // checkPieces reads every piece that the records list on an honest node.
 func (r *run) checkPieces(ctx context.Context) error {
+	defer r.BypassLinks()()
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	defer pool.Close()
 	readRecords := verify.NewClusterSource(r.Router, verify.Scope{})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -103,8 +104,8 @@ func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
 	case schedule.KindStaleQuorum:
 		return r.offerStaleQuorum(ctx, fault)
 	case schedule.KindFullDisk:
-		return runSteps(update(func(conditions *host.Conditions) { conditions.IsDiskFull = true }), wait,
-			update(func(conditions *host.Conditions) { conditions.IsDiskFull = false }),
+		return runSteps(update(func(conditions *host.Conditions) { conditions.WriteError = syscall.ENOSPC }), wait,
+			update(func(conditions *host.Conditions) { conditions.WriteError = 0 }),
 			func() error {
 				// A coordinator stops when it cannot write its log. A node must keep running.
 				if fault.Role != devcluster.RoleCoordinator {
@@ -112,6 +113,14 @@ func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
 				}
 				return runSteps(onTargets(r.Kill), start)
 			})
+	case schedule.KindReadOnlyDisk:
+		return runSteps(update(func(conditions *host.Conditions) { conditions.WriteError = syscall.EROFS }), wait,
+			update(func(conditions *host.Conditions) { conditions.WriteError = 0 }))
+	case schedule.KindUnreadableDisk:
+		return runSteps(update(func(conditions *host.Conditions) { conditions.ReadError = syscall.EUCLEAN }), wait,
+			update(func(conditions *host.Conditions) { conditions.ReadError = 0 }))
+	case schedule.KindMissingMount:
+		return errors.Join(r.startWithoutMount(ctx, fault.Targets[0]), wait())
 	case schedule.KindClockJump:
 		return runSteps(update(func(conditions *host.Conditions) { conditions.ClockOffset = fault.ClockOffset }), wait,
 			update(func(conditions *host.Conditions) { conditions.ClockOffset = 0 }))

@@ -222,7 +222,7 @@ func (r *run) indexProcesses() error {
 			r.gateways = append(r.gateways, "http://"+process.Address)
 		}
 	}
-	damagedNames := append(r.schedule.ListTargets(schedule.KindWipe, schedule.KindRollBack), r.schedule.Cheaters...)
+	damagedNames := r.schedule.ListDamagedNodes()
 	r.nodes, r.isDamaged = map[ids.NodeAlias]devcluster.Process{}, map[ids.NodeAlias]bool{}
 	view, _ := r.Fleet.GetView()
 	for node := range view.Nodes.AllNodes() {

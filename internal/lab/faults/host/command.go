@@ -88,8 +88,7 @@ func (process *hostedProcess) reloadConditions() error {
 		return fmt.Errorf("apply the conditions of %s: %w", process.name, err)
 	}
 	process.conditions = conditions
-	process.disk.isFull.Store(conditions.IsDiskFull)
-	process.disk.syncDelay.Store(int64(conditions.SyncDelay))
+	process.disk.conditions.Store(&conditions)
 	process.network.setLinks(conditions.Links)
 	process.packetFilter.setLinks(conditions.Links)
 	return nil

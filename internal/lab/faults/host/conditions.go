@@ -22,8 +22,10 @@ const ReloadSignal = syscall.SIGWINCH
 // Conditions is the environment of one process. The zero value has no fault.
 type Conditions struct {
 	ClockOffset time.Duration
-	// IsDiskFull makes every write that extends a file store a prefix and fail with ENOSPC.
-	IsDiskFull bool
+	// WriteError, unless it is zero, fails every write. With ENOSPC the write stores a prefix.
+	WriteError syscall.Errno
+	// ReadError, unless it is zero, fails every read of a piece store.
+	ReadError syscall.Errno
 	// SyncDelay is added to every sync.
 	SyncDelay time.Duration
 	// Links is keyed by the address that the process dials.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -22,9 +23,7 @@ const maxSyncDelay = 3 * time.Millisecond
 // that a kill loses them as a power failure would. The operating system's page cache
 // represents the stable medium, and no real fsync is issued.
 type disk struct {
-	isFull atomic.Bool
-	// syncDelay is a time.Duration.
-	syncDelay atomic.Int64
+	conditions atomic.Pointer[Conditions]
 
 	mutex sync.Mutex
 	// unsynced has the write cache of each piece store file, which outlives its handles.
@@ -33,14 +32,20 @@ type disk struct {
 	onSync func(content []byte)
 }
 
-func (d *disk) waitForSync() { time.Sleep(time.Duration(d.syncDelay.Load()) + rand.N(maxSyncDelay)) }
+func (d *disk) getConditions() *Conditions { return cmp.Or(d.conditions.Load(), &Conditions{}) }
+
+func (d *disk) waitForSync() { time.Sleep(d.getConditions().SyncDelay + rand.N(maxSyncDelay)) }
 
 // limitWrite returns the part of content that the disk accepts.
 func (d *disk) limitWrite(content []byte) ([]byte, error) {
-	if d.isFull.Load() && len(content) > 0 {
-		return content[:rand.N(len(content))], syscall.ENOSPC
+	switch writeError := d.getConditions().WriteError; {
+	case writeError == 0 || len(content) == 0:
+		return content, nil
+	case writeError == syscall.ENOSPC:
+		return content[:rand.N(len(content))], writeError
+	default:
+		return nil, writeError
 	}
-	return content, nil
 }
 
 type cachedWrite struct {
@@ -93,6 +98,9 @@ func (file *pieceFile) WriteAt(content []byte, offset int64) (int, error) {
 }
 
 func (file *pieceFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if readError := file.disk.getConditions().ReadError; readError != 0 {
+		return 0, readError
+	}
 	file.mutex.RLock()
 	defer file.mutex.RUnlock()
 	count, err := file.File.ReadAt(buffer, offset)

@@ -55,7 +55,7 @@ func TestPieceFileStoresOnlySyncedBytes(t *testing.T) {
 	if _, err := volatile.wrapPieceFile("log", osPieceFile{handle: handle}).ReadAt(buffer, 1); err != nil || string(buffer) != "netw" {
 		t.Errorf("a second handle read %q (%v), expected \"netw\"", buffer, err)
 	}
-	volatile.isFull.Store(true)
+	volatile.conditions.Store(&Conditions{WriteError: syscall.ENOSPC})
 	if count, err := file.WriteAt([]byte("three"), 6); count == 5 || !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("a write to the full disk stored %d bytes (%v), expected a prefix and ENOSPC", count, err)
 	}

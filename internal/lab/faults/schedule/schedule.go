@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// MaxDamagedNodes counts cheaters and nodes whose disk is wiped or rolled back.
+	// MaxDamagedNodes counts cheaters and nodes whose disk is wiped, rolled back or unreadable.
 	MaxDamagedNodes = ids.MinimumCommitPieces - ids.RequiredPieces
 	// CheaterCount is the number of ways to cheat.
 	CheaterCount = 3
@@ -59,6 +59,12 @@ const (
 	KindStaleQuorum Kind = "stale-quorum"
 	KindFullDisk    Kind = "full-disk"
 	KindClockJump   Kind = "clock-jump"
+	// KindReadOnlyDisk fails every write of a node, which must keep serving reads.
+	KindReadOnlyDisk Kind = "read-only-disk"
+	// KindUnreadableDisk fails every read of a node with a file system's corruption error.
+	KindUnreadableDisk Kind = "unreadable-disk"
+	// KindMissingMount starts a node once with an empty piece directory.
+	KindMissingMount Kind = "missing-mount"
 	// KindExit requests a node's graceful exit.
 	KindExit Kind = "exit"
 )
@@ -117,6 +123,11 @@ func (schedule Schedule) ListTargets(kinds ...Kind) (names []string) {
 	return names
 }
 
+// ListDamagedNodes returns the nodes that lose or withhold pieces.
+func (schedule Schedule) ListDamagedNodes() []string {
+	return append(schedule.ListTargets(KindWipe, KindRollBack, KindUnreadableDisk), schedule.Cheaters...)
+}
+
 // Options configures Generate.
 type Options struct {
 	Seed     uint64
@@ -134,11 +145,18 @@ var kindsByRole = map[devcluster.Role][]Kind{
 	},
 	devcluster.RoleWorker:  {KindKill, KindRestart, KindPause, KindPartition, KindOneWay, KindLoseReplies, KindClockJump},
 	devcluster.RoleGateway: {KindKill, KindRestart, KindPause, KindPartition, KindOneWay, KindLoseReplies, KindLoseReplies, KindClockJump},
-	devcluster.RoleNode:    {KindKill, KindKillAll, KindRestart, KindPause, KindPartition, KindOneWay, KindWipe, KindRollBack, KindFullDisk, KindClockJump},
+	devcluster.RoleNode: {
+		KindKill, KindKillAll, KindRestart, KindPause, KindPartition, KindOneWay, KindWipe, KindRollBack,
+		KindFullDisk, KindClockJump, KindReadOnlyDisk, KindUnreadableDisk, KindMissingMount,
+	},
 }
 
 // ListKinds returns the values that Options.Kinds accepts.
-func ListKinds() []Kind { return slices.Clone(kindsByRole[devcluster.RoleCoordinator]) }
+func ListKinds() []Kind {
+	kinds := slices.Concat(kindsByRole[devcluster.RoleCoordinator], kindsByRole[devcluster.RoleNode])
+	slices.Sort(kinds)
+	return slices.Compact(kinds)
+}
 
 var clockOffsets = []time.Duration{-30 * 24 * time.Hour, -5 * time.Hour, 5 * time.Hour, 30 * 24 * time.Hour}
 
@@ -247,7 +265,9 @@ func (g *generator) targetNodes(fault *Fault, names []string) {
 	switch fault.Kind {
 	case KindKillAll:
 		fault.Targets, fault.Duration = names, minDuration
-	case KindWipe, KindRollBack:
+	case KindMissingMount:
+		fault.Targets = g.chooseNames(names, 1)
+	case KindWipe, KindRollBack, KindUnreadableDisk:
 		count := min(1, len(g.damageableNodes))
 		fault.Targets, g.damageableNodes = g.damageableNodes[:count], g.damageableNodes[count:]
 	default:

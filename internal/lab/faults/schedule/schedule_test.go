@@ -18,7 +18,7 @@ func TestSchedulesAreRepeatableAndStayWithinThePromises(t *testing.T) {
 		if !reflect.DeepEqual(schedule, Generate(options)) {
 			t.Fatalf("seed %d gave two different schedules", seed)
 		}
-		damagedNodes := append(schedule.ListTargets(KindWipe, KindRollBack), schedule.Cheaters...)
+		damagedNodes := append(schedule.ListTargets(KindWipe, KindRollBack, KindUnreadableDisk), schedule.Cheaters...)
 		if len(damagedNodes) != MaxDamagedNodes {
 			t.Errorf("seed %d damages %v, expected %d nodes", seed, damagedNodes, MaxDamagedNodes)
 		}
