@@ -18,6 +18,7 @@ var audiences = map[string]audience{
 	"nimbara.node.v1.NodeService":   forNodes,
 	"nimbara.node.v1.FilterService": forNodes,
 
+	"nimbara.call.v1.Calls":          forRoles(pki.RoleGateway),
 	"nimbara.control.v1.Credentials": forRoles(pki.RoleGateway),
 	"nimbara.control.v1.Gateways":    forRoles(pki.RoleGateway),
 	"nimbara.metadata.v1.UploadRing": forRoles(pki.RoleGateway),

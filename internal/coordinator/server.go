@@ -25,6 +25,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
+	"github.com/nimbara/nimbara/proto/callpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -48,6 +51,7 @@ func (allowed audience) admitsPeer(client peerauth.Peer) bool {
 // server is a gRPC server that refuses to register a service without an audience.
 type server struct {
 	*grpcserver.Server
+	streamedCallInterceptor grpc.UnaryServerInterceptor
 }
 
 func newServer(settings *config.Coordinator, state *control.State, incarnationFence *fence.Fence) (server, error) {
@@ -55,17 +59,30 @@ func newServer(settings *config.Coordinator, state *control.State, incarnationFe
 	if err != nil {
 		return server{}, err
 	}
-	return server{grpcserver.NewServer(grpcserver.Config{
+	gate := newGateInterceptor(permitsPerProcessor * runtime.GOMAXPROCS(0))
+	return server{streamedCallInterceptor: newStreamedCallInterceptor(incarnationFence, gate), Server: grpcserver.NewServer(grpcserver.Config{
 		Credentials: credentials,
 		Limits:      grpcserver.NewDefaultLimits(processlimit.GetDescriptorLimit()),
 		HasJoined:   func(id ids.NodeID) bool { return state.FindNode(id) != nil },
 		Authorize:   authorizeRequest,
 		Options: []grpc.ServerOption{
-			grpc.ChainUnaryInterceptor(interceptUnary, incarnationFence.InterceptUnary,
-				newGateInterceptor(permitsPerProcessor*runtime.GOMAXPROCS(0))),
+			grpc.ChainUnaryInterceptor(interceptUnary, incarnationFence.InterceptUnary, gate),
 			grpc.ChainStreamInterceptor(interceptStream, incarnationFence.InterceptStream),
 		},
 	})}, nil
+}
+
+// newStreamedCallInterceptor returns the unary interceptors for a call on a call stream. The
+// stream's header states the incarnation for all of its replies.
+func newStreamedCallInterceptor(incarnationFence *fence.Fence, gate grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		return interceptUnary(ctx, request, info, func(ctx context.Context, request any) (any, error) {
+			if err := incarnationFence.CheckRequest(ctx); err != nil {
+				return nil, err
+			}
+			return gate(ctx, request, info, handler)
+		})
+	}
 }
 
 func (s server) RegisterService(description *grpc.ServiceDesc, implementation any) {
@@ -73,6 +90,9 @@ func (s server) RegisterService(description *grpc.ServiceDesc, implementation an
 		panic(fmt.Sprintf("service %s has no entry in audiences", description.ServiceName))
 	}
 	s.Server.RegisterService(description, implementation)
+	if description == &metadatapb.Metadata_ServiceDesc {
+		callpb.RegisterCallsServer(s, callstream.NewServer(description, implementation, s.streamedCallInterceptor))
+	}
 }
 
 // authorizeRequest runs on the request headers, before any of the body is read.

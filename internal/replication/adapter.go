@@ -22,12 +22,14 @@ func (a hostAdapter) Send(member string, message consensus.Message) {
 	a.host.transport.Send(member, message)
 }
 
-func (a hostAdapter) WriteLog(write consensus.LogWrite) { a.host.logWrites.push(write) }
+func (a hostAdapter) WriteLog(write consensus.LogWrite) {
+	a.host.newLogWrites = append(a.host.newLogWrites, write)
+}
 
 func (a hostAdapter) Apply(task consensus.ApplyTask) { a.host.groups[task.Group].applyTasks <- task }
 
 func (a hostAdapter) SendSnapshot(member string, header *pb.SnapshotHeader) {
-	a.host.snapshotSends.push(snapshotSend{member, header})
+	a.host.snapshotSends.Push(snapshotSend{member, header})
 }
 
 func (a hostAdapter) Publish(group ids.GroupID, view consensus.View) {

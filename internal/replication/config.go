@@ -22,7 +22,7 @@ const (
 	// DefaultCacheSize is sized for the index and filter blocks of 90 million
 	// segments; rows come from the page cache. The cache is Go heap, and a larger one
 	// slows scans; see journal/metadata-replication.md.
-	DefaultCacheSize = 256 << 20
+	DefaultCacheSize = 512 << 20
 	// MaxShardCount bounds the per-tick work of a host.
 	MaxShardCount = 1024
 	// MaxCommandSize is the largest command that Propose accepts, in bytes.

@@ -107,7 +107,7 @@ func (g *hostedGroup) submitWrite(ctx context.Context, request func(*consensus.N
 		return nil, err
 	}
 	pending := newFuture()
-	g.host.requests.push(func(node *consensus.Node) { request(node, pending.complete) })
+	g.host.requests.Push(func(node *consensus.Node) { request(node, pending.complete) })
 	return g.awaitFuture(ctx, pending, ErrOutcomeUnknown)
 }
 
@@ -125,7 +125,7 @@ func (g *hostedGroup) joinRead() *future {
 	if g.openRead == nil {
 		pending := newFuture()
 		g.openRead = pending
-		g.host.requests.push(func(node *consensus.Node) {
+		g.host.requests.Push(func(node *consensus.Node) {
 			g.readMutex.Lock()
 			g.openRead = nil
 			g.readMutex.Unlock()

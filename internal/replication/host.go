@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/base/batchqueue"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -26,6 +27,9 @@ const (
 	// retainedLogBytes bounds the flushed entries kept in memory for lagging
 	// replicas, over all groups. It covers 100 s of 4,000 uploads a second.
 	retainedLogBytes = 384 << 20
+	// requestInterval is the period in which a busy host collects the requests of all groups.
+	// They then share one message to each peer and one sync; see journal/coordinator-cost.md.
+	requestInterval = 2 * time.Millisecond
 	// drainPollInterval is the interval at which Drain checks its progress.
 	drainPollInterval = 10 * time.Millisecond
 )
@@ -44,9 +48,9 @@ type Host struct {
 	// majorityClock is a fitness.ClockOrigin.
 	majorityClock atomic.Int64
 
-	requests      *queue[func(*consensus.Node)]
-	logWrites     *queue[consensus.LogWrite]
-	snapshotSends *queue[snapshotSend]
+	requests      *batchqueue.Queue[func(*consensus.Node)]
+	logWrites     *batchqueue.Queue[consensus.LogWrite]
+	snapshotSends *batchqueue.Queue[snapshotSend]
 	// unflushedBytes counts the entries applied since the last flush.
 	unflushedBytes atomic.Int64
 	flushRequests  chan struct{}
@@ -58,7 +62,9 @@ type Host struct {
 	mutex     sync.Mutex
 	node      *consensus.Node
 	isStopped bool
-	diskSpace DiskSpace
+	// newLogWrites collects the writes of one updateNode, so that they share a sync.
+	newLogWrites []consensus.LogWrite
+	diskSpace    DiskSpace
 	// membership is the version that the transport's peers were taken from.
 	membership *pb.Membership
 	// usesConfiguredAddress has the arguments of ResolveAddressConflict.
@@ -79,7 +85,9 @@ func Open(config Config) (*Host, error) {
 	}
 	h := &Host{
 		config: config, disk: disk, startTime: time.Now(),
-		requests: newQueue[func(*consensus.Node)](), logWrites: newQueue[consensus.LogWrite](), snapshotSends: newQueue[snapshotSend](),
+		requests:      batchqueue.NewPaced[func(*consensus.Node)](requestInterval),
+		logWrites:     batchqueue.New[consensus.LogWrite](),
+		snapshotSends: batchqueue.New[snapshotSend](),
 		flushRequests: make(chan struct{}, 1), stopped: make(chan struct{}),
 		usesConfiguredAddress: map[AddressConflict]bool{},
 	}
@@ -142,8 +150,8 @@ func (h *Host) Run(ctx context.Context) error {
 	defer cancel()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return h.runTicks(ctx) })
-	tasks.Go(func() error { return h.requests.consume(ctx, h.submitRequests) })
-	tasks.Go(func() error { return h.logWrites.consume(ctx, h.syncLog) })
+	tasks.Go(func() error { return h.requests.Consume(ctx, h.submitRequests) })
+	tasks.Go(func() error { return h.logWrites.Consume(ctx, h.syncLog) })
 	tasks.Go(func() error { return h.runFlushes(ctx) })
 	tasks.Go(func() error { return h.runDiskSpaceChecks(ctx) })
 	tasks.Go(func() error { return h.runSnapshotSends(ctx) })
@@ -205,6 +213,10 @@ func (h *Host) updateNode(update func(*consensus.Node)) {
 		h.updatePeers()
 	}
 	h.node.Flush()
+	h.transport.Flush()
+	h.logWrites.Push(h.newLogWrites...)
+	clear(h.newLogWrites)
+	h.newLogWrites = h.newLogWrites[:0]
 }
 
 // updatePeers requires h.mutex.

@@ -32,7 +32,7 @@ func (h *Host) runSnapshotSends(ctx context.Context) error {
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
 	permits := make(chan struct{}, maxSnapshotSends)
-	return h.snapshotSends.consume(ctx, func(sends []snapshotSend) error {
+	return h.snapshotSends.Consume(ctx, func(sends []snapshotSend) error {
 		for _, send := range sends {
 			transfers.Go(func() {
 				permits <- struct{}{}

@@ -80,3 +80,12 @@ func GetRoleIdentity(leaf *x509.Certificate) (Identity, error) {
 	}
 	return Identity{Role: Role(leaf.Subject.OrganizationalUnit[0]), Name: leaf.Subject.CommonName}, nil
 }
+
+// GetClientRole returns the role in a result of NewClientTLS, or "" for a customer or a node.
+func GetClientRole(config *tls.Config) Role {
+	if len(config.Certificates) == 0 || config.Certificates[0].Leaf == nil {
+		return ""
+	}
+	identity, _ := GetRoleIdentity(config.Certificates[0].Leaf) // The error means that there is no role.
+	return identity.Role
+}

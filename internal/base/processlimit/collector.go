@@ -3,7 +3,6 @@ package processlimit
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -20,10 +19,6 @@ const (
 	heapGrowthBytes = 3 << 30
 	minGCPercent    = 100
 	maxGCPercent    = 400
-	// The runtime starts a collection as late as 5% before its goal, and then makes the
-	// goroutines that allocate do half of the marking, also while they hold locks. One that
-	// starts after earlyStartPercent of the growth leaves the marking to background workers.
-	earlyStartPercent = 75
 	// pacingInterval is the time in which a saturated coordinator allocates 2% of heapGrowthBytes.
 	pacingInterval = 100 * time.Millisecond
 )
@@ -33,17 +28,13 @@ func getGCPercent(liveBytes uint64) int {
 	return int(min(max(100*heapGrowthBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }
 
-func isCollectionDue(liveBytes, heapBytes, goalBytes uint64) bool {
-	return goalBytes > liveBytes && heapBytes > liveBytes+(goalBytes-liveBytes)/100*earlyStartPercent
-}
-
-// PaceCollector applies getGCPercent and isCollectionDue until ctx is canceled, unless the
+// PaceCollector applies getGCPercent until ctx is canceled, unless the
 // operator has set GOGC.
 func PaceCollector(ctx context.Context) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	applied := minGCPercent
 	poll.RunNowAndAtEachTick(ctx, pacingInterval, func() {
 		metrics.Read(samples)
@@ -51,8 +42,6 @@ func PaceCollector(ctx context.Context) error {
 		if percent := getGCPercent(liveBytes); percent != applied {
 			debug.SetGCPercent(percent)
 			applied = percent
-		} else if isCollectionDue(liveBytes, samples[1].Value.Uint64(), samples[2].Value.Uint64()) {
-			runtime.GC()
 		}
 	})
 	return nil

@@ -2,14 +2,10 @@ package processlimit
 
 import "testing"
 
-func TestCollectionStartsWellBeforeTheHeapGoal(t *testing.T) {
-	const liveBytes, goalBytes = 1000 << 20, 4000 << 20
-	for heapBytes, expected := range map[uint64]bool{liveBytes: false, 3200 << 20: false, 3300 << 20: true} {
-		if actual := isCollectionDue(liveBytes, heapBytes, goalBytes); actual != expected {
-			t.Errorf("isCollectionDue is %t for a heap of %d MiB, expected %t", actual, heapBytes>>20, expected)
+func TestHeapGrowthIsBoundedInBothDirections(t *testing.T) {
+	for liveBytes, expected := range map[uint64]int{0: 400, 100 << 20: 400, 1 << 30: 300, 2 << 30: 150, 8 << 30: 100} {
+		if actual := getGCPercent(liveBytes); actual != expected {
+			t.Errorf("getGCPercent(%d) is %d, expected %d", liveBytes, actual, expected)
 		}
-	}
-	if isCollectionDue(liveBytes, goalBytes, liveBytes/2) {
-		t.Error("isCollectionDue is true under a memory limit below the live heap, expected false")
 	}
 }

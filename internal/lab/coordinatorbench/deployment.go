@@ -89,7 +89,10 @@ func Prepare(directory string, plan Plan) error {
 	if err != nil {
 		return err
 	}
-	bundles := []clustersetup.Bundle{{Role: pki.RoleAdmin, Name: string(pki.RoleAdmin)}, {Role: pki.RoleWorker, Name: string(pki.RoleWorker)}}
+	var bundles []clustersetup.Bundle
+	for _, role := range []pki.Role{pki.RoleAdmin, pki.RoleWorker, pki.RoleGateway} {
+		bundles = append(bundles, clustersetup.Bundle{Role: role, Name: string(role)})
+	}
 	for index, address := range plan.Addresses {
 		if _, port, _ := net.SplitHostPort(address); plan.ListenHost != "" {
 			address = net.JoinHostPort(plan.ListenHost, port)

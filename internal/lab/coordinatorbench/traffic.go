@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,10 @@ type Rates struct {
 	Uploads, Downloads float64
 	// ConnectionCount is the number of connections to each coordinator.
 	ConnectionCount int
+	// IsDirect makes the calls of customers with the Go client, instead of those of gateways.
+	IsDirect bool
+	// IsZipf draws the downloaded objects from a Zipf distribution instead of a uniform one.
+	IsZipf bool
 }
 
 // TrafficResult covers the operations that were scheduled after the warm-up. A latency
@@ -66,6 +71,7 @@ type TrafficResult struct {
 // trafficRun is the state of one call of MeasureTraffic.
 type trafficRun struct {
 	customers    *simulated.Customers
+	isZipf       bool
 	recorder     measure.Recorder
 	operations   sync.WaitGroup
 	pendingCount atomic.Int64
@@ -82,8 +88,12 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 		return TrafficResult{}, fmt.Errorf("rates are %v uploads and %v downloads a second, expected at least 1 together and none negative", rates.Uploads, rates.Downloads)
 	}
 	routerCount := max(rates.ConnectionCount, 1)
+	callerRole := pki.RoleGateway
+	if rates.IsDirect {
+		callerRole = ""
+	}
 	var routers []*router.Router
-	for _, role := range append(make([]pki.Role, routerCount), pki.RoleWorker) {
+	for _, role := range append(slices.Repeat([]pki.Role{callerRole}, routerCount), pki.RoleWorker) {
 		coordinators, err := session.newRouter(role)
 		if err != nil {
 			return TrafficResult{}, err
@@ -91,7 +101,10 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 		defer coordinators.Close()
 		routers = append(routers, coordinators)
 	}
-	run := &trafficRun{customers: simulated.NewCustomers(session.Dataset, session.fleet, routers[:routerCount])}
+	run := &trafficRun{
+		customers: simulated.NewCustomers(session.Dataset, session.fleet, routers[:routerCount]),
+		isZipf:    rates.IsZipf,
+	}
 
 	var generators sync.WaitGroup
 	var challengeCount int
@@ -153,7 +166,7 @@ func (run *trafficRun) executeOperation(ctx context.Context, isUpload bool) erro
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
 	if !isUpload {
-		return run.customers.Download(ctx, run.customers.DrawLoadedObject())
+		return run.customers.Download(ctx, run.customers.DrawLoadedObject(run.isZipf))
 	}
 	uploaded, err := run.customers.Upload(ctx)
 	if err == nil {

@@ -64,6 +64,23 @@ func (s *GroupStore) Begin() *Transaction {
 // GetState returns the applied state at the start of the transaction.
 func (t *Transaction) GetState() *pb.AppliedState { return t.record.State }
 
+// Get implements kv.Reader. Most keys that a command reads do not exist yet, so unlike
+// pebble.Batch.Get it consults the filters of the lowest level before it reads a block.
+func (t *Transaction) Get(key []byte) (value []byte, found bool, err error) {
+	iterator, err := t.batch.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, false, fmt.Errorf("read key %x: %w", key, err)
+	}
+	found = iterator.SeekPrefixGE(t.encodeKey(key))
+	if found {
+		value = append([]byte{}, iterator.Value()...)
+	}
+	if err := iterator.Close(); err != nil {
+		return nil, false, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return value, found, nil
+}
+
 // Set implements kv.Transaction.
 func (t *Transaction) Set(key, value []byte) {
 	operation := t.batch.SetDeferred(prefixSize+len(key), len(value))

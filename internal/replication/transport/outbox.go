@@ -30,6 +30,8 @@ type outbox struct {
 
 	mutex           sync.Mutex
 	urgent, appends []consensus.Message
+	// needsWake holds from the enqueue of a message that is not deferrable until flush.
+	needsWake bool
 	// lastAppends holds, per group, the newest message with entries that is in appends.
 	lastAppends map[ids.GroupID]*raftpb.Message
 }
@@ -78,6 +80,16 @@ func (o *outbox) enqueue(message consensus.Message) {
 		}
 	}
 	if !isDeferrable(message) {
+		o.needsWake = true
+	}
+}
+
+// flush wakes the consumer if a message needs it.
+func (o *outbox) flush() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.needsWake {
+		o.needsWake = false
 		select {
 		case o.wake <- struct{}{}:
 		default:

@@ -86,11 +86,20 @@ func (t *Transport) getSender(member string) *sender {
 	return t.senders[member]
 }
 
-// Send queues message without blocking. The message is dropped if member is
+// Send queues message, at most until Flush, without blocking. The message is dropped if member is
 // unknown or unreachable.
 func (t *Transport) Send(member string, message consensus.Message) {
 	if target := t.getSender(member); target != nil {
 		target.outbox.enqueue(message)
+	}
+}
+
+// Flush starts sending the queued messages, in one batch per member. It does not block.
+func (t *Transport) Flush() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, target := range t.senders {
+		target.outbox.flush()
 	}
 }
 

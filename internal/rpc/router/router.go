@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,9 +18,12 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 const (
@@ -46,6 +50,8 @@ type Config struct {
 type Router struct {
 	seedAddresses []string
 	dialOptions   []grpc.DialOption
+	// usesCallStream holds for a gateway, the only client that may open a call stream.
+	usesCallStream bool
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -75,10 +81,16 @@ type Router struct {
 	hasPolledAll bool
 }
 
+// coordinatorConnection is a *grpc.ClientConn, or a *callstream.Client around one.
+type coordinatorConnection interface {
+	grpc.ClientConnInterface
+	io.Closer
+}
+
 // endpoint is the connection to one coordinator address.
 type endpoint struct {
 	address    string
-	connection *grpc.ClientConn
+	connection coordinatorConnection
 	// rank orders the endpoints at random, which spreads CallAny across processes.
 	rank      uint64
 	isPolling bool
@@ -105,6 +117,7 @@ func New(config Config) (*Router, error) {
 	}
 	router := &Router{
 		seedAddresses:   config.Addresses,
+		usesCallStream:  pki.GetClientRole(config.TLS) == pki.RoleGateway,
 		refreshRequests: make(chan struct{}, 1),
 		endpoints:       map[string]*endpoint{},
 		updated:         make(chan struct{}),
@@ -168,7 +181,11 @@ func (router *Router) openEndpoint(address string) error {
 	if err != nil {
 		return fmt.Errorf("coordinator address %q: %w", address, err)
 	}
-	router.endpoints[address] = &endpoint{address: address, connection: connection, rank: rand.Uint64()}
+	target := &endpoint{address: address, connection: connection, rank: rand.Uint64()}
+	if router.usesCallStream {
+		target.connection = callstream.NewClient(connection, metadatapb.Metadata_ServiceDesc.ServiceName)
+	}
+	router.endpoints[address] = target
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 
 	"google.golang.org/grpc"
@@ -143,9 +144,20 @@ func (customers *Customers) checkRandomOrder(orders *metadatapb.Orders, action o
 	return nil
 }
 
-// DrawLoadedObject returns a uniformly random object of the dataset.
-func (customers *Customers) DrawLoadedObject() (object Object) {
+// drawZipfIndex returns an index below count. A log-uniform rank k has a density of 1/k.
+// Multiplying it by a prime scatters the popular objects over the blocks of the store.
+func drawZipfIndex(count int) int {
+	const scatterPrime = 2_654_435_761
+	rank := uint64(math.Pow(float64(count+1), rand.Float64()))
+	return int(rank * scatterPrime % uint64(count))
+}
+
+// DrawLoadedObject returns a random object of the dataset.
+func (customers *Customers) DrawLoadedObject(isZipf bool) (object Object) {
 	objectIndex := rand.IntN(customers.data.SegmentCount)
+	if isZipf {
+		objectIndex = drawZipfIndex(customers.data.SegmentCount)
+	}
 	object.Bucket, object.Name = customers.data.GetObjectName(objectIndex)
 	object.Content = customers.data.GetContent(customers.data.LocateObject(objectIndex), objectIndex)
 	return object
