@@ -22,6 +22,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/membudget"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
@@ -31,9 +32,11 @@ import (
 )
 
 const (
-	// DefaultMemoryLimit is the default of Options.MemoryLimit.
+	// DefaultMemoryLimit is the default of Options.MemoryLimit on a machine with up to 8 GiB.
 	DefaultMemoryLimit = 1 << 30
 	minMemoryLimit     = 64 << 20
+	// maxDefaultMemoryLimit holds the pieces in flight of about 10 Gbit/s.
+	maxDefaultMemoryLimit = 4 << 30
 
 	defaultMetadataTimeout = 15 * time.Second
 	defaultNodeTimeout     = 10 * time.Second
@@ -64,7 +67,8 @@ type Options struct {
 
 	// MemoryLimit is the intended resident size of the process in bytes. The
 	// client's buffers use at most 75% of it. A program enforces the rest by
-	// passing GetRuntimeMemoryLimit to debug.SetMemoryLimit.
+	// passing GetRuntimeMemoryLimit to debug.SetMemoryLimit. The default is an eighth
+	// of the machine or a quarter of the cgroup, between 1 and 4 GiB.
 	MemoryLimit int64
 	// SegmentSize is the largest segment that uploads create. The default is
 	// 64 MiB, or less if MemoryLimit requires it.
@@ -83,7 +87,18 @@ type Options struct {
 // GetRuntimeMemoryLimit returns the soft limit of the Go runtime that keeps the
 // process within MemoryLimit.
 func (options Options) GetRuntimeMemoryLimit() int64 {
-	return cmp.Or(options.MemoryLimit, DefaultMemoryLimit) / 8 * 7
+	return options.getMemoryLimit() / 8 * 7
+}
+
+func (options Options) getMemoryLimit() int64 {
+	if options.MemoryLimit != 0 {
+		return options.MemoryLimit
+	}
+	availableSize, err := processlimit.GetAvailableMemory()
+	if err != nil {
+		return DefaultMemoryLimit
+	}
+	return min(max(availableSize/4, DefaultMemoryLimit), maxDefaultMemoryLimit)
 }
 
 // LoadOptions reads the configuration file that $NIMBARA_CONFIG names.
@@ -180,7 +195,7 @@ func New(options Options) (*Client, error) {
 }
 
 func (options *Options) applyDefaults() error {
-	options.MemoryLimit = cmp.Or(options.MemoryLimit, DefaultMemoryLimit)
+	options.MemoryLimit = options.getMemoryLimit()
 	maxSegmentSize := int(min(ids.MaxSegmentSize, options.MemoryLimit/8))
 	options.SegmentSize = cmp.Or(options.SegmentSize, maxSegmentSize)
 	options.MetadataTimeout = cmp.Or(options.MetadataTimeout, defaultMetadataTimeout)

@@ -154,7 +154,12 @@ func (reader *Reader) waitForHead() (*window, error) {
 		if head.reservation, err = reader.client.shared.downloadMemory.Reserve(reader.ctx, head.getPeakMemory()); err != nil {
 			return nil, err
 		}
-		head.startLoad(reader.ctx, 0)
+		finishLoad := head.startLoad(reader.ctx, 0)
+		if head.end == reader.end {
+			finishLoad()
+		} else {
+			go finishLoad()
+		}
 		reader.windows = append(reader.windows, head)
 	}
 	head := reader.windows[0]
@@ -201,7 +206,8 @@ func (reader *Reader) startReadAhead() {
 		if next.reservation == nil {
 			return
 		}
-		next.startLoad(reader.ctx, transfer.GetSlack(int(distance)))
+		finishLoad := next.startLoad(reader.ctx, transfer.GetSlack(int(distance)))
+		go finishLoad()
 		reader.windows = append(reader.windows, next)
 	}
 }

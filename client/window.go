@@ -133,12 +133,13 @@ func (window *window) getPeakMemory() int {
 	return chargedPieceCount * bufferpool.GetCapacity(rangeLength+merkle.MaxProofSize)
 }
 
-// startLoad requests the ranges before it returns, so that the next window's choice of holders sees them.
-func (window *window) startLoad(ctx context.Context, slack time.Duration) {
+// startLoad requests the ranges, so that the next window's choice of holders sees them. The caller runs
+// finishLoad once, on any goroutine.
+func (window *window) startLoad(ctx context.Context, slack time.Duration) (finishLoad func()) {
 	ctx, window.cancel = context.WithCancel(ctx)
 	window.loaded = make(chan struct{})
 	fetch := window.segment.source.Load().StartFetch(window.stripes, slack)
-	go func() {
+	return func() {
 		defer close(window.loaded)
 		plaintext, err := window.decodeFetch(ctx, fetch)
 		window.err = err
@@ -147,7 +148,7 @@ func (window *window) startLoad(ctx context.Context, slack time.Duration) {
 			firstByte := window.segment.offset + int64(offset)
 			window.plaintext = plaintext[window.start-firstByte : window.end-firstByte]
 		}
-	}()
+	}
 }
 
 // decodeFetch returns the plaintext of the window's stripes. If the holders are exhausted, it reads the record

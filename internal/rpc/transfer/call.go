@@ -104,10 +104,14 @@ func (call *call) setPhase(phase callPhase) {
 	call.phaseStartedAt = now
 }
 
-func (call *call) getDialDuration() time.Duration {
+// getNodeTime returns the time for which the call has been waiting for its node in all phases.
+func (call *call) getNodeTime(now time.Time) time.Duration {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
-	return call.dialDuration
+	if call.phase == phaseWaiting {
+		return call.dialDuration
+	}
+	return call.dialDuration + now.Sub(call.phaseStartedAt)
 }
 
 // getAge returns the time for which the call has been waiting for its node in the current phase.

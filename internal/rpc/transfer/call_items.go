@@ -114,9 +114,12 @@ func (request *request) setVerificationError(err error) {
 
 // verifyRanges checks each result against its segment root. Pieces of one share are hashed together.
 func (call *call) verifyRanges() {
-	storage := verificationSlices.Get(len(call.requests))
-	defer storage.Release()
-	verifications := storage.Items[:0]
+	var verifications []merkle.Verification
+	if len(call.requests) > 1 {
+		storage := verificationSlices.Get(len(call.requests))
+		defer storage.Release()
+		verifications = storage.Items[:0]
+	}
 	var batchedRequests []*request
 	for index := range call.requests {
 		request := &call.requests[index]

@@ -65,9 +65,13 @@ func selectLane(size int) laneKind {
 
 type lane struct {
 	// queued is sorted by rank. active is in the order of admission.
-	queued          []*call
-	active          []*call
+	queued []*call
+	active []*call
+	// activeSize is the size of the active calls.
+	activeSize      int
 	lastCompletedAt time.Time
+	// activeSince is when active last became non-empty.
+	activeSince time.Time
 	// pause is active after the node has answered "busy".
 	pause backoff
 }
@@ -94,6 +98,14 @@ func (lane *lane) findPosition(rank rank) int {
 	return index
 }
 
+func (lane *lane) activateCall(call *call, now time.Time) {
+	if len(lane.active) == 0 {
+		lane.activeSince = now
+	}
+	lane.active = append(lane.active, call)
+	lane.activeSize += call.size
+}
+
 func sumSizes(calls []*call) (size int) {
 	for _, call := range calls {
 		size += call.size
@@ -105,7 +117,7 @@ func sumSizes(calls []*call) (size int) {
 func (link *link) updateLink(change func()) {
 	link.peer.mutex.Lock()
 	change()
-	admitted := link.admitCalls(make([]*call, 0, 4))
+	admitted := link.admitCalls()
 	link.peer.mutex.Unlock()
 	for _, call := range admitted {
 		call.start()
@@ -145,10 +157,10 @@ func removeCall(calls *[]*call, removed *call) bool {
 	return index >= 0
 }
 
-// admitCalls activates queued calls, appends them to admitted, and sets the timer for the next.
-func (link *link) admitCalls(admitted []*call) []*call {
+// admitCalls activates queued calls, returns them, and sets the timer for the next.
+func (link *link) admitCalls() (admitted []*call) {
 	if len(link.lanes[laneSmall].queued)+len(link.lanes[laneBulk].queued) == 0 {
-		return admitted
+		return nil
 	}
 	now := time.Now()
 	nextDelay := untilCompletion
@@ -164,7 +176,7 @@ func (link *link) admitCalls(admitted []*call) []*call {
 			}
 			call.wasLinkIdle = len(link.lanes[laneSmall].active)+len(link.lanes[laneBulk].active) == 0
 			lane.queued = slices.Delete(lane.queued, index, index+1)
-			lane.active = append(lane.active, call)
+			lane.activateCall(call, now)
 			admitted = append(admitted, call)
 		}
 	}
@@ -185,12 +197,18 @@ func (link *link) setTimer(delay time.Duration) {
 // untilCompletion is the admission delay of a call that only the end of another can admit.
 const untilCompletion time.Duration = math.MaxInt64
 
-// getAdmissionDelay returns a value of at most 0 if the window admits call. Background calls do not
-// count against a foreground one, and one call of each priority is always admitted.
+// getAdmissionDelay returns a value of at most 0 if the window admits call. In the bulk lane, background calls do
+// not count against a foreground one, and one call of each priority is always admitted.
 func (link *link) getAdmissionDelay(call *call, now time.Time) time.Duration {
 	lane := &link.lanes[call.lane]
 	if lane.pause.isActive(now) {
 		return lane.pause.endsAt.Sub(now)
+	}
+	if call.lane == laneSmall {
+		if lane.activeSize < smallWindowSize && len(lane.active) < smallWindowCallCount {
+			return 0
+		}
+		return untilCompletion
 	}
 	activeSize := 0
 	isPriorityActive := false
@@ -203,9 +221,7 @@ func (link *link) getAdmissionDelay(call *call, now time.Time) time.Duration {
 	switch {
 	case !isPriorityActive:
 		return 0
-	case call.lane == laneSmall && activeSize < smallWindowSize && len(lane.active) < smallWindowCallCount:
-		return 0
-	case call.lane == laneSmall, activeSize >= maxWindowSize, lane.pause.period > 0:
+	case activeSize >= maxWindowSize, lane.pause.period > 0:
 		return untilCompletion
 	case !link.rate.hasSample() && activeSize >= initialWindowSize:
 		return untilCompletion

@@ -74,7 +74,7 @@ func (link *link) getSmallDelay(now time.Time) time.Duration {
 	lane := &link.lanes[laneSmall]
 	latency := link.latency.getLatency(link.peer.roundTrip.getRoundTrip(), now)
 	if len(lane.active) > 0 {
-		latency = max(latency, lane.active[0].getAge(now))
+		latency = max(latency, now.Sub(getLaterTime(lane.activeSince, lane.lastCompletedAt)))
 	}
 	return latency * time.Duration(1+min(len(lane.queued), 1))
 }
@@ -91,7 +91,7 @@ func (link *link) getForecast(connection piecerpc.ConnectionStatus, kind laneKin
 	if kind == laneSmall {
 		result.startDelay = link.getSmallDelay(now)
 	} else {
-		backlogSize := sumSizes(lane.active) + sumSizes(lane.queued[:lane.findPosition(rank)])
+		backlogSize := lane.activeSize + sumSizes(lane.queued[:lane.findPosition(rank)])
 		result.startDelay = max(roundTrip, result.predictCompletion(backlogSize))
 		result.queueDelay = max(0, result.startDelay-roundTrip-queueTarget)
 	}
@@ -145,7 +145,7 @@ func (link *link) getCallForecast(call *call, now time.Time) callForecast {
 	case activeIndex >= 0:
 		result.remaining = service.predictCompletion(sumSizes(lane.active[:activeIndex+1]))
 	case queuedIndex >= 0:
-		result.remaining = service.predictCompletion(sumSizes(lane.active) + sumSizes(lane.queued[:queuedIndex+1]))
+		result.remaining = service.predictCompletion(lane.activeSize + sumSizes(lane.queued[:queuedIndex+1]))
 	}
 	if queuedIndex >= 0 {
 		result.remaining += max(0, lane.pause.endsAt.Sub(now))

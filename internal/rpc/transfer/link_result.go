@@ -36,6 +36,7 @@ func (link *link) completeCall(completed *call) {
 		case OutcomeLocal:
 		}
 		removeCall(&lane.active, completed)
+		lane.activeSize -= completed.size
 		if link.peer.links[directionWrite].failures.isActive(completed.endedAt) {
 			completed.session.scheduler.failedTargets.Store(link.peer, completed.node.Alias)
 		}
@@ -63,6 +64,7 @@ func (link *link) recordSuccess(call *call) {
 	link.peer.roundTrip.addSample(call.rpc.RespondedAt.Sub(sentAt), isRoundTrip, now)
 	if call.lane == laneSmall {
 		link.latency.addSample(now.Sub(sentAt), link.typical, now)
+		lane.lastCompletedAt = now
 		return
 	}
 	duration := now.Sub(link.getServiceStart(sentAt))

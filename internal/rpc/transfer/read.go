@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
@@ -67,6 +68,8 @@ type Range struct {
 	Path      []byte
 	PieceRoot ids.Hash
 	Number    ids.PieceNumber
+	// NodeTime is the duration of the dial and the call.
+	NodeTime time.Duration
 
 	response *response
 }
@@ -173,13 +176,12 @@ func (session *Session) AddReads(reads ...*Read) {
 func (session *Session) advanceRead(read *Read, plan *plan) {
 	missingCount := read.RequiredCount - len(read.Ranges) - read.expectedCount
 	isPossible := len(read.Holders)-len(read.Failures) >= read.RequiredCount
-	canRequest := !session.isClosed && !session.hasTimedOut(plan.now)
 	switch {
-	case read.IsComplete(), !isPossible, !canRequest && read.pendingCount == 0:
+	case read.IsComplete(), !isPossible, session.isClosed:
 		read.hasEnded = true
 		session.events.Reads = append(session.events.Reads, read)
 		session.hasObsoleteRequests = session.hasObsoleteRequests || read.pendingCount > 0
-	case canRequest && missingCount > 0:
+	case missingCount > 0:
 		candidates := plan.rankHolders(make([]candidate, 0, ids.TotalPieces), read)
 		for _, candidate := range candidates[:min(missingCount, len(candidates))] {
 			plan.requestRange(read, candidate.getHolderIndex())
@@ -203,6 +205,7 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 	results.referenceCount.Store(1)
 	defer results.removeReference()
 	plan.lane = call.lane
+	nodeTime := call.getNodeTime(call.endedAt)
 	for index := range call.requests {
 		request := &call.requests[index]
 		read := request.read
@@ -224,17 +227,18 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 				Path:      result.Proof[len(result.Proof)-merkle.PathSize:],
 				PieceRoot: request.pieceRoot,
 				Number:    request.getHolder().Number,
+				NodeTime:  nodeTime,
 				response:  results,
 			})
 		} else {
-			read.addFailure(request, result.Data, session.hasTimedOut(plan.now))
+			read.addFailure(request, result.Data, session.config.CallTimeout == 0)
 		}
 		session.advanceRead(read, plan)
 	}
 }
 
 // addFailure lists the holder of a failed request in Failures, or makes it a candidate again.
-func (read *Read) addFailure(request *request, data []byte, hasTimedOut bool) {
+func (read *Read) addFailure(request *request, data []byte, retriesBusy bool) {
 	state := &read.holderStates[request.holderIndex]
 	failure := Failure{Holder: *request.getHolder(), Outcome: request.outcome, Err: request.err}
 	switch request.outcome {
@@ -243,22 +247,16 @@ func (read *Read) addFailure(request *request, data []byte, hasTimedOut bool) {
 		return
 	case OutcomeBusy:
 		state.busyCount++
-		if state.busyCount < maxBusyCount && !hasTimedOut {
+		if state.busyCount < maxBusyCount && retriesBusy {
 			state.isTaken = false
 			return
-		}
-	case OutcomeLocal:
-		if state.busyCount > 0 {
-			// Only the retry was not sent. A node must not turn "busy" into an outcome that excuses it.
-			failure.Outcome = OutcomeBusy
-			failure.Err = piecerpc.ErrBusy
 		}
 	case OutcomeMissing, OutcomeCorrupt:
 		read.Segment.markInvalid(failure.Holder.Number)
 		if read.Stripes.Count == 1 && len(data) == read.rangeSize {
 			failure.Data = bytes.Clone(data)
 		}
-	case OutcomeOK, OutcomeRejected, OutcomeUnanswered:
+	case OutcomeOK, OutcomeRejected, OutcomeUnanswered, OutcomeLocal:
 	}
 	read.Failures = append(read.Failures, failure)
 }

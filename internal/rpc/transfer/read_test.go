@@ -186,28 +186,27 @@ func TestNodeObeysItsSendLimitAndBusyReadsAreRetried(t *testing.T) {
 	})
 }
 
-func TestTimeoutBlamesOnlyANodeThatWasAsked(t *testing.T) {
-	waitUntilCanceled := func(ctx context.Context, _ int64) error {
-		<-ctx.Done()
-		return ctx.Err()
-	}
-	for expected, config := range map[transfer.Outcome]transfer.SessionConfig{
-		transfer.OutcomeUnanswered: {Timeout: time.Second},
-		transfer.OutcomeLocal:      {Timeout: 5 * time.Second, Admit: waitUntilCanceled},
-	} {
-		// The dial takes most of the shorter timeout.
-		runWithFleet(t, 1, []nodeProfile{{roundTrip: 400 * time.Millisecond}}, func(t *testing.T, cluster *testFleet) {
-			read := cluster.storeSegment(1000).newShareRead(cluster.holders[0])
-			cluster.setBehavior(0, 1, piecetest.Frozen)
-			session := cluster.newScheduler(nil).NewSession(config)
-			defer session.Close()
-			session.AddReads(read)
-			waitForReads(t, session, 1)
-			if len(read.Failures) != 1 || read.Failures[0].Outcome != expected {
-				t.Errorf("failures are %v, expected one with outcome %d", read.Failures, expected)
-			}
-		})
-	}
+func TestCallTimeoutCountsOnlyTheTimeOfTheNode(t *testing.T) {
+	const roundTrip = 300 * time.Millisecond
+	config := transfer.SessionConfig{CallTimeout: time.Second, Admit: func(context.Context, int64) error {
+		time.Sleep(5 * time.Second)
+		return nil
+	}}
+	runWithFleet(t, 1, []nodeProfile{{roundTrip: roundTrip}}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(1000)
+		timeReads(t, cluster.newScheduler(nil), config, stored.newShareRead(cluster.holders[0]))
+
+		// The dial and the call take three round trips.
+		config.CallTimeout = 2*roundTrip + time.Millisecond
+		read := stored.newShareRead(cluster.holders[0])
+		session := cluster.newScheduler(nil).NewSession(config)
+		defer session.Close()
+		session.AddReads(read)
+		waitForReads(t, session, 1)
+		if len(read.Failures) != 1 || read.Failures[0].Outcome != transfer.OutcomeUnanswered {
+			t.Errorf("failures are %v, expected one unanswered call", read.Failures)
+		}
+	})
 }
 
 func TestReadsSurviveRandomFaultsAndCancellations(t *testing.T) {

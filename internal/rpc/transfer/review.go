@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -75,6 +76,15 @@ func (summary *latencySummary) getMeanLatency() (mean time.Duration, isComparabl
 	return summary.latencySum / time.Duration(summary.servedCount), summary.servedCount >= summary.pendingCount
 }
 
+// getFirstReviewDelay spares most sessions of small calls any review, also in a process whose latencies are high.
+func (plan *plan) getFirstReviewDelay() time.Duration {
+	first := plan.calls[0].call
+	if selectLane(first.size) == laneBulk {
+		return minReviewInterval
+	}
+	return min(max(hedgeLatencyFactor*first.link.typical.getLatency(), minReviewInterval), maxReviewInterval)
+}
+
 // reviewCalls acts on the calls that have fallen behind, and returns the time until the next review.
 func (session *Session) reviewCalls() time.Duration {
 	session.mutex.Lock()
@@ -92,7 +102,7 @@ func (session *Session) reviewCalls() time.Duration {
 		}
 	}
 	session.submitPlan(plan)
-	return min(minReviewInterval+time.Duration(len(session.calls))*reviewIntervalPerCall+age/32, maxReviewInterval)
+	return min(minReviewInterval+time.Duration(len(session.calls))*reviewIntervalPerCall+age/16, maxReviewInterval)
 }
 
 func (session *Session) reviewCall(call *call, plan *plan) {
@@ -111,18 +121,13 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 }
 
 func (session *Session) abortIfExpired(call *call, now time.Time) bool {
-	age := call.getAge(now)
-	if !session.hasTimedOut(now) && age < maxCallAge+getTransferTime(call.size, minBytesPerSecond) {
+	age := call.getNodeTime(now)
+	timeout := cmp.Or(session.config.CallTimeout, maxCallAge+getTransferTime(call.size, minBytesPerSecond))
+	if age < timeout {
 		return false
 	}
-	// A call that has spent most of the timeout in this process says nothing about its node.
-	if session.hasTimedOut(now) && age+call.getDialDuration() < session.config.Timeout/2 {
-		call.abort(fmt.Errorf("call to node at %s was queued for most of its timeout of %s: %w",
-			call.node.Address, session.config.Timeout, piecerpc.ErrLocal))
-	} else {
-		call.abort(fmt.Errorf("call to node at %s is unanswered after %s: %w",
-			call.node.Address, age.Round(time.Millisecond), piecerpc.ErrTimeout))
-	}
+	call.abort(fmt.Errorf("call to node at %s is unanswered after %s: %w",
+		call.node.Address, age.Round(time.Millisecond), piecerpc.ErrTimeout))
 	return true
 }
 

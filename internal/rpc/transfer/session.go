@@ -17,9 +17,9 @@ type SessionConfig struct {
 	// Slack is how much later than now the results are needed. The calls of one priority leave a node's
 	// queue in the order of their session's creation plus Slack.
 	Slack time.Duration
-	// Timeout, if not 0, ends every transfer that long after the session's creation. Without it, transfers
-	// continue while they make progress.
-	Timeout time.Duration
+	// CallTimeout, if not 0, is the time that a node gets for the dial and the answer of each call. Waits within
+	// this process do not count. "Busy" is then a final answer. Without it, calls continue while they progress.
+	CallTimeout time.Duration
 	// MaxSilence, if not 0, ends a call whose node is silent for that long, before the pool's StallTimeout.
 	MaxSilence time.Duration
 	// Admit, if not nil, is called last before each call is sent, with its piece bytes. It is called
@@ -150,10 +150,6 @@ func (session *Session) getPriority() piecerpc.Priority {
 	return session.config.Priority
 }
 
-func (session *Session) hasTimedOut(now time.Time) bool {
-	return session.config.Timeout != 0 && now.Sub(session.createdAt) >= session.config.Timeout
-}
-
 // submitPlan queues the calls of plan on their links, and signals new events. The mutex is held.
 func (session *Session) submitPlan(plan *plan) {
 	defer plan.release()
@@ -171,7 +167,8 @@ func (session *Session) submitPlan(plan *plan) {
 	}
 	if !session.isLoopRunning {
 		session.isLoopRunning = true
-		session.loop.Go(session.runLoop)
+		firstReviewDelay := plan.getFirstReviewDelay()
+		session.loop.Go(func() { session.runLoop(firstReviewDelay) })
 	}
 	for _, planned := range plan.calls {
 		call := planned.call
@@ -188,8 +185,8 @@ func (session *Session) submitPlan(plan *plan) {
 }
 
 // runLoop handles completions and reviews the calls periodically, until no call is left.
-func (session *Session) runLoop() {
-	timer := time.NewTimer(minReviewInterval)
+func (session *Session) runLoop(firstReviewDelay time.Duration) {
+	timer := time.NewTimer(firstReviewDelay)
 	defer timer.Stop()
 	for isRunning := true; isRunning; {
 		select {

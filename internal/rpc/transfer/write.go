@@ -52,6 +52,7 @@ func (session *Session) AddWrites(writes ...*Write) {
 	}
 	plan := session.newPlan(directionWrite)
 	for _, write := range writes {
+		plan.lane = selectLane(write.Segment.Geometry.PieceLength + requestOverhead)
 		write.call = plan.addRequest(write.Node, request{write: write})
 		node := plan.getNode(write.Node)
 		write.predictedDuration = node.forecast.predictCompletion(node.plannedSize)
