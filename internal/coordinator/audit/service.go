@@ -145,6 +145,7 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 	auditpb.RegisterAuditSuspectsServer(registrar, service)
 	auditpb.RegisterAuditScrubServer(registrar, service)
 	auditpb.RegisterAuditAdminServer(registrar, service)
+	auditpb.RegisterServiceReportsServer(registrar, service)
 }
 
 // Run serves audits whenever this coordinator leads the control group, until ctx ends.
