@@ -277,3 +277,29 @@ func TestBusyGroupsGetLeadersOfTheirOwn(t *testing.T) {
 		s.expectNoElectionFor(2 * time.Minute)
 	})
 }
+
+func TestControlLeaderThatLosesTwoLinksGivesUpItsGroups(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		target := s.getControlLeader()
+		first := s.chooseMemberExcept(target)
+		second := s.chooseMemberExcept(target, first)
+		first.degradation.cutMember = target
+		second.degradation.cutMember = target
+		s.advance(adaptationTimeout)
+		s.measureWrites()
+		if count := target.countLedGroups(); count > 0 || !target.hasProblem(fitness.CausePartitioned) {
+			failf("%s leads %d groups, expected none and a report of the partition", target.name, count)
+		}
+	})
+}
+
+func TestProbationEndsWhenMostMembersAreDemoted(t *testing.T) {
+	runFitnessScenario(t, 3, 3, func(s *simulation) {
+		for _, target := range s.members[:2] {
+			s.heal()
+			target.degradation = degradations["gateway_cut"](s)
+			s.waitUntil("the member leads nothing", adaptationTimeout, func() bool { return target.countLedGroups() == 0 })
+		}
+		s.waitUntil("the first member leads again", adaptationTimeout, func() bool { return s.members[0].countLedGroups() > 0 })
+	})
+}

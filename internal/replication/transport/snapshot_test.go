@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const slowBytesPerSecond = 100 << 10
+
+// slowReceiver reads a snapshot at slowBytesPerSecond.
+type slowReceiver struct{}
+
+func (slowReceiver) GetClusterID() uint64                        { return 0 }
+func (slowReceiver) ReceiveMessages(string, []consensus.Message) {}
+func (slowReceiver) ReportRefusal(string)                        {}
+
+func (slowReceiver) ReceiveSnapshot(ctx context.Context, _ string, dump io.Reader) error {
+	for {
+		_, err := io.CopyN(io.Discard, dump, slowBytesPerSecond)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err = errors.Join(err, poll.SleepFor(ctx, time.Second)); err != nil {
+			return err
+		}
+	}
+}
+
+// connectToSlowReceiver returns a transport whose peer "receiver" has a window of windowSize bytes.
+func connectToSlowReceiver(t *testing.T, windowSize int32) *Transport {
+	authority, err := pki.NewAuthority(time.Now())
+	testcheck.RequireNoError(t, err)
+	pair, err := pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())
+	testcheck.RequireNoError(t, err)
+	certificate, err := pair.Parse()
+	testcheck.RequireNoError(t, err)
+	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, &certificate)
+	testcheck.RequireNoError(t, err)
+	newTransport := func(name string) *Transport {
+		created := New(Config{Name: name, TLS: clientTLS, Handler: slowReceiver{}, Logger: slog.New(slog.DiscardHandler)})
+		t.Cleanup(created.Close)
+		return created
+	}
+
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))),
+		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize))
+	t.Cleanup(server.Stop)
+	pb.RegisterReplicationServer(server, newTransport("receiver"))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	go func() { _ = server.Serve(listener) }() // Serve ends with Stop.
+
+	sender := newTransport("sender")
+	sender.SetPeers(map[string]string{"receiver": listener.Addr().String()})
+	return sender
+}
+
+// The whole snapshot fits in the window, so the sender sees no progress until the end.
+func TestSlowSnapshotOutlastsTheStallTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for a timeout on real sockets")
+	}
+	const snapshotSize = slowBytesPerSecond * int32(snapshotStallTimeout/time.Second+2)
+	sender := connectToSlowReceiver(t, 2*snapshotSize)
+	go poll.RunAtEachTick(t.Context(), consensus.TickInterval, func() {
+		sender.Send("receiver", consensus.Message{Signal: &pb.Signal{}})
+	})
+	testcheck.RequireNoError(t, sender.StreamSnapshot(t.Context(), "receiver", func(destination io.Writer) error {
+		_, err := destination.Write(make([]byte, snapshotSize))
+		return err
+	}))
+}
