@@ -254,6 +254,13 @@ groups:
           summary: "Coordinator {{ $labels.member }} is unreachable from another coordinator."
           runbook: docs/runbooks.md#coordinatorunreachable
 
+      - alert: CoordinatorProblem
+        expr: nimbara_coordinator_problem == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Coordinator {{ $labels.instance }} has the problem {{ $labels.cause }}."
+          runbook: docs/runbooks.md#coordinatorproblem
+
       - alert: ReplicasPassive
         expr: nimbara_raft_replicas{state="passive"} > 0
         for: 10m
