@@ -77,19 +77,28 @@ func requireStoredObjects(t *testing.T, store *s3client.Client) {
 	}
 }
 
-func (site *site) requireEveryPiece(segmentCount int) {
+// waitForEveryPiece returns the number of segments.
+func (site *site) waitForEveryPiece() int {
 	site.t.Helper()
+	var report verify.Report
 	devtest.WaitUntil(site.t, func(context.Context) error {
 		output, _ := site.newCommand("nimbara admin verify --json").Output() // The report shows a failure.
-		var report verify.Report
 		if err := json.Unmarshal(output, &report); err != nil {
 			return err
 		}
-		if report.Segments != segmentCount || report.BelowThreshold != 0 {
-			return fmt.Errorf("verify reported %s, expected %d segments and none below the threshold", output, segmentCount)
+		if report.BelowThreshold != 0 || report.MissingPieces+report.CorruptPieces+report.UnreadPieces != 0 {
+			return fmt.Errorf("verify reported %s, expected every piece to verify", output)
 		}
 		return nil
 	})
+	return report.Segments
+}
+
+func (site *site) requireEveryPiece(segmentCount int) {
+	site.t.Helper()
+	if actual := site.waitForEveryPiece(); actual != segmentCount {
+		site.t.Fatalf("the cluster has %d segments, expected %d", actual, segmentCount)
+	}
 }
 
 func TestVersion1ClusterAndBackupOpenWhole(t *testing.T) {

@@ -212,7 +212,7 @@ func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 	cluster.store.Close()
 	cluster.runUnderTraffic([]string{"node-0-", "node-1-", "node-2-", "node-3-", "node-4-"}, cluster.restartNodes)
 
-	cluster.requireEveryPiece(cluster.objects.CountKeys())
+	cluster.waitForEveryPiece()
 	for index := range cluster.objects.CountKeys() {
 		testcheck.RequireNoError(t, cluster.objects.Get(t.Context(), cluster.store, index))
 	}

@@ -70,21 +70,32 @@ func deleteAndCountPieces(t *testing.T, cluster *devtest.Cluster, firstIndex, en
 	return int(before.VerifiedPieces-runVerify(t, cluster).VerifiedPieces) - (endIndex - firstIndex)
 }
 
-func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory string) {
+// restoreCoordinators leaves the coordinators in omittedNames untouched and out of the new cluster.
+func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory string, omittedNames ...string) {
 	t.Helper()
 	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
 	testcheck.RequireNoError(t, err)
+	coordinators = slices.DeleteFunc(coordinators, func(process devcluster.Process) bool {
+		return slices.Contains(omittedNames, process.Name)
+	})
+	outputDirectory := filepath.Join(t.TempDir(), "restored")
+	arguments := []string{"cluster", "restore", "--dir", cluster.Directory, "--backup", backupDirectory, "--output", outputDirectory}
 	for _, coordinator := range coordinators {
+		arguments = append(arguments, "--coordinator", coordinator.Name+"="+coordinator.Address)
 		testcheck.RequireNoError(t, cluster.Kill(coordinator.Name))
 		testcheck.RequireNoError(t, os.RemoveAll(coordinator.DataDirectory))
 	}
-	outputDirectory := filepath.Join(t.TempDir(), "restored")
-	cluster.Run(t, "nimbara", "cluster", "restore", "--dir", cluster.Directory, "--backup", backupDirectory, "--output", outputDirectory)
+	cluster.Run(t, "nimbara", arguments...)
 	for _, coordinator := range coordinators {
 		testcheck.RequireNoError(t, os.Rename(filepath.Join(outputDirectory, coordinator.Name, clustersetup.DataDirectoryName), coordinator.DataDirectory))
 		testcheck.RequireNoError(t, cluster.Start(coordinator.Name))
 	}
-	waitForCoordinatorsReady(t, cluster)
+	for _, coordinator := range coordinators {
+		devtest.WaitUntil(t, func(ctx context.Context) error {
+			_, err := coordinator.FetchPage(ctx, "/ready")
+			return err
+		})
+	}
 }
 
 // The objects below purgedEnd are deleted and purged after the backup. Those from there
@@ -160,7 +171,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	waitForLedgerIntervals(t, cluster.Cluster, 1)
 	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
 	applyAssignments(t, cluster.Cluster, "gc.paused=false", "gc.trash_retention=0s")
-	// The replacements of node 0's pieces are not in the backup, and stay garbage.
+	// Some of the trashed pieces are replacements of node 0's, which only reconciliation has listed.
 	waitForFilterResults(t, cluster, "the listed pieces to leave the trash", func(sum piecestore.FilterResult) bool {
 		return sum.RestoredCount-restoredBefore >= trashedCount-exitedPieceCount
 	})

@@ -44,10 +44,7 @@ func (segment *segmentOffers) addOffers(alias ids.NodeAlias, numbers []ids.Piece
 
 // encodeOffers returns records that together have a slot for each offer, for package verify to read.
 func (segment *segmentOffers) encodeOffers() (views []record.View, err error) {
-	decoded, err := record.Decode(segment.stored.GetID(), segment.stored.EncodeWithoutKey())
-	if err != nil {
-		return nil, err
-	}
+	decoded := segment.stored.ToSegment()
 	for remaining := segment.offers; len(remaining) > 0; {
 		clear(decoded.Slots[:])
 		var conflicting []heldPiece

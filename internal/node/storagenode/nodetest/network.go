@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -34,6 +35,7 @@ const (
 
 // State is shared by the coordinators of a Network.
 type State struct {
+	Incarnation       ids.Incarnation
 	JoinSecret        []byte
 	ControlTime       clustertime.Time
 	HeartbeatInterval time.Duration
@@ -168,6 +170,7 @@ func (c *Coordinator) Heartbeat(ctx context.Context, request *nodepb.HeartbeatRe
 			return
 		}
 		c.HeartbeatCount.Add(1)
+		incarnation.SetReplyValue(ctx, state.Incarnation)
 		state.LastHeartbeat = request
 		reply = &nodepb.HeartbeatResponse{
 			ControlTime: int64(state.ControlTime), FilterGeneration: state.FilterGeneration,

@@ -26,7 +26,7 @@ type Status struct {
 	Generation  uint64    `json:"generation"`
 	CompletedAt time.Time `json:"completed_at,omitzero"`
 	NextCycleAt time.Time `json:"next_cycle_at"`
-	// WithheldNodes get no filter now because of an audit or a suspension.
+	// WithheldNodes get no filter now because of an audit, a suspension or a pending reconciliation.
 	WithheldNodes uint32 `json:"withheld_nodes"`
 	Shards        []Pass `json:"shards"`
 }
@@ -98,7 +98,7 @@ func writeStatus(output io.Writer, status Status) {
 		next = "running"
 	}
 	cli.WriteRow(output, "Next cycle", next)
-	cli.WriteRow(output, "Withheld", fmt.Sprintf("%d nodes are under audit or suspended", status.WithheldNodes))
+	cli.WriteRow(output, "Withheld", fmt.Sprintf("%d nodes are under audit, suspended or not reconciled", status.WithheldNodes))
 	if status.Generation == 0 {
 		return
 	}

@@ -1,0 +1,69 @@
+package fence
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+)
+
+const localClusterID = 11
+
+func newTestFence(t *testing.T) (*Fence, *replicationtest.Group) {
+	state := control.NewState()
+	fence, err := New(Config{
+		State:         state,
+		DataDirectory: t.TempDir(),
+		GetClusterID:  func() uint64 { return localClusterID },
+		ListAddresses: func() []string { return nil },
+	})
+	testcheck.RequireNoError(t, err)
+	return fence, replicationtest.NewGroup(ids.ControlGroup, state)
+}
+
+func startIncarnation(t *testing.T, group *replicationtest.Group, incarnation *restorepb.Incarnation) {
+	command := &restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}}
+	_, err := control.Propose(t.Context(), group, control.TagIncarnation, command)
+	testcheck.RequireNoError(t, err)
+}
+
+func TestCoordinatorThatMissedAnOverrideServesOnceItCatchesUp(t *testing.T) {
+	fence, group := newTestFence(t)
+	fence.observePeer(&clusterpb.Identity{ClusterId: localClusterID, Incarnation: 7})
+	if err := fence.CheckRequest(t.Context()); !errors.Is(err, rpcerror.ErrUnavailable) || len(fence.supersession) > 0 {
+		t.Errorf("CheckRequest returned %v with %d reasons to stop, expected only a refusal", err, len(fence.supersession))
+	}
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7})
+	testcheck.RequireNoError(t, fence.CheckRequest(t.Context()))
+}
+
+func TestTrialRestoreDoesNotContactTheLiveCoordinators(t *testing.T) {
+	fence, group := newTestFence(t)
+	digest, nodeID := control.DigestJoinSecret(nil), ids.NodeID{1}
+	token := &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}}
+	_, tokenError := control.ProposeCore(t.Context(), group,
+		&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{Operation: token}}})
+	join := &controlpb.JoinNode{NodeId: nodeID[:], TokenDigest: digest, Address: "127.0.0.1:1", ObservedIp: "127.0.0.1"}
+	_, joinError := control.ProposeCore(t.Context(), group, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: join}})
+	testcheck.RequireNoError(t, errors.Join(tokenError, joinError))
+	group.AdvanceTime(1)
+	previousAddresses := []string{"live.test:7100"}
+	startIncarnation(t, group, &restorepb.Incarnation{Number: 7, PreviousAddresses: previousAddresses})
+
+	fence.recordNodeCall(ids.NodeID{2})
+	if addresses := fence.listAddresses(); len(addresses) > 0 {
+		t.Errorf("the addresses are %v before any node of the backup has called, expected none", addresses)
+	}
+	fence.recordNodeCall(nodeID)
+	if addresses := fence.listAddresses(); !slices.Equal(addresses, previousAddresses) {
+		t.Errorf("the addresses are %v, expected %v", addresses, previousAddresses)
+	}
+}
