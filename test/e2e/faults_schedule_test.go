@@ -53,3 +53,7 @@ func TestClockJumpsPenaliseNobodyAndCollectNothingEarly(t *testing.T) {
 	}
 	runFaults(t, 8, []schedule.Kind{schedule.KindClockJump}, "coordinator/clock-jump", "worker/clock-jump", "node/clock-jump")
 }
+
+func TestMembershipChangesAndARestoreLoseNothing(t *testing.T) {
+	runFaults(t, 10, []schedule.Kind{schedule.KindMembership, schedule.KindRestore}, "coordinator/membership", "coordinator/restore")
+}

@@ -128,7 +128,8 @@ func (r *run) checkPieces(ctx context.Context) error {
 func (r *run) removeDamagedHolders(view record.View) (record.View, error) {
 	segment := view.ToSegment()
 	for number, slot := range segment.Slots {
-		if r.isDamaged[slot.Alias] {
+		// Reconciliation marks the pieces that honest nodes have collected since the backup.
+		if r.isDamaged[slot.Alias] || r.isRestored && slot.Lost {
 			segment.Slots[number] = record.Slot{}
 		}
 	}

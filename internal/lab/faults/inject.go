@@ -124,6 +124,8 @@ func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
 	case schedule.KindClockJump:
 		return runSteps(update(func(conditions *host.Conditions) { conditions.ClockOffset = fault.ClockOffset }), wait,
 			update(func(conditions *host.Conditions) { conditions.ClockOffset = 0 }))
+	case schedule.KindMembership:
+		return r.cycleMembership(ctx, fault)
 	case schedule.KindExit:
 		exitContext, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 		defer cancel()

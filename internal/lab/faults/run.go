@@ -123,6 +123,7 @@ type run struct {
 	audits    *auditObserver
 	// preloadedHealth is keyed by segment size.
 	preloadedHealth map[int]int
+	isRestored      bool
 	// faultsStartedAt and capRemovedAt are trace.GetTime values.
 	faultsStartedAt, capRemovedAt time.Duration
 
@@ -162,6 +163,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	if options.IsPartial {
 		r.schedule.Lanes = nil
+		r.schedule.Restore = nil
 	}
 	r.report = newReport(func(format string, arguments ...any) { r.Logf(format, arguments...) })
 	startedAt := time.Now()
@@ -257,7 +259,8 @@ func (r *run) runPhases(ctx context.Context) error {
 	for shard := range ids.ShardID(len(r.shards)) {
 		observers = append(observers, func(ctx context.Context) { r.observeShard(ctx, shard) })
 	}
-	defer startTasks(ctx, observers...)()
+	stopObservers := startTasks(ctx, observers...)
+	defer stopObservers()
 
 	r.Logf("Seed %d at %s (trace time %d): the cheaters are %v", r.options.Seed, time.Now().Format(time.RFC3339Nano), trace.GetTime(), r.schedule.Cheaters)
 	if err := errors.Join(r.preloadSegments(ctx), poll.SleepFor(ctx, queueDelay), r.setSetting(ctx, "repair.paused", "false")); err != nil {
@@ -278,14 +281,22 @@ func (r *run) runPhases(ctx context.Context) error {
 
 	r.Logf("All faults have ended")
 	r.capRemovedAt = trace.GetTime()
-	err = runSteps(
+	err = r.checkHealed(ctx)
+	if err == nil && r.schedule.Restore != nil {
+		stopObservers() // Their checks assume one history.
+		err = runSteps(func() error { return r.runRestore(ctx) }, func() error { return r.checkHealed(ctx) })
+	}
+	r.report.expect(CheckLiveness, err == nil, "an operator's call failed after healing: %v", err)
+	return ctx.Err()
+}
+
+func (r *run) checkHealed(ctx context.Context) error {
+	return runSteps(
 		func() error { return r.checkRunning(slices.Collect(maps.Keys(r.environment.processes))...) },
 		func() error { return r.setSetting(ctx, "repair.bandwidth_limit", "0") },
 		func() error { r.waitForHealth(ctx); r.checkAvailability(ctx); return r.checkPieces(ctx) },
 		func() error { return r.checkVerdicts(ctx) },
 	)
-	r.report.expect(CheckLiveness, err == nil, "an operator's call failed after healing: %v", err)
-	return ctx.Err()
 }
 
 // checkRecords runs the checks that need only what has been recorded.

@@ -111,6 +111,8 @@ type Schedule struct {
 	// or damage the same process.
 	Lanes    [][]Fault `json:"lanes"`
 	Cheaters []string  `json:"cheaters"`
+	// Restore, if not nil, follows the lanes.
+	Restore *Fault `json:"restore,omitempty"`
 }
 
 // ListTargets returns the nodes that faults of one of kinds target.
@@ -154,6 +156,7 @@ var kindsByRole = map[devcluster.Role][]Kind{
 // ListKinds returns the values that Options.Kinds accepts.
 func ListKinds() []Kind {
 	kinds := slices.Concat(kindsByRole[devcluster.RoleCoordinator], kindsByRole[devcluster.RoleNode])
+	kinds = append(kinds, KindMembership, KindRestore)
 	slices.Sort(kinds)
 	return slices.Compact(kinds)
 }
@@ -187,7 +190,8 @@ func Generate(options Options) (schedule Schedule) {
 	for _, name := range g.chooseNames(honestNodes, ExitCount) {
 		exits = append(exits, Fault{Kind: KindExit, Role: devcluster.RoleNode, Gap: g.chooseDuration(0, g.Duration/(ExitCount+1)), Targets: []string{name}})
 	}
-	schedule.Lanes = append(schedule.Lanes, exits)
+	schedule.Lanes = append(schedule.Lanes, exits, g.generateMembershipLane())
+	schedule.Restore = g.generateRestore(honestNodes)
 	return schedule
 }
 

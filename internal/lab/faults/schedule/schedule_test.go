@@ -24,7 +24,9 @@ func TestSchedulesAreRepeatableAndStayWithinThePromises(t *testing.T) {
 		}
 		hasLostDisk, lanes := map[string]bool{}, map[string]int{}
 		for laneIndex, lane := range schedule.Lanes {
-			for _, fault := range slices.DeleteFunc(lane, func(fault Fault) bool { return fault.Kind == KindExit }) {
+			for _, fault := range slices.DeleteFunc(lane, func(fault Fault) bool {
+				return fault.Kind == KindExit || fault.Kind == KindMembership // They stop no process.
+			}) {
 				for _, name := range fault.Targets {
 					if otherIndex, found := lanes[name]; found && otherIndex != laneIndex {
 						t.Errorf("seed %d: lanes %d and %d both target %s", seed, otherIndex, laneIndex, name)

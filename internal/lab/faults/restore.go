@@ -1,0 +1,98 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/operator/backup"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/verify"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+)
+
+// restoreStepDuration covers the offline timeout and a repair, or two garbage collection cycles.
+const restoreStepDuration = 9 * time.Second
+
+// runRestore restores a healed cluster. No customer writes between the backup and the loss
+// of the coordinators, so the history must stay linearizable although pieces move meanwhile.
+func (r *run) runRestore(ctx context.Context) error {
+	fault := *r.schedule.Restore
+	directory := filepath.Join(r.environment.directory, "backup")
+	coordinators, err := r.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleCoordinator })
+	if err != nil {
+		return err
+	}
+	r.Logf("Backup, then an outage of %v", fault.Targets)
+	if _, err := backup.Create(ctx, r.Router, r.Config.AuthorityPEM, directory); err != nil {
+		return err
+	}
+	wait := func() error { return poll.SleepFor(ctx, restoreStepDuration) }
+	err = runSteps(
+		func() error { return r.killProcesses(fault.Targets...) },
+		wait,
+		func() error { return r.Start(fault.Targets...) },
+		wait,
+		func() error { return r.killProcesses(coordinators...) },
+		func() error { return r.restoreDataDirectories(ctx, directory, coordinators) },
+		func() error { return r.Start(coordinators...) },
+	)
+	if err != nil {
+		return err
+	}
+	r.isRestored = true
+	r.report.countFault(fault)
+
+	stopCustomers := startTasks(ctx, r.runCustomers)
+	defer stopCustomers()
+	return runSteps(func() error { return r.reconcileAndResume(ctx) }, wait)
+}
+
+func (r *run) restoreDataDirectories(ctx context.Context, backupDirectory string, coordinators []string) error {
+	authority, err := clustersetup.LoadAuthority(r.Directory)
+	if err != nil {
+		return err
+	}
+	options := backup.RestoreOptions{AliasGap: backup.DefaultAliasGap, WallTime: time.Now()}
+	restorer, err := backup.NewRestorer(backupDirectory, authority, options)
+	if err != nil {
+		return err
+	}
+	for _, name := range coordinators {
+		path := r.getDiskPath(name)
+		if err := errors.Join(os.RemoveAll(path), restorer.RestoreCoordinator(ctx, path, name)); err != nil {
+			return fmt.Errorf("restore %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (r *run) reconcileAndResume(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+	defer cancel()
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	defer pool.Close()
+	if err := r.Fleet.Refresh(ctx); err != nil {
+		return err
+	}
+	// The stalling cheater never answers, so its pieces must be marked unread.
+	config := verify.Config{Cluster: r.Fleet, Pool: pool, NodeTimeout: observationTimeout}
+	result, err := backup.Reconcile(ctx, r.Router, config, true)
+	if err != nil {
+		return err
+	}
+	r.Logf("Restored and reconciled: %+v", result)
+	r.report.expect(CheckPiecesPresent, result.UnrecoverableSegments == 0, "reconciliation gave %+v", result)
+	for _, setting := range control.FrozenSettings {
+		if err := r.setSetting(ctx, setting.GetName(), "false"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
