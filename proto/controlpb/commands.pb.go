@@ -1265,10 +1265,10 @@ type UpdateLiveness struct {
 	// Applies only to nodes that have been offline for repair.background_grace.
 	BeyondBackgroundGrace []uint32     `protobuf:"varint,30,rep,packed,name=beyond_background_grace,json=beyondBackgroundGrace,proto3" json:"beyond_background_grace,omitempty"`
 	Spaces                []*NodeSpace `protobuf:"bytes,31,rep,name=spaces,proto3" json:"spaces,omitempty"`
-	// Applies only to nodes that have been offline for repair.region_grace.
-	BeyondRegionGrace []uint32 `protobuf:"varint,32,rep,packed,name=beyond_region_grace,json=beyondRegionGrace,proto3" json:"beyond_region_grace,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Applies only to nodes that have been offline for repair.slot_retention.
+	BeyondRetention []uint32 `protobuf:"varint,32,rep,packed,name=beyond_retention,json=beyondRetention,proto3" json:"beyond_retention,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateLiveness) Reset() {
@@ -1357,9 +1357,9 @@ func (x *UpdateLiveness) GetSpaces() []*NodeSpace {
 	return nil
 }
 
-func (x *UpdateLiveness) GetBeyondRegionGrace() []uint32 {
+func (x *UpdateLiveness) GetBeyondRetention() []uint32 {
 	if x != nil {
-		return x.BeyondRegionGrace
+		return x.BeyondRetention
 	}
 	return nil
 }
@@ -1786,7 +1786,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vobserved_ip\x18\x04 \x01(\tR\n" +
 	"observedIp\x12-\n" +
-	"\x12advertised_address\x18\x05 \x01(\tR\x11advertisedAddress\"\xd7\x02\n" +
+	"\x12advertised_address\x18\x05 \x01(\tR\x11advertisedAddress\"\xd2\x02\n" +
 	"\x0eUpdateLiveness\x12\x16\n" +
 	"\x06online\x18\x01 \x03(\rR\x06online\x12\x18\n" +
 	"\aoffline\x18\x02 \x03(\rR\aoffline\x12\x12\n" +
@@ -1795,8 +1795,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\fbeyond_grace\x18\x05 \x03(\rR\vbeyondGrace\x12\"\n" +
 	"\fdisqualified\x18\x06 \x03(\rR\fdisqualified\x126\n" +
 	"\x17beyond_background_grace\x18\x1e \x03(\rR\x15beyondBackgroundGrace\x125\n" +
-	"\x06spaces\x18\x1f \x03(\v2\x1d.nimbara.control.v1.NodeSpaceR\x06spaces\x12.\n" +
-	"\x13beyond_region_grace\x18  \x03(\rR\x11beyondRegionGrace\"_\n" +
+	"\x06spaces\x18\x1f \x03(\v2\x1d.nimbara.control.v1.NodeSpaceR\x06spaces\x12)\n" +
+	"\x10beyond_retention\x18  \x03(\rR\x0fbeyondRetention\"_\n" +
 	"\tNodeSpace\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1d\n" +
 	"\n" +

@@ -412,8 +412,10 @@ type LeaseSegmentsResponse struct {
 	Records [][]byte `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
 	// The time from the lease to commit_deadline.
 	CommitWindowMs uint64 `protobuf:"varint,6,opt,name=commit_window_ms,json=commitWindowMs,proto3" json:"commit_window_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The health beyond which a repair writes nothing, because space is scarce. 0 is no limit.
+	MaxRestoredHealth uint32 `protobuf:"varint,7,opt,name=max_restored_health,json=maxRestoredHealth,proto3" json:"max_restored_health,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeaseSegmentsResponse) Reset() {
@@ -484,6 +486,13 @@ func (x *LeaseSegmentsResponse) GetRecords() [][]byte {
 func (x *LeaseSegmentsResponse) GetCommitWindowMs() uint64 {
 	if x != nil {
 		return x.CommitWindowMs
+	}
+	return 0
+}
+
+func (x *LeaseSegmentsResponse) GetMaxRestoredHealth() uint32 {
+	if x != nil {
+		return x.MaxRestoredHealth
 	}
 	return 0
 }
@@ -870,7 +879,7 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bmax_rank\x18\x02 \x01(\rR\amaxRank\x12!\n" +
 	"\fmax_segments\x18\x03 \x01(\rR\vmaxSegments\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xe1\x01\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\x91\x02\n" +
 	"\x15LeaseSegmentsResponse\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12'\n" +
 	"\x0fcommit_deadline\x18\x02 \x01(\x03R\x0ecommitDeadline\x12\x1f\n" +
@@ -879,7 +888,8 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\vsegment_ids\x18\x04 \x01(\fR\n" +
 	"segmentIds\x12\x18\n" +
 	"\arecords\x18\x05 \x03(\fR\arecords\x12(\n" +
-	"\x10commit_window_ms\x18\x06 \x01(\x04R\x0ecommitWindowMs\"h\n" +
+	"\x10commit_window_ms\x18\x06 \x01(\x04R\x0ecommitWindowMs\x12.\n" +
+	"\x13max_restored_health\x18\a \x01(\rR\x11maxRestoredHealth\"h\n" +
 	"\aTraffic\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
 	"\n" +

@@ -31,6 +31,7 @@ type Summary struct {
 	InconsistentCount  uint64
 	// WaitingCount counts segments with ranking.ActionWait, which are not in the queue.
 	WaitingCount uint64
+	Backlog      ranking.Backlog
 	// Nodes is indexed by alias.
 	Nodes []NodeUsage
 	// Accounts is ordered by ID, and omits accounts without segments.
@@ -76,6 +77,7 @@ func (aggregator *aggregator) observeSegment(segment record.View) {
 	if assessment.Action == ranking.ActionNone {
 		return
 	}
+	summary.Backlog.AddSegment(&assessment, float64(segment.GetPieceSize()))
 	isBlocked := assessment.Action == ranking.ActionWait
 	if isBlocked {
 		summary.WaitingCount++

@@ -82,6 +82,18 @@ func (checker *Checker) Run(ctx context.Context) error {
 // GetAssessor returns the Assessor of the current fleet view.
 func (checker *Checker) GetAssessor() *ranking.Assessor { return checker.assessors.getAssessor() }
 
+// GetShardAssessor is GetAssessor, fitted to the backlog of the last scan of shard. Objects are
+// spread evenly over the shards, so that backlog represents those of the others.
+func (checker *Checker) GetShardAssessor(shard ids.ShardID) *ranking.Assessor {
+	assessor := checker.GetAssessor()
+	if shardTerm := checker.terms[shard].Load(); shardTerm != nil {
+		if summary := shardTerm.result.Load().summary; summary != nil {
+			return assessor.FitBacklog(&summary.Backlog, len(checker.terms))
+		}
+	}
+	return assessor
+}
+
 // RecordSegmentChange queues segment at once if it needs work. It is the
 // OnSegmentChanged hook of the shard state machines.
 func (checker *Checker) RecordSegmentChange(segment record.View) {

@@ -117,8 +117,8 @@ func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
 	updateIfOfflineFor(command.BeyondGrace, grace, fleet.OfflineBeyondGrace)
 	backgroundGrace := settings.RepairBackgroundGrace.Get(change.settings)
 	updateIfOfflineFor(command.BeyondBackgroundGrace, backgroundGrace, fleet.OfflineBeyondBackgroundGrace)
-	regionGrace := settings.RepairRegionGrace.Get(change.settings)
-	updateIfOfflineFor(command.BeyondRegionGrace, regionGrace, fleet.OfflineBeyondRegionGrace)
+	slotRetention := settings.RepairSlotRetention.Get(change.settings)
+	updateIfOfflineFor(command.BeyondRetention, slotRetention, fleet.OfflineBeyondRetention)
 	updateIfOfflineFor(command.Disqualified, settings.NodeOfflineDisqualifyAfter.Get(change.settings), fleet.Disqualified)
 }
 

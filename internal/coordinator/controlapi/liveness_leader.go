@@ -126,7 +126,7 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 		outages.AddTransitions(update, view, state.GetNode, group.GetTime())
 		if !hasVersion2 {
 			update.BeyondBackgroundGrace = nil
-			update.BeyondRegionGrace = nil
+			update.BeyondRetention = nil
 		}
 		if isAllowed := leader.hooks.AllowsDisqualification; isAllowed != nil && !isAllowed() {
 			update.Disqualified = nil

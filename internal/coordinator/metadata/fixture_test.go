@@ -166,9 +166,14 @@ func (shard *testShard) countRows(tables ...table) (count int) {
 
 func (shard *testShard) expectNoDataRows() {
 	shard.t.Helper()
-	for _, table := range []table{tableObject, tableSegment, tableStream, tableExtent, tableUpload, tablePendingPart, tableCompletedPart, tableTimer} {
+	for _, table := range []table{
+		tableObject, tableSegment, tableStream, tableExtent, tableUpload, tablePendingPart, tableCompletedPart,
+	} {
 		if count := shard.countRows(table); count != 0 {
 			shard.t.Fatalf("table %c has %d rows, expected 0", table, count)
 		}
+	}
+	if timerCount, trashCount := shard.countRows(tableTimer), shard.countRows(tableTrash); timerCount != trashCount {
+		shard.t.Fatalf("the shard has %d timers, expected only those of its %d trash rows", timerCount, trashCount)
 	}
 }

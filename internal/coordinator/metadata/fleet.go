@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -113,6 +114,7 @@ func encodeNodeRow(node *fleet.Node) []byte {
 
 func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, changes []fleet.Node) {
 	machine.nodes = base.WithChanges(fleet.Epoch(row.GetEpoch()), changes)
+	machine.trashLifetime = time.Duration(row.GetTrashLifetime())
 	machine.rules = placement.Rules{
 		RegionCap:           int(row.GetRegionCap()),
 		OwnerCap:            int(row.GetOwnerCap()),

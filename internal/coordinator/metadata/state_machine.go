@@ -7,6 +7,7 @@ package metadata
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -32,8 +33,10 @@ type StateMachineConfig struct {
 type StateMachine struct {
 	config StateMachineConfig
 	// nodes has only the alias, facts, region, subnet and owner of each node.
-	nodes         *fleet.Table
-	rules         placement.Rules
+	nodes *fleet.Table
+	rules placement.Rules
+	// trashLifetime is shardpb.FleetRow.TrashLifetime.
+	trashLifetime time.Duration
 	sealedBuckets map[ids.BucketID]bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -26,6 +27,8 @@ const (
 	timerDeleteCompletedParts
 	// The next three have a bucket ID as their ID.
 	timerDeleteUploads
+	// timerTrashExpiry has the key of a trash row as its ID.
+	timerTrashExpiry
 	timerDeleteObjects
 	timerDeleteSeal
 )
@@ -82,6 +85,9 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 		return true, nil
 	case timerDeleteSeal:
 		return true, apply.deleteRemovalSeal(decodeBucketID(id))
+	case timerTrashExpiry:
+		apply.store.Delete(id)
+		return true, nil
 	case timerStreamExpiry:
 		stream, err := readRow[shardpb.StreamRow](apply.store, makeIDKey(tableStream, id))
 		if err != nil || stream == nil || stream.GetIsClosed() || apply.postponeTimer(timer, stream.GetExpiresAt()) {
@@ -113,7 +119,7 @@ func (apply *applier) postponeTimer(timer rawRow, expiresAt int64) bool {
 func (apply *applier) deleteContent(content *shardpb.ContentRef) error {
 	switch {
 	case len(content.GetSegmentId()) > 0:
-		apply.store.Delete(makeIDKey(tableSegment, content.GetSegmentId()))
+		return apply.deleteSegment(ids.SegmentID(content.GetSegmentId()))
 	case len(content.GetStreamId()) > 0:
 		return apply.startDeletion(timerDeleteStream, content.GetStreamId())
 	case len(content.GetUploadId()) > 0:
@@ -177,8 +183,7 @@ func (apply *applier) deleteExtent(row rawRow) error {
 		return err
 	}
 	apply.store.Delete(row.key)
-	apply.store.Delete(makeSegmentKey(deleted.segmentID))
-	return nil
+	return apply.deleteSegment(deleted.segmentID)
 }
 
 func (apply *applier) deletePart(row rawRow) error {

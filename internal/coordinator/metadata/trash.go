@@ -2,8 +2,13 @@ package metadata
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -29,4 +34,38 @@ func ReadTrash(store kv.Reader) (map[uint64]uint64, error) {
 		return err
 	})
 	return bytesByAccount, err
+}
+
+// deleteSegment removes the record id, and adds its size to the trash of its account.
+func (apply *applier) deleteSegment(id ids.SegmentID) error {
+	// The lifetime is 0 before feature version 2.
+	if apply.trashLifetime > 0 {
+		deleted, err := ReadSegmentView(apply.store, id)
+		if errors.Is(err, objecterror.ErrSegmentNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if err := apply.addTrash(deleted.GetAccount(), deleted.GetPlaintextSize()); err != nil {
+			return err
+		}
+	}
+	apply.store.Delete(makeSegmentKey(id))
+	return nil
+}
+
+func (apply *applier) addTrash(account ids.AccountID, byteCount uint32) error {
+	interval := clustertime.Time(max(apply.trashLifetime/trashRowsPerAccount, time.Nanosecond))
+	expiresAt := (apply.addTimeout(apply.trashLifetime)/interval + 1) * interval
+	key := binary.BigEndian.AppendUint64([]byte{tableTrash}, uint64(account))
+	key = binary.BigEndian.AppendUint64(key, uint64(expiresAt))
+	row, err := readRow[shardpb.TrashRow](apply.store, key)
+	if err != nil {
+		return err
+	}
+	if row == nil {
+		apply.store.Set(makeTimerKey(expiresAt, timerTrashExpiry, key), nil)
+	}
+	return writeRow(apply.store, key, &shardpb.TrashRow{ByteCount: row.GetByteCount() + uint64(byteCount)})
 }

@@ -46,9 +46,10 @@ func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.Lea
 		return nil, fmt.Errorf("max_rank is %d, expected at most %d: %w", request.MaxRank, ranking.RankMove, rpcerror.ErrInvalidArgument)
 	}
 	defer current.isReportStale.Store(true)
-	assessor := service.config.Checker.GetAssessor()
+	assessor := service.config.Checker.GetShardAssessor(current.shard)
 	view := assessor.GetView()
 	response := &repairpb.LeaseSegmentsResponse{LeaseId: rand.Uint64(), FleetEpoch: uint64(view.Nodes.GetEpoch())}
+	response.MaxRestoredHealth = uint32(assessor.MaxRestoredHealth)
 	if settings.RepairPaused.Get(view.Settings) {
 		return response, nil
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-const offlineBeyondGrace = fleet.Offline | fleet.OfflineBeyondGrace | fleet.OfflineBeyondBackgroundGrace
+const offlineBeyondGrace = fleet.OfflineBeyondEveryGrace
 
 func TestRepairRestoresEverySlotWithBatchedPuts(t *testing.T) {
 	cluster := startCluster(t, 120, 0)
@@ -157,6 +157,8 @@ func TestInconsistentUploadIsFlaggedAndBlamesNoNode(t *testing.T) {
 
 func TestOfflineGraceAndReturningNodes(t *testing.T) {
 	cluster := startCluster(t, 100, 0)
+	// The return of nodes postpones repair for one offline timeout.
+	cluster.publishView(nil, map[string]string{"node.offline_timeout": "1s"})
 	cluster.addSegments(4, 100, 60)
 	for _, step := range []struct {
 		description           string

@@ -50,6 +50,7 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&options.SkipsDetection, "skip-detection", false, "run only the durability model")
 	flags.StringVar(&plotDirectory, "plots", "", "directory in which to write detection.svg and storm.svg")
 	flags.BoolVar(&isJSON, "json", false, "print the result as JSON")
+	command.MarkFlagsMutuallyExclusive("skip-detection", "plots")
 	command.AddCommand(validation.NewCommand())
 	return command
 }

@@ -37,8 +37,8 @@ var durabilityVariants = []durabilityVariant{
 	{name: "no-background", overrides: map[string]string{"repair.background_threshold": "0"}},
 	{name: "background-56", overrides: map[string]string{"repair.background_threshold": "56"}},
 	{name: "background-62", overrides: map[string]string{"repair.background_threshold": "62"}},
-	{name: "background-grace-1h", overrides: map[string]string{"repair.background_grace": "1h"}},
-	{name: "background-grace-3d", overrides: map[string]string{"repair.background_grace": "3d"}},
+	{name: "background-grace-12h", overrides: map[string]string{"repair.background_grace": "12h"}},
+	{name: "no-retention", overrides: map[string]string{"repair.slot_retention": "0s"}},
 }
 
 // selectVariants returns the configured run and the variants that options ask for.
@@ -110,11 +110,11 @@ func (result *Result) writeDurabilityTables(output io.Writer) {
 	cli.WriteRow(output, fmt.Sprintf("\nDurability of %d sampled segments, with %d departures and %d cheaters:",
 		first.SampledSegments, first.DepartedNodes, first.Cheaters))
 	cli.WriteRow(output, "VARIANT", "SAMPLE LOST", "EXPECTED LOST", "MIN HEALTH", "INJURED AT END", "ALL BYTES",
-		"CALM RATE", "MEAN PIECES", "MOST USED", "ANY TWO REGIONS: LOST", "FEWEST PIECES")
+		"CALM RATE", "MEAN PIECES", "MEAN HEALTH", "MOST USED", "ANY TWO REGIONS: LOST", "FEWEST PIECES")
 	for _, row := range result.Durability {
 		cli.WriteRow(output, row.Policy, row.SampledSegmentsLost, formatCount(row.ExpectedSegmentsLost),
 			row.MinSampledHealth, formatCount(row.InjuredAtEnd), formatBytes(row.BytesMoved),
-			formatBytes(row.CalmBytesPerSecond)+"/s", formatCount(row.MeanPieces),
+			formatBytes(row.CalmBytesPerSecond)+"/s", formatCount(row.MeanPieces), formatCount(row.MeanHealth),
 			fmt.Sprintf("%.0f%%", 100*row.MaxUsedFraction),
 			formatCount(row.TwoRegionLoss.ExpectedSegmentsLost), row.TwoRegionLoss.MinSampledPieces)
 	}

@@ -1,12 +1,12 @@
 package fleet
 
 const (
-	// OfflineBeyondRegionGrace holds, with Offline, after repair.region_grace.
-	OfflineBeyondRegionGrace Facts = 1 << 14
+	// OfflineBeyondRetention holds, with Offline, after repair.slot_retention.
+	OfflineBeyondRetention Facts = 1 << 14
 	// OfflineBeyondBackgroundGrace holds, with Offline, after repair.background_grace.
 	OfflineBeyondBackgroundGrace Facts = 1 << 15
 	// OfflineBeyondEveryGrace is the facts of a long outage. A node's return clears them.
-	OfflineBeyondEveryGrace = Offline | OfflineBeyondGrace | OfflineBeyondBackgroundGrace | OfflineBeyondRegionGrace
+	OfflineBeyondEveryGrace = Offline | OfflineBeyondGrace | OfflineBeyondBackgroundGrace | OfflineBeyondRetention
 )
 
 // IsRetrievable reports whether a read of the node's pieces is expected to succeed: the

@@ -13,6 +13,7 @@ type Assessor struct {
 	Policy
 	view    fleet.View
 	rules   placement.Rules
+	space   SpaceBudget
 	classes *nodeClasses
 	// backgroundTargets excludes the nodes that have only their repair reserve free.
 	repairTargets, backgroundTargets targetSet
@@ -25,8 +26,10 @@ func NewAssessor(view fleet.View) *Assessor {
 	rules := placement.NewRules(view)
 	classes := newNodeClasses(view.Nodes, rules)
 	reserve := fleet.NewReserve(view.Settings)
+	space := MeasureSpace(view)
 	return &Assessor{
-		Policy:  newPolicy(view.Settings, MeasureSpace(view)),
+		Policy:  newPolicy(view.Settings, space),
+		space:   space,
 		view:    view,
 		rules:   rules,
 		classes: classes,

@@ -51,7 +51,8 @@ func (counter *counter) countSlots(holders *record.Holders) Counts {
 		}
 	}
 	counts := sum.unpackCounts()
-	if sum.getField(tallySharedDomain) > 1 && counter.exceedsSharedDomain(holders.GetAliases()) {
+	hasSharedDomains := len(counter.domainLimits) > 1
+	if hasSharedDomains && counter.exceedsSharedDomain(holders.GetAliases()) {
 		counts.Excess = counter.removeExcessSlots(holders.GetAliases())
 	}
 	counter.sumRegions(&counts)

@@ -14,8 +14,8 @@ import (
 )
 
 var factChoices = []fleet.Facts{
-	fleet.Offline, offlineBeyondGrace, fleettest.Vanished, fleet.Exiting, fleet.Exiting | fleet.Offline,
-	fleet.Exiting | fleettest.Vanished, fleet.Suspended, fleet.Disqualified, fleet.Contained, fleet.Full,
+	fleet.Offline, offlineBeyondGrace, vanished, fleet.Exiting, fleet.Exiting | fleet.Offline,
+	fleet.Exiting | vanished, fleet.Suspended, fleet.Disqualified, fleet.Contained, fleet.Full,
 }
 
 // drawSegment returns a fleet in which each kind of failure domain may bind, and random slots on it.
@@ -40,7 +40,7 @@ func drawSegment(random *rand.Rand) (fleet.View, *record.Slots) {
 	return view, slots
 }
 
-// countSlotBySlot is the reference for counter.countSlots, except for Counts.Kept.
+// countSlotBySlot is the reference for counter.countSlots, except for the kept slots.
 func countSlotBySlot(view fleet.View, slots *record.Slots) (counts Counts) {
 	add := func(field *int, holds bool) {
 		if holds {
@@ -93,6 +93,7 @@ func TestCountsMatchTheOccupancy(t *testing.T) {
 		actual := NewAssessor(view).AssessSlots(slots, 0).Counts
 		expected := countSlotBySlot(view, slots)
 		expected.Kept = actual.Kept
+		expected.KeptForRegion = actual.KeptForRegion
 		if actual != expected {
 			t.Fatalf("seed %d: counts are %+v, expected %+v", seed, actual, expected)
 		}

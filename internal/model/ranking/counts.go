@@ -22,8 +22,12 @@ type Counts struct {
 	WithinBackgroundGrace int
 	// Offline counts the slots on nodes that are healthy if they return.
 	Offline int
-	// Kept counts the slots of Offline that a repair prefers to leave listed.
+	// Kept counts the slots of Offline within repair.slot_retention, which every repair prefers
+	// to leave listed.
 	Kept int
+	// KeptForRegion counts the other slots of Offline in regions that are mostly offline. Only
+	// background repair replaces them without need.
+	KeptForRegion int
 	// Retrievable counts the slots on nodes that are expected to serve them.
 	Retrievable int
 	// Reachable counts the slots on online nodes, also if they are suspended or disqualified.
@@ -48,6 +52,10 @@ func isMovable(facts fleet.Facts) bool {
 	return IsExitInProgress(facts) && !(facts &^ fleet.Exiting).IsWithinGrace()
 }
 
+func isWithinRetention(facts fleet.Facts) bool {
+	return facts.IsWithinBackgroundGrace() || (facts.IsOnlyOffline() && !facts.HasAny(fleet.OfflineBeyondRetention))
+}
+
 // tally packs the fields of Counts that are plain sums into one byte each, so that a scan adds
 // a slot with one addition. The sum over ids.TotalPieces slots cannot overflow a field.
 type tally uint64
@@ -55,13 +63,12 @@ type tally uint64
 const (
 	tallyOffline tally = 1 << (8 * iota)
 	tallyKept
+	tallyKeptForRegion
 	tallyRetrievable
 	tallyReachable
 	tallyExiting
 	tallyMovable
 	tallyCopyable
-	// tallySharedDomain counts the slots on nodes whose subnet or owner has more nodes than its limit.
-	tallySharedDomain
 
 	lostSlotTallies = tallyReachable | tallyExiting | tallyMovable
 )
@@ -73,8 +80,8 @@ func tallyFacts(facts fleet.Facts, isRegionOffline bool) (sum tally) {
 		}
 	}
 	add(tallyOffline, facts.IsOnlyOffline())
-	isWithinRegionGrace := isRegionOffline && facts.IsOnlyOffline() && !facts.HasAny(fleet.OfflineBeyondRegionGrace)
-	add(tallyKept, facts.IsWithinBackgroundGrace() || isWithinRegionGrace)
+	add(tallyKept, isWithinRetention(facts))
+	add(tallyKeptForRegion, isRegionOffline && facts.IsOnlyOffline() && !isWithinRetention(facts))
 	add(tallyRetrievable, facts.IsRetrievable())
 	add(tallyReachable, facts.IsReachable())
 	add(tallyExiting, IsExitInProgress(facts))
@@ -87,12 +94,13 @@ func (sum tally) getField(field tally) int { return int(uint8(sum / field)) }
 
 func (sum tally) unpackCounts() Counts {
 	return Counts{
-		Offline:     sum.getField(tallyOffline),
-		Kept:        sum.getField(tallyKept),
-		Retrievable: sum.getField(tallyRetrievable),
-		Reachable:   sum.getField(tallyReachable),
-		Exiting:     sum.getField(tallyExiting),
-		Movable:     sum.getField(tallyMovable),
-		Copyable:    sum.getField(tallyCopyable),
+		Offline:       sum.getField(tallyOffline),
+		Kept:          sum.getField(tallyKept),
+		KeptForRegion: sum.getField(tallyKeptForRegion),
+		Retrievable:   sum.getField(tallyRetrievable),
+		Reachable:     sum.getField(tallyReachable),
+		Exiting:       sum.getField(tallyExiting),
+		Movable:       sum.getField(tallyMovable),
+		Copyable:      sum.getField(tallyCopyable),
 	}
 }

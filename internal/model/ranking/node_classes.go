@@ -106,9 +106,6 @@ func newNodeClasses(nodes *fleet.Table, rules placement.Rules) *nodeClasses {
 	for node := range nodes.AllNodes() {
 		region := regions[node.Region]
 		nodeTally := tallyFacts(node.Facts, 2*region.offlineCount > region.nodeCount)
-		if result.sharedDomains[node.Alias] != (sharedDomains{}) {
-			nodeTally += tallySharedDomain
-		}
 		tallyIndex, found := tallyIndexes[nodeTally]
 		if !found {
 			tallyIndex = len(tallyIndexes)
@@ -166,6 +163,6 @@ func (classes *nodeClasses) indexDomains(members []domainMember, limit int) {
 	}
 }
 
-func (classes *nodeClasses) isKept(alias ids.NodeAlias) bool {
-	return classes.tallies[classes.classes[alias].getTallyIndex()].getField(tallyKept) != 0
+func (classes *nodeClasses) isKeptForRegion(alias ids.NodeAlias) bool {
+	return classes.tallies[classes.classes[alias].getTallyIndex()].getField(tallyKeptForRegion) != 0
 }

@@ -27,8 +27,8 @@ const (
 	replaceLost
 	// replaceUnhealthy is a slot whose holder may become healthy again, but is not expected to.
 	replaceUnhealthy
-	// replaceKeptBeyondGrace is a slot that is kept only because its region is offline.
-	replaceKeptBeyondGrace
+	// replaceKeptForRegion is a slot that is kept only because its region is offline.
+	replaceKeptForRegion
 	replaceKept
 	// replaceExcess is last, so that it never receives a target beyond the caps.
 	replaceExcess
@@ -94,7 +94,7 @@ func (assessor *Assessor) listRepairedSlots(slots *record.Slots, assessment *Ass
 	numbers := make([]ids.PieceNumber, 0, assessment.WriteCount)
 	for order := range replaceNever {
 		maxLength := assessment.WriteCount
-		if order == replaceKeptBeyondGrace || order == replaceKept {
+		if order == replaceKeptForRegion || order == replaceKept {
 			// A kept slot is replaced only if the excess slots do not suffice.
 			maxLength -= assessment.Counts.Excess
 		}
@@ -120,10 +120,10 @@ func (assessor *Assessor) getReplacementOrder(slot record.Slot, state placement.
 		return replaceExiting
 	case slot.Lost:
 		return replaceLost
-	case node.Facts.HasAny(fleet.Exiting) || node.Facts.IsWithinBackgroundGrace():
+	case node.Facts.HasAny(fleet.Exiting) || isWithinRetention(node.Facts):
 		return replaceKept
-	case assessor.classes.isKept(slot.Alias):
-		return replaceKeptBeyondGrace
+	case assessor.classes.isKeptForRegion(slot.Alias):
+		return replaceKeptForRegion
 	default:
 		return replaceUnhealthy
 	}

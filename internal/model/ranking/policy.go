@@ -116,20 +116,21 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 	isConsistent := flags&record.InconsistentCoding == 0
 	isRebuildable := IsRebuildable(*counts, flags)
 	minTargetCount := policy.getMinTargetCount(assessment.Priority, counts)
+	repairWriteCount := policy.countRepairWrites(assessment.Priority, counts)
 	hasRepairTargets := min(withinCapCount, policy.MaxRestoredHealth-counts.Health) >= minTargetCount
 	if assessment.Priority == PriorityUrgent {
 		hasRepairTargets = targetCount > 0
 	}
 	switch {
 	case isRebuildable && assessment.Priority != PriorityNone && hasRepairTargets:
-		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), policy.countRepairWrites(counts))
+		assessment.setWork(ActionRepair, policy.getRank(assessment.Priority, counts), repairWriteCount)
 		assessment.MinTargetCount = minTargetCount
 	case isRebuildable && counts.Movable > 0 && targetCount > 0:
 		assessment.setWork(ActionMove, RankMove, counts.Movable)
 	case counts.Copyable > 0 && targetCount > 0:
 		assessment.setWork(ActionMove, RankMove, counts.Copyable)
 	case isConsistent && counts.IsUnrecoverable() && counts.Reachable >= ids.RequiredPieces && targetCount > 0:
-		assessment.setWork(ActionSalvage, RankSalvage, policy.countRepairWrites(counts))
+		assessment.setWork(ActionSalvage, RankSalvage, repairWriteCount)
 	case assessment.Priority != PriorityBackground:
 		assessment.Action = ActionWait
 	}
@@ -155,9 +156,12 @@ func (policy *Policy) getMinTargetCount(priority Priority, counts *Counts) int {
 	}
 }
 
-func (policy *Policy) countRepairWrites(counts *Counts) int {
+func (policy *Policy) countRepairWrites(priority Priority, counts *Counts) int {
 	// Slots of exiting nodes within the offline grace also stay listed.
 	keptCount := counts.Kept + counts.Exiting - counts.Movable
+	if priority != PriorityBackground {
+		keptCount += counts.KeptForRegion
+	}
 	restoredHealth := min(max(ids.TotalPieces-keptCount, policy.MinRestoredHealth), policy.MaxRestoredHealth)
 	return max(restoredHealth-counts.Health, counts.Movable)
 }

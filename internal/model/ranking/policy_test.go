@@ -11,7 +11,10 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-const offlineBeyondGrace = fleet.Offline | fleet.OfflineBeyondGrace
+const (
+	offlineBeyondGrace = fleet.Offline | fleet.OfflineBeyondGrace
+	vanished           = fleet.OfflineBeyondEveryGrace
+)
 
 // newSlots returns slots on the aliases from 1 to holderCount.
 func newSlots(holderCount int) *record.Slots {
@@ -62,7 +65,7 @@ func TestWorkOfASegment(t *testing.T) {
 		"at the background threshold":    {segmentState{60, 0, 0, 0, 0, 0}, none},
 		"below the background threshold": {segmentState{59, 0, 0, 0, 0, 0}, work{ActionRepair, 59, 21}},
 		"within the background grace":    {segmentState{60, 8, offlineBeyondGrace, 0, 0, 0}, none},
-		"beyond the background grace":    {segmentState{60, 8, fleettest.Vanished, 0, 0, 0}, work{ActionRepair, 52, 28}},
+		"beyond the background grace":    {segmentState{60, 8, vanished, 0, 0, 0}, work{ActionRepair, 52, 28}},
 		"injured, with kept slots":       {segmentState{60, 9, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 51, 20}},
 		"too many slots to keep":         {segmentState{80, 30, offlineBeyondGrace, 0, 0, 0}, work{ActionRepair, 50, 16}},
 		"grace covers the deficit":       {segmentState{60, 19, fleet.Offline, 0, 0, 0}, none},
@@ -101,7 +104,7 @@ func TestSlotsOfAnOfflineRegionStayListed(t *testing.T) {
 	online := fleettest.NewEvenView(7, 20)
 	outage := fleettest.ModifyNodes(online, func(node *fleet.Node) {
 		if node.Region == 0 {
-			node.Facts = fleettest.Vanished
+			node.Facts = vanished
 		}
 	})
 	slots := newSlots(56)
@@ -139,10 +142,15 @@ func TestChangeOfTopologyCausesRepairButNoUrgency(t *testing.T) {
 func TestScarceSpaceLowersTheRestoredHealth(t *testing.T) {
 	const capacity = 1e12
 	for _, test := range []struct {
-		usedFraction   float64
-		lostNodeCount  ids.NodeAlias
+		usedFraction  float64
+		lostNodeCount ids.NodeAlias
+		// backlogBytes is the size of one piece of every injured segment.
+		backlogBytes   float64
 		expectedHealth int
-	}{{0.5, 20, 80}, {0.88, 0, 80}, {0.88, 20, 60}, {0.92, 0, 60}, {0.96, 0, 54}} {
+	}{
+		{0.5, 20, 1e12, 80}, {0.5, 20, 2e12, 60}, {0.88, 0, 0, 80}, {0.88, 20, 0, 60}, {0.92, 0, 0, 60},
+		{0.88, 20, 1e12, 55}, {0.88, 20, 9e12, 52},
+	} {
 		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
 			usedBytes := int64(test.usedFraction * capacity)
 			node.Space = fleet.Space{FreeBytes: capacity - usedBytes, UsedBytes: usedBytes}
@@ -150,7 +158,8 @@ func TestScarceSpaceLowersTheRestoredHealth(t *testing.T) {
 				node.Space.FreeBytes = fleet.MaxNodeBytes // One node cannot absorb a repair.
 			}
 		})
-		assessor := NewAssessor(fleettest.SetFacts(view, 1, test.lostNodeCount, fleettest.Vanished))
+		assessor := NewAssessor(fleettest.SetFacts(view, 1, test.lostNodeCount, vanished))
+		assessor = assessor.FitBacklog(&Backlog{45: test.backlogBytes / 2}, 2)
 		plan := assessor.PlanSlots(newSlots(45+int(test.lostNodeCount)), 0)
 		if health := plan.Counts.Health + len(plan.Slots); health != test.expectedHealth {
 			t.Errorf("%+v: the repair restores health %d", test, health)

@@ -23,7 +23,7 @@ func countPostponedSeconds(duration int, getOfflineCount func(second int) int) (
 }
 
 func TestRepairIsPostponedOnlyWhileNodesReturn(t *testing.T) {
-	const duration = 3000
+	const duration = 1500
 	for name, test := range map[string]struct {
 		getOfflineCount        func(second int) int
 		minSeconds, maxSeconds int

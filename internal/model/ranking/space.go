@@ -12,9 +12,9 @@ const (
 	// scarceHealthMargin is the health above repair.threshold that repair restores while the free
 	// space cannot replace all missing pieces.
 	scarceHealthMargin = 8
-	// exhaustedHealthMargin replaces it once half of the repair reserve is used, so that the rest
-	// makes as many segments safe as possible.
-	exhaustedHealthMargin = 2
+	// backlogSpaceFraction of the usable space is planned. The rest allows for nodes that fill
+	// early, and for outdated reports.
+	backlogSpaceFraction = 0.7
 	// minSpreadNodeCount is the least number of nodes over which stored bytes are spread.
 	minSpreadNodeCount = ids.MinimumCommitPieces
 )
@@ -65,14 +65,52 @@ func MeasureSpaceWithout(view fleet.View, isLost func(*fleet.Node) bool) SpaceBu
 func (budget SpaceBudget) CanReplaceMissing() bool { return budget.UsableBytes >= budget.MissingBytes }
 
 func (budget SpaceBudget) getMaxRestoredHealth(threshold int) int {
-	switch {
-	case budget.UsableBytes < budget.ReservedBytes/2:
-		return min(threshold+exhaustedHealthMargin, ids.TotalPieces)
-	case budget.UsableBytes < budget.ReservedBytes || !budget.CanReplaceMissing():
+	if budget.UsableBytes < budget.ReservedBytes || !budget.CanReplaceMissing() {
 		return min(threshold+scarceHealthMargin, ids.TotalPieces)
-	default:
-		return ids.TotalPieces
 	}
+	return ids.TotalPieces
+}
+
+// Backlog sums the piece sizes of the injured segments that repair can rebuild, by health.
+type Backlog [ids.TotalPieces + 1]float64
+
+// AddSegment ignores a segment that is not part of the backlog.
+func (backlog *Backlog) AddSegment(assessment *Assessment, pieceSize float64) {
+	if assessment.Action == ActionRepair && assessment.Priority != PriorityBackground {
+		backlog[assessment.Counts.Health] += pieceSize
+	}
+}
+
+func (backlog *Backlog) countBytesToReach(restoredHealth int) (byteCount float64) {
+	for health, pieceBytes := range backlog[:restoredHealth] {
+		byteCount += float64(restoredHealth-health) * pieceBytes
+	}
+	return byteCount
+}
+
+// FitBacklog returns an assessor whose repairs leave room for all of shardCount shards with
+// backlog to become safe. It restores at least repair.threshold.
+func (assessor *Assessor) FitBacklog(backlog *Backlog, shardCount int) *Assessor {
+	if assessor.space == (SpaceBudget{}) {
+		return assessor // No node has reported its space.
+	}
+	availableBytes := backlogSpaceFraction * assessor.space.UsableBytes / float64(shardCount)
+	restoredHealth := assessor.MaxRestoredHealth
+	for restoredHealth > assessor.Threshold && backlog.countBytesToReach(restoredHealth) > availableBytes {
+		restoredHealth = min(restoredHealth-1, assessor.Threshold+scarceHealthMargin)
+	}
+	return assessor.LimitRestoredHealth(restoredHealth)
+}
+
+// LimitRestoredHealth returns an assessor whose MaxRestoredHealth is at most limit, unless that is
+// below its Threshold.
+func (assessor *Assessor) LimitRestoredHealth(limit int) *Assessor {
+	if limit < assessor.Threshold || limit >= assessor.MaxRestoredHealth {
+		return assessor
+	}
+	limited := *assessor
+	limited.MaxRestoredHealth = limit
+	return &limited
 }
 
 // getNodeLimit returns the largest limit that is at most 1/minSpreadNodeCount of

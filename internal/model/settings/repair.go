@@ -21,12 +21,12 @@ var (
 		Help: "A segment with fewer healthy pieces is repaired after all other work; 0 turns that off.",
 	}, 0, ids.TotalPieces)
 	RepairBackgroundGrace = defineDuration(Definition{
-		Name: "repair.background_grace", Default: "12h", Development: "10s",
-		Help: "Pieces on nodes offline for less than this still count toward the background threshold, and stay listed.",
+		Name: "repair.background_grace", Default: "1h", Development: "2s",
+		Help: "Pieces on nodes offline for less than this still count toward the background threshold.",
 	}, 0)
-	RepairRegionGrace = defineDuration(Definition{
-		Name: "repair.region_grace", Default: "12h",
-		Help: "While most of a region is offline, repair leaves its pieces listed for this long.",
+	RepairSlotRetention = defineDuration(Definition{
+		Name: "repair.slot_retention", Default: "12h", Development: "30s",
+		Help: "Repair prefers to leave pieces listed whose nodes have been offline for less than this.",
 	}, 0)
 	RepairSpaceReserve = defineFloat(Definition{
 		Name: "repair.space_reserve", Default: "0.1",

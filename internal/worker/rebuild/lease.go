@@ -125,7 +125,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	if err != nil {
 		return nil, err
 	}
-	assessor := worker.policies.getAssessor(view)
+	assessor := worker.policies.getAssessor(view).LimitRestoredHealth(int(response.MaxRestoredHealth))
 	jobs := make([]*job, len(response.Records))
 	for index, encoded := range response.Records {
 		stored, err := record.NewView(ids.SegmentID(response.SegmentIds[index*idSize:]), encoded)

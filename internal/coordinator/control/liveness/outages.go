@@ -38,7 +38,7 @@ func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, v
 		aliases  *[]uint32
 	}{
 		{settings.RepairOfflineGrace.Get(view.Settings), fleet.OfflineBeyondGrace, &update.BeyondGrace},
-		{settings.RepairRegionGrace.Get(view.Settings), fleet.OfflineBeyondRegionGrace, &update.BeyondRegionGrace},
+		{settings.RepairSlotRetention.Get(view.Settings), fleet.OfflineBeyondRetention, &update.BeyondRetention},
 		{
 			settings.RepairBackgroundGrace.Get(view.Settings),
 			fleet.OfflineBeyondBackgroundGrace, &update.BeyondBackgroundGrace,

@@ -13,6 +13,9 @@ import (
 // allocation causes this many updates.
 const spaceStepCount = 100
 
+// A loss of 1/fastFillDivisor of the free space is replicated without delay.
+const fastFillDivisor = 8
+
 // SpaceMonitor decides which of the figures in heartbeats are replicated. The zero value is
 // ready for use.
 type SpaceMonitor struct {
@@ -21,7 +24,7 @@ type SpaceMonitor struct {
 
 // AddUpdates adds to update the nodes whose space differs from view by a step, or is on the
 // other side of the repair reserve. To bound the rate at which one node advances the fleet
-// epoch, only reaching the reserve is replicated more than once per node.offline_timeout.
+// epoch, only a large loss of free space is replicated more than once per node.offline_timeout.
 func (monitor *SpaceMonitor) AddUpdates(
 	update *controlpb.UpdateLiveness, view fleet.View, tracker *Tracker, now time.Duration,
 ) {
@@ -41,7 +44,8 @@ func (monitor *SpaceMonitor) AddUpdates(
 		updatedAt, wasUpdated := monitor.updatedAt[node.Alias]
 		isRecent := wasUpdated && now-updatedAt < settings.NodeOfflineTimeout.Get(view.Settings)
 		entersReserve := reserve.IsReached(reported) && !reserve.IsReached(node.Space)
-		if isRecent && !entersReserve {
+		isFillingFast := node.Space.FreeBytes-reported.FreeBytes > node.Space.FreeBytes/fastFillDivisor
+		if isRecent && !entersReserve && !isFillingFast {
 			continue
 		}
 		monitor.updatedAt[node.Alias] = now

@@ -38,7 +38,7 @@ func checkLease(t *testing.T, queue *Queue, id LeaseID, limit Limit, now time.Ti
 func TestFullQueueKeepsLowestRanks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		capacity := rapid.IntRange(1, 20).Draw(t, "capacity")
-		ranks := rapid.SliceOf(rapid.IntRange(0, 80)).Draw(t, "ranks")
+		ranks := rapid.SliceOf(rapid.IntRange(0, int(allRepairs.MaxRank))).Draw(t, "ranks")
 		queue, rankByID := New(capacity, origin), map[ids.SegmentID]int{}
 		for index, rank := range ranks {
 			item := newItem(index, ranking.Rank(rank))

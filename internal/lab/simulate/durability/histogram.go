@@ -22,3 +22,11 @@ func (histogram *Histogram) GetQuantile(fraction float64) (health int) {
 	}
 	return health
 }
+
+func (histogram *Histogram) getMean() float64 {
+	pieceCount := 0
+	for health, segmentCount := range histogram {
+		pieceCount += health * segmentCount
+	}
+	return float64(pieceCount) / float64(max(histogram.CountBelow(len(histogram)), 1))
+}

@@ -78,8 +78,8 @@ type modelFleet struct {
 	nodes []modelNode
 	view  fleet.View
 	// The durations of the settings in view.
-	offlineGrace, backgroundGrace, disqualificationDelay time.Duration
-	turnover                                             Turnover
+	offlineGrace, backgroundGrace, slotRetention, disqualificationDelay time.Duration
+	turnover                                                            Turnover
 }
 
 // Turnover counts the nodes that left, other than with a region.
@@ -98,6 +98,7 @@ func newModelFleet(options *Options) *modelFleet {
 		view:                  fleet.View{Nodes: &fleet.Table{}, Settings: options.Settings},
 		offlineGrace:          settings.RepairOfflineGrace.Get(options.Settings),
 		backgroundGrace:       settings.RepairBackgroundGrace.Get(options.Settings),
+		slotRetention:         settings.RepairSlotRetention.Get(options.Settings),
 		disqualificationDelay: settings.NodeOfflineDisqualifyAfter.Get(options.Settings),
 	}
 	for index := range options.NodeCount {
@@ -214,6 +215,7 @@ func (model *modelFleet) deriveFacts(node *modelNode, now time.Duration) (facts 
 	addFact(fleet.Offline, offlineDuration >= 0)
 	addFact(fleet.OfflineBeyondGrace, offlineDuration >= model.offlineGrace)
 	addFact(fleet.OfflineBeyondBackgroundGrace, offlineDuration >= model.backgroundGrace)
+	addFact(fleet.OfflineBeyondRetention, offlineDuration >= model.slotRetention)
 	addFact(fleet.Disqualified, offlineDuration >= model.disqualificationDelay)
 	addFact(fleet.Suspended|fleet.Disqualified, now-node.cheatsAt >= model.options.DetectionDelay)
 	addFact(fleet.Exiting, now >= node.exitsAt)

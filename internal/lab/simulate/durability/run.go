@@ -38,6 +38,8 @@ type Result struct {
 	BytesMoved         float64 `json:"bytes_moved"`
 	// MeanPieces is the number of listed pieces that exist per segment, averaged over time.
 	MeanPieces float64 `json:"mean_pieces"`
+	// MeanHealth is the same without the pieces on offline nodes.
+	MeanHealth float64 `json:"mean_health"`
 	// UsedFractionAtLoss and MaxUsedFraction are fractions of the fleet's capacity.
 	UsedFractionAtLoss float64 `json:"used_fraction_at_loss"`
 	MaxUsedFraction    float64 `json:"max_used_fraction"`
@@ -98,6 +100,7 @@ func (run *simulation) measureStep(sinceLoss time.Duration) (step time.Duration)
 	run.segments.scanSegments(now)
 	run.accumulateRisk(step, isStorm && storm.SecondsToSafe == notReached)
 	run.accumulateSpace(now, step)
+	result.MeanHealth += run.segments.histogram.getMean() * step.Seconds() / options.Duration.Seconds()
 	if isStorm {
 		storm.observeScan(run.segments, sinceLoss)
 	}

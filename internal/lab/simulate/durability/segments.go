@@ -131,9 +131,11 @@ func (segments *segmentSample) scanSegments(now time.Duration) {
 	segments.waiting = ranking.Histogram{}
 	segments.queues = [ranking.RankCount][]int{}
 	segments.injuredCount = 0
+	var backlog ranking.Backlog
 	for index := range segments.assessments {
 		assessment := &segments.assessments[index]
 		segments.histogram[assessment.Counts.Health]++
+		backlog.AddSegment(assessment, segments.options.getSampledPieceBytes())
 		if isInjured(assessment) {
 			segments.injuredCount++
 		}
@@ -143,6 +145,7 @@ func (segments *segmentSample) scanSegments(now time.Duration) {
 			segments.waiting[assessment.Rank].ByteCount += int64(assessment.CountTransfers())
 		}
 	}
+	segments.assessor = segments.assessor.FitBacklog(&backlog, 1)
 	segments.planner.SetHistogram(0, segments.waiting, time.Time{})
 }
 

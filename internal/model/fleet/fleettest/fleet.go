@@ -8,9 +8,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// Vanished is the facts of a node that has been offline beyond the grace periods of a single node.
-const Vanished = fleet.Offline | fleet.OfflineBeyondGrace | fleet.OfflineBeyondBackgroundGrace
-
 // NewView returns vetted, healthy nodes in distinct subnets, with default settings. The aliases
 // from 1 are dealt in turn to the regions from 0, until each has its size.
 func NewView(regionSizes ...int) fleet.View {

@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/lab/workload"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+// newRegionShape gives each region consecutive nodes.
+func newRegionShape(regionSizes ...int) devcluster.Shape {
+	var regionIndexes []int
+	for region, size := range regionSizes {
+		regionIndexes = append(regionIndexes, slices.Repeat([]int{region}, size)...)
+	}
+	shape := devtest.NewShape(len(regionIndexes))
+	shape.RegionCount = len(regionSizes)
+	shape.GetRegionIndex = func(nodeIndex int) int { return regionIndexes[nodeIndex] }
+	return shape
+}
+
+func waitForNamedAlert(t *testing.T, cluster *devtest.Cluster, name string) {
+	t.Helper()
+	cluster.WaitForStatus(t, "the alert "+name, func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool { return alert.Name == name })
+	})
+}
+
+// setAllocations restarts the nodes from firstIndex on with allocation.
+func setAllocations(t *testing.T, cluster *devtest.Cluster, firstIndex int, allocation string) {
+	t.Helper()
+	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
+	names := formatNodeNames(firstIndex, len(nodes))
+	testcheck.RequireNoError(t, errors.Join(err, cluster.Kill(names...)))
+	for _, node := range nodes[firstIndex:] {
+		cluster.Run(t, "nimbara-node", "configure", "--data-dir", node.DataDirectory, "--allocation", allocation)
+	}
+	testcheck.RequireNoError(t, cluster.Start(names...))
+	waitForOfflineCount(t, cluster, 0)
+}
+
+func TestSegmentsSurviveTheTwoLargestRegionsAfterChangesOfTopology(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, newRegionShape(24, 22, 18, 16, 16, 15, 15), nil)
+	bucket := newAgedBucket(t, cluster, 29<<10, 300, workload.HealthRange{Min: 60, Max: 64})
+	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
+	testcheck.RequireNoError(t, err)
+	// Each assignment takes a quarter of the nodes of the five smaller regions.
+	for offset, flag := range []string{"--owner=acme", "--region=region-0"} {
+		arguments := []string{"admin", "node", "assign", flag}
+		for index := 46 + offset; index < len(nodes); index += 4 {
+			arguments = append(arguments, nodes[index].NodeID)
+		}
+		repairedBefore := waitForScannedStatus(t, cluster, "an empty queue", isRepairIdle).Repair.SegmentsRepaired
+		cluster.Run(t, "nimbara", arguments...)
+		waitForScannedStatus(t, cluster, "repairs that restore the guarantee", func(status admin.Status) bool {
+			return status.Repair.SegmentsRepaired > repairedBefore && status.Segments.MinHealth >= 60 &&
+				status.Segments.BelowTwoRegionGuarantee == 0
+		})
+	}
+
+	applyAssignments(t, cluster, "repair.paused=true")
+	members, err := cluster.Admin.ListMembers(t.Context())
+	testcheck.RequireNoError(t, err)
+	isDestroyed := map[string]bool{}
+	for _, member := range members {
+		isDestroyed[member.NodeID.String()] = member.Region == "region-0" || member.Region == "region-1"
+	}
+	names, err := cluster.ListNames(func(process devcluster.Process) bool { return isDestroyed[process.NodeID] })
+	testcheck.RequireNoError(t, errors.Join(err, cluster.Kill(names...)))
+	waitForOfflineCount(t, cluster, 66)
+	bucket.requireAllReadable(t)
+}
+
+func TestUploadsThatWouldNotSurviveARegionAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, newRegionShape(36, 24, 24), nil)
+	newCheckedBucket(t, cluster, "refused", 1000, 1)
+	waitForNamedAlert(t, cluster, "two_region_guarantee_unavailable")
+
+	setAllocations(t, cluster, 36, "16MiB")
+	applyAssignments(t, cluster, "node.minimum_free_space=32MiB")
+	waitForNamedAlert(t, cluster, "uploads_refused")
+	_, err := cluster.Client.Put(t.Context(), "refused", "key", strings.NewReader("content"), 7, client.PutOptions{})
+	if !errors.Is(err, client.ErrTooFewNodes) {
+		t.Fatalf("Put with free space in only one region returned %v, expected %v", err, client.ErrTooFewNodes)
+	}
+}
