@@ -1,0 +1,47 @@
+# Changing replicated commands safely
+
+## Decision
+
+`internal/model/feature/version1.txt` records every field, enum value and setting default that the commands of a299222 can
+contain. Whatever it lacks belongs to the latest version. A leader refuses to propose what its group's version lacks, and a
+replica stops at an entry with anything that it does not know. Changed effects still need a branch on the entry's version.
+A recorded log guards those.
+
+## Problem
+
+An unknown command was an ordinary rejection, and protobuf skips unknown fields. The first new field would have made the
+replicas of two releases diverge without a sign. No state machine read the feature version, and the upgrade test ran one build
+under two names.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A version check at each proposer | One omission corrupts a replica |
+| An annotation on each new field, checked against a recorded list | The list alone has the same information, and nobody can forget to write nothing |
+| Compare the decoded size with the entry's size | It needs no reflection, but misses enum values |
+| Walk the populated fields by reflection, before the proposal and at apply | Chosen. BENCH |
+
+## What the first design got wrong
+
+- **Stopping at version 1 too.** a299222 proposes `admin set` with a misspelt name and rejects it at apply, and it passes on the
+  unknown fields of a newer client. One typing error during an upgrade would have stopped every upgraded replica for good. At
+  version 1 a replica therefore does what that release does: newer fields become unknown fields, and newer settings are rejected.
+- **Defaults are effects.** Apply reads settings, so a changed default changes an old entry's result. At version 1 apply sees
+  the recorded defaults.
+- **Settings leave the coordinators.** A worker of a299222 refuses a fleet view with an unknown setting, so the first new
+  setting would have frozen it. Each call now states its version in the gRPC user agent, which also covers the leases
+  without a field in each request, and the view omits newer settings.
+
+## Tests
+
+- The log has 281 entries of three groups, from real processes of a299222 with a patch that hashes the whole store after each
+  entry. A hash per entry names the command that diverged. It covers joins, audits, a disqualification, an exit, repair,
+  multipart uploads, a bucket deletion and the ledger. It lacks multi-segment streams and a recovery override.
+- The same run left a cluster of 44 nodes and a backup, 0.7 MB in all. These two tests need no history.
+- The rolling upgrade builds a299222 from history. On a shared machine none of 1,605 requests failed. The slowest took
+  879 ms while coordinators restarted, and 288 ms while nodes did.
+
+## For the next version
+
+Add `version2.txt` with the same three kinds of line, list it in `releasedSchemas`, raise `feature.Latest`, and record a new log.
