@@ -20,7 +20,7 @@ under two names.
 | A version check at each proposer | One omission corrupts a replica |
 | An annotation on each new field, checked against a recorded list | The list alone has the same information, and nobody can forget to write nothing |
 | Compare the decoded size with the entry's size | It needs no reflection, but misses enum values |
-| Walk the populated fields by reflection, before the proposal and at apply | Chosen. BENCH |
+| Walk the populated fields by reflection, before the proposal and at apply | Chosen. It took 4, 5 and 19 µs for an object commit on a loaded machine: at 5 µs, 2% of a core per replica at 4,000 uploads a second |
 
 ## What the first design got wrong
 

@@ -230,6 +230,14 @@ groups:
           summary: "The last garbage collection cycle failed on {{ $value }} shards."
           runbook: docs/runbooks.md#garbagecollectionfailing
 
+      - alert: ReconciliationPending
+        expr: max(nimbara_unlisted_online_nodes) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} online nodes have not been reconciled since a restore or an override."
+          runbook: docs/runbooks.md#reconciliationpending
+
       - alert: GarbageCollectionStalled
         expr: max(nimbara_gc_cycles_total) == max(nimbara_gc_cycles_total offset 3d)
         for: 1h

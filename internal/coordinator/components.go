@@ -90,6 +90,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	prometheus.MustRegister(&coordinatormetrics.Collector{
 		GetReplicationStatus: host.GetStatus, Fleet: state, GetShardReport: repairService.GetShardReport,
 		ListNodes: controlServer.ListNodes, GetGarbageStatus: collector.GetStatus,
+		ListUnlistedNodes: state.ListUnlistedNodes,
 	})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host, state: state, fence: with.fence})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{

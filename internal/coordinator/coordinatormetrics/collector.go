@@ -31,6 +31,7 @@ type Collector struct {
 	Fleet                fleet.Source
 	GetShardReport       func(context.Context, *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error)
 	ListNodes            func(context.Context) (*adminpb.ListNodesResponse, error)
+	ListUnlistedNodes    func() []ids.NodeAlias
 	GetGarbageStatus     func(context.Context, *gcpb.GetStatusRequest) (*gcpb.Status, error)
 }
 

@@ -25,7 +25,8 @@ var (
 
 	garbageCycles   = describeMetric("nimbara_gc_cycles_total", "Garbage collection cycles since the cluster was created.")
 	garbageFailures = describeMetric("nimbara_gc_failed_shards", "Shards whose pass failed in the last cycle.")
-	garbageWithheld = describeMetric("nimbara_gc_withheld_nodes", "Nodes that get no filter because of an audit or a suspension.")
+	garbageWithheld = describeMetric("nimbara_gc_withheld_nodes", "Nodes that get no filter because of an audit, a suspension or a restore.")
+	unlistedNodes   = describeMetric("nimbara_unlisted_online_nodes", "Online nodes that reconciliation has yet to reach.")
 )
 
 var pauseSettings = map[string]settings.Setting[bool]{
@@ -48,6 +49,14 @@ func (collector *Collector) collectControl(ctx context.Context, output sink) {
 	for task, setting := range pauseSettings {
 		output.addFlag(taskPaused, setting.Get(view.Settings), task)
 	}
+
+	unlistedCount := 0
+	for _, alias := range collector.ListUnlistedNodes() {
+		if view.Nodes.GetFacts(alias).IsReachable() {
+			unlistedCount++
+		}
+	}
+	output.addGauge(unlistedNodes, float64(unlistedCount))
 
 	if garbage, err := collector.GetGarbageStatus(ctx, &gcpb.GetStatusRequest{}); err == nil {
 		failureCount := 0

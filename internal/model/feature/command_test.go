@@ -61,3 +61,16 @@ func TestCallerVersionFollowsTheUserAgent(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkCheckCommand(b *testing.B) {
+	commit := &shardpb.CommitObject{Content: &shardpb.NewContent{Record: make([]byte, 500)}, Etag: "etag"}
+	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: &shardpb.Mutation{
+		Id: make([]byte, 16), Deadline: 1, BucketId: 1, Key: "key", WallUnixNanos: 1,
+		Operation: &shardpb.Mutation_CommitObject{CommitObject: commit},
+	}}}
+	for b.Loop() {
+		if err := CheckCommand(command, Latest); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
