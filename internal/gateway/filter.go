@@ -87,7 +87,10 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 
 func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 	start := time.Now()
-	request := getRequest(ctx.RequestCtx())
+	request, isParsed := ctx.RequestCtx().UserValue(requestKey{}).(*request)
+	if !isParsed {
+		return nil // fiber also runs its middleware before it reports a malformed request.
+	}
 	var hostID string
 	request.id, hostID = utils.EnsureRequestIDs(ctx)
 

@@ -83,6 +83,7 @@ func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 		Address: file.Listen, Region: file.Region, Domain: file.Domain, MetricsListen: file.MetricsListen, Logger: logger,
 		Client: client.Options{Coordinators: file.Coordinators, AuthorityPEM: file.AuthorityPEM, Certificate: file.Certificate, Logger: logger},
 	}
+	converted.Client.MemoryLimit = file.MemoryLimitBytes
 	if file.TLSCertificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(file.TLSCertificateFile, file.TLSKeyFile)
 		if err != nil {

@@ -148,9 +148,12 @@ func TestBadInputIsRefused(t *testing.T) {
 var servicesByCaller = map[string][]string{
 	"customer": {},
 	"node":     {"NodeService", "FilterService"},
-	"gateway":  {"Credentials", "UploadRing"},
+	"gateway":  {"Credentials", "Gateways", "UploadRing"},
 	"worker":   {"AuditWork", "AuditSuspects", "Probes", "Exits", "Fleet", "WorkService", "ScheduleService", "ReportService"},
-	"admin":    {"Admin", "AuditAdmin", "CoordinatorAdmin", "GarbageAdmin", "Ledger", "Reconciliation", "Inspection", "Fleet", "ReportService"},
+	"admin": {
+		"Admin", "AuditAdmin", "CoordinatorAdmin", "GarbageAdmin", "GatewayAdmin",
+		"Ledger", "Reconciliation", "Inspection", "Fleet", "ReportService",
+	},
 }
 
 var (

@@ -121,16 +121,23 @@ type Worker struct {
 const MinWorkerMemoryBudget = 256 << 20
 
 func (worker *Worker) parseMemoryBudget() (err error) {
-	if worker.MemoryBudget == "" {
-		return nil
+	worker.MemoryBudgetBytes, err = parseMemorySize("memory_budget", worker.MemoryBudget, MinWorkerMemoryBudget)
+	return err
+}
+
+// parseMemorySize returns the bytes that the value of key names, or 0 if it is empty.
+func parseMemorySize(key, value string, minSize int64) (int64, error) {
+	if value == "" {
+		return 0, nil
 	}
-	if worker.MemoryBudgetBytes, err = settings.ParseBytes(worker.MemoryBudget); err != nil {
-		return fmt.Errorf("memory_budget: %w", err)
+	size, err := settings.ParseBytes(value)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", key, err)
 	}
-	if worker.MemoryBudgetBytes < MinWorkerMemoryBudget {
-		return fmt.Errorf("memory_budget is %q, expected at least %dMiB", worker.MemoryBudget, MinWorkerMemoryBudget>>20)
+	if size < minSize {
+		return 0, fmt.Errorf("%s is %q, expected at least %dMiB", key, value, minSize>>20)
 	}
-	return nil
+	return size, nil
 }
 
 // LoadWorker reads a Worker file.
@@ -152,7 +159,13 @@ type Gateway struct {
 	Domain             string `toml:"domain,omitempty" comment:"Enables virtual-hosted requests to BUCKET.domain."`
 	TLSCertificateFile string `toml:"tls_certificate_file,omitempty" comment:"Certificate chain for HTTPS."`
 	TLSKeyFile         string `toml:"tls_key_file,omitempty"`
+	MemoryLimit        string `toml:"memory_limit,omitempty" comment:"Intended memory of the process, such as 8GiB."`
+	// MemoryLimitBytes is the parsed MemoryLimit, or 0 for the default.
+	MemoryLimitBytes int64 `toml:"-"`
 }
+
+// minGatewayMemoryLimit is the lowest limit at which uploads have segments of the largest size.
+const minGatewayMemoryLimit = 512 << 20
 
 // DefaultRegion is the S3 region that clients use unless configured otherwise.
 const DefaultRegion = "us-east-1"
@@ -164,7 +177,9 @@ func LoadGateway(path string) (*Gateway, error) {
 		if err := gateway.loadFiles(directory); err != nil {
 			return err
 		}
-		err := errors.Join(gateway.CheckRole(pki.RoleGateway), CheckAddress("listen", gateway.Listen))
+		var err error
+		gateway.MemoryLimitBytes, err = parseMemorySize("memory_limit", gateway.MemoryLimit, minGatewayMemoryLimit)
+		err = errors.Join(err, gateway.CheckRole(pki.RoleGateway), CheckAddress("listen", gateway.Listen))
 		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
 			err = errors.Join(err, resolvePath("tls_certificate_file", directory, &gateway.TLSCertificateFile),
 				resolvePath("tls_key_file", directory, &gateway.TLSKeyFile))
