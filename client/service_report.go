@@ -12,7 +12,7 @@ func (shared *sharedState) newServiceReporter() *servicereport.Reporter {
 	return servicereport.NewReporter(servicereport.Config{
 		Recorder:  shared.recorder,
 		Send:      servicereport.NewSendFunc(shared.router),
-		ReadPiece: challenge.PieceReader{Pool: shared.pool, Priority: piecerpc.Foreground}.ReadPiece,
+		ReadPiece: challenge.PieceReader{Scheduler: shared.scheduler, Priority: piecerpc.Foreground}.ReadPiece,
 		Logger:    shared.options.Logger,
 	})
 }

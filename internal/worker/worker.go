@@ -70,14 +70,16 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	defer pool.Close()
 
 	recorder := &servicereport.Recorder{}
-	reporter := servicereport.NewReporter(servicereport.Config{
-		Recorder: recorder, Send: servicereport.NewSendFunc(coordinators), Logger: logger,
-		ReadPiece: challenge.PieceReader{Pool: pool, Priority: piecerpc.Background}.ReadPiece,
-	})
-	suspects := suspect.NewReporter(coordinators, logger)
-	auditWorker := auditor.NewWorker(auditor.Config{Router: coordinators, Fleet: watcher, Pool: pool, Keys: watcher.GetKeyring(), Logger: logger})
 	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{
 		Pool: pool, Keys: watcher.GetKeyring(), GetControlTime: watcher.GetControlTime, Recorder: recorder,
+	})
+	reporter := servicereport.NewReporter(servicereport.Config{
+		Recorder: recorder, Send: servicereport.NewSendFunc(coordinators), Logger: logger,
+		ReadPiece: challenge.PieceReader{Scheduler: scheduler, Priority: piecerpc.Background}.ReadPiece,
+	})
+	suspects := suspect.NewReporter(coordinators, logger)
+	auditWorker := auditor.NewWorker(auditor.Config{
+		Router: coordinators, Fleet: watcher, Scheduler: scheduler, Keys: watcher.GetKeyring(), Logger: logger,
 	})
 	monitor := fitness.NewMonitor(fitness.Config{
 		WorkerName: identity.Name, Fleet: watcher, PoolConfig: poolConfig, Coordinators: coordinators, Logger: logger,

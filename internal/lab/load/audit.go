@@ -12,12 +12,14 @@ import (
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 // stripeAudits runs the worker's stripe audit in this process: the reads, the proofs
 // and the error location, without the coordinator's bookkeeping.
 type stripeAudits struct {
 	bed      *testbed.Testbed
+	pool     *piecerpc.Pool
 	auditor  challenge.Auditor
 	segments []record.View
 }
@@ -27,7 +29,9 @@ func newStripeAudits(ctx context.Context, bed *testbed.Testbed) (*stripeAudits, 
 	if err := bed.VisitSegments(ctx, func(view record.View) { audits.segments = append(audits.segments, view) }); err != nil {
 		return nil, err
 	}
-	audits.auditor = challenge.Auditor{Fleet: bed.Fleet, Pool: piecerpc.NewPool(piecerpc.PoolConfig{}), Keys: bed.Fleet.GetKeyring()}
+	audits.pool = piecerpc.NewPool(piecerpc.PoolConfig{})
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: audits.pool})
+	audits.auditor = challenge.Auditor{Fleet: bed.Fleet, Scheduler: scheduler, Keys: bed.Fleet.GetKeyring()}
 	return audits, nil
 }
 

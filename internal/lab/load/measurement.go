@@ -101,7 +101,7 @@ func (run *measurement) measureAudits(ctx context.Context) (result Result, err e
 	if err != nil {
 		return result, err
 	}
-	defer audits.auditor.Pool.Close()
+	defer audits.pool.Close()
 	result.LoopResult, err = run.loop.MeasureOperation(run.bed.CPU, 1, func() error { return audits.auditRandomStripe(ctx) })
 	return result, err
 }

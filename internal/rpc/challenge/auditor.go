@@ -4,7 +4,6 @@ package challenge
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -16,11 +15,11 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/settings"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
-// orderLifetime equals that of a download's orders, so that a node cannot distinguish them.
-const orderLifetime = time.Hour
+// maxQueueDelay is the wait within this process after which a challenge may be void.
+const maxQueueDelay = 3 * time.Second
 
 // Holder is a node that is asked for its share.
 type Holder struct {
@@ -55,9 +54,9 @@ type Result struct {
 
 // Auditor audits stripes. It is safe for concurrent use.
 type Auditor struct {
-	Fleet fleet.Source
-	Pool  *piecerpc.Pool
-	Keys  *order.Keyring
+	Fleet     fleet.Source
+	Scheduler *transfer.Scheduler
+	Keys      *order.Keyring
 }
 
 // AuditStripe fetches the stripe's share from every holder with the get that
@@ -69,43 +68,36 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 		return Result{Outcomes: make([]reputation.Outcome, len(stripe.Holders))}
 	}
 	view, _ := auditor.Fleet.GetView()
-	ctx, cancel := context.WithTimeout(ctx, settings.AuditTimeout.Get(view.Settings))
-	defer cancel()
-
-	calls := make([]piecerpc.Call, len(stripe.Holders))
-	gets := make([]piecerpc.GetItem, len(stripe.Holders))
-	done := make(chan *piecerpc.Call, len(calls))
-	startedCount := 0
-	startedAt := time.Now()
+	timeout := settings.AuditTimeout.Get(view.Settings)
+	segment := &transfer.Segment{ID: stripe.Segment, Root: stripe.Root, Geometry: stripe.Geometry}
+	answers := make([]answer, len(stripe.Holders))
+	var reads []*transfer.Read
 	for index, holder := range stripe.Holders {
+		answers[index].outcome = transfer.OutcomeLocal
 		node := view.Nodes.GetNode(holder.Alias)
 		if node == nil {
-			calls[index].Err = piecerpc.ErrLocal
 			continue
 		}
 		piece := ids.PieceID{Segment: stripe.Segment, Number: holder.Number}
 		getOrder := SignGetOrder(auditor.Keys, node, piece, uint32(stripe.Geometry.PieceLength), now)
-		gets[index] = piecerpc.GetItem{FirstStripe: uint32(stripe.Index), StripeCount: 1, Order: getOrder}
-		calls[index].Tag = index
-		calls[index].Node, calls[index].Gets = piecerpc.Node{ID: node.ID, Address: node.Address}, gets[index:index+1]
-		auditor.Pool.Start(ctx, &calls[index], done)
-		startedCount++
+		reads = append(reads, &transfer.Read{
+			Segment:       segment,
+			Stripes:       stripes,
+			Holders:       []transfer.Holder{{Node: node, Number: holder.Number, Order: &getOrder}},
+			RequiredCount: 1,
+			Tag:           &answers[index],
+		})
 	}
-	isLate := make([]bool, len(calls))
-	for range startedCount {
-		call := <-done
-		isLate[call.Tag] = time.Since(startedAt) > settings.ServiceResponseTimeout.Get(view.Settings)
-	}
-	answers := make([]Answer, len(calls))
-	for index := range calls {
-		if answers[index].Err = calls[index].Err; calls[index].Err == nil {
-			answers[index].GetResult = calls[index].GetResults[0]
-			defer calls[index].Release()
-		}
+	ctx, cancel := context.WithTimeout(ctx, timeout+maxQueueDelay)
+	defer cancel()
+	config := transfer.SessionConfig{CallTimeout: timeout, IsUnrecorded: true}
+	for _, read := range auditor.Scheduler.RunReads(ctx, config, reads...) {
+		defer read.Release()
+		*read.Tag.(*answer) = getAnswer(read)
 	}
 	result := judgeStripe(stripe, answers)
-	for index, outcome := range result.Outcomes {
-		if isLate[index] && outcome == reputation.OutcomePassed {
+	for index, answer := range answers {
+		if answer.nodeTime > settings.ServiceResponseTimeout.Get(view.Settings) {
 			result.LateAliases = append(result.LateAliases, stripe.Holders[index].Alias)
 		}
 	}
@@ -118,39 +110,43 @@ func SignGetOrder(
 ) order.Order {
 	getOrder := order.Order{
 		Action: order.ActionGet, Piece: piece, SizeLimit: pieceSize,
-		Expiry: now.Add(orderLifetime), KeyVersion: node.KeyVersion,
+		Expiry: now.Add(transfer.OrderLifetime), KeyVersion: node.KeyVersion,
 	}
 	keys.SignOrder(node.ID, &getOrder)
 	return getOrder
 }
 
-// Answer is what one holder returned: a GetResult, or the error of the call.
-type Answer struct {
-	piecerpc.GetResult
-	Err error
+// answer is what one holder returned.
+type answer struct {
+	outcome transfer.Outcome
+	// data is set for a verified range, and for a share that failed its proof.
+	data []byte
+	// nodeTime is set for a verified range.
+	nodeTime time.Duration
 }
 
-// judgeStripe verifies answers, which is parallel to the holders of stripe. Only the
+// getAnswer takes a read of one holder that has ended.
+func getAnswer(read *transfer.Read) answer {
+	if read.IsComplete() {
+		return answer{outcome: transfer.OutcomeOK, data: read.Ranges[0].Data, nodeTime: read.Ranges[0].NodeTime}
+	}
+	return answer{outcome: read.Failures[0].Outcome, data: read.Failures[0].Data}
+}
+
+// judgeStripe takes the answers of the holders of stripe, in their order. Only the
 // Merkle proof fails a node, so neither the uploader nor other nodes can cause that.
-func judgeStripe(stripe *Stripe, answers []Answer) Result {
+func judgeStripe(stripe *Stripe, answers []answer) Result {
 	result := Result{Outcomes: make([]reputation.Outcome, len(answers))}
-	stripes := merkle.StripeRange{First: stripe.Index, Count: 1}
-	_, shareLength := stripe.Geometry.GetByteRange(stripes)
 	var receivedShares, provenShares []erasure.Share
 	for index, answer := range answers {
-		share := erasure.Share{Number: stripe.Holders[index].Number, Data: answer.Data}
-		outcome := classifyAnswer(answer)
-		if outcome == reputation.OutcomePassed {
-			if len(share.Data) == shareLength {
-				receivedShares = append(receivedShares, share)
-			}
-			if merkle.VerifyRange(stripe.Root, stripe.Geometry, share.Number, stripes, share.Data, answer.Proof) == nil {
-				provenShares = append(provenShares, share)
-			} else {
-				outcome = reputation.OutcomeInvalidProof
-			}
+		result.Outcomes[index] = convertOutcome(answer.outcome)
+		share := erasure.Share{Number: stripe.Holders[index].Number, Data: answer.data}
+		if answer.data != nil {
+			receivedShares = append(receivedShares, share)
 		}
-		result.Outcomes[index] = outcome
+		if answer.outcome == transfer.OutcomeOK {
+			provenShares = append(provenShares, share)
+		}
 	}
 	if len(receivedShares) <= ids.RequiredPieces {
 		return result
@@ -166,22 +162,18 @@ func judgeStripe(stripe *Stripe, answers []Answer) Result {
 	return result
 }
 
-// classifyAnswer returns OutcomePassed for an answer that has a share to verify.
-//
-// A rejected order leaves the challenge owed. It is retried with a new order, which
-// an honest node accepts, and a node that keeps rejecting reaches the deadline.
-func classifyAnswer(answer Answer) reputation.Outcome {
-	switch {
-	case errors.Is(answer.Err, piecerpc.ErrLocal):
-		return reputation.OutcomeVoid
-	case answer.Err != nil:
-		return reputation.OutcomeUnanswered
-	case answer.Status == piecerpc.StatusOK:
+// convertOutcome leaves the challenge owed after a rejected order. It is retried with a new
+// order, which an honest node accepts, and a node that keeps rejecting reaches the deadline.
+func convertOutcome(outcome transfer.Outcome) reputation.Outcome {
+	switch outcome {
+	case transfer.OutcomeOK:
 		return reputation.OutcomePassed
-	case answer.Status == piecerpc.StatusNotFound:
+	case transfer.OutcomeMissing:
 		return reputation.OutcomeNotFound
-	case answer.Status == piecerpc.StatusCorrupt:
+	case transfer.OutcomeCorrupt:
 		return reputation.OutcomeInvalidProof
+	case transfer.OutcomeLocal, transfer.OutcomeCanceled:
+		return reputation.OutcomeVoid
 	default:
 		return reputation.OutcomeUnanswered
 	}

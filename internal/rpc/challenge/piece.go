@@ -1,6 +1,7 @@
 package challenge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -17,7 +19,7 @@ import (
 
 // pieceRead is a validated auditpb.PieceChallenge.
 type pieceRead struct {
-	node     piecerpc.Node
+	node     fleet.Node
 	order    order.Order
 	root     ids.Hash
 	geometry merkle.Geometry
@@ -37,7 +39,7 @@ func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) 
 		return nil, fmt.Errorf("minimum_bytes_per_second is %d, expected a positive value", rate)
 	}
 	read := &pieceRead{
-		node: piecerpc.Node{ID: nodeID, Address: challenge.Address},
+		node: fleet.Node{Alias: ids.NodeAlias(challenge.Alias), ID: nodeID, Address: challenge.Address},
 		order: order.Order{
 			Action: order.ActionGet, Piece: piece, SizeLimit: challenge.PieceSize,
 			Expiry: clustertime.Time(challenge.OrderExpiry), KeyVersion: uint16(challenge.KeyVersion),
@@ -50,10 +52,10 @@ func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) 
 	return read, geometry.ValidateRange(read.stripes)
 }
 
-// PieceReader executes piece challenges. It bypasses transfer.Scheduler, because a wait in
-// this process's queue must not count against the node. It is safe for concurrent use.
+// PieceReader executes piece challenges. A wait in this process's queues does
+// not count against the node. It is safe for concurrent use.
 type PieceReader struct {
-	Pool *piecerpc.Pool
+	Scheduler *transfer.Scheduler
 	// Priority is that of most of the process's own reads.
 	Priority piecerpc.Priority
 }
@@ -72,44 +74,42 @@ func (reader PieceReader) ReadPiece(
 	result := &auditpb.PieceChallengeResult{
 		Alias: challenge.Alias, RequestedBytes: uint64(requestedBytes), IsRouteCheck: challenge.IsRouteCheck,
 	}
-	deadline := time.Now().Add(time.Duration(challenge.ResponseTimeoutNanos))
+	remainingTime := time.Duration(challenge.ResponseTimeoutNanos)
 	for _, stripes := range transfer.SplitStripes(read.stripes) {
 		_, byteCount := read.geometry.GetByteRange(stripes)
-		deadline = deadline.Add(time.Duration(int64(byteCount) * int64(time.Second) / challenge.MinimumBytesPerSecond))
-		err = reader.readRange(ctx, read, stripes, deadline)
+		remainingTime += time.Duration(int64(byteCount) * int64(time.Second) / challenge.MinimumBytesPerSecond)
+		answer := reader.readRange(ctx, read, stripes, remainingTime)
 		// A node declines background reads for customers whose reads nobody reports.
-		if errors.Is(err, piecerpc.ErrBusy) && read.priority == piecerpc.Background {
+		if answer.outcome == transfer.OutcomeBusy && read.priority == piecerpc.Background {
 			read.priority = piecerpc.Foreground
-			err = reader.readRange(ctx, read, stripes, deadline)
+			answer = reader.readRange(ctx, read, stripes, remainingTime)
 		}
-		if err != nil {
+		if answer.outcome == transfer.OutcomeLocal {
+			return nil, fmt.Errorf("piece challenge of node %d: %w", challenge.Alias, cmp.Or(ctx.Err(), piecerpc.ErrLocal))
+		}
+		if answer.outcome != transfer.OutcomeOK {
 			break
 		}
+		remainingTime -= answer.nodeTime
 		result.VerifiedBytes += uint64(byteCount)
 	}
-	if errors.Is(err, piecerpc.ErrLocal) {
-		return nil, err
-	}
-	return result, ctx.Err()
+	return result, nil
 }
 
+// readRange returns an answer whose data is no longer valid.
 func (reader PieceReader) readRange(
-	ctx context.Context, read *pieceRead, stripes merkle.StripeRange, deadline time.Time,
-) error {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	item := piecerpc.GetItem{Order: read.order, FirstStripe: uint32(stripes.First), StripeCount: uint32(stripes.Count)}
-	call := &piecerpc.Call{Node: read.node, Priority: read.priority, Gets: []piecerpc.GetItem{item}}
-	done := make(chan *piecerpc.Call, 1)
-	reader.Pool.Start(ctx, call, done)
-	<-done
-	if call.Err != nil {
-		return call.Err
+	ctx context.Context, read *pieceRead, stripes merkle.StripeRange, timeout time.Duration,
+) answer {
+	config := transfer.SessionConfig{Priority: read.priority, CallTimeout: max(timeout, 1), IsUnrecorded: true}
+	ended := reader.Scheduler.RunReads(ctx, config, &transfer.Read{
+		Segment:       &transfer.Segment{ID: read.order.Piece.Segment, Root: read.root, Geometry: read.geometry},
+		Stripes:       stripes,
+		Holders:       []transfer.Holder{{Node: &read.node, Number: read.order.Piece.Number, Order: &read.order}},
+		RequiredCount: 1,
+	})
+	if len(ended) == 0 {
+		return answer{outcome: transfer.OutcomeLocal}
 	}
-	defer call.Release()
-	answer := call.GetResults[0]
-	if answer.Status != piecerpc.StatusOK {
-		return fmt.Errorf("get piece %s: %s", read.order.Piece, answer.Status)
-	}
-	return merkle.VerifyRange(read.root, read.geometry, read.order.Piece.Number, stripes, answer.Data, answer.Proof)
+	defer ended[0].Release()
+	return getAnswer(ended[0])
 }

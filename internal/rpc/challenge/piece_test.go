@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -34,6 +35,7 @@ func TestPieceChallengeCountsOnlyVerifiedBytesThatArriveInTime(t *testing.T) {
 	node, challenge := startHolder(t)
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{StallTimeout: time.Hour})
 	defer pool.Close()
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool})
 	for _, test := range []struct {
 		behavior      piecetest.Behavior
 		timeout       time.Duration
@@ -46,7 +48,7 @@ func TestPieceChallengeCountsOnlyVerifiedBytesThatArriveInTime(t *testing.T) {
 	} {
 		node.SetBehavior(test.behavior)
 		challenge.ResponseTimeoutNanos = int64(test.timeout)
-		result, err := PieceReader{Pool: pool}.ReadPiece(t.Context(), challenge)
+		result, err := PieceReader{Scheduler: scheduler}.ReadPiece(t.Context(), challenge)
 		testcheck.RequireNoError(t, err)
 		if result.RequestedBytes != uint64(challenge.PieceSize) || result.VerifiedBytes != uint64(test.expectedBytes) {
 			t.Errorf("behavior %d gives %v, expected %d verified bytes", test.behavior, result, test.expectedBytes)

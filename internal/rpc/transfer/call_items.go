@@ -11,9 +11,9 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
-// orderLifetime equals that of the orders that coordinators give to downloads, so that a node cannot tell
+// OrderLifetime equals that of the orders that coordinators give to downloads, so that a node cannot tell
 // an audit by it.
-const orderLifetime = time.Hour
+const OrderLifetime = time.Hour
 
 var (
 	getItemSlices      bufferpool.SlicePool[piecerpc.GetItem]
@@ -84,10 +84,10 @@ func (segment *Segment) buildOrder(action order.Action, number ids.PieceNumber, 
 
 func (call *call) signOrders(getOrder func(index int) *order.Order) {
 	config := &call.session.scheduler.config
-	if config.Keys == nil {
+	if getOrder(0).MAC != (order.MAC{}) || config.Keys == nil {
 		return
 	}
-	expiry := config.GetControlTime().Add(orderLifetime)
+	expiry := config.GetControlTime().Add(OrderLifetime)
 	for index := range call.requests {
 		getOrder(index).Expiry = expiry
 		getOrder(index).KeyVersion = call.node.KeyVersion

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -56,7 +57,7 @@ const (
 // Holder is a node that holds one piece.
 type Holder struct {
 	Node *fleet.Node
-	// Order is nil if the scheduler has keys.
+	// Order is nil if the scheduler is to sign it. A session does not mix both kinds.
 	Order  *order.Order
 	Number ids.PieceNumber
 	Tier   Tier
@@ -170,6 +171,22 @@ func (session *Session) AddReads(reads ...*Read) {
 	}
 	plan.creditDuplicateBudget()
 	session.submitPlan(plan)
+}
+
+// RunReads runs reads in a session of their own. It returns those that have ended before ctx, which the caller
+// releases.
+func (scheduler *Scheduler) RunReads(ctx context.Context, config SessionConfig, reads ...*Read) (ended []*Read) {
+	session := scheduler.NewSession(config)
+	defer session.Close()
+	session.AddReads(reads...)
+	for len(ended) < len(reads) {
+		events, err := session.Wait(ctx)
+		if err != nil {
+			break
+		}
+		ended = append(ended, events.Reads...)
+	}
+	return ended
 }
 
 // advanceRead ends read, or requests the ranges that it neither has nor expects.

@@ -19,7 +19,7 @@ const unpredictable time.Duration = math.MaxInt64
 type Write struct {
 	Segment *Segment
 	Node    *fleet.Node
-	// Order is nil if the scheduler has keys. CommitDeadline then goes into the order that it signs.
+	// Order is nil if the scheduler is to sign it, with CommitDeadline.
 	Order          *order.Order
 	CommitDeadline clustertime.Time
 	Path           []byte

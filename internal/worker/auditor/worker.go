@@ -14,8 +14,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -30,11 +30,11 @@ const (
 
 // Config holds the dependencies of a Worker.
 type Config struct {
-	Router *router.Router
-	Fleet  fleet.Source
-	Pool   *piecerpc.Pool
-	Keys   *order.Keyring
-	Logger *slog.Logger
+	Router    *router.Router
+	Fleet     fleet.Source
+	Scheduler *transfer.Scheduler
+	Keys      *order.Keyring
+	Logger    *slog.Logger
 }
 
 // Worker leases rounds of challenges from the control leader and reports their
@@ -46,7 +46,8 @@ type Worker struct {
 
 // NewWorker returns a worker that starts with Run.
 func NewWorker(config Config) *Worker {
-	return &Worker{config: config, auditor: challenge.Auditor{Fleet: config.Fleet, Pool: config.Pool, Keys: config.Keys}}
+	auditor := challenge.Auditor{Fleet: config.Fleet, Scheduler: config.Scheduler, Keys: config.Keys}
+	return &Worker{config: config, auditor: auditor}
 }
 
 // Run audits until ctx ends.

@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -44,13 +45,16 @@ type Config struct {
 // Service implements audit.Fallback, and serves the attempts of this coordinator.
 type Service struct {
 	config  Config
+	pool    *piecerpc.Pool
 	auditor challenge.Auditor
 }
 
 // NewService returns a service, which needs both Register and Run.
 func NewService(config Config) *Service {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: maxNodeConnections})
-	return &Service{config: config, auditor: challenge.Auditor{Fleet: config.Fleet, Pool: pool, Keys: config.Keys}}
+	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool})
+	auditor := challenge.Auditor{Fleet: config.Fleet, Scheduler: scheduler, Keys: config.Keys}
+	return &Service{config: config, pool: pool, auditor: auditor}
 }
 
 // Register adds auditpb.AuditFallbackServer to registrar.
@@ -61,7 +65,7 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 // Run closes the connections to the nodes when ctx ends.
 func (service *Service) Run(ctx context.Context) error {
 	<-ctx.Done()
-	service.auditor.Pool.Close()
+	service.pool.Close()
 	return nil
 }
 
