@@ -165,6 +165,10 @@ func (call *call) connectNode() error {
 	pool := call.session.scheduler.config.Pool
 	connection := pool.GetConnectionStatus(call.node.ID)
 	if connection.State != piecerpc.Connected {
+		if call.session.config.CallTimeout != 0 {
+			// The node is judged by this call, so an earlier dial does not stand in for it.
+			pool.ExpireDialFailure(call.node.ID)
+		}
 		call.setPhase(phaseDialing)
 		// The pool may evict a connection that has no call yet. Sending the call then dials again.
 		if err := pool.Connect(call.ctx, call.rpc.Node); err != nil && !errors.Is(err, piecerpc.ErrConnectionLost) {
