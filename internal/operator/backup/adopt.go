@@ -1,12 +1,11 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,9 +23,6 @@ import (
 
 const (
 	concurrentListings = 1024
-	// adoptionBatchSegments is large because each batch waits once for every unresponsive node.
-	adoptionBatchSegments = 16_384
-	verifyPageSegments    = 2048
 	// maxOffersPerNode bounds the reads that a node causes in one segment. Repair gives a
 	// node a second piece of a segment only after the first has been replaced.
 	maxOffersPerNode = 4
@@ -37,18 +33,23 @@ type adopter struct {
 	coordinators *router.Router
 	config       verify.Config
 	lostSince    clustertime.Time
-	// listErrors has an element for each node to ask. It is nil while all of the node's offers were judged.
+	// listErrors has an element for each node to ask. It is nil unless the node's listing has failed.
 	listErrors   map[ids.NodeAlias]error
-	adoptedCount int
+	adoptedCount atomic.Int64
+
+	// mutex guards hasUnreadOffer during adoptAll.
+	mutex          sync.Mutex
+	hasUnreadOffer map[ids.NodeAlias]bool
 }
 
 // newAdopter asks the unlisted nodes, and the others too while they get no filters.
 func newAdopter(coordinators *router.Router, config verify.Config, progress *restorepb.Progress) *adopter {
 	run := &adopter{
-		coordinators: coordinators,
-		config:       config,
-		lostSince:    clustertime.Time(progress.GetIncarnation().GetLostSince()),
-		listErrors:   map[ids.NodeAlias]error{},
+		coordinators:   coordinators,
+		config:         config,
+		lostSince:      clustertime.Time(progress.GetIncarnation().GetLostSince()),
+		listErrors:     map[ids.NodeAlias]error{},
+		hasUnreadOffer: map[ids.NodeAlias]bool{},
 	}
 	for _, alias := range progress.UnlistedAliases {
 		run.listErrors[ids.NodeAlias(alias)] = nil
@@ -64,45 +65,38 @@ func newAdopter(coordinators *router.Router, config verify.Config, progress *res
 	return run
 }
 
+// adoptAll is one verification, so that an unresponsive node costs its timeouts once.
 func (run *adopter) adoptAll(ctx context.Context) error {
 	shardCount, err := run.coordinators.GetShardCount(ctx)
 	if err != nil || len(run.listErrors) == 0 {
 		return err
 	}
-	for shard := range ids.ShardID(shardCount) {
-		if err := run.adoptShard(ctx, shard); err != nil {
-			return err
+	return verifyOffers(ctx, run.config, func(ctx context.Context, visit func([]segmentOffers) error) error {
+		for shard := range ids.ShardID(shardCount) {
+			if err := run.scanOffers(ctx, shard, visit); err != nil {
+				return fmt.Errorf("scan shard %d: %w", shard, err)
+			}
 		}
-	}
-	return ctx.Err()
+		return ctx.Err()
+	}, run.adoptBatch)
 }
 
-// adoptShard merges the shard's records with the listings of all nodes, so that its
+// scanOffers merges the shard's records with the listings of all nodes, so that its
 // memory does not depend on the number of pieces.
-func (run *adopter) adoptShard(ctx context.Context, shard ids.ShardID) error {
+func (run *adopter) scanOffers(ctx context.Context, shard ids.ShardID, visit func([]segmentOffers) error) error {
 	var listings []*listing
 	for alias, err := range run.listErrors {
-		if err == nil || errors.Is(err, errOfferUnread) {
+		if err == nil {
 			listings = append(listings, &listing{config: &run.config, alias: alias, minDeadline: run.lostSince})
 		}
 	}
-	var batch []segmentOffers
 	err := verify.ScanShard(ctx, run.coordinators, shard, verify.Scope{}, func(page []record.View) error {
-		batch = append(batch, collectOffers(ctx, page, listings)...)
-		if len(batch) < adoptionBatchSegments {
-			return nil
-		}
-		err := run.adoptBatch(ctx, shard, batch)
-		batch = nil
-		return err
+		return visit(collectOffers(ctx, page, listings))
 	})
-	if err != nil {
-		return err
-	}
 	for _, list := range listings {
-		run.listErrors[list.alias] = cmp.Or(list.err, run.listErrors[list.alias])
+		run.listErrors[list.alias] = list.err
 	}
-	return run.adoptBatch(ctx, shard, batch)
+	return err
 }
 
 // collectOffers returns the segments of page of which some node holds an unlisted piece.
@@ -134,67 +128,29 @@ func collectOffers(ctx context.Context, page []record.View, listings []*listing)
 	return slices.DeleteFunc(segments, func(segment segmentOffers) bool { return len(segment.offers) == 0 })
 }
 
-var errOfferUnread = errors.New("a piece that the node listed could not be read")
-
-func (run *adopter) adoptBatch(ctx context.Context, shard ids.ShardID, batch []segmentOffers) error {
-	defects, err := run.findDefects(ctx, batch)
-	if err != nil {
-		return err
-	}
+// adoptBatch requires that the segments of batch are in one shard.
+func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defects map[heldPiece]defect) error {
 	view, _ := run.config.Cluster.GetView()
 	var adoptions []*shardpb.Adoption
 	for _, segment := range batch {
 		for _, offer := range segment.offers {
 			if defects[offer] == defectUnread {
-				run.listErrors[offer.alias] = cmp.Or(run.listErrors[offer.alias], errOfferUnread)
+				run.mutex.Lock()
+				run.hasUnreadOffer[offer.alias] = true
+				run.mutex.Unlock()
 			}
 		}
 		adoptions = append(adoptions, segment.selectAdoptions(defects, view.Nodes)...)
 	}
+	shard := batch[0].stored.GetID().Shard()
 	for chunk := range slices.Chunk(adoptions, metadata.MaxAdoptions) {
-		response, err := CallReconciliation(ctx, run.coordinators, shard.Group(), restorepb.ReconciliationClient.AdoptPieces,
-			&restorepb.AdoptPiecesRequest{Shard: uint32(shard), Command: &shardpb.AdoptPieces{Adoptions: chunk}})
+		request := &restorepb.AdoptPiecesRequest{Shard: uint32(shard), Command: &shardpb.AdoptPieces{Adoptions: chunk}}
+		response, err := CallReconciliation(ctx, run.coordinators, shard.Group(),
+			restorepb.ReconciliationClient.AdoptPieces, request)
 		if err != nil {
 			return fmt.Errorf("adopt pieces in shard %d: %w", shard, err)
 		}
-		run.adoptedCount += int(response.AdoptedCount)
+		run.adoptedCount.Add(int64(response.AdoptedCount))
 	}
 	return nil
-}
-
-// findDefects reads every listed and every offered piece of batch.
-func (run *adopter) findDefects(ctx context.Context, batch []segmentOffers) (map[heldPiece]defect, error) {
-	var views []record.View
-	for _, segment := range batch {
-		offerViews, err := segment.encodeOffers()
-		if err != nil {
-			return nil, err
-		}
-		views = append(append(views, segment.stored), offerViews...)
-	}
-	var mutex sync.Mutex
-	defects := map[heldPiece]defect{}
-	config := run.config
-	config.ReportDefects = func(_ context.Context, page []verify.Defects) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, found := range page {
-			for _, number := range found.Invalid {
-				defects[getHeldPiece(found.Segment, number)] = defectInvalid
-			}
-			for _, number := range found.Unread {
-				defects[getHeldPiece(found.Segment, number)] = defectUnread
-			}
-		}
-		return nil
-	}
-	_, err := verify.VerifySegments(ctx, config, func(_ context.Context, visit func([]record.View) error) error {
-		for page := range slices.Chunk(views, verifyPageSegments) {
-			if err := visit(page); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return defects, err
 }

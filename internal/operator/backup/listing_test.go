@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -87,12 +88,17 @@ func TestOnlyAPieceUnderTheSegmentsRootIsAdopted(t *testing.T) {
 		stored, err := record.NewView(put.Order.Piece.Segment, encoded)
 		testcheck.RequireNoError(t, err)
 
-		batch := collectOffers(t.Context(), []record.View{stored}, []*listing{{config: &config, alias: 1}})
-		defects, err := (&adopter{config: config}).findDefects(t.Context(), batch)
-		testcheck.RequireNoError(t, err)
+		source := func(ctx context.Context, visit func([]segmentOffers) error) error {
+			return visit(collectOffers(ctx, []record.View{stored}, []*listing{{config: &config, alias: 1}}))
+		}
 		view, _ := config.Cluster.GetView()
-		if adoptions := batch[0].selectAdoptions(defects, view.Nodes); len(adoptions) != expectedCount {
-			t.Errorf("the adoptions under root %s are %v, expected %d", root, adoptions, expectedCount)
+		adoptedCount := -1
+		err = verifyOffers(t.Context(), config, source, func(_ context.Context, batch []segmentOffers, defects map[heldPiece]defect) error {
+			adoptedCount = len(batch[0].selectAdoptions(defects, view.Nodes))
+			return nil
+		})
+		if err != nil || adoptedCount != expectedCount {
+			t.Errorf("%d pieces were adopted under root %s with error %v, expected %d", adoptedCount, root, err, expectedCount)
 		}
 	}
 }

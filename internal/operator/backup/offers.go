@@ -1,9 +1,13 @@
 package backup
 
 import (
+	"context"
+	"sync"
+
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -67,6 +71,61 @@ func (segment *segmentOffers) encodeOffers() (views []record.View, err error) {
 		views = append(views, view)
 	}
 	return views, nil
+}
+
+// verifyOffers reads every listed and every offered piece of the batches of source, and
+// passes each non-empty batch to report, concurrently.
+func verifyOffers(ctx context.Context, config verify.Config,
+	source func(ctx context.Context, visit func([]segmentOffers) error) error,
+	report func(context.Context, []segmentOffers, map[heldPiece]defect) error,
+) error {
+	var mutex sync.Mutex
+	batchesByFirstSegment := map[ids.SegmentID][]segmentOffers{}
+	config.ReportDefects = func(ctx context.Context, page []record.View, defects []verify.Defects) error {
+		mutex.Lock()
+		batch := batchesByFirstSegment[page[0].GetID()]
+		delete(batchesByFirstSegment, page[0].GetID())
+		mutex.Unlock()
+		return report(ctx, batch, indexDefects(defects))
+	}
+	_, err := verify.VerifySegments(ctx, config, func(ctx context.Context, visit func([]record.View) error) error {
+		return source(ctx, func(batch []segmentOffers) error {
+			page, err := encodeBatch(batch)
+			if err != nil || len(page) == 0 {
+				return err
+			}
+			mutex.Lock()
+			batchesByFirstSegment[page[0].GetID()] = batch
+			mutex.Unlock()
+			return visit(page)
+		})
+	})
+	return err
+}
+
+func encodeBatch(batch []segmentOffers) (page []record.View, err error) {
+	for _, segment := range batch {
+		offerViews, err := segment.encodeOffers()
+		if err != nil {
+			return nil, err
+		}
+		page = append(page, segment.stored)
+		page = append(page, offerViews...)
+	}
+	return page, nil
+}
+
+func indexDefects(segments []verify.Defects) map[heldPiece]defect {
+	defects := map[heldPiece]defect{}
+	for _, found := range segments {
+		for _, number := range found.Invalid {
+			defects[getHeldPiece(found.Segment, number)] = defectInvalid
+		}
+		for _, number := range found.Unread {
+			defects[getHeldPiece(found.Segment, number)] = defectUnread
+		}
+	}
+	return defects
 }
 
 // selectAdoptions gives each slot at most one verified offer, and each node at most one slot.

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -75,14 +76,15 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 			return result, err
 		}
 	}
-	result.AdoptedPieces = run.adoptedCount
+	result.AdoptedPieces = int(run.adoptedCount.Load())
 
 	// A node of an earlier release never lists, and its pieces matter only to an unrecoverable segment.
 	excusesOldNodes := excusesUnread || isAuditPaused && result.UnrecoverableSegments == 0
 	listed := &restorepb.RecordListedNodes{Incarnation: progress.GetIncarnation().GetNumber()}
 	for _, alias := range progress.UnlistedAliases {
 		listError := run.listErrors[ids.NodeAlias(alias)]
-		if listError == nil || excusesOldNodes && errors.Is(listError, errListingUnsupported) {
+		isListed := listError == nil && !run.hasUnreadOffer[ids.NodeAlias(alias)]
+		if isListed || excusesOldNodes && errors.Is(listError, errListingUnsupported) {
 			listed.Aliases = append(listed.Aliases, alias)
 		}
 	}
@@ -101,7 +103,7 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 func markAbsentPieces(ctx context.Context, coordinators *router.Router, config verify.Config, marksUnread bool,
 ) (result Reconciliation, err error) {
 	var resultMutex sync.Mutex
-	config.ReportDefects = func(ctx context.Context, defects []verify.Defects) error {
+	config.ReportDefects = func(ctx context.Context, _ []record.View, defects []verify.Defects) error {
 		view, _ := config.Cluster.GetView()
 		var segments []*restorepb.SegmentSlots
 		markedCount, uncheckedCount := 0, 0

@@ -60,7 +60,7 @@ type Config struct {
 	FirstShareOnly bool
 	// ReportDefects, if set, is called concurrently, once per page, with the segments
 	// that have a listed piece that did not verify. Its error ends the run.
-	ReportDefects func(ctx context.Context, defects []Defects) error
+	ReportDefects func(ctx context.Context, page []record.View, defects []Defects) error
 }
 
 // Defects lists the pieces of one segment that did not verify.
@@ -153,7 +153,7 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 		return err
 	}
 	if reportDefects := run.config.ReportDefects; reportDefects != nil {
-		if err := reportDefects(ctx, listDefects(page, outcomes)); err != nil {
+		if err := reportDefects(ctx, page, listDefects(page, outcomes)); err != nil {
 			return err
 		}
 	}

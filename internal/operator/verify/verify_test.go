@@ -184,7 +184,7 @@ func TestSkippedOnlineNodeIsReadAgain(t *testing.T) {
 	config.NodeTimeout = time.Second
 	refuseDials(t, &config, 5)
 	page, errRead := []record.View{newRecord(t, config, ids.TotalPieces)}, errors.New("the refused piece was read")
-	config.ReportDefects = func(_ context.Context, defects []verify.Defects) error {
+	config.ReportDefects = func(_ context.Context, _ []record.View, defects []verify.Defects) error {
 		if slices.Contains(defects[0].Unread, refusedPiece) {
 			return nil
 		}
