@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -51,11 +52,13 @@ func TestCoordinatorsMoveTogetherAfterAReplacement(t *testing.T) {
 		hosts[name] = site.allocateHost()
 		replacements = append(replacements, oldHost+":", hosts[name]+":")
 	}
+	memberLine := regexp.MustCompile(`(?m)(^[cd] = .*\n)+`)
 	for _, name := range []string{"a", "b", "d", "admin"} {
 		path := filepath.Join(site.directory, "cluster", name, "nimbara.toml")
 		content, err := os.ReadFile(path)
 		testcheck.RequireNoError(t, err)
 		content = []byte(strings.NewReplacer(replacements...).Replace(string(content)))
+		content = memberLine.ReplaceAll(content, fmt.Appendf(nil, "d = '%s:7100'\n", hosts["d"]))
 		testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	}
 	site.startCoordinators(hosts)

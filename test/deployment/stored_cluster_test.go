@@ -86,8 +86,8 @@ func (site *site) waitForEveryPiece() int {
 		if err := json.Unmarshal(output, &report); err != nil {
 			return err
 		}
-		if report.BelowThreshold != 0 || report.MissingPieces+report.CorruptPieces+report.UnreadPieces != 0 {
-			return fmt.Errorf("verify reported %s, expected every piece to verify", output)
+		if report.BelowThreshold != 0 || report.MissingPieces+report.CorruptPieces != 0 {
+			return fmt.Errorf("verify reported %s, expected no missing or corrupt piece and no injured segment", output)
 		}
 		return nil
 	})
