@@ -276,8 +276,11 @@ type Mutation struct {
 	Operation isMutation_Operation `protobuf_oneof:"operation"`
 	// If not 0, a later entry is rejected without storing a result.
 	ApplyDeadline int64 `protobuf:"varint,14,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the shard time at which the proposer found every segment of the content
+	// healthy enough. An entry soon after that does not repeat the check.
+	HealthCheckedAt int64 `protobuf:"varint,15,opt,name=health_checked_at,json=healthCheckedAt,proto3" json:"health_checked_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -427,6 +430,13 @@ func (x *Mutation) GetAbortUpload() *AbortUpload {
 func (x *Mutation) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
+	}
+	return 0
+}
+
+func (x *Mutation) GetHealthCheckedAt() int64 {
+	if x != nil {
+		return x.HealthCheckedAt
 	}
 	return 0
 }
@@ -1718,7 +1728,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x05sweep\x18\x06 \x01(\v2\x17.nimbara.shard.v1.SweepH\x00R\x05sweep\x12B\n" +
 	"\fadopt_pieces\x18\x14 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesH\x00R\vadoptPieces\x12E\n" +
 	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucketB\t\n" +
-	"\acommand\"\xfc\x05\n" +
+	"\acommand\"\xa8\x06\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -1735,7 +1745,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"commitPart\x12K\n" +
 	"\x0fcomplete_upload\x18\f \x01(\v2 .nimbara.shard.v1.CompleteUploadH\x00R\x0ecompleteUpload\x12B\n" +
 	"\fabort_upload\x18\r \x01(\v2\x1d.nimbara.shard.v1.AbortUploadH\x00R\vabortUpload\x12%\n" +
-	"\x0eapply_deadline\x18\x0e \x01(\x03R\rapplyDeadlineB\v\n" +
+	"\x0eapply_deadline\x18\x0e \x01(\x03R\rapplyDeadline\x12*\n" +
+	"\x11health_checked_at\x18\x0f \x01(\x03R\x0fhealthCheckedAtB\v\n" +
 	"\toperation\"b\n" +
 	"\n" +
 	"NewContent\x12\x16\n" +

@@ -168,27 +168,6 @@ func (apply *applier) closeStream(streamID []byte, size uint64) error {
 	return writeRow(apply.store, streamKey, stream)
 }
 
-// checkHealth rejects the content of a stream or a part if one of its segments has
-// fallen below ids.MinimumCommitPieces since its commit. Excess slots count, because a
-// change of topology destroys no piece.
-func (apply *applier) checkHealth(content *shardpb.ContentRef) error {
-	var holders record.Holders
-	return visitContentSegments(apply.store, content, func(view record.View) error {
-		view.ReadHolders(&holders)
-		health := 0
-		for _, alias := range holders.GetAliases() {
-			if apply.nodes.GetFacts(alias).IsHealthy() {
-				health++
-			}
-		}
-		if health < ids.MinimumCommitPieces {
-			return reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "segment %s has %d healthy pieces, expected at least %d",
-				view.GetID(), health, ids.MinimumCommitPieces)
-		}
-		return nil
-	})
-}
-
 // abortStream deletes the stream if it is open. Closing it first makes this the
 // only deletion of the stream, even if it takes several entries.
 func (apply *applier) abortStream(streamID []byte) error {

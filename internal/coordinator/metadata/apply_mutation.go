@@ -48,6 +48,7 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 }
 
 func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result, error) {
+	apply.healthCheckedAt = clustertime.Time(mutation.GetHealthCheckedAt())
 	if apply.sealedBuckets[getBucket(mutation)] {
 		return nil, reject(shardpb.Rejection_REJECTION_BUCKET_SEALED, "bucket ID %d", mutation.GetBucketId())
 	}

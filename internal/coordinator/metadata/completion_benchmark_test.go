@@ -18,8 +18,8 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// BenchmarkHealthCheckOfLargestObject measures how long the completion of
-// objectlimit.MaxObjectSize bytes delays the other entries of its shard.
+// BenchmarkHealthCheckOfLargestObject measures the work that PrecheckHealth moves out of
+// the log for an object of objectlimit.MaxObjectSize bytes.
 func BenchmarkHealthCheckOfLargestObject(b *testing.B) {
 	const nodeCount = 20_000
 	requireSuccess := func(err error) {

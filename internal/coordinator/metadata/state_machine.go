@@ -68,6 +68,8 @@ type applier struct {
 	now   clustertime.Time
 	// featureVersion is the group's feature version at the entry.
 	featureVersion uint32
+	// healthCheckedAt is that of the entry's mutation, or 0.
+	healthCheckedAt clustertime.Time
 	// deleteBudget is the number of unreferenced rows that the entry may still delete.
 	deleteBudget int
 }

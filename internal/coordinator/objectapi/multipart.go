@@ -118,7 +118,9 @@ func (server *Server) CompleteUpload(ctx context.Context, request *metadatapb.Co
 		Conditions:   request.GetConditions(),
 		ExpectedSize: request.ExpectedSize,
 	}}
-	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
+	mutation := &shardpb.Mutation{Operation: operation}
+	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
+	result, err := proposeBeforeDeadline(ctx, scope, issued, request, mutation)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,9 @@ func (server *Server) CommitObject(ctx context.Context, request *metadatapb.Comm
 		Attributes: request.GetAttributes(),
 		Conditions: request.GetConditions(),
 	}}
-	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
+	mutation := &shardpb.Mutation{Operation: operation}
+	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
+	result, err := proposeBeforeDeadline(ctx, scope, issued, request, mutation)
 	if err != nil {
 		return nil, err
 	}

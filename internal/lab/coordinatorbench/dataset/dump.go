@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -39,7 +40,7 @@ func NewDumper(data Dataset, settings map[string]string) *Dumper {
 
 // OpenDump is replication.RestoreConfig.OpenDump. The rows are generated as they are read.
 func (dumper *Dumper) OpenDump(group ids.GroupID) (io.ReadCloser, error) {
-	state := &replicationpb.AppliedState{Index: 1, FeatureVersion: 1, Membership: &replicationpb.Membership{}}
+	state := &replicationpb.AppliedState{Index: 1, FeatureVersion: feature.Latest, Membership: &replicationpb.Membership{}}
 	for range dumper.data.ShardCount + 1 {
 		state.Membership.Assignments = append(state.Membership.Assignments, &replicationpb.Assignment{})
 	}
@@ -88,7 +89,7 @@ func (dumper *Dumper) buildControlStore() (kv.Reader, error) {
 		if err != nil {
 			return nil, err
 		}
-		result, err := state.Apply(store, replication.Entry{Index: 1, Time: dumper.data.StartTime, FeatureVersion: 1, Command: encoded})
+		result, err := state.Apply(store, replication.Entry{Index: 1, Time: dumper.data.StartTime, FeatureVersion: feature.Latest, Command: encoded})
 		rejection, _ := result.(error)
 		if err = errors.Join(err, rejection); err != nil {
 			return nil, fmt.Errorf("apply %v: %w", command, err)

@@ -1,0 +1,89 @@
+package metadata
+
+import (
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// precheckLifetime is short beside node.offline_timeout, by which the facts lag anyway.
+	precheckLifetime = 2 * time.Second
+	// Content below these limits has at most a few thousand segments, whose check delays
+	// the shard by a few milliseconds.
+	minPrecheckedPartCount  = 32
+	minPrecheckedStreamSize = 64 << 30
+)
+
+// checkContentHealth rejects the content of a stream or a part if one of its segments has
+// fallen below ids.MinimumCommitPieces since its commit. Excess slots count, because a
+// change of topology destroys no piece.
+func checkContentHealth(store kv.Reader, nodes *fleet.Table, content *shardpb.ContentRef) error {
+	var holders record.Holders
+	return visitContentSegments(store, content, func(view record.View) error {
+		view.ReadHolders(&holders)
+		health := 0
+		for _, alias := range holders.GetAliases() {
+			if nodes.GetFacts(alias).IsHealthy() {
+				health++
+			}
+		}
+		if health < ids.MinimumCommitPieces {
+			return reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "segment %s has %d healthy pieces, expected at least %d",
+				view.GetID(), health, ids.MinimumCommitPieces)
+		}
+		return nil
+	})
+}
+
+// checkHealth is checkContentHealth, unless PrecheckHealth has just run it. A segment that
+// was added since then was checked by its own commit.
+func (apply *applier) checkHealth(content *shardpb.ContentRef) error {
+	if apply.healthCheckedAt != 0 && apply.now.Sub(apply.healthCheckedAt) <= precheckLifetime {
+		return nil
+	}
+	return checkContentHealth(apply.store, apply.nodes, content)
+}
+
+// PrecheckHealth checks the segments of a large object before mutation commits it, so that
+// the check does not delay the shard's other entries. After any failure it leaves mutation
+// unchanged: the entry then repeats the check and stores the outcome.
+func PrecheckHealth(ctx context.Context, group replication.Group, nodes *fleet.Table, mutation *shardpb.Mutation) {
+	isLarge := len(mutation.GetCompleteUpload().GetParts()) >= minPrecheckedPartCount ||
+		mutation.GetCommitObject().GetContent().GetStreamSize() >= minPrecheckedStreamSize
+	if !isLarge || group.GetFeatureVersion() < feature.Version2 {
+		return
+	}
+	_ = group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
+		err := checkMutationHealth(store, nodes, mutation)
+		if err == nil {
+			mutation.HealthCheckedAt = int64(now)
+		}
+		return err
+	})
+}
+
+func checkMutationHealth(store kv.Reader, nodes *fleet.Table, mutation *shardpb.Mutation) error {
+	if commit := mutation.GetCommitObject(); commit != nil {
+		return checkContentHealth(store, nodes, &shardpb.ContentRef{StreamId: commit.GetContent().GetStreamId()})
+	}
+	complete := mutation.GetCompleteUpload()
+	for _, part := range complete.GetParts() {
+		row, err := readRow[shardpb.PartRow](store, makePartKey(tablePendingPart, complete.GetUploadId(), part.GetNumber()))
+		if err != nil {
+			return err
+		}
+		if err := checkContentHealth(store, nodes, row.GetContent()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
