@@ -419,6 +419,95 @@ func (x *AttemptTasksResponse) GetOutcomes() []uint32 {
 	return nil
 }
 
+type StartExitAuditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartExitAuditRequest) Reset() {
+	*x = StartExitAuditRequest{}
+	mi := &file_auditpb_services_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartExitAuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartExitAuditRequest) ProtoMessage() {}
+
+func (x *StartExitAuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartExitAuditRequest.ProtoReflect.Descriptor instead.
+func (*StartExitAuditRequest) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StartExitAuditRequest) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+type StartExitAuditResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not set if audits are paused or the node holds no piece.
+	IsStarted     bool `protobuf:"varint,1,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartExitAuditResponse) Reset() {
+	*x = StartExitAuditResponse{}
+	mi := &file_auditpb_services_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartExitAuditResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartExitAuditResponse) ProtoMessage() {}
+
+func (x *StartExitAuditResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_services_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartExitAuditResponse.ProtoReflect.Descriptor instead.
+func (*StartExitAuditResponse) Descriptor() ([]byte, []int) {
+	return file_auditpb_services_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StartExitAuditResponse) GetIsStarted() bool {
+	if x != nil {
+		return x.IsStarted
+	}
+	return false
+}
+
 type Piece struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Alias     uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -432,7 +521,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_auditpb_services_proto_msgTypes[7]
+	mi := &file_auditpb_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +533,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[7]
+	mi := &file_auditpb_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +546,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{7}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Piece) GetAlias() uint32 {
@@ -497,7 +586,7 @@ type ReportSuspectsRequest struct {
 
 func (x *ReportSuspectsRequest) Reset() {
 	*x = ReportSuspectsRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[8]
+	mi := &file_auditpb_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +598,7 @@ func (x *ReportSuspectsRequest) String() string {
 func (*ReportSuspectsRequest) ProtoMessage() {}
 
 func (x *ReportSuspectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[8]
+	mi := &file_auditpb_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +611,7 @@ func (x *ReportSuspectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSuspectsRequest.ProtoReflect.Descriptor instead.
 func (*ReportSuspectsRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{8}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportSuspectsRequest) GetPieces() []*Piece {
@@ -540,7 +629,7 @@ type ReportSuspectsResponse struct {
 
 func (x *ReportSuspectsResponse) Reset() {
 	*x = ReportSuspectsResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[9]
+	mi := &file_auditpb_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +641,7 @@ func (x *ReportSuspectsResponse) String() string {
 func (*ReportSuspectsResponse) ProtoMessage() {}
 
 func (x *ReportSuspectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[9]
+	mi := &file_auditpb_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +654,7 @@ func (x *ReportSuspectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportSuspectsResponse.ProtoReflect.Descriptor instead.
 func (*ReportSuspectsResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{9}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{11}
 }
 
 type Draw struct {
@@ -580,7 +669,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_auditpb_services_proto_msgTypes[10]
+	mi := &file_auditpb_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +681,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[10]
+	mi := &file_auditpb_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +694,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{10}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Draw) GetAlias() uint32 {
@@ -636,7 +725,7 @@ type DrawStripesRequest struct {
 
 func (x *DrawStripesRequest) Reset() {
 	*x = DrawStripesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[11]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +737,7 @@ func (x *DrawStripesRequest) String() string {
 func (*DrawStripesRequest) ProtoMessage() {}
 
 func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[11]
+	mi := &file_auditpb_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +750,7 @@ func (x *DrawStripesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesRequest.ProtoReflect.Descriptor instead.
 func (*DrawStripesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{11}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrawStripesRequest) GetShard() uint32 {
@@ -701,7 +790,7 @@ type DrawStripesResponse struct {
 
 func (x *DrawStripesResponse) Reset() {
 	*x = DrawStripesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +802,7 @@ func (x *DrawStripesResponse) String() string {
 func (*DrawStripesResponse) ProtoMessage() {}
 
 func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[12]
+	mi := &file_auditpb_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +815,7 @@ func (x *DrawStripesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStripesResponse.ProtoReflect.Descriptor instead.
 func (*DrawStripesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{12}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrawStripesResponse) GetStripes() []*Stripe {
@@ -746,7 +835,7 @@ type CheckPiecesRequest struct {
 
 func (x *CheckPiecesRequest) Reset() {
 	*x = CheckPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +847,7 @@ func (x *CheckPiecesRequest) String() string {
 func (*CheckPiecesRequest) ProtoMessage() {}
 
 func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[13]
+	mi := &file_auditpb_services_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +860,7 @@ func (x *CheckPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesRequest.ProtoReflect.Descriptor instead.
 func (*CheckPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{13}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckPiecesRequest) GetShard() uint32 {
@@ -801,7 +890,7 @@ type CheckPiecesResponse struct {
 
 func (x *CheckPiecesResponse) Reset() {
 	*x = CheckPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +902,7 @@ func (x *CheckPiecesResponse) String() string {
 func (*CheckPiecesResponse) ProtoMessage() {}
 
 func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[14]
+	mi := &file_auditpb_services_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +915,7 @@ func (x *CheckPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPiecesResponse.ProtoReflect.Descriptor instead.
 func (*CheckPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{14}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckPiecesResponse) GetListed() []bool {
@@ -856,7 +945,7 @@ type MarkPiecesRequest struct {
 
 func (x *MarkPiecesRequest) Reset() {
 	*x = MarkPiecesRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +957,7 @@ func (x *MarkPiecesRequest) String() string {
 func (*MarkPiecesRequest) ProtoMessage() {}
 
 func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[15]
+	mi := &file_auditpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +970,7 @@ func (x *MarkPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesRequest.ProtoReflect.Descriptor instead.
 func (*MarkPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{15}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkPiecesRequest) GetShard() uint32 {
@@ -922,7 +1011,7 @@ type MarkPiecesResponse struct {
 
 func (x *MarkPiecesResponse) Reset() {
 	*x = MarkPiecesResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1023,7 @@ func (x *MarkPiecesResponse) String() string {
 func (*MarkPiecesResponse) ProtoMessage() {}
 
 func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[16]
+	mi := &file_auditpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1036,7 @@ func (x *MarkPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkPiecesResponse.ProtoReflect.Descriptor instead.
 func (*MarkPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{16}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarkPiecesResponse) GetDeletedSegments() [][]byte {
@@ -967,7 +1056,7 @@ type ReportDamageRequest struct {
 
 func (x *ReportDamageRequest) Reset() {
 	*x = ReportDamageRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1068,7 @@ func (x *ReportDamageRequest) String() string {
 func (*ReportDamageRequest) ProtoMessage() {}
 
 func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[17]
+	mi := &file_auditpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1081,7 @@ func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamageRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{17}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportDamageRequest) GetAlias() uint32 {
@@ -1017,7 +1106,7 @@ type ReportDamageResponse struct {
 
 func (x *ReportDamageResponse) Reset() {
 	*x = ReportDamageResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1118,7 @@ func (x *ReportDamageResponse) String() string {
 func (*ReportDamageResponse) ProtoMessage() {}
 
 func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[18]
+	mi := &file_auditpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1131,7 @@ func (x *ReportDamageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamageResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{18}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 type GetAuditStatusRequest struct {
@@ -1053,7 +1142,7 @@ type GetAuditStatusRequest struct {
 
 func (x *GetAuditStatusRequest) Reset() {
 	*x = GetAuditStatusRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1154,7 @@ func (x *GetAuditStatusRequest) String() string {
 func (*GetAuditStatusRequest) ProtoMessage() {}
 
 func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[19]
+	mi := &file_auditpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1167,7 @@ func (x *GetAuditStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditStatusRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{19}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 type AuditStatus struct {
@@ -1115,7 +1204,7 @@ type AuditStatus struct {
 
 func (x *AuditStatus) Reset() {
 	*x = AuditStatus{}
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1216,7 @@ func (x *AuditStatus) String() string {
 func (*AuditStatus) ProtoMessage() {}
 
 func (x *AuditStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[20]
+	mi := &file_auditpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1229,7 @@ func (x *AuditStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStatus.ProtoReflect.Descriptor instead.
 func (*AuditStatus) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{20}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditStatus) GetBrakeEngaged() bool {
@@ -1270,7 +1359,7 @@ type ListNodeAuditsRequest struct {
 
 func (x *ListNodeAuditsRequest) Reset() {
 	*x = ListNodeAuditsRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1371,7 @@ func (x *ListNodeAuditsRequest) String() string {
 func (*ListNodeAuditsRequest) ProtoMessage() {}
 
 func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[21]
+	mi := &file_auditpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1384,7 @@ func (x *ListNodeAuditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsRequest.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{21}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 type ListNodeAuditsResponse struct {
@@ -1307,7 +1396,7 @@ type ListNodeAuditsResponse struct {
 
 func (x *ListNodeAuditsResponse) Reset() {
 	*x = ListNodeAuditsResponse{}
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1408,7 @@ func (x *ListNodeAuditsResponse) String() string {
 func (*ListNodeAuditsResponse) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[22]
+	mi := &file_auditpb_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1421,7 @@ func (x *ListNodeAuditsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListNodeAuditsResponse) GetNodes() []*ListNodeAuditsResponse_Node {
@@ -1352,7 +1441,7 @@ type GetNodeAuditRequest struct {
 
 func (x *GetNodeAuditRequest) Reset() {
 	*x = GetNodeAuditRequest{}
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1453,7 @@ func (x *GetNodeAuditRequest) String() string {
 func (*GetNodeAuditRequest) ProtoMessage() {}
 
 func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[23]
+	mi := &file_auditpb_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1466,7 @@ func (x *GetNodeAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeAuditRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeAuditRequest) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{23}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetNodeAuditRequest) GetNode() string {
@@ -1406,7 +1495,7 @@ type NodeAudit struct {
 
 func (x *NodeAudit) Reset() {
 	*x = NodeAudit{}
-	mi := &file_auditpb_services_proto_msgTypes[24]
+	mi := &file_auditpb_services_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1507,7 @@ func (x *NodeAudit) String() string {
 func (*NodeAudit) ProtoMessage() {}
 
 func (x *NodeAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[24]
+	mi := &file_auditpb_services_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1520,7 @@ func (x *NodeAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAudit.ProtoReflect.Descriptor instead.
 func (*NodeAudit) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{24}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeAudit) GetNodeId() []byte {
@@ -1518,7 +1607,7 @@ type ListNodeAuditsResponse_Node struct {
 
 func (x *ListNodeAuditsResponse_Node) Reset() {
 	*x = ListNodeAuditsResponse_Node{}
-	mi := &file_auditpb_services_proto_msgTypes[25]
+	mi := &file_auditpb_services_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1619,7 @@ func (x *ListNodeAuditsResponse_Node) String() string {
 func (*ListNodeAuditsResponse_Node) ProtoMessage() {}
 
 func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_services_proto_msgTypes[25]
+	mi := &file_auditpb_services_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1632,7 @@ func (x *ListNodeAuditsResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodeAuditsResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodeAuditsResponse_Node) Descriptor() ([]byte, []int) {
-	return file_auditpb_services_proto_rawDescGZIP(), []int{22, 0}
+	return file_auditpb_services_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *ListNodeAuditsResponse_Node) GetAlias() uint32 {
@@ -1609,7 +1698,12 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x05tasks\x18\x01 \x03(\v2\x16.nimbara.audit.v1.TaskR\x05tasks\x12!\n" +
 	"\fcontrol_time\x18\x02 \x01(\x03R\vcontrolTime\"2\n" +
 	"\x14AttemptTasksResponse\x12\x1a\n" +
-	"\boutcomes\x18\x01 \x03(\rR\boutcomes\"t\n" +
+	"\boutcomes\x18\x01 \x03(\rR\boutcomes\"-\n" +
+	"\x15StartExitAuditRequest\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\"7\n" +
+	"\x16StartExitAuditResponse\x12\x1d\n" +
+	"\n" +
+	"is_started\x18\x01 \x01(\bR\tisStarted\"t\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -1698,9 +1792,10 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"LeaseRound\x12#.nimbara.audit.v1.LeaseRoundRequest\x1a$.nimbara.audit.v1.LeaseRoundResponse\x12Z\n" +
 	"\vReportRound\x12$.nimbara.audit.v1.ReportRoundRequest\x1a%.nimbara.audit.v1.ReportRoundResponse2n\n" +
 	"\rAuditFallback\x12]\n" +
-	"\fAttemptTasks\x12%.nimbara.audit.v1.AttemptTasksRequest\x1a&.nimbara.audit.v1.AttemptTasksResponse2t\n" +
+	"\fAttemptTasks\x12%.nimbara.audit.v1.AttemptTasksRequest\x1a&.nimbara.audit.v1.AttemptTasksResponse2\xd9\x01\n" +
 	"\rAuditSuspects\x12c\n" +
-	"\x0eReportSuspects\x12'.nimbara.audit.v1.ReportSuspectsRequest\x1a(.nimbara.audit.v1.ReportSuspectsResponse2\x9d\x02\n" +
+	"\x0eReportSuspects\x12'.nimbara.audit.v1.ReportSuspectsRequest\x1a(.nimbara.audit.v1.ReportSuspectsResponse\x12c\n" +
+	"\x0eStartExitAudit\x12'.nimbara.audit.v1.StartExitAuditRequest\x1a(.nimbara.audit.v1.StartExitAuditResponse2\x9d\x02\n" +
 	"\n" +
 	"AuditShard\x12Z\n" +
 	"\vDrawStripes\x12$.nimbara.audit.v1.DrawStripesRequest\x1a%.nimbara.audit.v1.DrawStripesResponse\x12Z\n" +
@@ -1729,7 +1824,7 @@ func file_auditpb_services_proto_rawDescGZIP() []byte {
 	return file_auditpb_services_proto_rawDescData
 }
 
-var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_auditpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_auditpb_services_proto_goTypes = []any{
 	(*LeaseRoundRequest)(nil),           // 0: nimbara.audit.v1.LeaseRoundRequest
 	(*Task)(nil),                        // 1: nimbara.audit.v1.Task
@@ -1738,71 +1833,75 @@ var file_auditpb_services_proto_goTypes = []any{
 	(*ReportRoundResponse)(nil),         // 4: nimbara.audit.v1.ReportRoundResponse
 	(*AttemptTasksRequest)(nil),         // 5: nimbara.audit.v1.AttemptTasksRequest
 	(*AttemptTasksResponse)(nil),        // 6: nimbara.audit.v1.AttemptTasksResponse
-	(*Piece)(nil),                       // 7: nimbara.audit.v1.Piece
-	(*ReportSuspectsRequest)(nil),       // 8: nimbara.audit.v1.ReportSuspectsRequest
-	(*ReportSuspectsResponse)(nil),      // 9: nimbara.audit.v1.ReportSuspectsResponse
-	(*Draw)(nil),                        // 10: nimbara.audit.v1.Draw
-	(*DrawStripesRequest)(nil),          // 11: nimbara.audit.v1.DrawStripesRequest
-	(*DrawStripesResponse)(nil),         // 12: nimbara.audit.v1.DrawStripesResponse
-	(*CheckPiecesRequest)(nil),          // 13: nimbara.audit.v1.CheckPiecesRequest
-	(*CheckPiecesResponse)(nil),         // 14: nimbara.audit.v1.CheckPiecesResponse
-	(*MarkPiecesRequest)(nil),           // 15: nimbara.audit.v1.MarkPiecesRequest
-	(*MarkPiecesResponse)(nil),          // 16: nimbara.audit.v1.MarkPiecesResponse
-	(*ReportDamageRequest)(nil),         // 17: nimbara.audit.v1.ReportDamageRequest
-	(*ReportDamageResponse)(nil),        // 18: nimbara.audit.v1.ReportDamageResponse
-	(*GetAuditStatusRequest)(nil),       // 19: nimbara.audit.v1.GetAuditStatusRequest
-	(*AuditStatus)(nil),                 // 20: nimbara.audit.v1.AuditStatus
-	(*ListNodeAuditsRequest)(nil),       // 21: nimbara.audit.v1.ListNodeAuditsRequest
-	(*ListNodeAuditsResponse)(nil),      // 22: nimbara.audit.v1.ListNodeAuditsResponse
-	(*GetNodeAuditRequest)(nil),         // 23: nimbara.audit.v1.GetNodeAuditRequest
-	(*NodeAudit)(nil),                   // 24: nimbara.audit.v1.NodeAudit
-	(*ListNodeAuditsResponse_Node)(nil), // 25: nimbara.audit.v1.ListNodeAuditsResponse.Node
-	(*Stripe)(nil),                      // 26: nimbara.audit.v1.Stripe
-	(*Counters)(nil),                    // 27: nimbara.audit.v1.Counters
-	(*History)(nil),                     // 28: nimbara.audit.v1.History
-	(*ChangeSuspension)(nil),            // 29: nimbara.audit.v1.ChangeSuspension
+	(*StartExitAuditRequest)(nil),       // 7: nimbara.audit.v1.StartExitAuditRequest
+	(*StartExitAuditResponse)(nil),      // 8: nimbara.audit.v1.StartExitAuditResponse
+	(*Piece)(nil),                       // 9: nimbara.audit.v1.Piece
+	(*ReportSuspectsRequest)(nil),       // 10: nimbara.audit.v1.ReportSuspectsRequest
+	(*ReportSuspectsResponse)(nil),      // 11: nimbara.audit.v1.ReportSuspectsResponse
+	(*Draw)(nil),                        // 12: nimbara.audit.v1.Draw
+	(*DrawStripesRequest)(nil),          // 13: nimbara.audit.v1.DrawStripesRequest
+	(*DrawStripesResponse)(nil),         // 14: nimbara.audit.v1.DrawStripesResponse
+	(*CheckPiecesRequest)(nil),          // 15: nimbara.audit.v1.CheckPiecesRequest
+	(*CheckPiecesResponse)(nil),         // 16: nimbara.audit.v1.CheckPiecesResponse
+	(*MarkPiecesRequest)(nil),           // 17: nimbara.audit.v1.MarkPiecesRequest
+	(*MarkPiecesResponse)(nil),          // 18: nimbara.audit.v1.MarkPiecesResponse
+	(*ReportDamageRequest)(nil),         // 19: nimbara.audit.v1.ReportDamageRequest
+	(*ReportDamageResponse)(nil),        // 20: nimbara.audit.v1.ReportDamageResponse
+	(*GetAuditStatusRequest)(nil),       // 21: nimbara.audit.v1.GetAuditStatusRequest
+	(*AuditStatus)(nil),                 // 22: nimbara.audit.v1.AuditStatus
+	(*ListNodeAuditsRequest)(nil),       // 23: nimbara.audit.v1.ListNodeAuditsRequest
+	(*ListNodeAuditsResponse)(nil),      // 24: nimbara.audit.v1.ListNodeAuditsResponse
+	(*GetNodeAuditRequest)(nil),         // 25: nimbara.audit.v1.GetNodeAuditRequest
+	(*NodeAudit)(nil),                   // 26: nimbara.audit.v1.NodeAudit
+	(*ListNodeAuditsResponse_Node)(nil), // 27: nimbara.audit.v1.ListNodeAuditsResponse.Node
+	(*Stripe)(nil),                      // 28: nimbara.audit.v1.Stripe
+	(*Counters)(nil),                    // 29: nimbara.audit.v1.Counters
+	(*History)(nil),                     // 30: nimbara.audit.v1.History
+	(*ChangeSuspension)(nil),            // 31: nimbara.audit.v1.ChangeSuspension
 }
 var file_auditpb_services_proto_depIdxs = []int32{
-	26, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
+	28, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
 	1,  // 1: nimbara.audit.v1.LeaseRoundResponse.tasks:type_name -> nimbara.audit.v1.Task
 	1,  // 2: nimbara.audit.v1.AttemptTasksRequest.tasks:type_name -> nimbara.audit.v1.Task
-	7,  // 3: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	10, // 4: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
-	7,  // 5: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
-	26, // 6: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
-	26, // 7: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
-	7,  // 8: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
-	7,  // 9: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
-	7,  // 10: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	25, // 11: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
-	27, // 12: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
-	28, // 13: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
+	9,  // 3: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	12, // 4: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
+	9,  // 5: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
+	28, // 6: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
+	28, // 7: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
+	9,  // 8: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
+	9,  // 9: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
+	9,  // 10: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	27, // 11: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
+	29, // 12: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
+	30, // 13: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
 	0,  // 14: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
 	3,  // 15: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
 	5,  // 16: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
-	8,  // 17: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
-	11, // 18: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
-	13, // 19: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
-	15, // 20: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
-	17, // 21: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
-	19, // 22: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
-	21, // 23: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
-	23, // 24: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
-	29, // 25: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
-	2,  // 26: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
-	4,  // 27: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
-	6,  // 28: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
-	9,  // 29: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
-	12, // 30: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
-	14, // 31: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
-	16, // 32: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
-	18, // 33: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
-	20, // 34: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
-	22, // 35: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
-	24, // 36: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
-	24, // 37: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
-	26, // [26:38] is the sub-list for method output_type
-	14, // [14:26] is the sub-list for method input_type
+	10, // 17: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
+	7,  // 18: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
+	13, // 19: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
+	15, // 20: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
+	17, // 21: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
+	19, // 22: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
+	21, // 23: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
+	23, // 24: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
+	25, // 25: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
+	31, // 26: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
+	2,  // 27: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
+	4,  // 28: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
+	6,  // 29: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
+	11, // 30: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
+	8,  // 31: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
+	14, // 32: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
+	16, // 33: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
+	18, // 34: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
+	20, // 35: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
+	22, // 36: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
+	24, // 37: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
+	26, // 38: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
+	26, // 39: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
+	27, // [27:40] is the sub-list for method output_type
+	14, // [14:27] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1820,7 +1919,7 @@ func file_auditpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_services_proto_rawDesc), len(file_auditpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   6,
 		},

@@ -278,6 +278,7 @@ var AuditFallback_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	AuditSuspects_ReportSuspects_FullMethodName = "/nimbara.audit.v1.AuditSuspects/ReportSuspects"
+	AuditSuspects_StartExitAudit_FullMethodName = "/nimbara.audit.v1.AuditSuspects/StartExitAudit"
 )
 
 // AuditSuspectsClient is the client API for AuditSuspects service.
@@ -288,6 +289,8 @@ const (
 type AuditSuspectsClient interface {
 	// ReportSuspects triggers challenges. A report is never evidence against a node.
 	ReportSuspects(ctx context.Context, in *ReportSuspectsRequest, opts ...grpc.CallOption) (*ReportSuspectsResponse, error)
+	// StartExitAudit has the next round challenge a node that asks to exit.
+	StartExitAudit(ctx context.Context, in *StartExitAuditRequest, opts ...grpc.CallOption) (*StartExitAuditResponse, error)
 }
 
 type auditSuspectsClient struct {
@@ -308,6 +311,16 @@ func (c *auditSuspectsClient) ReportSuspects(ctx context.Context, in *ReportSusp
 	return out, nil
 }
 
+func (c *auditSuspectsClient) StartExitAudit(ctx context.Context, in *StartExitAuditRequest, opts ...grpc.CallOption) (*StartExitAuditResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StartExitAuditResponse)
+	err := c.cc.Invoke(ctx, AuditSuspects_StartExitAudit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AuditSuspectsServer is the server API for AuditSuspects service.
 // All implementations must embed UnimplementedAuditSuspectsServer
 // for forward compatibility.
@@ -316,6 +329,8 @@ func (c *auditSuspectsClient) ReportSuspects(ctx context.Context, in *ReportSusp
 type AuditSuspectsServer interface {
 	// ReportSuspects triggers challenges. A report is never evidence against a node.
 	ReportSuspects(context.Context, *ReportSuspectsRequest) (*ReportSuspectsResponse, error)
+	// StartExitAudit has the next round challenge a node that asks to exit.
+	StartExitAudit(context.Context, *StartExitAuditRequest) (*StartExitAuditResponse, error)
 	mustEmbedUnimplementedAuditSuspectsServer()
 }
 
@@ -328,6 +343,9 @@ type UnimplementedAuditSuspectsServer struct{}
 
 func (UnimplementedAuditSuspectsServer) ReportSuspects(context.Context, *ReportSuspectsRequest) (*ReportSuspectsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportSuspects not implemented")
+}
+func (UnimplementedAuditSuspectsServer) StartExitAudit(context.Context, *StartExitAuditRequest) (*StartExitAuditResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartExitAudit not implemented")
 }
 func (UnimplementedAuditSuspectsServer) mustEmbedUnimplementedAuditSuspectsServer() {}
 func (UnimplementedAuditSuspectsServer) testEmbeddedByValue()                       {}
@@ -368,6 +386,24 @@ func _AuditSuspects_ReportSuspects_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AuditSuspects_StartExitAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StartExitAuditRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AuditSuspectsServer).StartExitAudit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AuditSuspects_StartExitAudit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AuditSuspectsServer).StartExitAudit(ctx, req.(*StartExitAuditRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AuditSuspects_ServiceDesc is the grpc.ServiceDesc for AuditSuspects service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -378,6 +414,10 @@ var AuditSuspects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportSuspects",
 			Handler:    _AuditSuspects_ReportSuspects_Handler,
+		},
+		{
+			MethodName: "StartExitAudit",
+			Handler:    _AuditSuspects_StartExitAudit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -30,24 +29,4 @@ func (service *Service) rejectRestoredPieces(ctx context.Context, attempts []rep
 		}
 	}
 	return nil
-}
-
-// judgeExits suspends the exiting nodes that have run out of pieces with too many failures.
-func (service *Service) judgeExits(ctx context.Context, current *term) error {
-	usage := current.usage.Load()
-	if len(usage.weights) == 0 || !service.AllowsDisqualification() {
-		return nil
-	}
-	command := &auditpb.JudgeExits{}
-	view, _ := service.config.Control.GetView()
-	for node := range view.Nodes.AllNodes() {
-		isEmptied := node.Facts.HasAny(fleet.Exiting) && !node.Facts.IsFinal() && usage.getPieceCount(node.Alias) == 0
-		if isEmptied && service.config.State.GetReputation(node.Alias).NeedsExitVerdict() {
-			command.Aliases = append(command.Aliases, uint32(node.Alias))
-		}
-	}
-	if len(command.Aliases) == 0 {
-		return nil
-	}
-	return service.proposer.JudgeExits(ctx, command)
 }

@@ -19,8 +19,8 @@ const (
 	// controlDrawCount is the number of nodes without pending challenges that a round with retries
 	// includes, to show that the worker can reach the network.
 	controlDrawCount = 3
-	// exitBurstCount exceeds the 11 consecutive failures that suspend a node.
-	exitBurstCount = 16
+	// ExitBurstCount exceeds the 11 consecutive failures that suspend a node.
+	ExitBurstCount = 16
 )
 
 // Draw asks for a random piece of a node.
@@ -48,10 +48,11 @@ type Round struct {
 type nodeTimer struct {
 	lastChallengeAt clustertime.Time
 	// jitter is 0 until the node is first seen with a piece.
-	jitter       float64
-	lastRepeatAt clustertime.Time
-	wasOnline    bool
-	wasExiting   bool
+	jitter         float64
+	lastRepeatAt   clustertime.Time
+	wasOnline      bool
+	needsExitAudit bool
+	hadExitAudit   bool
 	// probeCount is the number of remaining challenges triggered by a report.
 	probeCount  int
 	nextProbeAt clustertime.Time
@@ -103,7 +104,7 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 		if timer.jitter == 0 && node.PieceCount > 0 {
 			timer.lastChallengeAt, timer.jitter = now, 1-planner.random.Float64()
 		}
-		if node.Facts.HasAny(fleet.Exiting) && !timer.wasExiting {
+		if timer.needsExitAudit || node.Facts.HasAny(fleet.Exiting) && !timer.hadExitAudit {
 			planner.startExitAudit(&round, node, now)
 		}
 		planner.drawIfDue(&round, node, policy.CoverageInterval, now)
@@ -126,13 +127,19 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 // pieces of a small node within a second, so the first challenges are drawn together.
 func (planner *Planner) startExitAudit(round *Round, node *Node, now clustertime.Time) {
 	timer := planner.getTimer(node.Alias)
-	timer.wasExiting = true
+	timer.needsExitAudit = false
+	timer.hadExitAudit = true
 	timer.probeCount = ProbeChallengeCount
-	for range exitBurstCount {
+	for range ExitBurstCount {
 		if node.PieceCount > 0 && node.AcceptsChallenge() {
 			planner.addDraw(round, node, now)
 		}
 	}
+}
+
+// RequestExitAudit starts the exit audit of alias before it has the fact fleet.Exiting.
+func (planner *Planner) RequestExitAudit(alias ids.NodeAlias) {
+	planner.getTimer(alias).needsExitAudit = true
 }
 
 // ChargeBytes takes the traffic of piece challenges from the budget.

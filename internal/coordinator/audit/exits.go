@@ -1,0 +1,83 @@
+package audit
+
+import (
+	"context"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+const (
+	// exitAuditTimeout covers several lease intervals. A challenge that is unanswered by
+	// then has been leased, and stays open when its piece is moved.
+	exitAuditTimeout      = 5 * time.Second
+	exitAuditPollInterval = 50 * time.Millisecond
+)
+
+// AuditBeforeExit has alias challenged, and waits a few seconds for its answers. It precedes
+// the exit of a node, which can remove every piece of a small one before the next round.
+// It works on any coordinator.
+func (service *Service) AuditBeforeExit(ctx context.Context, alias ids.NodeAlias) {
+	ctx, cancel := context.WithTimeout(ctx, exitAuditTimeout)
+	defer cancel()
+	countAttempts := func() uint64 {
+		nodeReputation := service.config.State.GetReputation(alias)
+		return nodeReputation.Passed + nodeReputation.Failed + uint64(len(nodeReputation.Pending))
+	}
+	expectedCount := countAttempts() + schedule.ExitBurstCount/2
+	response, err := router.CallMethod(ctx, service.config.Router, ids.ControlGroup, auditpb.NewAuditSuspectsClient,
+		auditpb.AuditSuspectsClient.StartExitAudit, &auditpb.StartExitAuditRequest{Alias: uint32(alias)})
+	for err == nil && response.IsStarted && countAttempts() < expectedCount {
+		err = poll.SleepFor(ctx, exitAuditPollInterval)
+	}
+	if err != nil {
+		service.config.Logger.Info("an exit starts before its audit has ended", "alias", alias, "error", err)
+	}
+}
+
+// StartExitAudit implements auditpb.AuditSuspectsServer.
+func (service *Service) StartExitAudit(
+	_ context.Context, request *auditpb.StartExitAuditRequest,
+) (*auditpb.StartExitAuditResponse, error) {
+	current, err := service.getTerm()
+	if err != nil {
+		return nil, err
+	}
+	usage := current.usage.Load()
+	if len(usage.weights) == 0 {
+		return nil, errNoPieceCounts
+	}
+	alias := ids.NodeAlias(request.Alias)
+	if _, isPaused := service.getPolicy(); isPaused || usage.getPieceCount(alias) == 0 {
+		return &auditpb.StartExitAuditResponse{}, nil
+	}
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	current.planner.RequestExitAudit(alias)
+	return &auditpb.StartExitAuditResponse{IsStarted: true}, nil
+}
+
+// judgeExits suspends the exiting nodes that have run out of pieces with too many failures.
+func (service *Service) judgeExits(ctx context.Context, current *term) error {
+	usage := current.usage.Load()
+	if len(usage.weights) == 0 || !service.AllowsDisqualification() {
+		return nil
+	}
+	command := &auditpb.JudgeExits{}
+	view, _ := service.config.Control.GetView()
+	for node := range view.Nodes.AllNodes() {
+		isEmptied := node.Facts.HasAny(fleet.Exiting) && !node.Facts.IsFinal() && usage.getPieceCount(node.Alias) == 0
+		if isEmptied && service.config.State.GetReputation(node.Alias).NeedsExitVerdict() {
+			command.Aliases = append(command.Aliases, uint32(node.Alias))
+		}
+	}
+	if len(command.Aliases) == 0 {
+		return nil
+	}
+	return service.proposer.JudgeExits(ctx, command)
+}
