@@ -13,8 +13,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// maxConcurrentShardCalls bounds the fan-out of one listing or bulk deletion.
-const maxConcurrentShardCalls = 32
+// maxConcurrentShardCalls bounds the fan-out of one listing or bulk deletion. With the
+// default number of shards, a page takes one round trip.
+const maxConcurrentShardCalls = 128
 
 // listPosition orders the entries of a listing. uploadID is empty except for uploads.
 type listPosition struct {

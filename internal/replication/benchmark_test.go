@@ -18,6 +18,8 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
+const benchmarkShardCount = 16
+
 func readProcessCPU(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	testcheck.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -33,7 +35,7 @@ func runClients(b *testing.B, cluster *testCluster, clientCount int, request fun
 	for range clientCount {
 		clients.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < int64(b.N); index = nextIndex.Add(1) - 1 {
-				start, id := time.Now(), ids.ShardID(index%replication.DefaultShardCount).Group()
+				start, id := time.Now(), ids.ShardID(index%benchmarkShardCount).Group()
 				for attempt := int(id); request(b.Context(), cluster.members[attempt%len(cluster.members)].host.GetGroup(id), index) != nil; {
 					attempt++
 				}
@@ -50,7 +52,7 @@ func runClients(b *testing.B, cluster *testCluster, clientCount int, request fun
 }
 
 func BenchmarkThreeReplicas(b *testing.B) {
-	cluster := startCluster(b, 3, replication.DefaultShardCount, 3)
+	cluster := startCluster(b, 3, benchmarkShardCount, 3)
 	value := strings.Repeat("x", 600)
 	for _, clientCount := range []int{1, 32, 1024} {
 		b.Run(fmt.Sprintf("propose/clients=%d", clientCount), func(b *testing.B) {
@@ -72,7 +74,7 @@ func BenchmarkThreeReplicas(b *testing.B) {
 
 // BenchmarkIdle reports the share of a core that one idle host with 17 groups uses.
 func BenchmarkIdle(b *testing.B) {
-	cluster := startCluster(b, 3, replication.DefaultShardCount, 3)
+	cluster := startCluster(b, 3, benchmarkShardCount, 3)
 	startCPU := readProcessCPU(b)
 	for b.Loop() {
 		time.Sleep(time.Second)

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// DefaultShardCount is the shard count of a cluster that does not choose one.
-	DefaultShardCount = 16
+	// DefaultShardCount is the shard count of a cluster that does not choose one. At 900
+	// million segments a shard has 7 million, which one core scans in about 10 s.
+	DefaultShardCount = 128
 	// DefaultCacheSize is sized for the index and filter blocks of 90 million
 	// segments; rows come from the page cache. The cache is Go heap, and a larger one
 	// slows scans; see journal/metadata-replication.md.

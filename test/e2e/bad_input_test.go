@@ -148,11 +148,16 @@ func TestBadInputIsRefused(t *testing.T) {
 var servicesByCaller = map[string][]string{
 	"customer": {},
 	"node":     {"NodeService", "FilterService"},
-	"gateway":  {"Credentials", "Gateways", "UploadRing"},
-	"worker":   {"AuditWork", "AuditSuspects", "Probes", "Exits", "Fleet", "WorkService", "ScheduleService", "ReportService"},
+	"gateway": {
+		"Calls", "Credentials", "Gateways", "Reachability", "ServiceReports", "UploadRing",
+	},
+	"worker": {
+		"AuditSuspects", "AuditWork", "Exits", "Fleet", "Probes", "Reachability",
+		"ReportService", "ScheduleService", "ServiceReports", "WorkService", "WorkerService",
+	},
 	"admin": {
-		"Admin", "AuditAdmin", "CoordinatorAdmin", "GarbageAdmin", "GatewayAdmin",
-		"Ledger", "Reconciliation", "Inspection", "Fleet", "ReportService",
+		"Admin", "AuditAdmin", "CoordinatorAdmin", "Fleet", "GarbageAdmin", "GatewayAdmin",
+		"Inspection", "Ledger", "Reconciliation", "ReportService", "WorkerService",
 	},
 }
 

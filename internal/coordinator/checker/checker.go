@@ -23,12 +23,16 @@ import (
 // segments a second, in one shard. An entry takes about 90 bytes.
 const DefaultQueueCapacity = 1 << 18
 
+// maxQueuedSegments bounds the queues of all shards together.
+const maxQueuedSegments = 1 << 23
+
 // Config holds the dependencies of a Checker.
 type Config struct {
 	Groups    replication.Groups
 	Fleet     fleet.Source
 	Observers []Observer
-	// QueueCapacity bounds the queue of one shard. 0 is DefaultQueueCapacity.
+	// QueueCapacity bounds the queue of one shard. 0 is DefaultQueueCapacity, or the
+	// shard's part of maxQueuedSegments if that is less.
 	QueueCapacity int
 	Logger        *slog.Logger
 }
@@ -48,7 +52,7 @@ type Checker struct {
 // New returns a Checker that does nothing until Run.
 func New(config Config) *Checker {
 	if config.QueueCapacity == 0 {
-		config.QueueCapacity = DefaultQueueCapacity
+		config.QueueCapacity = min(DefaultQueueCapacity, maxQueuedSegments/config.Groups.GetShardCount())
 	}
 	return &Checker{
 		config:       config,

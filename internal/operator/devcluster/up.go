@@ -17,7 +17,6 @@ import (
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
-	"github.com/nimbara/nimbara/internal/replication"
 )
 
 const (
@@ -45,7 +44,7 @@ type Shape struct {
 // DefaultShape is the cluster of "nimbara dev up" without flags.
 var DefaultShape = Shape{
 	NodeCount: 140, RegionCount: 7, CoordinatorCount: 3, WorkerCount: 1, GatewayCount: 1,
-	ShardCount: replication.DefaultShardCount,
+	ShardCount: 16,
 }
 
 // Options configures Up.
