@@ -39,10 +39,20 @@ func buildAffineMatrices() (matrices [256]uint64) {
 
 // multiplyAccelerated computes a prefix of the byte columns and returns its length.
 func multiplyAccelerated(rows []coefficientRow, inputs *Inputs, outputs [][]byte) int {
-	if !hasGFNI {
+	length := len(inputs[0]) &^ (kernelVectorSize - 1)
+	switch {
+	case hasGFNI:
+		multiplyRowsGFNI(rows, inputs, outputs, length)
+	case hasAVX2:
+		multiplyRowsAVX2(rows, inputs, outputs, length)
+	default:
 		return 0
 	}
-	length := len(inputs[0]) &^ (kernelVectorSize - 1)
+	return length
+}
+
+// multiplyRowsGFNI computes the first length byte columns, a multiple of kernelVectorSize.
+func multiplyRowsGFNI(rows []coefficientRow, inputs *Inputs, outputs [][]byte, length int) {
 	var matrices [ids.RequiredPieces][kernelRowCount]uint64
 	var group [kernelRowCount][]byte
 	for start := 0; start < length; start += kernelChunkSize {
@@ -58,7 +68,6 @@ func multiplyAccelerated(rows []coefficientRow, inputs *Inputs, outputs [][]byte
 			multiplyGFNI(&matrices, inputs, &group, start, min(start+kernelChunkSize, length))
 		}
 	}
-	return length
 }
 
 // multiplyGFNI computes the columns [start, end), a positive multiple of
