@@ -19,8 +19,9 @@ const (
 	// maxCredit is the unused time that later leases may make up. It covers the
 	// round trip between a worker's consecutive requests.
 	maxCredit = 100 * time.Millisecond
-	// utilization is the fraction of the limit that is leased.
-	utilization = 0.95
+	// utilization is the fraction of the limit that is leased. It is the highest for which
+	// utilization * (Window + LeasePeriod + maxCredit) + leaseSpan < Window.
+	utilization = 0.96
 )
 
 // GetLeaseSize returns the byte count that a lease under limit exceeds only if it is

@@ -36,6 +36,8 @@ const (
 	// A backlog may exceed its initial size by the work of the last backlogSpan. So the worker
 	// leases less when the nodes are slow, and up to its memory budget when they are fast.
 	backlogSpan = 4 * time.Second
+	// The initial size stands in for that measurement, and decays to minInitialFraction.
+	minInitialFraction = 1.0 / 16
 	// cappedBacklogSpan bounds the initial size under a bandwidth limit, as time at the limit.
 	cappedBacklogSpan = 2 * time.Second
 	// minBacklogJobs lets one job read while another writes, whatever their size.
@@ -46,8 +48,8 @@ const (
 
 // initialBacklogBytes is small for moves, because all of them may read from one node.
 var initialBacklogBytes = [workClassCount]float64{
-	classUrgent:     1 << 30,
-	classNormal:     1 << 30,
+	classUrgent:     4 << 30,
+	classNormal:     4 << 30,
 	classMove:       32 << 20,
 	classBackground: 256 << 20,
 }
@@ -65,14 +67,19 @@ type backlogLimits struct {
 type backlog struct {
 	mutex      sync.Mutex
 	unfinished ranking.Load
+	// busySince is when unfinished last ceased to be empty.
+	busySince time.Time
 	// recentBytes is the successful work up to updatedAt. It decays with the time constant backlogSpan.
 	recentBytes float64
 	updatedAt   time.Time
 }
 
-func (backlog *backlog) addWork(load ranking.Load) {
+func (backlog *backlog) addWork(load ranking.Load, now time.Time) {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
+	if backlog.unfinished.SegmentCount == 0 {
+		backlog.busySince = now
+	}
 	backlog.unfinished.SegmentCount += load.SegmentCount
 	backlog.unfinished.ByteCount += load.ByteCount
 }
@@ -88,14 +95,18 @@ func (backlog *backlog) removeWork(load ranking.Load, usefulBytes int64, now tim
 }
 
 func (backlog *backlog) getRecentBytes(now time.Time) float64 {
-	return backlog.recentBytes * math.Exp(-now.Sub(backlog.updatedAt).Seconds()/backlogSpan.Seconds())
+	return backlog.recentBytes * getDecayFactor(now.Sub(backlog.updatedAt))
+}
+
+func getDecayFactor(age time.Duration) float64 {
+	return math.Exp(-age.Seconds() / backlogSpan.Seconds())
 }
 
 // hasRoom reports whether another batch of class may be leased.
 func (backlog *backlog) hasRoom(class workClass, limits backlogLimits, now time.Time) bool {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
-	byteLimit := initialBacklogBytes[class]
+	byteLimit := initialBacklogBytes[class] * max(minInitialFraction, getDecayFactor(now.Sub(backlog.busySince)))
 	if limits.bandwidthLimit != 0 {
 		byteLimit = min(byteLimit, float64(limits.bandwidthLimit)*cappedBacklogSpan.Seconds())
 	}

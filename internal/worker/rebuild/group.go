@@ -111,8 +111,7 @@ func (group *jobGroup) runJobs(notifyStarted func()) (rebuilds []*job) {
 	notifyStarted()
 	if err == nil {
 		group.memory = memory
-		group.startReads(group.jobs)
-		group.handleEventsUntilFinished()
+		group.runTransfers()
 	}
 	group.closeSession()
 	if group.ctx.Err() != nil {
@@ -135,16 +134,18 @@ func (group *jobGroup) accountJobs() {
 		job.transferBytes = int64(job.countInputs()+len(job.outputs)) * int64(job.layout.PieceLength)
 		load.ByteCount += job.transferBytes
 	}
-	group.backlog.addWork(load)
+	group.backlog.addWork(load, time.Now())
 	group.worker.statistics.readingJobCount.Add(load.SegmentCount)
 }
 
-func (group *jobGroup) handleEventsUntilFinished() {
+// runTransfers returns when every job has finished or the batch is canceled.
+func (group *jobGroup) runTransfers() {
 	flushTicker := time.NewTicker(flushInterval)
 	defer flushTicker.Stop()
 	commitTicker := time.NewTicker(partialCommitInterval)
 	defer commitTicker.Stop()
 	_, viewChanged := group.worker.Fleet.GetView()
+	group.startReads(group.jobs)
 	for group.unfinishedCount > 0 {
 		select {
 		case <-group.session.Ready():
@@ -160,7 +161,8 @@ func (group *jobGroup) handleEventsUntilFinished() {
 		case <-viewChanged:
 			var view fleet.View
 			view, viewChanged = group.worker.Fleet.GetView()
-			group.advanceJobs(group.handleWrites(nil, group.listWritesToOfflineNodes(view.Nodes)))
+			// The nodes of an outage are marked offline one by one, after its repair has started.
+			group.session.CancelCallsToOfflineNodes(view.Nodes)
 		case <-flushTicker.C:
 			group.startWrites()
 			group.commitJobs(false)

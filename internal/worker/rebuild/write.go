@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
@@ -129,17 +128,4 @@ func (group *jobGroup) recordReceipt(job *job, output *output, write *transfer.W
 			group.session.CancelWrite(duplicate)
 		}
 	}
-}
-
-// listWritesToOfflineNodes finds stragglers sooner than their timeouts do. The nodes of one outage
-// are marked offline over a heartbeat interval, during which repair has already started.
-func (group *jobGroup) listWritesToOfflineNodes(nodes *fleet.Table) (writes []*transfer.Write) {
-	for _, job := range group.jobs {
-		for _, write := range job.writes {
-			if !nodes.GetFacts(write.Node.Alias).IsReachable() {
-				writes = append(writes, write)
-			}
-		}
-	}
-	return writes
 }
