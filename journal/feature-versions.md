@@ -39,7 +39,7 @@ under two names.
   entry. A hash per entry names the command that diverged. It covers joins, audits, a disqualification, an exit, repair,
   multipart uploads, a bucket deletion and the ledger. It lacks multi-segment streams and a recovery override.
 - The same run left a cluster of 44 nodes and a backup, 0.7 MB in all. These two tests need no history.
-- The rolling upgrade builds a299222 from history. On a shared machine none of 1,605 requests failed. The slowest took
+- The rolling upgrade builds a299222 from history. On a shared machine no request failed in two runs, of 1,605 and 1,336. The slowest took
   879 ms while coordinators restarted, and 288 ms while nodes did.
 
 ## For the next version

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func (list *listing) fetchPage(ctx context.Context, node *fleet.Node, firstSegme
 		Node: piecerpc.Node{ID: node.ID, Address: node.Address},
 		Gets: []piecerpc.GetItem{{Order: request}},
 	}
-	ctx, cancel := context.WithTimeout(ctx, verify.DefaultNodeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(list.config.NodeTimeout, verify.DefaultNodeTimeout))
 	defer cancel()
 	if err := list.config.Pool.Do(ctx, call); err != nil {
 		return nil, err
