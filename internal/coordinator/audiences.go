@@ -41,6 +41,7 @@ var audiences = map[string]audience{
 	"nimbara.ledger.v1.Ledger":                forRoles(pki.RoleAdmin),
 	"nimbara.restore.v1.Reconciliation":       forRoles(pki.RoleAdmin),
 	"nimbara.shard.v1.Inspection":             forRoles(pki.RoleAdmin),
+	"nimbara.shard.v1.LostObjects":            forRoles(pki.RoleAdmin),
 
 	"nimbara.audit.v1.AuditFallback":     forRoles(pki.RoleCoordinator),
 	"nimbara.audit.v1.AuditScrub":        forRoles(pki.RoleCoordinator),

@@ -268,7 +268,9 @@ type ListNodesResponse struct {
 	Nodes   []*NodeStatus       `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Regions []*controlpb.Region `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	// Whether offline transitions are waiting for a probe of silent nodes.
-	MassSilence   bool `protobuf:"varint,3,opt,name=mass_silence,json=massSilence,proto3" json:"mass_silence,omitempty"`
+	MassSilence bool `protobuf:"varint,3,opt,name=mass_silence,json=massSilence,proto3" json:"mass_silence,omitempty"`
+	// 0 from a coordinator of feature version 1.
+	ControlTime   int64 `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *ListNodesResponse) GetMassSilence() bool {
 		return x.MassSilence
 	}
 	return false
+}
+
+func (x *ListNodesResponse) GetControlTime() int64 {
+	if x != nil {
+		return x.ControlTime
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -793,11 +802,12 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x0eOverridesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
-	"\x10ListNodesRequest\"\xa0\x01\n" +
+	"\x10ListNodesRequest\"\xc3\x01\n" +
 	"\x11ListNodesResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.nimbara.admin.v1.NodeStatusR\x05nodes\x124\n" +
 	"\aregions\x18\x02 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12!\n" +
-	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\"\x9c\x02\n" +
+	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\x12!\n" +
+	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\"\x9c\x02\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record\x12#\n" +

@@ -304,6 +304,9 @@ type OperatorCommand struct {
 	//	*OperatorCommand_SetRegionRule
 	//	*OperatorCommand_RotateNodeKey
 	//	*OperatorCommand_AssignNodes
+	//	*OperatorCommand_DrainNodes
+	//	*OperatorCommand_RetireNodes
+	//	*OperatorCommand_SetMaintenance
 	Operation     isOperatorCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -445,6 +448,33 @@ func (x *OperatorCommand) GetAssignNodes() *AssignNodes {
 	return nil
 }
 
+func (x *OperatorCommand) GetDrainNodes() *DrainNodes {
+	if x != nil {
+		if x, ok := x.Operation.(*OperatorCommand_DrainNodes); ok {
+			return x.DrainNodes
+		}
+	}
+	return nil
+}
+
+func (x *OperatorCommand) GetRetireNodes() *RetireNodes {
+	if x != nil {
+		if x, ok := x.Operation.(*OperatorCommand_RetireNodes); ok {
+			return x.RetireNodes
+		}
+	}
+	return nil
+}
+
+func (x *OperatorCommand) GetSetMaintenance() *SetMaintenance {
+	if x != nil {
+		if x, ok := x.Operation.(*OperatorCommand_SetMaintenance); ok {
+			return x.SetMaintenance
+		}
+	}
+	return nil
+}
+
 type isOperatorCommand_Operation interface {
 	isOperatorCommand_Operation()
 }
@@ -494,6 +524,18 @@ type OperatorCommand_AssignNodes struct {
 	AssignNodes *AssignNodes `protobuf:"bytes,30,opt,name=assign_nodes,json=assignNodes,proto3,oneof"`
 }
 
+type OperatorCommand_DrainNodes struct {
+	DrainNodes *DrainNodes `protobuf:"bytes,40,opt,name=drain_nodes,json=drainNodes,proto3,oneof"`
+}
+
+type OperatorCommand_RetireNodes struct {
+	RetireNodes *RetireNodes `protobuf:"bytes,41,opt,name=retire_nodes,json=retireNodes,proto3,oneof"`
+}
+
+type OperatorCommand_SetMaintenance struct {
+	SetMaintenance *SetMaintenance `protobuf:"bytes,42,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
+}
+
 func (*OperatorCommand_SetSettings) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_CreateAccount) isOperatorCommand_Operation() {}
@@ -515,6 +557,12 @@ func (*OperatorCommand_SetRegionRule) isOperatorCommand_Operation() {}
 func (*OperatorCommand_RotateNodeKey) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_AssignNodes) isOperatorCommand_Operation() {}
+
+func (*OperatorCommand_DrainNodes) isOperatorCommand_Operation() {}
+
+func (*OperatorCommand_RetireNodes) isOperatorCommand_Operation() {}
+
+func (*OperatorCommand_SetMaintenance) isOperatorCommand_Operation() {}
 
 type SetSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1089,6 +1137,157 @@ func (x *AssignNodes) GetOwner() string {
 	return ""
 }
 
+// Starts the exit of nodes. This command and the next two skip disqualified and exited nodes.
+type DrainNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodes) Reset() {
+	*x = DrainNodes{}
+	mi := &file_controlpb_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodes) ProtoMessage() {}
+
+func (x *DrainNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodes.ProtoReflect.Descriptor instead.
+func (*DrainNodes) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DrainNodes) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+// Disqualifies nodes, which must all be offline.
+type RetireNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireNodes) Reset() {
+	*x = RetireNodes{}
+	mi := &file_controlpb_commands_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireNodes) ProtoMessage() {}
+
+func (x *RetireNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireNodes.ProtoReflect.Descriptor instead.
+func (*RetireNodes) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RetireNodes) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *RetireNodes) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// Sets NodeRecord.maintenance_until to the entry's time plus duration.
+type SetMaintenance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	Duration      int64                  `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenance) Reset() {
+	*x = SetMaintenance{}
+	mi := &file_controlpb_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenance) ProtoMessage() {}
+
+func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
+func (*SetMaintenance) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetMaintenance) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *SetMaintenance) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
 type JoinNode struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	NodeId      []byte                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1104,7 +1303,7 @@ type JoinNode struct {
 
 func (x *JoinNode) Reset() {
 	*x = JoinNode{}
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1315,7 @@ func (x *JoinNode) String() string {
 func (*JoinNode) ProtoMessage() {}
 
 func (x *JoinNode) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1328,7 @@ func (x *JoinNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinNode.ProtoReflect.Descriptor instead.
 func (*JoinNode) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinNode) GetNodeId() []byte {
@@ -1189,7 +1388,7 @@ type ChangeNodeAddress struct {
 
 func (x *ChangeNodeAddress) Reset() {
 	*x = ChangeNodeAddress{}
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1400,7 @@ func (x *ChangeNodeAddress) String() string {
 func (*ChangeNodeAddress) ProtoMessage() {}
 
 func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1413,7 @@ func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeAddress.ProtoReflect.Descriptor instead.
 func (*ChangeNodeAddress) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeNodeAddress) GetAlias() uint32 {
@@ -1273,7 +1472,7 @@ type UpdateLiveness struct {
 
 func (x *UpdateLiveness) Reset() {
 	*x = UpdateLiveness{}
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1484,7 @@ func (x *UpdateLiveness) String() string {
 func (*UpdateLiveness) ProtoMessage() {}
 
 func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1497,7 @@ func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
 func (*UpdateLiveness) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateLiveness) GetOnline() []uint32 {
@@ -1375,7 +1574,7 @@ type NodeSpace struct {
 
 func (x *NodeSpace) Reset() {
 	*x = NodeSpace{}
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1586,7 @@ func (x *NodeSpace) String() string {
 func (*NodeSpace) ProtoMessage() {}
 
 func (x *NodeSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1599,7 @@ func (x *NodeSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpace.ProtoReflect.Descriptor instead.
 func (*NodeSpace) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeSpace) GetAlias() uint32 {
@@ -1434,7 +1633,7 @@ type RaiseStoreCounters struct {
 
 func (x *RaiseStoreCounters) Reset() {
 	*x = RaiseStoreCounters{}
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1645,7 @@ func (x *RaiseStoreCounters) String() string {
 func (*RaiseStoreCounters) ProtoMessage() {}
 
 func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1658,7 @@ func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseStoreCounters.ProtoReflect.Descriptor instead.
 func (*RaiseStoreCounters) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaiseStoreCounters) GetCounters() []*StoreCounter {
@@ -1478,7 +1677,7 @@ type RequestExit struct {
 
 func (x *RequestExit) Reset() {
 	*x = RequestExit{}
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1689,7 @@ func (x *RequestExit) String() string {
 func (*RequestExit) ProtoMessage() {}
 
 func (x *RequestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1702,7 @@ func (x *RequestExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExit.ProtoReflect.Descriptor instead.
 func (*RequestExit) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RequestExit) GetAlias() uint32 {
@@ -1525,7 +1724,7 @@ type MarkExited struct {
 
 func (x *MarkExited) Reset() {
 	*x = MarkExited{}
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1736,7 @@ func (x *MarkExited) String() string {
 func (*MarkExited) ProtoMessage() {}
 
 func (x *MarkExited) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1749,7 @@ func (x *MarkExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkExited.ProtoReflect.Descriptor instead.
 func (*MarkExited) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarkExited) GetAlias() uint32 {
@@ -1579,7 +1778,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1790,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1803,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateBucket) GetAccountId() uint64 {
@@ -1640,7 +1839,7 @@ type AdvanceBucketDeletion struct {
 
 func (x *AdvanceBucketDeletion) Reset() {
 	*x = AdvanceBucketDeletion{}
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1851,7 @@ func (x *AdvanceBucketDeletion) String() string {
 func (*AdvanceBucketDeletion) ProtoMessage() {}
 
 func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1864,7 @@ func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketDeletion.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketDeletion) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdvanceBucketDeletion) GetBucketId() uint64 {
@@ -1707,7 +1906,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\rcreate_bucket\x18\b \x01(\v2 .nimbara.control.v1.CreateBucketH\x00R\fcreateBucket\x12c\n" +
 	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12Z\n" +
 	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCountersB\v\n" +
-	"\toperation\"\xbf\x06\n" +
+	"\toperation\"\x97\b\n" +
 	"\x0fOperatorCommand\x12D\n" +
 	"\fset_settings\x18\x01 \x01(\v2\x1f.nimbara.control.v1.SetSettingsH\x00R\vsetSettings\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.nimbara.control.v1.CreateAccountH\x00R\rcreateAccount\x12J\n" +
@@ -1723,7 +1922,11 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x0fset_region_rule\x18\t \x01(\v2\x1e.nimbara.control.v1.RegionRuleH\x00R\rsetRegionRule\x12K\n" +
 	"\x0frotate_node_key\x18\n" +
 	" \x01(\v2!.nimbara.control.v1.RotateNodeKeyH\x00R\rrotateNodeKey\x12D\n" +
-	"\fassign_nodes\x18\x1e \x01(\v2\x1f.nimbara.control.v1.AssignNodesH\x00R\vassignNodesB\v\n" +
+	"\fassign_nodes\x18\x1e \x01(\v2\x1f.nimbara.control.v1.AssignNodesH\x00R\vassignNodes\x12A\n" +
+	"\vdrain_nodes\x18( \x01(\v2\x1e.nimbara.control.v1.DrainNodesH\x00R\n" +
+	"drainNodes\x12D\n" +
+	"\fretire_nodes\x18) \x01(\v2\x1f.nimbara.control.v1.RetireNodesH\x00R\vretireNodes\x12M\n" +
+	"\x0fset_maintenance\x18* \x01(\v2\".nimbara.control.v1.SetMaintenanceH\x00R\x0esetMaintenanceB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\vSetSettings\x12L\n" +
 	"\toverrides\x18\x01 \x03(\v2..nimbara.control.v1.SetSettings.OverridesEntryR\toverrides\x1a<\n" +
@@ -1771,7 +1974,16 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tH\x00R\x06region\x88\x01\x01\x12\x19\n" +
 	"\x05owner\x18\x03 \x01(\tH\x01R\x05owner\x88\x01\x01B\t\n" +
 	"\a_regionB\b\n" +
-	"\x06_owner\"\xc4\x01\n" +
+	"\x06_owner\"&\n" +
+	"\n" +
+	"DrainNodes\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"?\n" +
+	"\vRetireNodes\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
+	"\x0eSetMaintenance\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1a\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"\xc4\x01\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
@@ -1841,7 +2053,7 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_controlpb_commands_proto_goTypes = []any{
 	(DeletionStep)(0),             // 0: nimbara.control.v1.DeletionStep
 	(*Command)(nil),               // 1: nimbara.control.v1.Command
@@ -1856,29 +2068,32 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*RevokeJoinToken)(nil),       // 10: nimbara.control.v1.RevokeJoinToken
 	(*RotateNodeKey)(nil),         // 11: nimbara.control.v1.RotateNodeKey
 	(*AssignNodes)(nil),           // 12: nimbara.control.v1.AssignNodes
-	(*JoinNode)(nil),              // 13: nimbara.control.v1.JoinNode
-	(*ChangeNodeAddress)(nil),     // 14: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),        // 15: nimbara.control.v1.UpdateLiveness
-	(*NodeSpace)(nil),             // 16: nimbara.control.v1.NodeSpace
-	(*RaiseStoreCounters)(nil),    // 17: nimbara.control.v1.RaiseStoreCounters
-	(*RequestExit)(nil),           // 18: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),            // 19: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),          // 20: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil), // 21: nimbara.control.v1.AdvanceBucketDeletion
-	nil,                           // 22: nimbara.control.v1.SetSettings.OverridesEntry
-	(*RegionRule)(nil),            // 23: nimbara.control.v1.RegionRule
-	(*StoreCounter)(nil),          // 24: nimbara.control.v1.StoreCounter
+	(*DrainNodes)(nil),            // 13: nimbara.control.v1.DrainNodes
+	(*RetireNodes)(nil),           // 14: nimbara.control.v1.RetireNodes
+	(*SetMaintenance)(nil),        // 15: nimbara.control.v1.SetMaintenance
+	(*JoinNode)(nil),              // 16: nimbara.control.v1.JoinNode
+	(*ChangeNodeAddress)(nil),     // 17: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),        // 18: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),             // 19: nimbara.control.v1.NodeSpace
+	(*RaiseStoreCounters)(nil),    // 20: nimbara.control.v1.RaiseStoreCounters
+	(*RequestExit)(nil),           // 21: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),            // 22: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),          // 23: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil), // 24: nimbara.control.v1.AdvanceBucketDeletion
+	nil,                           // 25: nimbara.control.v1.SetSettings.OverridesEntry
+	(*RegionRule)(nil),            // 26: nimbara.control.v1.RegionRule
+	(*StoreCounter)(nil),          // 27: nimbara.control.v1.StoreCounter
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
-	13, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
-	14, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
-	15, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
-	18, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
-	19, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
-	20, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
-	21, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	17, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	16, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
+	17, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
+	18, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
+	21, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
+	22, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
+	23, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
+	24, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
+	20, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
 	3,  // 9: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
 	4,  // 10: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
 	5,  // 11: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
@@ -1887,18 +2102,21 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	8,  // 14: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
 	9,  // 15: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
 	10, // 16: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	23, // 17: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	26, // 17: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
 	11, // 18: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
 	12, // 19: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
-	22, // 20: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	16, // 21: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	24, // 22: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	0,  // 23: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	13, // 20: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
+	14, // 21: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
+	15, // 22: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
+	25, // 23: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	19, // 24: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	27, // 25: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	0,  // 26: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -1930,6 +2148,9 @@ func file_controlpb_commands_proto_init() {
 		(*OperatorCommand_SetRegionRule)(nil),
 		(*OperatorCommand_RotateNodeKey)(nil),
 		(*OperatorCommand_AssignNodes)(nil),
+		(*OperatorCommand_DrainNodes)(nil),
+		(*OperatorCommand_RetireNodes)(nil),
+		(*OperatorCommand_SetMaintenance)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[4].OneofWrappers = []any{}
 	file_controlpb_commands_proto_msgTypes[11].OneofWrappers = []any{}
@@ -1939,7 +2160,7 @@ func file_controlpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

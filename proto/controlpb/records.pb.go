@@ -107,10 +107,12 @@ type NodeRecord struct {
 	Owner   string `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`
 	OwnerId uint64 `protobuf:"fixed64,31,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	// A fleet.Space.
-	FreeBytes     int64 `protobuf:"varint,32,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	UsedBytes     int64 `protobuf:"varint,33,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreeBytes int64 `protobuf:"varint,32,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	UsedBytes int64 `protobuf:"varint,33,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// Before this time no grace period of an outage ends. 0 if no maintenance was announced.
+	MaintenanceUntil int64 `protobuf:"varint,40,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -286,6 +288,13 @@ func (x *NodeRecord) GetFreeBytes() int64 {
 func (x *NodeRecord) GetUsedBytes() int64 {
 	if x != nil {
 		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetMaintenanceUntil() int64 {
+	if x != nil {
+		return x.MaintenanceUntil
 	}
 	return 0
 }
@@ -1042,7 +1051,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\x90\x05\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xbd\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -1072,7 +1081,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18  \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18! \x01(\x03R\tusedBytes\":\n" +
+	"used_bytes\x18! \x01(\x03R\tusedBytes\x12+\n" +
+	"\x11maintenance_until\x18( \x01(\x03R\x10maintenanceUntil\":\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x10R\x05value\",\n" +

@@ -120,8 +120,14 @@ type ShardReport struct {
 	// Segments that the uploader coded inconsistently. They are never repaired.
 	Inconsistent uint64 `protobuf:"varint,10,opt,name=inconsistent,proto3" json:"inconsistent,omitempty"`
 	// Segments that keep fewer than 31 healthy pieces without some two regions.
-	BelowTwoRegionGuarantee uint64        `protobuf:"varint,15,opt,name=below_two_region_guarantee,json=belowTwoRegionGuarantee,proto3" json:"below_two_region_guarantee,omitempty"`
-	Repair                  *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
+	BelowTwoRegionGuarantee uint64 `protobuf:"varint,15,opt,name=below_two_region_guarantee,json=belowTwoRegionGuarantee,proto3" json:"below_two_region_guarantee,omitempty"`
+	// The sum of the segments' plaintext sizes.
+	StoredBytes uint64 `protobuf:"varint,20,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// below_threshold by ranking.WaitReason.
+	WaitReasonCounts []uint64 `protobuf:"varint,21,rep,packed,name=wait_reason_counts,json=waitReasonCounts,proto3" json:"wait_reason_counts,omitempty"`
+	// Estimated bytes to read and write for the repairable part of below_threshold.
+	InjuredBytes uint64        `protobuf:"varint,22,opt,name=injured_bytes,json=injuredBytes,proto3" json:"injured_bytes,omitempty"`
+	Repair       *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Exiting nodes that the snapshot names in at least one slot.
 	Exits []*ExitBacklog `protobuf:"bytes,12,rep,name=exits,proto3" json:"exits,omitempty"`
 	// Present if include_nodes is set.
@@ -235,6 +241,27 @@ func (x *ShardReport) GetInconsistent() uint64 {
 func (x *ShardReport) GetBelowTwoRegionGuarantee() uint64 {
 	if x != nil {
 		return x.BelowTwoRegionGuarantee
+	}
+	return 0
+}
+
+func (x *ShardReport) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *ShardReport) GetWaitReasonCounts() []uint64 {
+	if x != nil {
+		return x.WaitReasonCounts
+	}
+	return nil
+}
+
+func (x *ShardReport) GetInjuredBytes() uint64 {
+	if x != nil {
+		return x.InjuredBytes
 	}
 	return 0
 }
@@ -560,7 +587,7 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\n" +
 	"max_age_ms\x18\x03 \x01(\rR\bmaxAgeMs\x12#\n" +
 	"\rinclude_nodes\x18\x04 \x01(\bR\fincludeNodes\x12)\n" +
-	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\"\x8b\x05\n" +
+	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\"\x81\x06\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tscan_time\x18\x02 \x01(\x03R\bscanTime\x12\x1f\n" +
@@ -574,7 +601,10 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\runrecoverable\x18\t \x01(\x04R\runrecoverable\x12\"\n" +
 	"\finconsistent\x18\n" +
 	" \x01(\x04R\finconsistent\x12;\n" +
-	"\x1abelow_two_region_guarantee\x18\x0f \x01(\x04R\x17belowTwoRegionGuarantee\x127\n" +
+	"\x1abelow_two_region_guarantee\x18\x0f \x01(\x04R\x17belowTwoRegionGuarantee\x12!\n" +
+	"\fstored_bytes\x18\x14 \x01(\x04R\vstoredBytes\x12,\n" +
+	"\x12wait_reason_counts\x18\x15 \x03(\x04R\x10waitReasonCounts\x12#\n" +
+	"\rinjured_bytes\x18\x16 \x01(\x04R\finjuredBytes\x127\n" +
 	"\x06repair\x18\v \x01(\v2\x1f.nimbara.repair.v1.RepairStatusR\x06repair\x124\n" +
 	"\x05exits\x18\f \x03(\v2\x1e.nimbara.repair.v1.ExitBacklogR\x05exits\x122\n" +
 	"\x05nodes\x18\r \x01(\v2\x1c.nimbara.repair.v1.NodeUsageR\x05nodes\x12;\n" +

@@ -516,10 +516,11 @@ type FindAtRiskObjectsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Cursor []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Nodes to treat as offline.
+	// Programs of feature version 1 send this instead of assumption.
 	OfflineRegions []uint32 `protobuf:"varint,3,rep,packed,name=offline_regions,json=offlineRegions,proto3" json:"offline_regions,omitempty"`
 	// An object is at risk if the health of one of its segments is below this.
-	HealthThreshold uint32 `protobuf:"varint,4,opt,name=health_threshold,json=healthThreshold,proto3" json:"health_threshold,omitempty"`
+	HealthThreshold uint32      `protobuf:"varint,4,opt,name=health_threshold,json=healthThreshold,proto3" json:"health_threshold,omitempty"`
+	Assumption      *Assumption `protobuf:"bytes,5,opt,name=assumption,proto3" json:"assumption,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -580,6 +581,13 @@ func (x *FindAtRiskObjectsRequest) GetHealthThreshold() uint32 {
 		return x.HealthThreshold
 	}
 	return 0
+}
+
+func (x *FindAtRiskObjectsRequest) GetAssumption() *Assumption {
+	if x != nil {
+		return x.Assumption
+	}
+	return nil
 }
 
 type AtRiskObject struct {
@@ -720,6 +728,518 @@ func (x *FindAtRiskObjectsResponse) GetNextCursor() []byte {
 	return nil
 }
 
+// Assumption is a change of the nodes and the settings that a scan treats as made.
+type Assumption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*NodeAssumption      `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Settings      map[string]string      `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assumption) Reset() {
+	*x = Assumption{}
+	mi := &file_shardpb_services_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assumption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assumption) ProtoMessage() {}
+
+func (x *Assumption) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assumption.ProtoReflect.Descriptor instead.
+func (*Assumption) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Assumption) GetNodes() []*NodeAssumption {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Assumption) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type NodeAssumption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	// A fleet.Facts value.
+	AddedFacts    uint32  `protobuf:"varint,2,opt,name=added_facts,json=addedFacts,proto3" json:"added_facts,omitempty"`
+	Region        *uint32 `protobuf:"varint,3,opt,name=region,proto3,oneof" json:"region,omitempty"`
+	OwnerId       *uint64 `protobuf:"fixed64,4,opt,name=owner_id,json=ownerId,proto3,oneof" json:"owner_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeAssumption) Reset() {
+	*x = NodeAssumption{}
+	mi := &file_shardpb_services_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAssumption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAssumption) ProtoMessage() {}
+
+func (x *NodeAssumption) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAssumption.ProtoReflect.Descriptor instead.
+func (*NodeAssumption) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *NodeAssumption) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *NodeAssumption) GetAddedFacts() uint32 {
+	if x != nil {
+		return x.AddedFacts
+	}
+	return 0
+}
+
+func (x *NodeAssumption) GetRegion() uint32 {
+	if x != nil && x.Region != nil {
+		return *x.Region
+	}
+	return 0
+}
+
+func (x *NodeAssumption) GetOwnerId() uint64 {
+	if x != nil && x.OwnerId != nil {
+		return *x.OwnerId
+	}
+	return 0
+}
+
+type AssessImpactRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// next_cursor of the previous page, or empty.
+	Cursor        []byte      `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Assumption    *Assumption `protobuf:"bytes,3,opt,name=assumption,proto3" json:"assumption,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssessImpactRequest) Reset() {
+	*x = AssessImpactRequest{}
+	mi := &file_shardpb_services_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssessImpactRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssessImpactRequest) ProtoMessage() {}
+
+func (x *AssessImpactRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssessImpactRequest.ProtoReflect.Descriptor instead.
+func (*AssessImpactRequest) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AssessImpactRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *AssessImpactRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *AssessImpactRequest) GetAssumption() *Assumption {
+	if x != nil {
+		return x.Assumption
+	}
+	return nil
+}
+
+// The counts are numbers of segments. Those from degraded to lost include only the
+// segments that the assumption makes worse.
+type AssessImpactResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty after the last page.
+	NextCursor []byte `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Total      uint64 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	// Their health falls.
+	Degraded uint64 `protobuf:"varint,3,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	// Their health falls from at least repair.threshold to below it.
+	Injured uint64 `protobuf:"varint,4,opt,name=injured,proto3" json:"injured,omitempty"`
+	// Their health falls, and ends below 35.
+	Endangered uint64 `protobuf:"varint,5,opt,name=endangered,proto3" json:"endangered,omitempty"`
+	// They become unrecoverable.
+	Lost uint64 `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The remaining fields describe all segments under the assumption.
+	MinHealth uint32 `protobuf:"varint,7,opt,name=min_health,json=minHealth,proto3" json:"min_health,omitempty"`
+	// Too few nodes can take the pieces that they need.
+	WithoutTargets uint64 `protobuf:"varint,8,opt,name=without_targets,json=withoutTargets,proto3" json:"without_targets,omitempty"`
+	// The estimated traffic of all repairs and moves.
+	ReadBytes    uint64 `protobuf:"varint,9,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	WrittenBytes uint64 `protobuf:"varint,10,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// The part of their sum that is for segments below repair.threshold.
+	InjuredBytes  uint64 `protobuf:"varint,11,opt,name=injured_bytes,json=injuredBytes,proto3" json:"injured_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssessImpactResponse) Reset() {
+	*x = AssessImpactResponse{}
+	mi := &file_shardpb_services_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssessImpactResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssessImpactResponse) ProtoMessage() {}
+
+func (x *AssessImpactResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssessImpactResponse.ProtoReflect.Descriptor instead.
+func (*AssessImpactResponse) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AssessImpactResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *AssessImpactResponse) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetDegraded() uint64 {
+	if x != nil {
+		return x.Degraded
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetInjured() uint64 {
+	if x != nil {
+		return x.Injured
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetEndangered() uint64 {
+	if x != nil {
+		return x.Endangered
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetLost() uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetMinHealth() uint32 {
+	if x != nil {
+		return x.MinHealth
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetWithoutTargets() uint64 {
+	if x != nil {
+		return x.WithoutTargets
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetInjuredBytes() uint64 {
+	if x != nil {
+		return x.InjuredBytes
+	}
+	return 0
+}
+
+type CountObjectsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountObjectsRequest) Reset() {
+	*x = CountObjectsRequest{}
+	mi := &file_shardpb_services_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountObjectsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountObjectsRequest) ProtoMessage() {}
+
+func (x *CountObjectsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountObjectsRequest.ProtoReflect.Descriptor instead.
+func (*CountObjectsRequest) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CountObjectsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type CountObjectsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCount   uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountObjectsResponse) Reset() {
+	*x = CountObjectsResponse{}
+	mi := &file_shardpb_services_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountObjectsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountObjectsResponse) ProtoMessage() {}
+
+func (x *CountObjectsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountObjectsResponse.ProtoReflect.Descriptor instead.
+func (*CountObjectsResponse) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CountObjectsResponse) GetObjectCount() uint64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+type DeleteLostObjectRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// From GetObjectSegments.
+	Version []byte `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	// If set, the call only checks that the object is lost.
+	IsDryRun      bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteLostObjectRequest) Reset() {
+	*x = DeleteLostObjectRequest{}
+	mi := &file_shardpb_services_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteLostObjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteLostObjectRequest) ProtoMessage() {}
+
+func (x *DeleteLostObjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteLostObjectRequest.ProtoReflect.Descriptor instead.
+func (*DeleteLostObjectRequest) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeleteLostObjectRequest) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *DeleteLostObjectRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *DeleteLostObjectRequest) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *DeleteLostObjectRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+type DeleteLostObjectResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteLostObjectResponse) Reset() {
+	*x = DeleteLostObjectResponse{}
+	mi := &file_shardpb_services_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteLostObjectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteLostObjectResponse) ProtoMessage() {}
+
+func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteLostObjectResponse.ProtoReflect.Descriptor instead.
+func (*DeleteLostObjectResponse) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
+}
+
 var File_shardpb_services_proto protoreflect.FileDescriptor
 
 const file_shardpb_services_proto_rawDesc = "" +
@@ -756,12 +1276,15 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12;\n" +
 	"\bsegments\x18\x03 \x03(\v2\x1f.nimbara.shard.v1.SegmentRecordR\bsegments\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
-	"nextOffset\"\x9c\x01\n" +
+	"nextOffset\"\xda\x01\n" +
 	"\x18FindAtRiskObjectsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12'\n" +
 	"\x0foffline_regions\x18\x03 \x03(\rR\x0eofflineRegions\x12)\n" +
-	"\x10health_threshold\x18\x04 \x01(\rR\x0fhealthThreshold\"\xae\x01\n" +
+	"\x10health_threshold\x18\x04 \x01(\rR\x0fhealthThreshold\x12<\n" +
+	"\n" +
+	"assumption\x18\x05 \x01(\v2\x1c.nimbara.shard.v1.AssumptionR\n" +
+	"assumption\"\xae\x01\n" +
 	"\fAtRiskObject\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
@@ -773,15 +1296,69 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x19FindAtRiskObjectsResponse\x128\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1e.nimbara.shard.v1.AtRiskObjectR\aobjects\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor2j\n" +
+	"nextCursor\"\xc9\x01\n" +
+	"\n" +
+	"Assumption\x126\n" +
+	"\x05nodes\x18\x01 \x03(\v2 .nimbara.shard.v1.NodeAssumptionR\x05nodes\x12F\n" +
+	"\bsettings\x18\x02 \x03(\v2*.nimbara.shard.v1.Assumption.SettingsEntryR\bsettings\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9c\x01\n" +
+	"\x0eNodeAssumption\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1f\n" +
+	"\vadded_facts\x18\x02 \x01(\rR\n" +
+	"addedFacts\x12\x1b\n" +
+	"\x06region\x18\x03 \x01(\rH\x00R\x06region\x88\x01\x01\x12\x1e\n" +
+	"\bowner_id\x18\x04 \x01(\x06H\x01R\aownerId\x88\x01\x01B\t\n" +
+	"\a_regionB\v\n" +
+	"\t_owner_id\"\x81\x01\n" +
+	"\x13AssessImpactRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12<\n" +
+	"\n" +
+	"assumption\x18\x03 \x01(\v2\x1c.nimbara.shard.v1.AssumptionR\n" +
+	"assumption\"\xe8\x02\n" +
+	"\x14AssessImpactResponse\x12\x1f\n" +
+	"\vnext_cursor\x18\x01 \x01(\fR\n" +
+	"nextCursor\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x1a\n" +
+	"\bdegraded\x18\x03 \x01(\x04R\bdegraded\x12\x18\n" +
+	"\ainjured\x18\x04 \x01(\x04R\ainjured\x12\x1e\n" +
+	"\n" +
+	"endangered\x18\x05 \x01(\x04R\n" +
+	"endangered\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\x04R\x04lost\x12\x1d\n" +
+	"\n" +
+	"min_health\x18\a \x01(\rR\tminHealth\x12'\n" +
+	"\x0fwithout_targets\x18\b \x01(\x04R\x0ewithoutTargets\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\t \x01(\x04R\treadBytes\x12#\n" +
+	"\rwritten_bytes\x18\n" +
+	" \x01(\x04R\fwrittenBytes\x12#\n" +
+	"\rinjured_bytes\x18\v \x01(\x04R\finjuredBytes\"+\n" +
+	"\x13CountObjectsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"9\n" +
+	"\x14CountObjectsResponse\x12!\n" +
+	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\"\x80\x01\n" +
+	"\x17DeleteLostObjectRequest\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\fR\aversion\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\"\x1a\n" +
+	"\x18DeleteLostObjectResponse2j\n" +
 	"\x06Shards\x12`\n" +
-	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse2\xa9\x03\n" +
+	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse2\xe7\x04\n" +
 	"\n" +
 	"Inspection\x12`\n" +
 	"\rResolveBucket\x12&.nimbara.shard.v1.ResolveBucketRequest\x1a'.nimbara.shard.v1.ResolveBucketResponse\x12]\n" +
 	"\fScanSegments\x12%.nimbara.shard.v1.ScanSegmentsRequest\x1a&.nimbara.shard.v1.ScanSegmentsResponse\x12l\n" +
 	"\x11GetObjectSegments\x12*.nimbara.shard.v1.GetObjectSegmentsRequest\x1a+.nimbara.shard.v1.GetObjectSegmentsResponse\x12l\n" +
-	"\x11FindAtRiskObjects\x12*.nimbara.shard.v1.FindAtRiskObjectsRequest\x1a+.nimbara.shard.v1.FindAtRiskObjectsResponseB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\x11FindAtRiskObjects\x12*.nimbara.shard.v1.FindAtRiskObjectsRequest\x1a+.nimbara.shard.v1.FindAtRiskObjectsResponse\x12]\n" +
+	"\fAssessImpact\x12%.nimbara.shard.v1.AssessImpactRequest\x1a&.nimbara.shard.v1.AssessImpactResponse\x12]\n" +
+	"\fCountObjects\x12%.nimbara.shard.v1.CountObjectsRequest\x1a&.nimbara.shard.v1.CountObjectsResponse2x\n" +
+	"\vLostObjects\x12i\n" +
+	"\x10DeleteLostObject\x12).nimbara.shard.v1.DeleteLostObjectRequest\x1a*.nimbara.shard.v1.DeleteLostObjectResponseB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_services_proto_rawDescOnce sync.Once
@@ -795,7 +1372,7 @@ func file_shardpb_services_proto_rawDescGZIP() []byte {
 	return file_shardpb_services_proto_rawDescData
 }
 
-var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_shardpb_services_proto_goTypes = []any{
 	(*SetBucketSealRequest)(nil),      // 0: nimbara.shard.v1.SetBucketSealRequest
 	(*SetBucketSealResponse)(nil),     // 1: nimbara.shard.v1.SetBucketSealResponse
@@ -809,28 +1386,47 @@ var file_shardpb_services_proto_goTypes = []any{
 	(*FindAtRiskObjectsRequest)(nil),  // 9: nimbara.shard.v1.FindAtRiskObjectsRequest
 	(*AtRiskObject)(nil),              // 10: nimbara.shard.v1.AtRiskObject
 	(*FindAtRiskObjectsResponse)(nil), // 11: nimbara.shard.v1.FindAtRiskObjectsResponse
-	(*SetSeal)(nil),                   // 12: nimbara.shard.v1.SetSeal
+	(*Assumption)(nil),                // 12: nimbara.shard.v1.Assumption
+	(*NodeAssumption)(nil),            // 13: nimbara.shard.v1.NodeAssumption
+	(*AssessImpactRequest)(nil),       // 14: nimbara.shard.v1.AssessImpactRequest
+	(*AssessImpactResponse)(nil),      // 15: nimbara.shard.v1.AssessImpactResponse
+	(*CountObjectsRequest)(nil),       // 16: nimbara.shard.v1.CountObjectsRequest
+	(*CountObjectsResponse)(nil),      // 17: nimbara.shard.v1.CountObjectsResponse
+	(*DeleteLostObjectRequest)(nil),   // 18: nimbara.shard.v1.DeleteLostObjectRequest
+	(*DeleteLostObjectResponse)(nil),  // 19: nimbara.shard.v1.DeleteLostObjectResponse
+	nil,                               // 20: nimbara.shard.v1.Assumption.SettingsEntry
+	(*SetSeal)(nil),                   // 21: nimbara.shard.v1.SetSeal
 }
 var file_shardpb_services_proto_depIdxs = []int32{
-	12, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
+	21, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
 	4,  // 1: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
 	4,  // 2: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	10, // 3: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
-	0,  // 4: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
-	2,  // 5: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
-	5,  // 6: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
-	7,  // 7: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
-	9,  // 8: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
-	1,  // 9: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
-	3,  // 10: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
-	6,  // 11: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
-	8,  // 12: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
-	11, // 13: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	12, // 3: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	10, // 4: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
+	13, // 5: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
+	20, // 6: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
+	12, // 7: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	0,  // 8: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
+	2,  // 9: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
+	5,  // 10: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
+	7,  // 11: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
+	9,  // 12: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
+	14, // 13: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
+	16, // 14: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
+	18, // 15: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
+	1,  // 16: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
+	3,  // 17: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
+	6,  // 18: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
+	8,  // 19: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
+	11, // 20: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
+	15, // 21: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
+	17, // 22: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
+	19, // 23: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_services_proto_init() }
@@ -839,15 +1435,16 @@ func file_shardpb_services_proto_init() {
 		return
 	}
 	file_shardpb_commands_proto_init()
+	file_shardpb_services_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_services_proto_rawDesc), len(file_shardpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   21,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_shardpb_services_proto_goTypes,
 		DependencyIndexes: file_shardpb_services_proto_depIdxs,

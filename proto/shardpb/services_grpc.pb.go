@@ -129,6 +129,8 @@ const (
 	Inspection_ScanSegments_FullMethodName      = "/nimbara.shard.v1.Inspection/ScanSegments"
 	Inspection_GetObjectSegments_FullMethodName = "/nimbara.shard.v1.Inspection/GetObjectSegments"
 	Inspection_FindAtRiskObjects_FullMethodName = "/nimbara.shard.v1.Inspection/FindAtRiskObjects"
+	Inspection_AssessImpact_FullMethodName      = "/nimbara.shard.v1.Inspection/AssessImpact"
+	Inspection_CountObjects_FullMethodName      = "/nimbara.shard.v1.Inspection/CountObjects"
 )
 
 // InspectionClient is the client API for Inspection service.
@@ -147,6 +149,10 @@ type InspectionClient interface {
 	GetObjectSegments(ctx context.Context, in *GetObjectSegmentsRequest, opts ...grpc.CallOption) (*GetObjectSegmentsResponse, error)
 	// FindAtRiskObjects examines one page of a shard's objects.
 	FindAtRiskObjects(ctx context.Context, in *FindAtRiskObjectsRequest, opts ...grpc.CallOption) (*FindAtRiskObjectsResponse, error)
+	// AssessImpact examines one page of a shard's segments.
+	AssessImpact(ctx context.Context, in *AssessImpactRequest, opts ...grpc.CallOption) (*AssessImpactResponse, error)
+	// CountObjects may answer from a count that is some minutes old if the shard is large.
+	CountObjects(ctx context.Context, in *CountObjectsRequest, opts ...grpc.CallOption) (*CountObjectsResponse, error)
 }
 
 type inspectionClient struct {
@@ -197,6 +203,26 @@ func (c *inspectionClient) FindAtRiskObjects(ctx context.Context, in *FindAtRisk
 	return out, nil
 }
 
+func (c *inspectionClient) AssessImpact(ctx context.Context, in *AssessImpactRequest, opts ...grpc.CallOption) (*AssessImpactResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AssessImpactResponse)
+	err := c.cc.Invoke(ctx, Inspection_AssessImpact_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *inspectionClient) CountObjects(ctx context.Context, in *CountObjectsRequest, opts ...grpc.CallOption) (*CountObjectsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CountObjectsResponse)
+	err := c.cc.Invoke(ctx, Inspection_CountObjects_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // InspectionServer is the server API for Inspection service.
 // All implementations must embed UnimplementedInspectionServer
 // for forward compatibility.
@@ -213,6 +239,10 @@ type InspectionServer interface {
 	GetObjectSegments(context.Context, *GetObjectSegmentsRequest) (*GetObjectSegmentsResponse, error)
 	// FindAtRiskObjects examines one page of a shard's objects.
 	FindAtRiskObjects(context.Context, *FindAtRiskObjectsRequest) (*FindAtRiskObjectsResponse, error)
+	// AssessImpact examines one page of a shard's segments.
+	AssessImpact(context.Context, *AssessImpactRequest) (*AssessImpactResponse, error)
+	// CountObjects may answer from a count that is some minutes old if the shard is large.
+	CountObjects(context.Context, *CountObjectsRequest) (*CountObjectsResponse, error)
 	mustEmbedUnimplementedInspectionServer()
 }
 
@@ -234,6 +264,12 @@ func (UnimplementedInspectionServer) GetObjectSegments(context.Context, *GetObje
 }
 func (UnimplementedInspectionServer) FindAtRiskObjects(context.Context, *FindAtRiskObjectsRequest) (*FindAtRiskObjectsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindAtRiskObjects not implemented")
+}
+func (UnimplementedInspectionServer) AssessImpact(context.Context, *AssessImpactRequest) (*AssessImpactResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AssessImpact not implemented")
+}
+func (UnimplementedInspectionServer) CountObjects(context.Context, *CountObjectsRequest) (*CountObjectsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CountObjects not implemented")
 }
 func (UnimplementedInspectionServer) mustEmbedUnimplementedInspectionServer() {}
 func (UnimplementedInspectionServer) testEmbeddedByValue()                    {}
@@ -328,6 +364,42 @@ func _Inspection_FindAtRiskObjects_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Inspection_AssessImpact_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AssessImpactRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InspectionServer).AssessImpact(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Inspection_AssessImpact_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InspectionServer).AssessImpact(ctx, req.(*AssessImpactRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Inspection_CountObjects_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CountObjectsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InspectionServer).CountObjects(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Inspection_CountObjects_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InspectionServer).CountObjects(ctx, req.(*CountObjectsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Inspection_ServiceDesc is the grpc.ServiceDesc for Inspection service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -350,6 +422,124 @@ var Inspection_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindAtRiskObjects",
 			Handler:    _Inspection_FindAtRiskObjects_Handler,
+		},
+		{
+			MethodName: "AssessImpact",
+			Handler:    _Inspection_AssessImpact_Handler,
+		},
+		{
+			MethodName: "CountObjects",
+			Handler:    _Inspection_CountObjects_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "shardpb/services.proto",
+}
+
+const (
+	LostObjects_DeleteLostObject_FullMethodName = "/nimbara.shard.v1.LostObjects/DeleteLostObject"
+)
+
+// LostObjectsClient is the client API for LostObjects service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// LostObjects is called by administrators, at the leader of the object's shard.
+type LostObjectsClient interface {
+	// DeleteLostObject refuses an object that the return of a node could make readable.
+	// It succeeds if the version no longer exists, so a retry is safe.
+	DeleteLostObject(ctx context.Context, in *DeleteLostObjectRequest, opts ...grpc.CallOption) (*DeleteLostObjectResponse, error)
+}
+
+type lostObjectsClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewLostObjectsClient(cc grpc.ClientConnInterface) LostObjectsClient {
+	return &lostObjectsClient{cc}
+}
+
+func (c *lostObjectsClient) DeleteLostObject(ctx context.Context, in *DeleteLostObjectRequest, opts ...grpc.CallOption) (*DeleteLostObjectResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteLostObjectResponse)
+	err := c.cc.Invoke(ctx, LostObjects_DeleteLostObject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LostObjectsServer is the server API for LostObjects service.
+// All implementations must embed UnimplementedLostObjectsServer
+// for forward compatibility.
+//
+// LostObjects is called by administrators, at the leader of the object's shard.
+type LostObjectsServer interface {
+	// DeleteLostObject refuses an object that the return of a node could make readable.
+	// It succeeds if the version no longer exists, so a retry is safe.
+	DeleteLostObject(context.Context, *DeleteLostObjectRequest) (*DeleteLostObjectResponse, error)
+	mustEmbedUnimplementedLostObjectsServer()
+}
+
+// UnimplementedLostObjectsServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedLostObjectsServer struct{}
+
+func (UnimplementedLostObjectsServer) DeleteLostObject(context.Context, *DeleteLostObjectRequest) (*DeleteLostObjectResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteLostObject not implemented")
+}
+func (UnimplementedLostObjectsServer) mustEmbedUnimplementedLostObjectsServer() {}
+func (UnimplementedLostObjectsServer) testEmbeddedByValue()                     {}
+
+// UnsafeLostObjectsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to LostObjectsServer will
+// result in compilation errors.
+type UnsafeLostObjectsServer interface {
+	mustEmbedUnimplementedLostObjectsServer()
+}
+
+func RegisterLostObjectsServer(s grpc.ServiceRegistrar, srv LostObjectsServer) {
+	// If the following call panics, it indicates UnimplementedLostObjectsServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&LostObjects_ServiceDesc, srv)
+}
+
+func _LostObjects_DeleteLostObject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteLostObjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LostObjectsServer).DeleteLostObject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LostObjects_DeleteLostObject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LostObjectsServer).DeleteLostObject(ctx, req.(*DeleteLostObjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// LostObjects_ServiceDesc is the grpc.ServiceDesc for LostObjects service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var LostObjects_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "nimbara.shard.v1.LostObjects",
+	HandlerType: (*LostObjectsServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "DeleteLostObject",
+			Handler:    _LostObjects_DeleteLostObject_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

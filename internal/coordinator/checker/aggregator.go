@@ -10,6 +10,16 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
+// maxUnrecoverableListed bounds the log lines of one scan when most nodes are unreachable.
+const maxUnrecoverableListed = 10_000
+
+// UnrecoverableSegment identifies a segment and its owner in the log.
+type UnrecoverableSegment struct {
+	ID      ids.SegmentID
+	Account ids.AccountID
+	Bucket  ids.BucketID
+}
+
 // Summary is the result of one complete scan. It is immutable.
 type Summary struct {
 	Scan
@@ -28,7 +38,10 @@ type Summary struct {
 	BelowGuaranteeCount uint64
 	// UnrecoverableCount counts segments with too few retrievable pieces.
 	UnrecoverableCount uint64
-	InconsistentCount  uint64
+	// Unrecoverable has the first maxUnrecoverableListed of them.
+	Unrecoverable     []UnrecoverableSegment
+	InconsistentCount uint64
+	Workload          ranking.Workload
 	// WaitingCount counts segments with ranking.ActionWait, which are not in the queue.
 	WaitingCount uint64
 	Backlog      ranking.Backlog
@@ -69,7 +82,12 @@ func (aggregator *aggregator) observeSegment(segment record.View) {
 	}
 	if counts.IsUnrecoverable() {
 		summary.UnrecoverableCount++
+		if len(summary.Unrecoverable) < maxUnrecoverableListed {
+			summary.Unrecoverable = append(summary.Unrecoverable,
+				UnrecoverableSegment{ID: segment.GetID(), Account: segment.GetAccount(), Bucket: segment.GetBucket()})
+		}
 	}
+	summary.Workload.AddSegment(&summary.Assessor.Policy, &assessment, flags, segment.GetPieceSize())
 	if flags&record.InconsistentCoding != 0 {
 		summary.InconsistentCount++
 	}

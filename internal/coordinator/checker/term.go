@@ -163,6 +163,16 @@ func (current *term) logAlerts(previous, next *Summary) {
 	} else if next.WaitingCount > 0 && previous.WaitingCount == 0 {
 		logger.Warn("segments need work that is not possible with the current nodes", "shard", current.shard, "segment_count", next.WaitingCount)
 	}
+	wasUnrecoverable := make(map[ids.SegmentID]bool, len(previous.Unrecoverable))
+	for _, segment := range previous.Unrecoverable {
+		wasUnrecoverable[segment.ID] = true
+	}
+	for _, segment := range next.Unrecoverable {
+		if !wasUnrecoverable[segment.ID] {
+			logger.Error("segment is unrecoverable",
+				"segment", segment.ID, "account_id", segment.Account, "bucket_id", segment.Bucket)
+		}
+	}
 }
 
 func (current *term) scanShard(ctx context.Context) (*Summary, error) {

@@ -147,6 +147,12 @@ func (change *Change) executeOperatorCommand(command *controlpb.OperatorCommand)
 		return 0, change.rotateNodeKey(operation.RotateNodeKey)
 	case *controlpb.OperatorCommand_AssignNodes:
 		return 0, change.assignNodes(operation.AssignNodes)
+	case *controlpb.OperatorCommand_DrainNodes:
+		return 0, change.drainNodes(operation.DrainNodes)
+	case *controlpb.OperatorCommand_RetireNodes:
+		return 0, change.retireNodes(operation.RetireNodes)
+	case *controlpb.OperatorCommand_SetMaintenance:
+		return 0, change.setMaintenance(operation.SetMaintenance)
 	default:
 		return 0, newInvalidArgument("operator command has no known operation")
 	}

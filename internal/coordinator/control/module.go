@@ -127,6 +127,8 @@ type Change struct {
 	Index uint64
 	// FeatureVersion is the group's feature version at the entry.
 	FeatureVersion uint32
+	// RetirementReason is the verdict of the nodes that the entry retires, if any.
+	RetirementReason string
 
 	state *State
 	// settings has the defaults of FeatureVersion.

@@ -134,8 +134,11 @@ func (change *Change) updateSpaces(spaces []*controlpb.NodeSpace) {
 }
 
 // HasBeenOfflineFor reports whether node, which may be nil, was marked offline at
-// least duration before now and still is.
+// least duration before now and still is. It is false during the node's maintenance.
 func HasBeenOfflineFor(node *controlpb.NodeRecord, duration time.Duration, now clustertime.Time) bool {
+	if now < clustertime.Time(node.GetMaintenanceUntil()) {
+		return false
+	}
 	return fleet.Facts(node.GetFacts()).HasAny(fleet.Offline) && now.Sub(clustertime.Time(node.OfflineSince)) >= duration
 }
 

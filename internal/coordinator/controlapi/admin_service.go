@@ -71,7 +71,9 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 		return nil, err
 	}
 	records := service.replica.state.ListNodes()
-	response := &adminpb.ListNodesResponse{Regions: service.replica.state.ListRegions()}
+	response := &adminpb.ListNodesResponse{
+		Regions: service.replica.state.ListRegions(), ControlTime: int64(service.replica.group.GetTime()),
+	}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.MassSilence = tracker.IsMassSilenceContradicted()
 		for _, record := range records {

@@ -145,6 +145,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
 	loops.Go(func() { server.counters.replicateCounters(ctx) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })
+	loops.Go(func() { logStateChanges(ctx, server.replica.state, server.config.Logger) })
 	loops.Go(func() {
 		// Without requests nothing else would record that the replica is current.
 		poll.RunNowAndAtEachTick(ctx, time.Second, func() { _ = server.replica.checkFresh() })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
@@ -34,6 +35,8 @@ type inspectionService struct {
 	shardpb.UnimplementedInspectionServer
 	server      *Server
 	riskIndexes riskIndexCache
+	// objectCounters maps a shard number to its *objectCounter.
+	objectCounters sync.Map
 }
 
 func (service *inspectionService) ResolveBucket(ctx context.Context, request *shardpb.ResolveBucketRequest) (*shardpb.ResolveBucketResponse, error) {
@@ -63,23 +66,36 @@ func (service *inspectionService) ScanSegments(ctx context.Context, request *sha
 	}
 	return readGroup(ctx, group, func(store kv.Reader) (*shardpb.ScanSegmentsResponse, error) {
 		response := &shardpb.ScanSegmentsResponse{}
-		scannedCount := 0
-		err := metadata.ScanSegmentRange(store, request.GetCursor(), nil, func(view record.View) error {
-			if scannedCount++; scannedCount > maxPageScannedRows || len(response.GetSegments()) == maxPageSegments {
-				id := view.GetID()
-				response.NextCursor = id[:]
-				return errStopScan
-			}
+		var err error
+		response.NextCursor, err = scanSegmentPage(store, request.GetCursor(), func(view record.View) bool {
 			if (bucket == 0 || view.GetBucket() == bucket) && rand.Float64() < fraction {
 				response.Segments = append(response.Segments, exportRecord(view))
 			}
-			return nil
+			return len(response.GetSegments()) < maxPageSegments
 		})
-		if errors.Is(err, errStopScan) {
-			err = nil
-		}
 		return response, err
 	})
+}
+
+// scanSegmentPage visits up to maxPageScannedRows segments from cursor on, while visit returns
+// true. nextCursor is empty after the last segment.
+func scanSegmentPage(store kv.Reader, cursor []byte, visit func(record.View) bool) (nextCursor []byte, err error) {
+	scannedCount := 0
+	hasRoom := true
+	err = metadata.ScanSegmentRange(store, cursor, nil, func(view record.View) error {
+		if scannedCount == maxPageScannedRows || !hasRoom {
+			id := view.GetID()
+			nextCursor = id[:]
+			return errStopScan
+		}
+		scannedCount++
+		hasRoom = visit(view)
+		return nil
+	})
+	if errors.Is(err, errStopScan) {
+		err = nil
+	}
+	return nextCursor, err
 }
 
 func (service *inspectionService) GetObjectSegments(ctx context.Context, request *shardpb.GetObjectSegmentsRequest) (*shardpb.GetObjectSegmentsResponse, error) {
@@ -116,7 +132,11 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 		return nil, err
 	}
 	defer snapshot.Close()
-	assessor := ranking.NewAssessorWithout(service.server.getView(), func(node *fleet.Node) bool {
+	view, err := applyAssumption(service.server.getView(), request.GetAssumption())
+	if err != nil {
+		return nil, err
+	}
+	assessor := ranking.NewAssessorWithout(view, func(node *fleet.Node) bool {
 		return slices.Contains(request.GetOfflineRegions(), uint32(node.Region))
 	})
 	threshold := request.GetHealthThreshold()

@@ -58,7 +58,8 @@ type cachedRiskIndex struct {
 }
 
 func getRiskIndexKey(request *shardpb.FindAtRiskObjectsRequest) string {
-	return fmt.Sprint(request.GetShard(), request.GetHealthThreshold(), request.GetOfflineRegions())
+	return fmt.Sprint(request.GetShard(), request.GetHealthThreshold(), request.GetOfflineRegions(),
+		request.GetAssumption())
 }
 
 // getIndex calls build for the first page of a report, and for a later one if the

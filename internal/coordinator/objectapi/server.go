@@ -88,6 +88,7 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	metadatapb.RegisterUploadRingServer(registrar, &ringService{server: server})
 	shardpb.RegisterShardsServer(registrar, &shardService{server: server})
 	shardpb.RegisterInspectionServer(registrar, &inspectionService{server: server})
+	shardpb.RegisterLostObjectsServer(registrar, &lostObjectService{server: server})
 }
 
 // Run feeds fleet changes to, and sweeps, the shards that this coordinator leads,

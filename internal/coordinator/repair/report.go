@@ -62,6 +62,11 @@ func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRe
 		SegmentCount: summary.SegmentCount, HealthHistogram: slices.Clone(summary.HealthHistogram[:]),
 		BelowThreshold: summary.BelowThresholdCount, Unrecoverable: summary.UnrecoverableCount, Inconsistent: summary.InconsistentCount,
 		BelowTwoRegionGuarantee: summary.BelowGuaranteeCount,
+		WaitReasonCounts:        slices.Clone(summary.Workload.WaitReasonCounts[:]),
+		InjuredBytes:            summary.Workload.InjuredBytes,
+	}
+	for _, usage := range summary.Accounts {
+		report.StoredBytes += usage.PlaintextBytes
 	}
 	for node := range summary.Fleet.Nodes.AllNodes() {
 		usage := summary.Nodes[node.Alias]

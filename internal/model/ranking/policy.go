@@ -88,6 +88,8 @@ type Assessment struct {
 	Counts   Counts
 	Action   Action
 	Priority Priority
+	// TargetCount estimates the nodes that can take a piece. It is set unless Action is ActionNone.
+	TargetCount int
 	// The remaining fields are set if Action.IsQueued.
 	Rank Rank
 	// MinTargetCount is the number of writes without which the work must read nothing.
@@ -120,6 +122,11 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 	hasRepairTargets := min(withinCapCount, policy.MaxRestoredHealth-counts.Health) >= minTargetCount
 	if assessment.Priority == PriorityUrgent {
 		hasRepairTargets = targetCount > 0
+	}
+	assessment.TargetCount = withinCapCount
+	if assessment.Priority == PriorityUrgent {
+		// An urgent repair exceeds the caps up to the threshold.
+		assessment.TargetCount = max(withinCapCount, min(targetCount, policy.Threshold-counts.Health))
 	}
 	switch {
 	case isRebuildable && assessment.Priority != PriorityNone && hasRepairTargets:

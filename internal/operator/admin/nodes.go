@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -35,6 +37,16 @@ type Member struct {
 	// Heartbeat is nil if the current control leader has received none.
 	Heartbeat *Heartbeat `json:"heartbeat"`
 	JoinedAt  time.Time  `json:"joined_at"`
+	// Offline also holds if State shows a more restrictive fact.
+	Offline bool `json:"offline"`
+	// ObservedIP is the address from which the node connects.
+	ObservedIP netip.Addr `json:"observed_ip"`
+	// RegionPinned holds if the join token or an operator, not the CIDR map, named Region.
+	RegionPinned bool `json:"region_pinned"`
+	// MaintenanceSeconds is the remaining time of announced maintenance, or 0.
+	MaintenanceSeconds int64 `json:"maintenance_seconds"`
+
+	offlineSince clustertime.Time
 }
 
 // Heartbeat is a node's last report of itself.
@@ -79,11 +91,18 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 	members := make([]Member, len(response.GetNodes()))
 	for index, status := range response.GetNodes() {
 		node := status.Record.ToFleetNode()
+		observedIP, _ := netip.ParseAddr(status.Record.ObservedIp) // The control group has validated it.
+		maintenance := time.Duration(status.Record.MaintenanceUntil - response.ControlTime)
 		members[index] = Member{
 			NodeID: node.ID, Alias: node.Alias, State: node.Facts.Summarize(), Facts: node.Facts, Region: regionNames[status.Record.Region],
 			Vetted: !node.Facts.HasAny(fleet.Unvetted), Full: node.Facts.HasAny(fleet.Full),
 			Serving: !node.Facts.HasAny(fleet.Unserving),
 			Owner:   status.Record.Owner, Address: node.Address, JoinedAt: convertTime(status.Record.JoinedAt),
+			Offline:            node.Facts.HasAny(fleet.Offline),
+			ObservedIP:         observedIP.Unmap(),
+			RegionPinned:       status.Record.TokenRegion != "",
+			MaintenanceSeconds: int64(math.Ceil(max(maintenance, 0).Seconds())),
+			offlineSince:       clustertime.Time(status.Record.OfflineSince),
 		}
 		if status.HasHeartbeat {
 			members[index].Heartbeat = &Heartbeat{

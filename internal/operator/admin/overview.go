@@ -2,10 +2,14 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
+
+// overviewQuorumTimeout is short, because a live display repeats its call.
+const overviewQuorumTimeout = time.Second
 
 // Overview is a Status with the details that a live display needs.
 type Overview struct {
@@ -28,7 +32,7 @@ type ExitBacklog struct {
 
 // GetOverview fails only if no coordinator answers. It causes no scan, so it suits polling.
 func (client *Client) GetOverview(ctx context.Context) (Overview, error) {
-	sources, err := client.fetchStatusSources(ctx, 0)
+	sources, err := client.fetchStatusSources(ctx, 0, overviewQuorumTimeout)
 	if err != nil {
 		return Overview{}, err
 	}

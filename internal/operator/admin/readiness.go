@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -11,20 +10,15 @@ import (
 
 // addReadinessAlerts reports what the nodes of response cannot provide under values.
 func (status *Status) addReadinessAlerts(response *adminpb.ListNodesResponse, values settings.Values) {
-	var nodes []fleet.Node
-	for _, node := range response.Nodes {
-		nodes = append(nodes, node.Record.ToFleetNode())
-	}
-	view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes), Settings: values}
-	readiness := ranking.AssessReadiness(view, placement.SharedRandom)
+	readiness := ranking.AssessReadiness(convertView(response, values), placement.SharedRandom)
 	selectableCount := adminpb.CountUploadTargets(response.Nodes, false)
 	subnetCount := adminpb.CountUploadTargets(response.Nodes, settings.PlacementDistinctSubnets.Get(values))
 	if selectableCount >= ids.MinimumCommitPieces && subnetCount < ids.MinimumCommitPieces {
-		status.addAlert("uploads_refused",
+		status.addCriticalAlert("uploads_refused",
 			"the %d nodes that accept new pieces connect from %d subnets, and an upload needs %d while %s is true",
 			selectableCount, subnetCount, ids.MinimumCommitPieces, settings.PlacementDistinctSubnets.GetName())
 	} else if readiness.UploadError != nil {
-		status.addAlert("uploads_refused", "%v", readiness.UploadError)
+		status.addCriticalAlert("uploads_refused", "%v", readiness.UploadError)
 	}
 	if readiness.GuaranteeError != nil {
 		status.addAlert("two_region_guarantee_unavailable",

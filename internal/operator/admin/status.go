@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,9 +19,14 @@ import (
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-// statusTimeout is the time after which GetStatus reports a part as unavailable. It
-// covers an election and the first scan of a small shard.
-const statusTimeout = 15 * time.Second
+const (
+	// statusTimeout is the time after which GetStatus reports a part as unavailable. It
+	// covers an election and the first scan of a small shard.
+	statusTimeout = 15 * time.Second
+	// statusQuorumTimeout replaces it while most coordinators are unreachable. It covers the
+	// start of their processes.
+	statusQuorumTimeout = 4 * time.Second
+)
 
 // Status summarizes a cluster. A part that could not be read completely is nil, which
 // is null in JSON, and an alert gives the cause.
@@ -29,7 +35,14 @@ type Status struct {
 	Nodes        map[fleet.State]int  `json:"nodes"`
 	Repair       *RepairStatus        `json:"repair"`
 	Coordinators []router.Coordinator `json:"coordinators"`
-	Alerts       []Alert              `json:"alerts"`
+	Workers      []WorkerStatus       `json:"workers"`
+	// Alerts is ordered by severity, the critical ones first.
+	Alerts []Alert `json:"alerts"`
+	// OfflineNodes includes the offline nodes that Nodes counts as exiting or suspended.
+	OfflineNodes *int            `json:"offline_nodes"`
+	Capacity     *CapacityStatus `json:"capacity"`
+	// Objects is also nil, without an alert, until a large shard has completed its first count.
+	Objects *uint64 `json:"objects"`
 }
 
 // SegmentStatus sums the last scan of every shard.
@@ -47,6 +60,8 @@ type SegmentStatus struct {
 	HealthHistogram []uint64 `json:"health_histogram"`
 	// ScanAgeSeconds is the age of the oldest scan.
 	ScanAgeSeconds float64 `json:"scan_age_seconds"`
+	// StoredBytes is the size of the customers' data before erasure coding.
+	StoredBytes uint64 `json:"stored_bytes"`
 }
 
 // RepairStatus sums the repair queues. Its last three fields are totals since the
@@ -54,17 +69,19 @@ type SegmentStatus struct {
 type RepairStatus struct {
 	Queued      uint64 `json:"queued"`
 	QueuedBytes uint64 `json:"queued_bytes"`
+	// InjuredBytes estimates the traffic that the queued segments below repair.threshold need.
+	InjuredBytes uint64 `json:"injured_bytes"`
+	// MinSecondsToSafe is InjuredBytes at repair.bandwidth_limit, or nil without a limit.
+	MinSecondsToSafe *float64 `json:"min_seconds_to_safe"`
+	// Waiting divides the segments below repair.threshold by cause.
+	Waiting []WaitingSegments `json:"waiting"`
+	// Bottleneck is the label of the repairpb.Bottleneck that most busy workers report.
+	Bottleneck string `json:"bottleneck"`
 	// Deferred segments need work that is not possible now, and are not part of Queued.
 	Deferred         uint64 `json:"deferred"`
 	SegmentsRepaired uint64 `json:"segments_repaired"`
 	BytesRead        uint64 `json:"bytes_read"`
 	BytesWritten     uint64 `json:"bytes_written"`
-}
-
-// Alert is a condition that needs the operator's attention.
-type Alert struct {
-	Name    string `json:"name"`
-	Message string `json:"message"`
 }
 
 // statusSources holds the answers that a Status is composed of.
@@ -76,7 +93,9 @@ type statusSources struct {
 	reportsErr     error
 	audit          *auditpb.AuditStatus
 	auditErr       error
-	gateways       []*controlpb.GatewayStatus
+	gateways       *controlpb.GatewayList
+	workers        []*repairpb.WorkerReport
+	objectCount    *uint64
 	reconciliation *restorepb.Progress
 	// settings is nil if they could not be read.
 	settings *settings.Values
@@ -87,61 +106,80 @@ type statusSources struct {
 // GetStatus fails only if no coordinator answers. Check IsComplete before reading
 // Segments or Repair.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
-	sources, err := client.fetchStatusSources(ctx, maxReportAge)
+	sources, err := client.fetchStatusSources(ctx, maxReportAge, statusQuorumTimeout)
 	if err != nil {
 		return Status{}, err
 	}
 	return composeStatus(sources), nil
 }
 
-func (client *Client) fetchStatusSources(ctx context.Context, maxAge time.Duration) (statusSources, error) {
+func (client *Client) fetchStatusSources(
+	ctx context.Context, maxAge, quorumTimeout time.Duration,
+) (statusSources, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	var (
-		calls   sync.WaitGroup
-		sources statusSources
-		err     error
-	)
-	calls.Go(func() {
-		sources.topology, err = client.router.GetTopology(ctx)
-		sources.coordinatorAlerts = client.fetchCoordinatorAlerts(ctx, sources.topology)
-	})
+	leaderContext, cancelLeaderCalls := context.WithCancel(ctx)
+	defer cancelLeaderCalls()
+	var sources statusSources
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		sources = client.fetchLeaderSources(leaderContext, maxAge)
+	}()
+	topology, err := client.watchTopology(ctx, done, quorumTimeout)
+	cancelLeaderCalls()
+	<-done
+	if err != nil {
+		return statusSources{}, fmt.Errorf("get status: %w", err)
+	}
+	sources.topology = topology
+	sources.coordinatorAlerts = client.fetchCoordinatorAlerts(ctx, topology)
+	if !hasQuorum(topology.Coordinators) {
+		// The errors of the canceled calls do not name the cause.
+		for _, callErr := range []*error{&sources.nodesErr, &sources.reportsErr, &sources.auditErr} {
+			if *callErr != nil {
+				*callErr = errors.New("the coordinators have no quorum")
+			}
+		}
+	}
+	return sources, nil
+}
+
+// fetchLeaderSources returns the parts that the leaders of the groups provide.
+func (client *Client) fetchLeaderSources(ctx context.Context, maxAge time.Duration) (sources statusSources) {
+	var calls sync.WaitGroup
 	calls.Go(func() { sources.nodes, sources.nodesErr = client.fetchNodes(ctx) })
 	calls.Go(func() { sources.reports, sources.reportsErr = client.fetchReports(ctx, maxAge, false) })
 	calls.Go(func() {
 		sources.audit, sources.auditErr = callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.GetAuditStatus, &auditpb.GetAuditStatusRequest{})
 	})
 	calls.Go(func() {
-		response, callErr := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetSettings, &adminpb.GetSettingsRequest{})
-		if values, parseErr := (settings.Values{}).WithOverrides(response.GetOverrides()); callErr == nil && parseErr == nil {
+		if values, err := client.fetchSettings(ctx); err == nil {
 			sources.settings = &values
 		}
 	})
 	calls.Go(func() { sources.gateways = client.fetchGateways(ctx) })
 	calls.Go(func() { sources.reconciliation = client.fetchReconciliation(ctx) })
+	calls.Go(func() { sources.workers = client.fetchWorkers(ctx) })
+	calls.Go(func() { sources.objectCount = client.fetchObjectCount(ctx) })
 	calls.Wait()
-	if err != nil {
-		return statusSources{}, fmt.Errorf("get status: %w", err)
-	}
-	return sources, nil
+	return sources
 }
 
 // IsComplete reports whether Segments, Nodes and Repair are all present.
 func (status *Status) IsComplete() bool { return status.Segments != nil && status.Nodes != nil }
 
-func (status *Status) addAlert(name, format string, arguments ...any) {
-	status.Alerts = append(status.Alerts, Alert{Name: name, Message: fmt.Sprintf(format, arguments...)})
-}
-
 func composeStatus(sources statusSources) Status {
-	status := Status{Coordinators: sources.topology.Coordinators, Alerts: []Alert{}}
+	status := Status{Coordinators: sources.topology.Coordinators, Alerts: []Alert{}, Objects: sources.objectCount}
+	status.addQuorumAlerts()
 	if sources.reportsErr != nil || len(sources.reports) == 0 || slices.Contains(sources.reports, nil) {
-		status.addAlert("shard_report_missing", "segment health is unknown, because not every shard has reported: %v", sources.reportsErr)
+		status.addCriticalAlert("shard_report_missing", "segment health is unknown, because not every shard has reported: %v", sources.reportsErr)
 	} else {
 		status.addReports(sources.reports)
+		status.Repair.Waiting = sources.listWaitingSegments(status.Repair)
 	}
 	if sources.nodesErr != nil {
-		status.addAlert("control_unavailable", "node states are unknown: %v", sources.nodesErr)
+		status.addCriticalAlert("control_unavailable", "node states are unknown: %v", sources.nodesErr)
 	} else {
 		status.addNodes(sources.nodes)
 		if sources.settings != nil {
@@ -154,14 +192,17 @@ func composeStatus(sources statusSources) Status {
 	for _, message := range sources.audit.GetAlerts() {
 		status.addAlert("audit", "%s", message)
 	}
-	for _, coordinator := range status.Coordinators {
-		if coordinator.State != router.StateOnline {
-			status.addAlert("coordinator_down", "coordinator %s is %s", coordinator.Name, coordinator.State)
+	if sources.settings != nil {
+		status.addPauseAlerts(*sources.settings)
+		if limit := settings.RepairBandwidthLimit.Get(*sources.settings); limit > 0 && status.Repair != nil {
+			status.Repair.MinSecondsToSafe = new(float64(status.Repair.InjuredBytes) / float64(limit))
 		}
 	}
 	status.Alerts = append(status.Alerts, sources.coordinatorAlerts...)
 	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
 	status.addGatewayAlerts(sources.gateways)
+	status.addWorkers(sources.workers)
+	status.sortAlerts()
 	return status
 }
 
@@ -170,6 +211,8 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	repair := &RepairStatus{}
 	for _, report := range reports {
 		segments.Total += report.SegmentCount
+		segments.StoredBytes += report.StoredBytes
+		repair.InjuredBytes += report.InjuredBytes
 		segments.BelowThreshold += report.BelowThreshold
 		segments.BelowTwoRegionGuarantee += report.BelowTwoRegionGuarantee
 		segments.Unrecoverable += report.Unrecoverable
@@ -190,10 +233,10 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	}
 	status.Segments, status.Repair = segments, repair
 	if segments.Unrecoverable > 0 {
-		status.addAlert("segments_unrecoverable", "%d segments have fewer than %d retrievable pieces", segments.Unrecoverable, ids.RequiredPieces)
+		status.addCriticalAlert("segments_unrecoverable", "%d segments have fewer than %d retrievable pieces", segments.Unrecoverable, ids.RequiredPieces)
 	}
 	if segments.MinHealth < ids.MinimumCommitPieces {
-		status.addAlert("segments_at_risk", "the lowest segment health is %d, expected at least %d", segments.MinHealth, ids.MinimumCommitPieces)
+		status.addCriticalAlert("segments_at_risk", "the lowest segment health is %d, expected at least %d", segments.MinHealth, ids.MinimumCommitPieces)
 	}
 	if segments.Inconsistent > 0 {
 		status.addAlert("segments_inconsistent", "%d segments were coded inconsistently by their uploader and cannot be repaired", segments.Inconsistent)
@@ -215,8 +258,12 @@ func (status *Status) addNodes(response *adminpb.ListNodesResponse) {
 			duplicateCount++
 		}
 	}
+	members := convertMembers(response)
+	status.OfflineNodes = new(len(listActiveWith(members, fleet.Offline)))
+	status.Capacity = sumCapacity(response.Nodes)
+	status.addOutageAlerts(members)
 	if response.MassSilence {
-		status.addAlert("mass_silence", "over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")
+		status.addCriticalAlert("mass_silence", "over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")
 	}
 	if duplicateCount > 0 {
 		status.addAlert("duplicate_nodes", "%d node identities each run in two processes", duplicateCount)

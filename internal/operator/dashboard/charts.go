@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
 // The plot areas, in the user units of the SVG elements in overview.html.
@@ -118,7 +119,7 @@ func newTimelineChart(samples history, getValue func(index int) float64, limit f
 	for index, value := range values {
 		fmt.Fprintf(&line, "%.1f,%.1f ", timelineWidth*samples[index].time.Sub(samples[0].time).Seconds()/span, getY(value))
 	}
-	chart = timelineChart{Line: line.String(), Peak: format(peak), Span: formatSeconds(span)}
+	chart = timelineChart{Line: line.String(), Peak: format(peak), Span: admin.FormatSeconds(span)}
 	chart.Area = fmt.Sprintf("%s%g,%g 0,%[3]g", chart.Line, timelineWidth, timelineHeight)
 	if limit > 0 {
 		chart.Limit = &tick{getY(limit), "cap " + format(limit)}

@@ -70,5 +70,5 @@ func describeTimeToSafe(segments *admin.SegmentStatus, repair *admin.RepairStatu
 	if repair.Deferred > 0 {
 		detail += ", without deferred segments"
 	}
-	return formatSeconds(max(1, remainingBytes/bytesPerSecond)), detail
+	return admin.FormatSeconds(max(1, remainingBytes/bytesPerSecond)), detail
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
 var (
@@ -22,7 +24,7 @@ var (
 		"formatCount":   formatCount[uint64],
 		"formatInt":     formatCount[int],
 		"formatBytes":   formatBytes[int64],
-		"formatSeconds": formatSeconds,
+		"formatSeconds": admin.FormatSeconds,
 		"formatTime":    func(at time.Time) string { return at.UTC().Format(time.DateTime) + " UTC" },
 	}).ParseFS(templateFiles, "assets/*.html"))
 )
@@ -66,17 +68,3 @@ func formatBytes[Number int64 | uint64 | float64](byteCount Number) string {
 }
 
 func formatRate(bytesPerSecond float64) string { return formatBytes(bytesPerSecond) + "/s" }
-
-func formatSeconds(seconds float64) string {
-	const minute, hour, day = 60, 3600, 86400
-	switch whole := int64(seconds + 0.5); {
-	case whole < minute:
-		return fmt.Sprintf("%d s", whole)
-	case whole < hour:
-		return fmt.Sprintf("%d min %d s", whole/minute, whole%minute)
-	case whole < day:
-		return fmt.Sprintf("%d h %d min", whole/hour, whole%hour/minute)
-	default:
-		return fmt.Sprintf("%d d %d h", whole/day, whole%day/hour)
-	}
-}

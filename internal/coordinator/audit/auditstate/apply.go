@@ -1,6 +1,7 @@
 package auditstate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,7 +108,8 @@ func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, _,
 		return nil
 	}
 	update := state.newUpdate(change)
-	update.editReputation(alias, true).Disqualify(change.Time, "the node was offline for too long")
+	reason := cmp.Or(change.RetirementReason, "the node was offline for too long")
+	update.editReputation(alias, true).Disqualify(change.Time, reason)
 	return update.commit()
 }
 

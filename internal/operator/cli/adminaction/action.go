@@ -28,12 +28,16 @@ type Invocation struct {
 // Bind adds --json and --timeout to command, and makes it print the result of action,
 // with writeText unless --json is set. writeText may use tab-separated columns.
 func Bind[Result any](command *cobra.Command, action func(context.Context, Invocation) (Result, error), writeText func(io.Writer, Result)) *cobra.Command {
-	timeout := command.Flags().Duration("timeout", defaultTimeout, "stop retrying after this time")
+	timeout := addTimeoutFlag(command)
 	return BindWithoutTimeout(command, func(ctx context.Context, invocation Invocation) (Result, error) {
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
 		return action(ctx, invocation)
 	}, writeText)
+}
+
+func addTimeoutFlag(command *cobra.Command) *time.Duration {
+	return command.Flags().Duration("timeout", defaultTimeout, "stop retrying after this time")
 }
 
 // BindWithoutTimeout is Bind for an action that sets the deadlines of its own calls.
@@ -64,11 +68,12 @@ func BindWithoutTimeout[Result any](command *cobra.Command, action func(context.
 	return command
 }
 
+type confirmation struct {
+	Result string `json:"result"`
+}
+
 // BindConfirmation is Bind for an action whose result is one sentence.
 func BindConfirmation(command *cobra.Command, action func(context.Context, Invocation) (string, error)) *cobra.Command {
-	type confirmation struct {
-		Result string `json:"result"`
-	}
 	return Bind(command, func(ctx context.Context, invocation Invocation) (confirmation, error) {
 		result, err := action(ctx, invocation)
 		return confirmation{result}, err

@@ -48,20 +48,44 @@ func newTokenCommand() *cobra.Command {
 	return cli.NewGroup("token", "Manage the tokens with which storage nodes join", create, list, revoke)
 }
 
+// planRegionRule takes the arguments CIDR and, unless the rule is to be deleted, REGION.
+func planRegionRule(
+	ctx context.Context, run adminaction.Invocation, current *admin.Fleet,
+) (adminaction.Proposal, error) {
+	rule := admin.RegionRule{CIDR: run.Arguments[0]}
+	result := fmt.Sprintf("Deleted the rule of %s.", rule.CIDR)
+	if len(run.Arguments) > 1 {
+		rule.Region = run.Arguments[1]
+		if rule.Region == "" {
+			return adminaction.Proposal{}, errors.New(`REGION is empty; use "region unset" to delete a rule`)
+		}
+		result = fmt.Sprintf("Assigned %s to region %s.", rule.CIDR, rule.Region)
+	}
+	rules, err := run.Client.ListRegionRules(ctx)
+	if err != nil {
+		return adminaction.Proposal{}, err
+	}
+	change, skippedCount, err := current.PlanRegionRule(rule, rules)
+	if err != nil {
+		return adminaction.Proposal{}, err
+	}
+	result += fmt.Sprintf(" %d nodes moved.", len(change.Members))
+	if skippedCount > 0 && rule.Region != "" {
+		result += fmt.Sprintf(" %d nodes keep the region that their token or an operator named;"+
+			" \"nimbara admin node assign --subnet %s --set-region=\" moves them too.", skippedCount, rule.CIDR)
+	}
+	return adminaction.Proposal{Change: change, Apply: func(ctx context.Context) (adminaction.Output, error) {
+		return adminaction.FormatOutput("%s", result), run.Client.SetRegionRule(ctx, rule)
+	}}, nil
+}
+
 func newRegionCommand() *cobra.Command {
-	set := adminaction.BindConfirmation(&cobra.Command{Use: "set CIDR REGION", Short: "Assign the nodes of an address range to a region", Args: cobra.ExactArgs(2)},
-		func(ctx context.Context, run adminaction.Invocation) (string, error) {
-			rule := admin.RegionRule{CIDR: run.Arguments[0], Region: run.Arguments[1]}
-			if rule.Region == "" {
-				return "", errors.New(`REGION is empty; use "region unset" to delete a rule`)
-			}
-			return fmt.Sprintf("Assigned %s to region %s.", rule.CIDR, rule.Region), run.Client.SetRegionRule(ctx, rule)
-		})
-	unset := adminaction.BindConfirmation(&cobra.Command{Use: "unset CIDR", Short: "Delete the rule of an address range", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run adminaction.Invocation) (string, error) {
-			rule := admin.RegionRule{CIDR: run.Arguments[0]}
-			return fmt.Sprintf("Deleted the rule of %s.", rule.CIDR), run.Client.SetRegionRule(ctx, rule)
-		})
+	set := adminaction.BindChange(&cobra.Command{
+		Use: "set CIDR REGION", Short: "Assign the nodes of an address range to a region", Args: cobra.ExactArgs(2),
+	}, planRegionRule)
+	unset := adminaction.BindChange(&cobra.Command{
+		Use: "unset CIDR", Short: "Delete the rule of an address range", Args: cobra.ExactArgs(1),
+	}, planRegionRule)
 	list := adminaction.Bind(&cobra.Command{Use: "list", Short: "List the rules; the longest matching prefix applies", Args: cobra.NoArgs},
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.RegionRule, error) {
 			return run.Client.ListRegionRules(ctx)

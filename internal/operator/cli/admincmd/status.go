@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
@@ -14,7 +13,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/placement"
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
@@ -57,6 +55,9 @@ func writeStatus(output io.Writer, status admin.Status) {
 			}
 		}
 		nodes = strings.Join(counts, ", ")
+		if otherCount := *status.OfflineNodes - status.Nodes[fleet.StateOffline]; otherCount > 0 {
+			nodes += fmt.Sprintf("; %d of the exiting and suspended nodes are also offline", otherCount)
+		}
 	}
 	if summary := status.Repair; summary != nil {
 		repair = fmt.Sprintf("%d queued, %d deferred, %d repaired, %s read, %s written", summary.Queued, summary.Deferred,
@@ -67,8 +68,16 @@ func writeStatus(output io.Writer, status admin.Status) {
 		cli.WriteRow(output, "Two regions:", fmt.Sprintf("%d segments would keep fewer than %d pieces without some two",
 			summary.BelowTwoRegionGuarantee, placement.GuaranteedPieceCount))
 	}
+	writeStorage(output, status)
 	cli.WriteRow(output, "Nodes:", nodes)
 	cli.WriteRow(output, "Repair:", repair)
+	if status.Repair != nil {
+		writeWaitingSegments(output, status.Repair)
+		if status.Nodes != nil {
+			cli.WriteRow(output, "Workers:",
+				fmt.Sprintf("%d reporting; bottleneck: %s", len(status.Workers), status.Repair.Bottleneck))
+		}
+	}
 	if status.Segments != nil && status.Segments.Total > 0 {
 		writeHistogram(output, status.Segments.HealthHistogram)
 	}
@@ -77,11 +86,42 @@ func writeStatus(output io.Writer, status admin.Status) {
 		cli.WriteRow(output, coordinator.Name, coordinator.Address, coordinator.State, formatBool(coordinator.LeadsControl), coordinator.ShardsLed)
 	}
 	if len(status.Alerts) > 0 {
-		cli.WriteRow(output, "\nALERT", "DETAILS")
+		cli.WriteRow(output, "\nALERT", "SEVERITY", "DETAILS")
 	}
 	for _, alert := range status.Alerts {
-		cli.WriteRow(output, alert.Name, alert.Message)
+		cli.WriteRow(output, alert.Name, alert.Severity, alert.Message)
 	}
+}
+
+func writeStorage(output io.Writer, status admin.Status) {
+	stored := "unknown"
+	if status.Segments != nil {
+		stored = humanize.Bytes(status.Segments.StoredBytes)
+		if status.Objects != nil {
+			stored += fmt.Sprintf(" in %d objects", *status.Objects)
+		}
+	}
+	cli.WriteRow(output, "Stored:", stored)
+	capacity := "unknown"
+	if summary := status.Capacity; summary != nil {
+		capacity = fmt.Sprintf("%s used, of which %s is trash; %s free",
+			humanize.Bytes(summary.UsedBytes), humanize.Bytes(summary.TrashBytes), humanize.Bytes(summary.FreeBytes))
+	}
+	cli.WriteRow(output, "Capacity:", capacity)
+}
+
+func writeWaitingSegments(output io.Writer, repair *admin.RepairStatus) {
+	for _, waiting := range repair.Waiting {
+		cli.WriteRow(output, "Injured:", fmt.Sprintf("%d segments %s", waiting.SegmentCount, waiting.Description))
+	}
+	if repair.InjuredBytes == 0 {
+		return
+	}
+	remaining := humanize.Bytes(repair.InjuredBytes) + " of repair traffic"
+	if repair.MinSecondsToSafe != nil {
+		remaining += ", or " + admin.FormatSeconds(*repair.MinSecondsToSafe) + " at repair.bandwidth_limit"
+	}
+	cli.WriteRow(output, "Until safe:", remaining)
 }
 
 func writeHistogram(output io.Writer, histogram []uint64) {
@@ -92,71 +132,4 @@ func writeHistogram(output io.Writer, histogram []uint64) {
 			cli.WriteRow(output, health, count, strings.Repeat("#", int(max(count*histogramBarWidth/largestCount, 1))))
 		}
 	}
-}
-
-func newNodesCommand() *cobra.Command {
-	command := &cobra.Command{Use: "nodes", Short: "List the storage nodes", Args: cobra.NoArgs}
-	state := command.Flags().String("state", "", fmt.Sprintf("list only nodes in this state, one of %v", fleet.States))
-	region := command.Flags().String("region", "", "list only nodes of this region")
-	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) ([]admin.Node, error) {
-		if *state != "" && !slices.Contains(fleet.States, fleet.State(*state)) {
-			return nil, fmt.Errorf("--state is %q, expected one of %v", *state, fleet.States)
-		}
-		nodes, err := run.Client.ListNodes(ctx)
-		if err == nil && *region != "" && !slices.ContainsFunc(nodes, func(node admin.Node) bool { return node.Region == *region }) {
-			return nil, fmt.Errorf("--region %q matches no node", *region)
-		}
-		return slices.DeleteFunc(nodes, func(node admin.Node) bool {
-			return (*state != "" && string(node.State) != *state) || (*region != "" && node.Region != *region)
-		}), err
-	}, writeNodes)
-}
-
-func writeNodes(output io.Writer, nodes []admin.Node) {
-	const idPrefixLength = 16
-	cli.WriteRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "OWED")
-	for _, node := range nodes {
-		freeSpace := "unknown"
-		if node.Heartbeat != nil {
-			freeSpace = humanize.Bytes(uint64(node.Heartbeat.FreeBytes))
-		}
-		cli.WriteRow(output, node.NodeID.String()[:idPrefixLength], node.State, node.Region, node.Address, formatBool(node.Vetted),
-			freeSpace, node.PieceCount, node.AuditsPassed, node.AuditsFailed, node.AuditsPending)
-	}
-}
-
-func newSetCommand() *cobra.Command {
-	return adminaction.Bind(&cobra.Command{
-		Use: "set KEY=VALUE...", Short: "Change live settings, all or none", Args: cobra.MinimumNArgs(1),
-		Example: "  nimbara admin set repair.bandwidth_limit=50MB repair.paused=false",
-		ValidArgsFunction: func(*cobra.Command, []string, string) (names []cobra.Completion, _ cobra.ShellCompDirective) {
-			for _, definition := range settings.ListDefinitions() {
-				names = append(names, cobra.CompletionWithDesc(definition.Name+"=", definition.Help))
-			}
-			return names, cobra.ShellCompDirectiveNoSpace | cobra.ShellCompDirectiveNoFileComp
-		},
-	}, func(ctx context.Context, run adminaction.Invocation) (map[string]string, error) {
-		overrides, err := settings.ParseAssignments(run.Arguments)
-		if err != nil {
-			return nil, err
-		}
-		return overrides, run.Client.SetSettings(ctx, overrides)
-	}, func(output io.Writer, overrides map[string]string) {
-		for _, name := range slices.Sorted(maps.Keys(overrides)) {
-			cli.WriteRow(output, name+"="+overrides[name])
-		}
-	})
-}
-
-func newSettingsCommand() *cobra.Command {
-	return adminaction.Bind(&cobra.Command{Use: "settings", Short: "List the settings with their values and defaults", Args: cobra.NoArgs},
-		func(ctx context.Context, run adminaction.Invocation) ([]admin.Setting, error) {
-			return run.Client.ListSettings(ctx)
-		},
-		func(output io.Writer, list []admin.Setting) {
-			cli.WriteRow(output, "SETTING", "VALUE", "DEFAULT", "DESCRIPTION")
-			for _, setting := range list {
-				cli.WriteRow(output, setting.Name, setting.Value, setting.Default, setting.Help)
-			}
-		})
 }

@@ -1,174 +1,94 @@
 package inspect
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"sync"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
+	"github.com/spf13/pflag"
 
-	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/settings"
-	"github.com/nimbara/nimbara/internal/operator/verify"
-	"github.com/nimbara/nimbara/proto/shardpb"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
 )
 
-const (
-	defaultObjectLimit = 100
-	// concurrentShards limits the cores that the scans take from the coordinators.
-	concurrentShards = 4
-)
+const defaultObjectLimit = 100
 
 type atRiskOptions struct {
-	offlineRegions []string
-	threshold      uint32
-	objectLimit    uint32
-}
-
-// riskTotals counts objects at risk. Lost ones are a subset: those with a segment
-// that has fewer than ids.RequiredPieces retrievable pieces.
-type riskTotals struct {
-	AtRiskObjects int    `json:"at_risk_objects"`
-	AtRiskBytes   uint64 `json:"at_risk_bytes"`
-	LostObjects   int    `json:"lost_objects"`
-}
-
-type accountRisk struct {
-	Account string `json:"account"`
-	riskTotals
-}
-
-type objectRisk struct {
-	Account        string `json:"account"`
-	Bucket         string `json:"bucket"`
-	Key            string `json:"key"`
-	Size           uint64 `json:"size"`
-	MinHealth      uint32 `json:"min_health"`
-	MinRetrievable uint32 `json:"min_retrievable"`
-	Lost           bool   `json:"lost"`
+	selector    *adminaction.SelectorFlags
+	threshold   uint32
+	objectLimit uint32
 }
 
 type atRiskReport struct {
-	Threshold uint32 `json:"threshold"`
-	riskTotals
+	admin.RiskReport
 	lostUploadReport
-	// Accounts is ordered by name.
-	Accounts []accountRisk `json:"accounts"`
-	// Objects has the worst ones, worst first.
-	Objects []objectRisk `json:"objects"`
+	Impact admin.Impact `json:"impact"`
 }
 
 func newAtRiskCommand() *cobra.Command {
-	var options atRiskOptions
 	command := &cobra.Command{
-		Use:   "at-risk",
-		Short: "Name the accounts and objects that are in danger or lost",
-		Long: "Name the accounts and objects that have a segment below the repair threshold.\n\n" +
-			"An object is lost while a segment has fewer than 29 pieces on reachable nodes; it recovers if they return.\n" +
-			"The report is computed from metadata. \"nimbara admin verify\" reads the pieces.",
-		Args: cobra.NoArgs,
+		Use:   "at-risk [NODE...]",
+		Short: "Name the accounts and objects that are in danger or lost, now or without some nodes",
+		Long: "Name the accounts and objects that have a segment below the repair threshold, and estimate the repair.\n" +
+			"The selected nodes, if any, are assumed to be lost. --without-region is another name for --region.\n\n" +
+			"An object is lost while a segment has fewer than 29 retrievable pieces; it recovers if their nodes return.\n" +
+			"The report is computed from metadata. \"nimbara admin verify\" reads the pieces." + adminaction.SelectorHelp,
+		Args: cobra.ArbitraryArgs,
 	}
-	command.Flags().StringSliceVar(&options.offlineRegions, "without-region", nil, "assume that these regions are offline (comma-separated or repeated)")
-	command.Flags().Uint32Var(&options.threshold, "below", 0, "report health below this number (default: repair.threshold)")
-	command.Flags().Uint32Var(&options.objectLimit, "limit", defaultObjectLimit, "list at most this many objects; the totals cover all")
-	return bindAction(command, options.findAtRisk, func(report *atRiskReport) []string {
-		if report.LostUploadCount == 0 {
-			return formatAtRisk(report)
+	options := atRiskOptions{selector: adminaction.AddSelectorFlags(command)}
+	flags := command.Flags()
+	flags.Uint32Var(&options.threshold, "below", 0, "report health below this number (default: repair.threshold)")
+	flags.Uint32Var(&options.objectLimit, "limit", defaultObjectLimit,
+		"list at most this many objects; the totals cover all")
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		return pflag.NormalizedName(strings.TrimPrefix(name, "without-"))
+	})
+	return bindAction(command, options.findAtRisk, func(report atRiskReport) []string {
+		lines := append(formatAtRisk(report.RiskReport), "")
+		if report.LostUploadCount > 0 {
+			lines = append(lines, report.formatLines(abortAdvice)...)
+			lines = append(lines, "")
 		}
-		return slices.Concat(formatAtRisk(report), []string{""}, report.formatLines(abortAdvice))
+		if report.Impact.NodeCount == 0 {
+			return append(lines, adminaction.FormatRepairImpact(report.Impact.Repair)...)
+		}
+		return append(lines, adminaction.FormatImpact("lose", report.Impact)...)
 	})
 }
 
-func findRegions(names []string, nodes *fleet.Table, getRegionName func(fleet.RegionID) string) ([]uint32, error) {
-	regionsByName := map[string]fleet.RegionID{}
-	for node := range nodes.AllNodes() {
-		regionsByName[getRegionName(node.Region)] = node.Region
-	}
-	var regions []uint32
-	for _, name := range names {
-		region, found := regionsByName[name]
-		if !found {
-			return nil, fmt.Errorf("--without-region %q matches no node: \"nimbara admin nodes\" lists the regions", name)
-		}
-		regions = append(regions, uint32(region))
-	}
-	return regions, nil
-}
-
-func (options *atRiskOptions) findAtRisk(ctx context.Context, cluster cluster, _ []string) (*atRiskReport, error) {
-	view, _ := cluster.fleet.GetView()
-	regions, err := findRegions(options.offlineRegions, view.Nodes, cluster.fleet.GetRegionName)
+func (options *atRiskOptions) findAtRisk(
+	ctx context.Context, cluster cluster, nodeIDs []string,
+) (report atRiskReport, err error) {
+	client := admin.New(cluster.coordinators)
+	current, err := client.GetFleet(ctx)
 	if err != nil {
-		return nil, err
+		return report, err
 	}
-	threshold := cmp.Or(options.threshold, uint32(settings.RepairThreshold.Get(view.Settings)))
-	report := &atRiskReport{Threshold: threshold, Accounts: []accountRisk{}, Objects: []objectRisk{}}
-	var reportMutex sync.Mutex
-	shards, ctx := errgroup.WithContext(ctx)
-	shards.SetLimit(concurrentShards)
-	shards.Go(func() (err error) {
-		report.lostUploadReport, err = cluster.findLostUploads(ctx, options.objectLimit, false)
-		return err
-	})
-	for shard := range ids.ShardID(cluster.shardCount) {
-		shards.Go(func() (err error) {
-			var page *shardpb.FindAtRiskObjectsResponse
-			for page == nil || len(page.GetNextCursor()) > 0 {
-				page, err = verify.CallInspection(ctx, cluster.coordinators, shard.Group(), shardpb.InspectionClient.FindAtRiskObjects, &shardpb.FindAtRiskObjectsRequest{
-					Shard: uint32(shard), Cursor: page.GetNextCursor(), OfflineRegions: regions, HealthThreshold: threshold,
-				})
-				if err != nil {
-					return fmt.Errorf("scan shard %d: %w", shard, err)
-				}
-				reportMutex.Lock()
-				report.addObjects(page.GetObjects(), int(options.objectLimit))
-				reportMutex.Unlock()
-			}
-			return nil
-		})
-	}
-	return report, shards.Wait()
-}
-
-func (totals *riskTotals) addObject(object objectRisk) {
-	totals.AtRiskObjects++
-	totals.AtRiskBytes += object.Size
-	if object.Lost {
-		totals.LostObjects++
-	}
-}
-
-// addObjects counts every object, and keeps the objectLimit worst ones.
-func (report *atRiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimit int) {
-	for _, found := range objects {
-		object := objectRisk{
-			Account: found.GetAccount(), Bucket: found.GetBucket(), Key: found.GetKey(), Size: found.GetSize(),
-			MinHealth: found.GetMinHealth(), MinRetrievable: found.GetMinRetrievable(), Lost: found.GetMinRetrievable() < ids.RequiredPieces,
+	var lostMembers []admin.Member
+	if selector := options.selector.GetSelector(nodeIDs); !selector.IsEmpty() {
+		lostMembers, err = selector.SelectMembers(current.Members)
+		if err != nil {
+			return report, err
 		}
-		index, isListed := slices.BinarySearchFunc(report.Accounts, object.Account, func(account accountRisk, name string) int {
-			return cmp.Compare(account.Account, name)
-		})
-		if !isListed {
-			report.Accounts = slices.Insert(report.Accounts, index, accountRisk{Account: object.Account})
-		}
-		report.Accounts[index].addObject(object)
-		report.addObject(object)
-		report.Objects = append(report.Objects, object)
 	}
-	slices.SortFunc(report.Objects, func(left, right objectRisk) int {
-		return cmp.Or(cmp.Compare(left.MinRetrievable, right.MinRetrievable), cmp.Compare(left.MinHealth, right.MinHealth),
-			cmp.Compare(left.Bucket, right.Bucket), cmp.Compare(left.Key, right.Key))
-	})
-	report.Objects = report.Objects[:min(len(report.Objects), objectLimit)]
+	change := current.PlanLoss(lostMembers)
+	report.Impact, err = client.AssessChange(ctx, change)
+	if err != nil {
+		return report, err
+	}
+	query := admin.RiskQuery{Threshold: options.threshold, ObjectLimit: int(options.objectLimit), Change: change}
+	report.RiskReport, err = client.FindAtRisk(ctx, query)
+	if err != nil {
+		return report, err
+	}
+	report.lostUploadReport, err = cluster.findLostUploads(ctx, options.objectLimit, false)
+	return report, err
 }
 
 // formatAtRisk quotes keys, which may contain tabs and terminal control characters.
-func formatAtRisk(report *atRiskReport) []string {
+func formatAtRisk(report admin.RiskReport) []string {
 	lines := []string{fmt.Sprintf("%d objects (%s) are below health %d; %d of them are lost",
 		report.AtRiskObjects, humanize.Bytes(report.AtRiskBytes), report.Threshold, report.LostObjects)}
 	if report.AtRiskObjects == 0 {

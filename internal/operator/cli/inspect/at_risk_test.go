@@ -1,29 +1,18 @@
 package inspect
 
 import (
-	"reflect"
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/proto/shardpb"
+	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
-func TestAtRiskReportCountsAllObjectsAndListsTheWorst(t *testing.T) {
-	var report atRiskReport
-	report.addObjects([]*shardpb.AtRiskObject{
-		{Account: "second", Key: "degraded", Size: 1, MinHealth: 29, MinRetrievable: 29},
-		{Account: "first", Key: "mild", Size: 2, MinHealth: 50, MinRetrievable: 50},
-	}, 2)
-	report.addObjects([]*shardpb.AtRiskObject{{Account: "second", Key: "lost\x1b[2J", Size: 4, MinHealth: 28, MinRetrievable: 28}}, 2)
-
-	expectedAccounts := []accountRisk{{"first", riskTotals{1, 2, 0}}, {"second", riskTotals{2, 5, 1}}}
-	if report.riskTotals != (riskTotals{3, 7, 1}) || !reflect.DeepEqual(report.Accounts, expectedAccounts) {
-		t.Errorf("report is %+v, expected 3 objects in accounts %+v", report, expectedAccounts)
+func TestAtRiskTextQuotesControlCharacters(t *testing.T) {
+	report := admin.RiskReport{
+		RiskTotals: admin.RiskTotals{AtRiskObjects: 1},
+		Objects:    []admin.ObjectRisk{{Key: "lost\x1b[2J"}},
 	}
-	if len(report.Objects) != 2 || !report.Objects[0].Lost || report.Objects[1].Key != "degraded" {
-		t.Errorf("objects are %+v, expected the lost one and then the degraded one", report.Objects)
-	}
-	if text := strings.Join(formatAtRisk(&report), "\n"); strings.Contains(text, "\x1b") {
-		t.Errorf("text is %q, expected no control character", text)
+	if text := strings.Join(formatAtRisk(report), "\n"); !strings.Contains(text, `"lost\x1b[2J"`) {
+		t.Errorf("text is %q, expected the quoted key", text)
 	}
 }

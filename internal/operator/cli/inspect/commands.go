@@ -1,5 +1,5 @@
 // Package inspect defines the subcommands of "nimbara admin" that examine stored
-// data: object, verify, at-risk, lost-uploads and reconcile.
+// data: object, verify, at-risk, delete-lost, lost-uploads and reconcile.
 package inspect
 
 import (
@@ -26,6 +26,7 @@ const connectTimeout = 30 * time.Second
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newObjectCommand(), newVerifyCommand(), newAtRiskCommand(), newLostUploadsCommand(), newReconcileCommand(),
+		newDeleteLostCommand(),
 	}
 }
 

@@ -46,21 +46,32 @@ func newObjectCommand() *cobra.Command {
 	}, inspectObject, formatObject)
 }
 
-func inspectObject(ctx context.Context, cluster cluster, arguments []string) (objectReport, error) {
-	bucketName, key, _ := strings.Cut(strings.TrimPrefix(arguments[0], "nimbara://"), "/")
+type objectLocation struct {
+	bucket ids.BucketID
+	key    string
+	group  ids.GroupID
+}
+
+// locateObject resolves a name of the form BUCKET/KEY.
+func (cluster cluster) locateObject(ctx context.Context, name string) (objectLocation, error) {
+	bucketName, key, _ := strings.Cut(strings.TrimPrefix(name, "nimbara://"), "/")
 	if bucketName == "" || key == "" {
-		return objectReport{}, fmt.Errorf("object is %q, expected BUCKET/KEY", arguments[0])
+		return objectLocation{}, fmt.Errorf("object is %q, expected BUCKET/KEY", name)
 	}
 	bucket, err := cluster.resolveBucket(ctx, bucketName)
+	return objectLocation{bucket: bucket, key: key, group: ids.LocateShard(bucket, key, cluster.shardCount).Group()}, err
+}
+
+func inspectObject(ctx context.Context, cluster cluster, arguments []string) (objectReport, error) {
+	location, err := cluster.locateObject(ctx, arguments[0])
 	if err != nil {
 		return objectReport{}, err
 	}
-	group := ids.LocateShard(bucket, key, cluster.shardCount).Group()
 	report := objectReport{Segments: []segmentReport{}}
 	var page *shardpb.GetObjectSegmentsResponse
 	for page == nil || page.GetNextOffset() < page.GetSize() {
-		page, err = verify.CallInspection(ctx, cluster.coordinators, group, shardpb.InspectionClient.GetObjectSegments, &shardpb.GetObjectSegmentsRequest{
-			BucketId: uint64(bucket), Key: key, Offset: page.GetNextOffset(), Version: page.GetVersion(),
+		page, err = verify.CallInspection(ctx, cluster.coordinators, location.group, shardpb.InspectionClient.GetObjectSegments, &shardpb.GetObjectSegmentsRequest{
+			BucketId: uint64(location.bucket), Key: location.key, Offset: page.GetNextOffset(), Version: page.GetVersion(),
 		})
 		if err != nil {
 			return objectReport{}, err

@@ -1,5 +1,5 @@
 // Package nodeadmin defines "nimbara admin node", which shows one node's audit
-// evidence and suspends or reinstates it.
+// evidence and changes the state of selected nodes.
 package nodeadmin
 
 import (
@@ -21,10 +21,8 @@ func NewCommand() *cobra.Command {
 		func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
 			return invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 		}, writeReport)
-	return cli.NewGroup("node", "Inspect, suspend or reinstate one storage node", show, newRotateKeyCommand(),
-		newAssignCommand(),
-		newSuspensionCommand("suspend", "Stop a node's uploads and pay, and repair its pieces, until it is reinstated", true),
-		newSuspensionCommand("reinstate", "End a suspension, or a disqualification if the node proves its pieces", false))
+	return cli.NewGroup("node", "Inspect or change storage nodes", show, newRotateKeyCommand(), newAssignCommand(),
+		newDrainCommand(), newRetireCommand(), newMaintenanceCommand(), newSuspendCommand(), newReinstateCommand())
 }
 
 func newNodeCommand(name, description string) *cobra.Command {
@@ -42,16 +40,4 @@ func newRotateKeyCommand() *cobra.Command {
 		}, func(output io.Writer, report admin.NodeAudit) {
 			cli.WriteRow(output, "Rotated the order key of node "+report.NodeID.String()+".")
 		})
-}
-
-func newSuspensionCommand(name, description string, suspend bool) *cobra.Command {
-	command := newNodeCommand(name, description)
-	reason := command.Flags().String("reason", "operator's command", "text to keep in the node's record")
-	return adminaction.Bind(command, func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
-		report, err := invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
-		if err != nil {
-			return report, err
-		}
-		return invocation.Client.SetNodeSuspension(ctx, report.Alias, suspend, *reason)
-	}, writeReport)
 }

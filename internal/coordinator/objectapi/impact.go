@@ -1,0 +1,75 @@
+package objectapi
+
+import (
+	"context"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/rpc/assumedview"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+func applyAssumption(view fleet.View, assumption *shardpb.Assumption) (fleet.View, error) {
+	assumedView, err := assumedview.ApplyAssumption(view, assumption)
+	if err != nil {
+		return fleet.View{}, newArgumentError("assumption: %v", err)
+	}
+	return assumedView, nil
+}
+
+func (service *inspectionService) AssessImpact(
+	ctx context.Context, request *shardpb.AssessImpactRequest,
+) (*shardpb.AssessImpactResponse, error) {
+	group, err := service.server.getLedGroup(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := group.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	view := service.server.getView()
+	assumedView, err := applyAssumption(view, request.GetAssumption())
+	if err != nil {
+		return nil, err
+	}
+	assessor := ranking.NewAssessor(view)
+	assumedAssessor := ranking.NewAssessor(assumedView)
+	response := &shardpb.AssessImpactResponse{MinHealth: ids.TotalPieces}
+	var workload ranking.Workload
+	var holders record.Holders
+	response.NextCursor, err = scanSegmentPage(snapshot, request.GetCursor(), func(segment record.View) bool {
+		segment.ReadHolders(&holders)
+		before := assessor.AssessHolders(&holders, segment.GetFlags())
+		after := assumedAssessor.AssessHolders(&holders, segment.GetFlags())
+		countSegmentChange(response, &before.Counts, &after.Counts, assumedAssessor.Threshold)
+		workload.AddSegment(&assumedAssessor.Policy, &after, segment.GetFlags(), segment.GetPieceSize())
+		return true
+	})
+	response.WithoutTargets = workload.WithoutTargetsCount
+	response.ReadBytes = workload.ReadBytes
+	response.WrittenBytes = workload.WrittenBytes
+	response.InjuredBytes = workload.InjuredBytes
+	return response, err
+}
+
+func countSegmentChange(response *shardpb.AssessImpactResponse, before, after *ranking.Counts, threshold int) {
+	response.Total++
+	response.MinHealth = min(response.MinHealth, uint32(after.Health))
+	if after.IsUnrecoverable() && !before.IsUnrecoverable() {
+		response.Lost++
+	}
+	if after.Health >= before.Health {
+		return
+	}
+	response.Degraded++
+	if after.Health < threshold && before.Health >= threshold {
+		response.Injured++
+	}
+	if after.Health < ids.MinimumCommitPieces {
+		response.Endangered++
+	}
+}

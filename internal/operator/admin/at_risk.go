@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// RiskQuery selects the objects of a RiskReport.
+type RiskQuery struct {
+	// Threshold is the health below which an object is at risk. 0 is repair.threshold.
+	Threshold uint32
+	// ObjectLimit bounds RiskReport.Objects.
+	ObjectLimit int
+	// Change, if not nil, is assumed to have been made.
+	Change *Change
+}
+
+// RiskTotals counts objects at risk. Lost ones are a subset: those with a segment
+// that has fewer than ids.RequiredPieces retrievable pieces.
+type RiskTotals struct {
+	AtRiskObjects int    `json:"at_risk_objects"`
+	AtRiskBytes   uint64 `json:"at_risk_bytes"`
+	LostObjects   int    `json:"lost_objects"`
+}
+
+// AccountRisk has the totals of one account.
+type AccountRisk struct {
+	Account string `json:"account"`
+	RiskTotals
+}
+
+// ObjectRisk has the minima over the segments of one object.
+type ObjectRisk struct {
+	Account        string `json:"account"`
+	Bucket         string `json:"bucket"`
+	Key            string `json:"key"`
+	Size           uint64 `json:"size"`
+	MinHealth      uint32 `json:"min_health"`
+	MinRetrievable uint32 `json:"min_retrievable"`
+	Lost           bool   `json:"lost"`
+}
+
+// RiskReport names the accounts and objects that have a segment below Threshold.
+type RiskReport struct {
+	Threshold uint32 `json:"threshold"`
+	RiskTotals
+	// Accounts is ordered by name.
+	Accounts []AccountRisk `json:"accounts"`
+	// Objects has the worst ones, worst first.
+	Objects []ObjectRisk `json:"objects"`
+}
+
+// FindAtRisk scans the metadata of every shard.
+func (client *Client) FindAtRisk(ctx context.Context, query RiskQuery) (RiskReport, error) {
+	report := RiskReport{Threshold: query.Threshold, Accounts: []AccountRisk{}, Objects: []ObjectRisk{}}
+	if report.Threshold == 0 {
+		values, err := client.fetchSettings(ctx)
+		if err != nil {
+			return RiskReport{}, err
+		}
+		report.Threshold = uint32(settings.RepairThreshold.Get(values))
+	}
+	assumption := cmp.Or(query.Change, &Change{}).assumption
+	newRequest := func(shard uint32, cursor []byte) *shardpb.FindAtRiskObjectsRequest {
+		return &shardpb.FindAtRiskObjectsRequest{
+			Shard: shard, Cursor: cursor, Assumption: assumption, HealthThreshold: report.Threshold,
+		}
+	}
+	addPage := func(page *shardpb.FindAtRiskObjectsResponse) { report.addObjects(page.GetObjects(), query.ObjectLimit) }
+	err := scanShards(ctx, client, shardpb.InspectionClient.FindAtRiskObjects, newRequest, addPage)
+	return report, err
+}
+
+func (totals *RiskTotals) addObject(object ObjectRisk) {
+	totals.AtRiskObjects++
+	totals.AtRiskBytes += object.Size
+	if object.Lost {
+		totals.LostObjects++
+	}
+}
+
+// addObjects counts every object, and keeps the objectLimit worst ones.
+func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimit int) {
+	for _, found := range objects {
+		object := ObjectRisk{
+			Account: found.GetAccount(), Bucket: found.GetBucket(), Key: found.GetKey(), Size: found.GetSize(),
+			MinHealth: found.GetMinHealth(), MinRetrievable: found.GetMinRetrievable(), Lost: found.GetMinRetrievable() < ids.RequiredPieces,
+		}
+		index, isListed := slices.BinarySearchFunc(report.Accounts, object.Account, func(account AccountRisk, name string) int {
+			return cmp.Compare(account.Account, name)
+		})
+		if !isListed {
+			report.Accounts = slices.Insert(report.Accounts, index, AccountRisk{Account: object.Account})
+		}
+		report.Accounts[index].addObject(object)
+		report.addObject(object)
+		report.Objects = append(report.Objects, object)
+	}
+	slices.SortFunc(report.Objects, func(left, right ObjectRisk) int {
+		return cmp.Or(cmp.Compare(left.MinRetrievable, right.MinRetrievable), cmp.Compare(left.MinHealth, right.MinHealth),
+			cmp.Compare(left.Bucket, right.Bucket), cmp.Compare(left.Key, right.Key))
+	})
+	report.Objects = report.Objects[:min(len(report.Objects), objectLimit)]
+}

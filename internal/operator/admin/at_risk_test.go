@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+func TestAtRiskReportCountsAllObjectsAndListsTheWorst(t *testing.T) {
+	var report RiskReport
+	report.addObjects([]*shardpb.AtRiskObject{
+		{Account: "second", Key: "degraded", Size: 1, MinHealth: 29, MinRetrievable: 29},
+		{Account: "first", Key: "mild", Size: 2, MinHealth: 50, MinRetrievable: 50},
+	}, 2)
+	report.addObjects([]*shardpb.AtRiskObject{{Account: "second", Key: "lost\x1b[2J", Size: 4, MinHealth: 28, MinRetrievable: 28}}, 2)
+
+	expectedAccounts := []AccountRisk{{"first", RiskTotals{1, 2, 0}}, {"second", RiskTotals{2, 5, 1}}}
+	if report.RiskTotals != (RiskTotals{3, 7, 1}) || !reflect.DeepEqual(report.Accounts, expectedAccounts) {
+		t.Errorf("report is %+v, expected 3 objects in accounts %+v", report, expectedAccounts)
+	}
+	if len(report.Objects) != 2 || !report.Objects[0].Lost || report.Objects[1].Key != "degraded" {
+		t.Errorf("objects are %+v, expected the lost one and then the degraded one", report.Objects)
+	}
+}

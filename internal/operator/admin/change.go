@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// massSuspensionPercent of the active nodes may be suspended without confirmation. Earlier
+// suspensions count, so that a loop over single nodes stops too.
+const massSuspensionPercent = 10
+
+// Change describes what a command would do, for Client.AssessChange and Client.IsChangeHarmless.
+type Change struct {
+	// Action completes the sentence "This would ... N nodes".
+	Action string
+	// Members are the nodes that the command alters.
+	Members []Member
+
+	fleet      *Fleet
+	assumption *shardpb.Assumption
+	// hazards are the reasons for confirmation that need no scan.
+	hazards []string
+}
+
+func (current *Fleet) planFactChange(action string, members []Member, addedFacts fleet.Facts) *Change {
+	change := &Change{Action: action, Members: members, fleet: current, assumption: &shardpb.Assumption{}}
+	for _, member := range members {
+		change.assumption.Nodes = append(change.assumption.Nodes,
+			&shardpb.NodeAssumption{Alias: uint32(member.Alias), AddedFacts: uint32(addedFacts)})
+	}
+	return change
+}
+
+func (change *Change) addHazard(format string, arguments ...any) {
+	change.hazards = append(change.hazards, fmt.Sprintf(format, arguments...))
+}
+
+func (current *Fleet) countActiveNodes() int { return len(listActiveWithout(current.Members, 0)) }
+
+// PlanLoss assumes that members stay offline beyond every grace period.
+func (current *Fleet) PlanLoss(members []Member) *Change {
+	return current.planFactChange("lose", listActiveWithout(members, 0), fleet.OfflineBeyondEveryGrace)
+}
+
+// PlanMaintenance assumes that members go offline, and that no grace period ends.
+func (current *Fleet) PlanMaintenance(members []Member) *Change {
+	return current.planFactChange("allow an outage of", listActiveWithout(members, 0), fleet.Offline)
+}
+
+// PlanDrain describes Client.DrainNodes.
+func (current *Fleet) PlanDrain(members []Member) *Change {
+	change := current.planFactChange("drain", listActiveWithout(members, fleet.Exiting), fleet.Exiting)
+	if len(change.Members) > 0 {
+		change.addHazard("an exit cannot be canceled")
+	}
+	return change
+}
+
+// PlanRetirement describes Client.RetireNodes for those of members that are offline.
+func (current *Fleet) PlanRetirement(members []Member) *Change {
+	change := current.planFactChange("retire", listActiveWith(members, fleet.Offline), fleet.Disqualified)
+	if len(change.Members) > 0 {
+		change.addHazard("a retired node is disqualified")
+	}
+	return change
+}
+
+// PlanSuspension describes Client.SetNodeSuspension for each of members.
+func (current *Fleet) PlanSuspension(members []Member) *Change {
+	change := current.planFactChange("suspend", listActiveWithout(members, fleet.Suspended), fleet.Suspended)
+	suspendedCount := len(change.Members) + len(listActiveWith(current.Members, fleet.Suspended))
+	limit := max(1, current.countActiveNodes()*massSuspensionPercent/100)
+	if len(change.Members) > 0 && suspendedCount > limit {
+		change.addHazard("%d nodes would be suspended in all, which is over %d%%", suspendedCount, massSuspensionPercent)
+	}
+	return change
+}
+
+// PlanReinstatement describes the end of the members' suspensions and disqualifications. It
+// assumes no gain of health, since a disqualified node must first prove its pieces.
+func (current *Fleet) PlanReinstatement(members []Member) *Change {
+	change := current.planFactChange("reinstate", nil, 0)
+	change.Members = FilterMembers(members, func(member Member) bool {
+		return member.Facts.HasAny(fleet.Suspended | fleet.Disqualified)
+	})
+	return change
+}
+
+// PlanAssignment describes Client.AssignNodes under the CIDR map rules.
+func (current *Fleet) PlanAssignment(members []Member, assignment Assignment, rules []RegionRule) *Change {
+	matchRegion := newRegionMatcher(rules)
+	return current.planDomainChange(members, func(member *Member) {
+		if assignment.Owner != nil {
+			member.Owner = *assignment.Owner
+		}
+		if assignment.Region != nil {
+			member.Region = *assignment.Region
+		}
+		if member.Region == "" {
+			member.Region = matchRegion(member.ObservedIP)
+		}
+	})
+}
+
+// PlanRegionRule describes Client.SetRegionRule, given the present rules. skippedCount nodes of
+// the range stay in another region, because their token or an operator named it.
+func (current *Fleet) PlanRegionRule(rule RegionRule, rules []RegionRule) (change *Change, skippedCount int, err error) {
+	members, err := findBySubnet(current.Members, rule.CIDR)
+	if err != nil {
+		return nil, 0, fmt.Errorf("CIDR is %.80q, %w", rule.CIDR, err)
+	}
+	rule.CIDR = netip.MustParsePrefix(rule.CIDR).Masked().String()
+	rules = slices.DeleteFunc(slices.Clone(rules), func(existing RegionRule) bool { return existing.CIDR == rule.CIDR })
+	if rule.Region != "" {
+		rules = append(rules, rule)
+	}
+	matchRegion := newRegionMatcher(rules)
+	change = current.planDomainChange(members, func(member *Member) {
+		region := matchRegion(member.ObservedIP)
+		if !member.RegionPinned {
+			member.Region = region
+		} else if member.Region != region {
+			skippedCount++
+		}
+	})
+	return change, skippedCount, nil
+}
+
+func newRegionMatcher(rules []RegionRule) func(netip.Addr) string {
+	records := make([]*controlpb.RegionRule, len(rules))
+	for index, rule := range rules {
+		records[index] = &controlpb.RegionRule{Cidr: rule.CIDR, Region: rule.Region}
+	}
+	return control.NewRegionMatcher(records)
+}
+
+// planDomainChange lets updateMember set the Region and the Owner of a copy of each member.
+func (current *Fleet) planDomainChange(members []Member, updateMember func(*Member)) *Change {
+	change := current.planFactChange("reassign", nil, 0)
+	regionIDs := maps.Clone(current.regionIDs)
+	for _, member := range listActiveWithout(members, 0) {
+		updated := member
+		updateMember(&updated)
+		if updated.Region == member.Region && updated.Owner == member.Owner {
+			continue
+		}
+		if _, found := regionIDs[updated.Region]; !found {
+			regionIDs[updated.Region] = slices.Max(slices.Collect(maps.Values(regionIDs))) + 1
+		}
+		change.Members = append(change.Members, member)
+		change.assumption.Nodes = append(change.assumption.Nodes, &shardpb.NodeAssumption{
+			Alias:   uint32(member.Alias),
+			Region:  new(regionIDs[updated.Region]),
+			OwnerId: new(uint64(fleet.GetOwnerID(updated.Owner))),
+		})
+	}
+	return change
+}

@@ -1,0 +1,221 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/operator/verify"
+	"github.com/nimbara/nimbara/internal/rpc/assumedview"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+const (
+	// concurrentShardCount limits the cores that a scan takes from the coordinators.
+	concurrentShardCount = 4
+	// massInjuryPercent of the segments may become injured without confirmation.
+	massInjuryPercent = 1
+	// reportTimeout covers an election. After it, a change is not known to be harmless.
+	reportTimeout = 5 * time.Second
+)
+
+// Impact is the effect of a Change, computed from the metadata.
+type Impact struct {
+	NodeCount int `json:"nodes"`
+	// ActiveNodeCount counts all nodes that are neither disqualified nor exited.
+	ActiveNodeCount int `json:"active_nodes"`
+	// Segments and Repair are nil if they could not be computed.
+	Segments *SegmentImpact `json:"segments"`
+	Repair   *RepairImpact  `json:"repair"`
+	// Hazards are the reasons for which the change needs confirmation.
+	Hazards []string `json:"hazards,omitempty"`
+}
+
+// SegmentImpact counts the segments that a Change makes worse.
+type SegmentImpact struct {
+	Total uint64 `json:"total"`
+	// Degraded segments lose health. Injured ones fall below repair.threshold, and Endangered
+	// ones end below ids.MinimumCommitPieces.
+	Degraded   uint64 `json:"degraded"`
+	Injured    uint64 `json:"injured"`
+	Endangered uint64 `json:"endangered"`
+	Lost       uint64 `json:"lost"`
+	// MinHealth is that of all segments after the change.
+	MinHealth uint32 `json:"min_health"`
+}
+
+// RepairImpact is all the work that is due after a Change, including the present backlog.
+type RepairImpact struct {
+	ReadBytes    uint64 `json:"read_bytes"`
+	WrittenBytes uint64 `json:"written_bytes"`
+	// InjuredBytes is the traffic until no repairable segment is below repair.threshold.
+	InjuredBytes uint64 `json:"injured_bytes"`
+	// BandwidthLimit is in bytes per second. Without one, the two durations are nil.
+	BandwidthLimit  int64    `json:"bandwidth_limit"`
+	DurationSeconds *float64 `json:"duration_seconds"`
+	SecondsToSafe   *float64 `json:"seconds_to_safe"`
+	// UsableBytes is the free space of the nodes that remain healthy.
+	UsableBytes            uint64 `json:"usable_bytes"`
+	SegmentsWithoutTargets uint64 `json:"segments_without_targets"`
+	HasRoom                bool   `json:"has_room"`
+}
+
+// IsChangeHarmless reports whether the last scans prove that change has no hazard. It needs no
+// shard unless the change can lower a segment's health.
+func (client *Client) IsChangeHarmless(ctx context.Context, change *Change) (bool, error) {
+	if len(change.hazards) > 0 {
+		return false, nil
+	}
+	maxHealthLoss, err := change.getMaxHealthLoss()
+	if err != nil || maxHealthLoss == 0 {
+		return err == nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	reports, err := client.fetchReports(ctx, maxReportAge, false)
+	if err != nil {
+		return false, err
+	}
+	threshold := settings.RepairThreshold.Get(change.fleet.view.Settings)
+	var upperBound SegmentImpact
+	for _, report := range reports {
+		upperBound.Total += report.SegmentCount
+		for health, segmentCount := range report.HealthHistogram {
+			if health-maxHealthLoss < ids.MinimumCommitPieces {
+				upperBound.Endangered += segmentCount
+			}
+			if health >= threshold && health-maxHealthLoss < threshold {
+				upperBound.Injured += segmentCount
+			}
+		}
+	}
+	return len(upperBound.listHazards()) == 0, nil
+}
+
+// getMaxHealthLoss relies on each node holding at most one piece of a segment.
+func (change *Change) getMaxHealthLoss() (int, error) {
+	assumedView, err := assumedview.ApplyAssumption(change.fleet.view, change.assumption)
+	if err != nil {
+		return 0, err
+	}
+	before := placement.NewRules(change.fleet.view)
+	after := placement.NewRules(assumedView)
+	if after.RegionCap < before.RegionCap || after.OwnerCap < before.OwnerCap ||
+		(after.DistinctSubnets && !before.DistinctSubnets) {
+		return ids.TotalPieces, nil
+	}
+	return len(change.assumption.Nodes), nil
+}
+
+func (segments *SegmentImpact) listHazards() (hazards []string) {
+	if segments.Lost > 0 {
+		hazards = append(hazards, fmt.Sprintf("%d segments would become unreadable", segments.Lost))
+	}
+	if segments.Endangered > 0 {
+		hazards = append(hazards,
+			fmt.Sprintf("%d segments would fall to a health below %d", segments.Endangered, ids.MinimumCommitPieces))
+	}
+	if 100*segments.Injured > massInjuryPercent*segments.Total {
+		hazards = append(hazards, fmt.Sprintf("over %d%% of the segments would be injured", massInjuryPercent))
+	}
+	return hazards
+}
+
+// GetNodeImpact returns the part of the change's Impact that needs no scan.
+func (change *Change) GetNodeImpact() Impact {
+	return Impact{
+		NodeCount:       len(change.Members),
+		ActiveNodeCount: change.fleet.countActiveNodes(),
+		Hazards:         slices.Clone(change.hazards),
+	}
+}
+
+// AssessChange scans every segment. With an error it returns the result of GetNodeImpact.
+func (client *Client) AssessChange(ctx context.Context, change *Change) (Impact, error) {
+	impact := change.GetNodeImpact()
+	assumedView, err := assumedview.ApplyAssumption(change.fleet.view, change.assumption)
+	if err != nil {
+		return impact, err
+	}
+	segments := &SegmentImpact{MinHealth: ids.TotalPieces}
+	repair := &RepairImpact{
+		BandwidthLimit: settings.RepairBandwidthLimit.Get(assumedView.Settings),
+		UsableBytes:    uint64(ranking.MeasureSpace(assumedView).UsableBytes),
+	}
+	newRequest := func(shard uint32, cursor []byte) *shardpb.AssessImpactRequest {
+		return &shardpb.AssessImpactRequest{Shard: shard, Cursor: cursor, Assumption: change.assumption}
+	}
+	addPage := func(page *shardpb.AssessImpactResponse) {
+		segments.Total += page.Total
+		segments.Degraded += page.Degraded
+		segments.Injured += page.Injured
+		segments.Endangered += page.Endangered
+		segments.Lost += page.Lost
+		segments.MinHealth = min(segments.MinHealth, page.MinHealth)
+		repair.ReadBytes += page.ReadBytes
+		repair.WrittenBytes += page.WrittenBytes
+		repair.InjuredBytes += page.InjuredBytes
+		repair.SegmentsWithoutTargets += page.WithoutTargets
+	}
+	if err := scanShards(ctx, client, shardpb.InspectionClient.AssessImpact, newRequest, addPage); err != nil {
+		return impact, err
+	}
+	repair.HasRoom = repair.WrittenBytes <= repair.UsableBytes && repair.SegmentsWithoutTargets == 0
+	if limit := float64(repair.BandwidthLimit); limit > 0 {
+		repair.DurationSeconds = new(float64(repair.ReadBytes+repair.WrittenBytes) / limit)
+		repair.SecondsToSafe = new(float64(repair.InjuredBytes) / limit)
+	}
+	impact.Segments = segments
+	impact.Repair = repair
+	impact.Hazards = append(impact.Hazards, segments.listHazards()...)
+	return impact, nil
+}
+
+// scanShards passes every page of a paged Inspection method to addPage, one page at a time.
+func scanShards[Request any, Page interface{ GetNextCursor() []byte }](ctx context.Context, client *Client,
+	method func(shardpb.InspectionClient, context.Context, Request, ...grpc.CallOption) (Page, error),
+	newRequest func(shard uint32, cursor []byte) Request, addPage func(Page),
+) error {
+	var pageMutex sync.Mutex
+	return client.visitShards(ctx, concurrentShardCount, func(ctx context.Context, shard ids.ShardID) error {
+		var cursor []byte
+		for {
+			page, err := verify.CallInspection(ctx, client.router, shard.Group(), method, newRequest(uint32(shard), cursor))
+			if err != nil {
+				return fmt.Errorf("scan shard %d: %w", shard, err)
+			}
+			pageMutex.Lock()
+			addPage(page)
+			pageMutex.Unlock()
+			cursor = page.GetNextCursor()
+			if len(cursor) == 0 {
+				return nil
+			}
+		}
+	})
+}
+
+// visitShards calls visit for each shard, until one fails. A negative concurrency is unlimited.
+func (client *Client) visitShards(
+	ctx context.Context, concurrency int, visit func(context.Context, ids.ShardID) error,
+) error {
+	shardCount, err := client.router.GetShardCount(ctx)
+	if err != nil {
+		return err
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(concurrency)
+	for shard := range ids.ShardID(shardCount) {
+		calls.Go(func() error { return visit(ctx, shard) })
+	}
+	return calls.Wait()
+}

@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"slices"
+
+	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// WaitReason names the cause for which injured segments are not yet repaired.
+type WaitReason string
+
+// The reasons. waitDescriptions explains each.
+const (
+	WaitQueued         WaitReason = "queued"
+	WaitBandwidthLimit WaitReason = "bandwidth_limit"
+	WaitPaused         WaitReason = "paused"
+	WaitNoWorker       WaitReason = "no_worker"
+	WaitRetryDelay     WaitReason = "retry_delay"
+	WaitGrace          WaitReason = "grace"
+	WaitNodesReturning WaitReason = "nodes_returning"
+	WaitNoTargets      WaitReason = "no_targets"
+	WaitUnrecoverable  WaitReason = "unrecoverable"
+	WaitInconsistent   WaitReason = "inconsistent"
+)
+
+var waitDescriptions = map[WaitReason]string{
+	WaitQueued:         "are queued or being repaired",
+	WaitBandwidthLimit: "are queued behind repair.bandwidth_limit",
+	WaitPaused:         "wait because repair.paused is true",
+	WaitNoWorker:       "wait because no worker takes work",
+	WaitRetryDelay:     "wait for a retry, because their last repair failed",
+	WaitGrace:          "wait for offline nodes that are in maintenance or within repair.offline_grace",
+	WaitNodesReturning: "wait while offline nodes are returning",
+	WaitNoTargets:      "wait for nodes that can take new pieces",
+	WaitUnrecoverable:  "have too few retrievable pieces, and wait for nodes to return",
+	WaitInconsistent:   "were coded inconsistently and must be uploaded again",
+}
+
+// WaitingSegments counts the segments below repair.threshold that have one WaitReason.
+type WaitingSegments struct {
+	Reason       WaitReason `json:"reason"`
+	SegmentCount uint64     `json:"segments"`
+	// Description completes the sentence "N segments ...".
+	Description string `json:"description"`
+}
+
+// listWaitingSegments requires a report of every shard.
+func (sources *statusSources) listWaitingSegments(repair *RepairStatus) []WaitingSegments {
+	reasons := [ranking.WaitReasonCount]WaitReason{
+		ranking.WaitForWorker:         sources.getQueueWaitReason(repair),
+		ranking.WaitForGrace:          WaitGrace,
+		ranking.WaitForReturningNodes: WaitNodesReturning,
+		ranking.WaitForTargets:        WaitNoTargets,
+		ranking.WaitForSources:        WaitUnrecoverable,
+		ranking.WaitForUploader:       WaitInconsistent,
+	}
+	list := []WaitingSegments{}
+	for index, reason := range reasons {
+		waiting := WaitingSegments{Reason: reason, Description: waitDescriptions[reason]}
+		for _, report := range sources.reports {
+			if index < len(report.WaitReasonCounts) {
+				waiting.SegmentCount += report.WaitReasonCounts[index]
+			}
+		}
+		if waiting.SegmentCount > 0 {
+			list = append(list, waiting)
+		}
+	}
+	return list
+}
+
+func (sources *statusSources) getQueueWaitReason(repair *RepairStatus) WaitReason {
+	workers := sources.workers
+	isWorking := func(worker *repairpb.WorkerReport) bool { return worker.WorkShare > 0 }
+	isAtLimit := func(worker *repairpb.WorkerReport) bool {
+		return worker.Bottleneck == repairpb.Bottleneck_BOTTLENECK_CAP
+	}
+	switch {
+	case sources.settings != nil && settings.RepairPaused.Get(*sources.settings):
+		return WaitPaused
+	// Workers of feature version 1 are not listed, but the audit service sees them.
+	case sources.audit.GetWorkersAbsent() || (len(workers) > 0 && !slices.ContainsFunc(workers, isWorking)):
+		return WaitNoWorker
+	case repair.Queued == 0 && repair.Deferred > 0:
+		return WaitRetryDelay
+	case slices.ContainsFunc(workers, isAtLimit):
+		return WaitBandwidthLimit
+	default:
+		return WaitQueued
+	}
+}
