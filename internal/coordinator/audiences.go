@@ -23,6 +23,8 @@ var audiences = map[string]audience{
 	"nimbara.control.v1.Gateways":    forRoles(pki.RoleGateway),
 	"nimbara.metadata.v1.UploadRing": forRoles(pki.RoleGateway),
 
+	"nimbara.cluster.v1.Reachability": forRoles(pki.RoleGateway, pki.RoleWorker),
+
 	"nimbara.audit.v1.AuditWork":        forRoles(pki.RoleWorker),
 	"nimbara.control.v1.Probes":         forRoles(pki.RoleWorker),
 	"nimbara.repair.v1.WorkService":     forRoles(pki.RoleWorker),

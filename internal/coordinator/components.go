@@ -92,6 +92,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		ListNodes: controlServer.ListNodes, GetGarbageStatus: collector.GetStatus,
 		ListUnlistedNodes: state.ListUnlistedNodes,
 	})
+	clusterpb.RegisterReachabilityServer(registrar, reachabilityService{host: host})
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host, state: state, fence: with.fence})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
 		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,
