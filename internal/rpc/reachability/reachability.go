@@ -83,10 +83,14 @@ func (r *reporter) sampleLinks() {
 	}
 }
 
+// listBadLinks finds no slow link while only two coordinators answer. The slower one may be overloaded,
+// and the other could not carry the load of both.
 func (r *reporter) listBadLinks() (names []string) {
 	var delays []time.Duration
 	for _, measured := range r.links {
-		delays = append(delays, measured.GetExcessDelay())
+		if !measured.hasLastCallFailed {
+			delays = append(delays, measured.GetExcessDelay())
+		}
 	}
 	if len(delays) == 0 {
 		return nil

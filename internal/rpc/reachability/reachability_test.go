@@ -64,15 +64,17 @@ func (c *fakeCluster) getReportAfterFaults(faults map[string]linkFault) []string
 
 func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
 	slow := linkFault{delay: 300 * time.Millisecond}
+	refusing := linkFault{err: status.Error(codes.Unavailable, "")}
 	for name, test := range map[string]struct {
 		faults   map[string]linkFault
 		expected []string
 	}{
-		"silent":        {map[string]linkFault{"b": {delay: time.Hour}}, []string{"b"}},
-		"refusing":      {map[string]linkFault{"b": {err: status.Error(codes.Unavailable, "")}}, []string{"b"}},
-		"slow":          {map[string]linkFault{"b": slow}, []string{"b"}},
-		"all slow":      {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
-		"older program": {map[string]linkFault{"b": {err: status.Error(codes.PermissionDenied, "")}}, nil},
+		"silent":          {map[string]linkFault{"b": {delay: time.Hour}}, []string{"b"}},
+		"refusing":        {map[string]linkFault{"b": refusing}, []string{"b"}},
+		"slow":            {map[string]linkFault{"b": slow}, []string{"b"}},
+		"one of two slow": {map[string]linkFault{"a": refusing, "b": slow}, []string{"a"}},
+		"all slow":        {map[string]linkFault{"a": slow, "b": slow, "c": slow}, nil},
+		"older program":   {map[string]linkFault{"b": {err: status.Error(codes.PermissionDenied, "")}}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
