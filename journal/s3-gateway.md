@@ -46,3 +46,20 @@ Found by reading only: an unread `Transfer-Encoding: chunked` body would be pars
 
 - A client that sends or reads slowly but steadily keeps its share of the Go client's memory budget for as long as it likes.
 - A request that waits for memory or for a copy slot does not notice that its client has disconnected.
+
+## Faults in the libraries' HTTP handling
+
+Each has a test that fails on a299222, except where noted. Replacing versitygw and fasthttp would fix them at the root, but also replace
+the routing, XML and signature code that its integration suite covers. So each is corrected in front of them.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A 600 MiB trailer is buffered; a chunk size of -1 panics | The aws-chunked decoders trust the framing. | A validator in front of them. Own decoders would need the signing key, which versitygw does not expose. |
+| A body is parsed as a second request | Only our middleware closed the connection, and a panic or an unknown method skips it. | The outermost handler closes any connection whose body was not read to its end. |
+| Presigned `x-amz-` parameters are ignored | They are never turned into headers. So a presigned copy stored an empty object. | Verify the URL before routing, then set the headers. Setting them first fails, because they are not signed as headers. |
+| Such metadata is still dropped | versitygw reads metadata from the raw header bytes. By reading, version 2 URLs lost it too. | The backend also reads the parsed headers. |
+| A reader of 16 KiB/s is cut off after 4 MB | The kernel wakes a writer only when a third of its buffer is free, which took over 30 s. | Retry the write eight times per timeout, below TLS, which cannot resume a timed-out write. |
+| `100 Continue` fails after 30 s of idling | It was written under the previous response's deadline. | Each write sets its own deadline. |
+| A refused upload is first told to continue | fasthttp answers, and prefetches 8 KiB, before the handler. Its hook runs before authentication. | Hide the header from fasthttp, and answer at the first read. That costs such an upload one coordinator call without a quorum round, and a read if it is conditional. |
+| Another key or part is used | The copy source is decoded before it is split, and a part number is truncated to 32 bits. | Parse both ourselves. |
+| U+0003 is listed as U+FFFD | `encoding/xml` replaces it. | A character reference. A 400 would also be safe, but would fail the whole page for parsers that accept the reference. |
