@@ -110,6 +110,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 func setNodeHooks(hooks *controlapi.NodeHooks, machines *stateMachines, auditService *audit.Service, exits *exit.Monitor) {
 	hooks.AllowsDisqualification = auditService.AllowsDisqualification
 	hooks.AnswersNoAudit = auditService.AnswersNoAudit
+	hooks.AuditBeforeExit = auditService.AuditBeforeExit
 	hooks.GetFilterGeneration = machines.garbage.GetFilterGeneration
 	hooks.MarkPiecesLost = auditService.ReportDamagedPieces
 	hooks.StatusProviders = append(hooks.StatusProviders,

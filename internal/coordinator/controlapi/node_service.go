@@ -195,6 +195,9 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 func (service *nodeService) RequestExit(ctx context.Context, _ *nodepb.RequestExitRequest) (*nodepb.RequestExitResponse, error) {
 	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
 	if err == nil && !fleet.Facts(node.Facts).HasAny(fleet.Exiting) {
+		if auditNode := service.NodeHooks.AuditBeforeExit; auditNode != nil {
+			auditNode(ctx, ids.NodeAlias(node.Alias))
+		}
 		err = service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_RequestExit{
 			RequestExit: &controlpb.RequestExit{Alias: node.Alias},
 		}})

@@ -52,6 +52,8 @@ type NodeHooks struct {
 	AllowsDisqualification func() bool
 	// AnswersNoAudit reports whether the node has pending challenges and has passed none recently.
 	AnswersNoAudit func(alias ids.NodeAlias) bool
+	// AuditBeforeExit challenges a node whose exit is about to start.
+	AuditBeforeExit func(ctx context.Context, alias ids.NodeAlias)
 	// GetFilterGeneration changes when the node has new garbage collection filters.
 	GetFilterGeneration func(alias ids.NodeAlias) uint64
 }
