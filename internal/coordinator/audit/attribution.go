@@ -120,7 +120,7 @@ func (current *term) scoreAttempt(policy *servicescore.Policy, worker string, at
 	isServed := attempt.Outcome == reputation.OutcomePassed && !attempt.isLate
 	shareBytes := min(attempt.challenge.ShareSize, attempt.challenge.PieceSize)
 	reads := servicescore.NewSingleRead(uint64(shareBytes), isServed)
-	current.scores.RecordReads(policy, newWorkerWitness(worker), attempt.node, reads, attempt.Time)
+	current.scores.RecordShare(policy, newWorkerWitness(worker), attempt.node, reads, attempt.Time)
 }
 
 func (attempt *reportedAttempt) collectEvidence(

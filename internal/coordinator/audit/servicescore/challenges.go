@@ -151,7 +151,7 @@ func (tracker *Tracker) RecordChallenge(
 	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
 ) {
 	isServed := result.VerifiedBytes == result.RequestedBytes
-	score := tracker.addReads(policy, witness, node, NewSingleRead(result.RequestedBytes, isServed), now)
+	score := tracker.addReads(policy, witness, node, NewSingleRead(result.RequestedBytes, isServed), sourceChallenge, now)
 	if result.IsRouteCheck {
 		return
 	}

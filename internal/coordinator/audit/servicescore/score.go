@@ -16,6 +16,8 @@ const (
 	// node needs.
 	followUpCount = 8
 	recoveryCount = 20
+	// Each relapse doubles the time for which a node is unserving, maxDoublingCount times at most.
+	maxDoublingCount = 7
 	// largeReadBytes is the mean size from which real reads replace a piece challenge.
 	largeReadBytes = 64 << 10
 )
@@ -51,24 +53,42 @@ func (reads Reads) getUnservedFraction() float64 {
 
 func (reads Reads) isFailing() bool { return reads.getUnservedFraction() > toleratedFraction }
 
+// cusum is a cumulative sum test: each interval with reads adds its unserved fraction minus
+// the tolerated one. Invariant: 0 <= value <= ScoreLimit.
+type cusum struct {
+	value float64
+	// reads are those of the current interval.
+	reads Reads
+}
+
+func (sum *cusum) addInterval(tolerated float64) {
+	if sum.reads != (Reads{}) {
+		sum.value = min(max(sum.value+sum.reads.getUnservedFraction()-tolerated, 0), ScoreLimit)
+	}
+	sum.reads = Reads{}
+}
+
 // roleScore is the service of one node to the witnesses of one Role.
 type roleScore struct {
-	// value is a CUSUM statistic: each interval with reads adds its unserved fraction
-	// minus the tolerated one. Invariant: 0 <= value <= ScoreLimit.
-	value float64
-	// isUnserving holds from ScoreLimit until servedStreak reaches recoveryCount.
-	isUnserving bool
+	// allReads includes challenges. realReads does not, so a node that recognizes
+	// challenges cannot cancel its unserved reads by serving them.
+	allReads, realReads cusum
+	// isUnserving holds from ScoreLimit until servedStreak reaches recoveryCount, and at
+	// least for penaltyIntervalCount more intervals.
+	isUnserving          bool
+	penaltyIntervalCount int
+	// relapseCount counts the times that it became unserving since its score was 0.
+	relapseCount int
 	// servedStreak counts the intervals with hasLargeRead since the last failing one.
 	servedStreak int
 
-	// firstAccuser is the first witness with failing reads since value was 0, and
+	// firstAccuser is the first witness with failing reads since the score was 0, and
 	// hasSecondAccuser is set once another has had some.
 	firstAccuser     string
 	hasSecondAccuser bool
 
-	// reads and hasLargeRead describe the current interval. A large read is a served piece
+	// hasLargeRead and baseline describe the current interval. A large read is a served piece
 	// challenge, or served reads of largeReadBytes.
-	reads        Reads
 	hasLargeRead bool
 	// baseline is the highest fraction that a witness of these reads fails to read from
 	// other nodes. It is not held against this one.
@@ -92,37 +112,51 @@ func (score *roleScore) addAccuser(name string) {
 
 // needsFollowUp reports whether the node is sent a piece challenge in each interval.
 func (score *roleScore) needsFollowUp() bool {
-	return score.isUnserving || score.value > 0 && score.servedStreak < followUpCount
+	if score.isUnserving {
+		return score.servedStreak < recoveryCount
+	}
+	return score.allReads.value > 0 && score.servedStreak < followUpCount
 }
 
 // closeInterval adds the current interval to the score. witnessCount is the number of
 // the role's witnesses that can testify about the node. Of several, two must agree.
 func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool) {
-	reads := score.reads
-	hasLargeRead := score.hasLargeRead
-	increment := reads.getUnservedFraction() - toleratedFraction - baselineFactor*score.baseline
-	score.baseline = 0
-	score.reads = Reads{}
-	score.hasLargeRead = false
 	switch {
-	case reads.isFailing():
+	case score.allReads.reads.isFailing() || score.realReads.reads.isFailing():
 		score.servedStreak = 0
-	case hasLargeRead:
+	case score.hasLargeRead:
 		score.servedStreak++
-	case reads == Reads{} || isChallengeRunning:
+	case isChallengeRunning:
 		// Small reads must not outweigh a piece challenge that takes long to fail.
-		return
+		score.allReads.reads = Reads{}
 	}
-	score.value = min(max(score.value+increment, 0), ScoreLimit)
+	tolerated := toleratedFraction + baselineFactor*score.baseline
+	score.allReads.addInterval(tolerated)
+	score.realReads.addInterval(tolerated)
+	score.baseline = 0
+	score.hasLargeRead = false
+	score.updateVerdict(score.hasSecondAccuser || witnessCount == 1)
+}
+
+func (score *roleScore) getValue() float64 { return max(score.allReads.value, score.realReads.value) }
+
+func (score *roleScore) updateVerdict(isCorroborated bool) {
 	switch {
-	case score.isUnserving && score.servedStreak >= recoveryCount:
-		score.isUnserving = false
-		// A node that relapses reaches the limit in half the time.
-		score.value = ScoreLimit / 2
-	case score.value == ScoreLimit && (score.hasSecondAccuser || witnessCount == 1):
+	case score.isUnserving:
+		score.penaltyIntervalCount--
+		if score.servedStreak >= recoveryCount && score.penaltyIntervalCount <= 0 {
+			score.isUnserving = false
+			// A node that relapses reaches the limit in half the time.
+			score.allReads.value = min(score.allReads.value, ScoreLimit/2)
+			score.realReads.value = min(score.realReads.value, ScoreLimit/2)
+		}
+	case score.getValue() == ScoreLimit && isCorroborated:
 		score.isUnserving = true
-	case score.value == 0:
+		score.penaltyIntervalCount = recoveryCount << min(score.relapseCount, maxDoublingCount)
+		score.relapseCount++
+	case score.getValue() == 0:
 		score.firstAccuser = ""
 		score.hasSecondAccuser = false
+		score.relapseCount = 0
 	}
 }

@@ -61,7 +61,7 @@ func (tracker *Tracker) getNode(node *fleet.Node) *nodeState {
 	state := &tracker.nodes[node.Alias]
 	if !state.isKnown && node.Facts.HasAny(fleet.Unserving) {
 		for role := range state.scores {
-			state.scores[role] = roleScore{value: ScoreLimit, isUnserving: true}
+			state.scores[role] = roleScore{allReads: cusum{value: ScoreLimit}, isUnserving: true}
 		}
 	}
 	state.isKnown = true
@@ -117,20 +117,34 @@ func (state *nodeState) isExcused(role Role, now clustertime.Time) bool {
 	return now < state.loadedUntil && (role != RoleGateway || servesGateways)
 }
 
-// RecordReads records first attempts of witness at node, after RecordLoad for their bytes.
+// RecordReads records real reads of witness at node, after RecordLoad for their bytes.
 func (tracker *Tracker) RecordReads(
 	policy *Policy, witness Witness, node *fleet.Node, reads Reads, now clustertime.Time,
 ) {
 	isLarge := reads.ServedCount > 0 && reads.ServedBytes/reads.ServedCount >= largeReadBytes
-	if score := tracker.addReads(policy, witness, node, reads, now); score != nil && isLarge {
+	if score := tracker.addReads(policy, witness, node, reads, sourceRealRead, now); score != nil && isLarge {
 		tracker.recordLargeRead(policy, score, now)
 		score.earliestChallengeAt = max(score.earliestChallengeAt, now.Add(policy.Interval))
 	}
 }
 
+// RecordShare records the first attempt of witness at a challenge of one share.
+func (tracker *Tracker) RecordShare(
+	policy *Policy, witness Witness, node *fleet.Node, read Reads, now clustertime.Time,
+) {
+	tracker.addReads(policy, witness, node, read, sourceChallenge, now)
+}
+
+type readSource int
+
+const (
+	sourceRealRead readSource = iota
+	sourceChallenge
+)
+
 // addReads returns the score to which it has added reads, or nil if they do not count.
 func (tracker *Tracker) addReads(
-	policy *Policy, witness Witness, node *fleet.Node, reads Reads, now clustertime.Time,
+	policy *Policy, witness Witness, node *fleet.Node, reads Reads, source readSource, now clustertime.Time,
 ) *roleScore {
 	reporter := tracker.findWitness(witness)
 	state := tracker.getNode(node)
@@ -146,7 +160,10 @@ func (tracker *Tracker) addReads(
 		return nil
 	}
 	score := &state.scores[witness.Role]
-	score.reads.addReads(reads)
+	score.allReads.reads.addReads(reads)
+	if source == sourceRealRead {
+		score.realReads.reads.addReads(reads)
+	}
 	score.baseline = max(score.baseline, reporter.baseline)
 	if reads.isFailing() {
 		score.addAccuser(witness.Name)
@@ -164,7 +181,7 @@ func (tracker *Tracker) recordLargeRead(policy *Policy, score *roleScore, now cl
 // GetScore returns the higher of the node's scores with workers and with gateways.
 func (tracker *Tracker) GetScore(node *fleet.Node) float64 {
 	scores := &tracker.getNode(node).scores
-	return max(scores[RoleWorker].value, scores[RoleGateway].value)
+	return max(scores[RoleWorker].getValue(), scores[RoleGateway].getValue())
 }
 
 // Changes lists the nodes whose fact fleet.Unserving differs from their scores.

@@ -152,11 +152,15 @@ func (model *serviceFleet) sendShareChallenges(witness servicescore.Witness) {
 	}
 }
 
-// readPiece records a first attempt at once.
+// readPiece records a first attempt at once. One of shareBytes is a challenge.
 func (model *serviceFleet) readPiece(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) {
 	verifiedBytes, _ := model.transferBytes(model.deliver(alias, witness, byteCount), byteCount)
 	reads := servicescore.NewSingleRead(byteCount, verifiedBytes == byteCount)
-	model.tracker.RecordReads(model.policy, witness, model.members.Nodes.GetNode(alias), reads, model.now)
+	recordRead := model.tracker.RecordReads
+	if byteCount == shareBytes {
+		recordRead = model.tracker.RecordShare
+	}
+	recordRead(model.policy, witness, model.members.Nodes.GetNode(alias), reads, model.now)
 }
 
 func (model *serviceFleet) startChallenge(

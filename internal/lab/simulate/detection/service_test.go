@@ -134,3 +134,29 @@ func TestHonestSlowNodesNeverBecomeUnserving(t *testing.T) {
 		t.Fatalf("result is %+v, expected overloads, outages and no unserving node", result)
 	}
 }
+
+// The node tells challenges from real reads by their size, and is read once in 5 minutes.
+func TestServingEveryChallengeDoesNotConcealUnservedReads(t *testing.T) {
+	const cheater, readCount = 1, 288
+	nodes := newTestServiceFleet()
+	deliverHonestly := nodes.deliver
+	nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+		if alias == cheater && byteCount == rangeBytes {
+			return delivery{}
+		}
+		return deliverHonestly(alias, witness, byteCount)
+	}
+	healthyCount := 0
+	for index := range readCount {
+		worker := servicescore.Witness{Role: servicescore.RoleWorker, Name: []string{"first", "second"}[index%2]}
+		nodes.readPiece(cheater, worker, rangeBytes)
+		nodes.runFor(5*time.Minute, 0)
+		if nodes.members.Nodes.GetFacts(cheater).IsHealthy() {
+			healthyCount++
+		}
+	}
+	t.Logf("the node was healthy after %d of %d reads", healthyCount, readCount)
+	if healthyCount > readCount/3 {
+		t.Fatalf("the node was healthy after %d of %d reads, expected at most a third", healthyCount, readCount)
+	}
+}
