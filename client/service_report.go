@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/servicereport"
 )
 
@@ -12,7 +11,7 @@ func (shared *sharedState) newServiceReporter() *servicereport.Reporter {
 	return servicereport.NewReporter(servicereport.Config{
 		Recorder:  shared.recorder,
 		Send:      servicereport.NewSendFunc(shared.router),
-		ReadPiece: challenge.PieceReader{Scheduler: shared.scheduler, Priority: piecerpc.Foreground}.ReadPiece,
+		ReadPiece: challenge.PieceReader{Scheduler: shared.scheduler}.ReadPiece,
 		Logger:    shared.options.Logger,
 	})
 }

@@ -75,7 +75,7 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	})
 	reporter := servicereport.NewReporter(servicereport.Config{
 		Recorder: recorder, Send: servicereport.NewSendFunc(coordinators), Logger: logger,
-		ReadPiece: challenge.PieceReader{Scheduler: scheduler, Priority: piecerpc.Background}.ReadPiece,
+		ReadPiece: challenge.PieceReader{Scheduler: scheduler}.ReadPiece,
 	})
 	suspects := suspect.NewReporter(coordinators, logger)
 	auditWorker := auditor.NewWorker(auditor.Config{

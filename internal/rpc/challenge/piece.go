@@ -24,7 +24,6 @@ type pieceRead struct {
 	root     ids.Hash
 	geometry merkle.Geometry
 	stripes  merkle.StripeRange
-	priority piecerpc.Priority
 }
 
 func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) {
@@ -56,8 +55,6 @@ func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) 
 // not count against the node. It is safe for concurrent use.
 type PieceReader struct {
 	Scheduler *transfer.Scheduler
-	// Priority is that of most of the process's own reads.
-	Priority piecerpc.Priority
 }
 
 // ReadPiece reads the challenged piece range by range, until a range is missing, wrong or
@@ -69,7 +66,6 @@ func (reader PieceReader) ReadPiece(
 	if err != nil {
 		return nil, fmt.Errorf("piece challenge of node %d: %w", challenge.Alias, err)
 	}
-	read.priority = reader.Priority
 	_, requestedBytes := read.geometry.GetByteRange(read.stripes)
 	result := &auditpb.PieceChallengeResult{
 		Alias: challenge.Alias, RequestedBytes: uint64(requestedBytes), IsRouteCheck: challenge.IsRouteCheck,
@@ -79,11 +75,6 @@ func (reader PieceReader) ReadPiece(
 		_, byteCount := read.geometry.GetByteRange(stripes)
 		remainingTime += time.Duration(int64(byteCount) * int64(time.Second) / challenge.MinimumBytesPerSecond)
 		answer := reader.readRange(ctx, read, stripes, remainingTime)
-		// A node declines background reads for customers whose reads nobody reports.
-		if answer.outcome == transfer.OutcomeBusy && read.priority == piecerpc.Background {
-			read.priority = piecerpc.Foreground
-			answer = reader.readRange(ctx, read, stripes, remainingTime)
-		}
 		if answer.outcome == transfer.OutcomeLocal {
 			return nil, fmt.Errorf("piece challenge of node %d: %w", challenge.Alias, cmp.Or(ctx.Err(), piecerpc.ErrLocal))
 		}
@@ -100,7 +91,7 @@ func (reader PieceReader) ReadPiece(
 func (reader PieceReader) readRange(
 	ctx context.Context, read *pieceRead, stripes merkle.StripeRange, timeout time.Duration,
 ) answer {
-	config := transfer.SessionConfig{Priority: read.priority, CallTimeout: max(timeout, 1), IsUnrecorded: true}
+	config := transfer.SessionConfig{CallTimeout: max(timeout, 1), IsUnrecorded: true}
 	ended := reader.Scheduler.RunReads(ctx, config, &transfer.Read{
 		Segment:       &transfer.Segment{ID: read.order.Piece.Segment, Root: read.root, Geometry: read.geometry},
 		Stripes:       stripes,
