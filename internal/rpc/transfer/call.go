@@ -84,7 +84,40 @@ type call struct {
 	outcome    Outcome
 	servedSize int
 
-	inlineRequest [1]request
+	// referenceCount counts the session, until it has handled the call, and each Range of the results.
+	referenceCount atomic.Int32
+	inlineRequest  [1]request
+}
+
+// callPool holds zero calls. They would be half of the garbage of small transfers.
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+func newCall(session *Session, link *link, node *fleet.Node) *call {
+	created := callPool.Get().(*call)
+	created.session = session
+	created.link = link
+	created.node = node
+	created.requests = created.inlineRequest[:0]
+	created.rpc.Node = piecerpc.Node{ID: node.ID, Address: node.Address}
+	created.referenceCount.Store(1)
+	return created
+}
+
+// removeReference recycles only a call that its response has completed. The reader of the connection may still
+// hold one that ended in any other way.
+func (call *call) removeReference() {
+	if call.referenceCount.Add(-1) > 0 {
+		return
+	}
+	call.rpc.Release()
+	if call.err == nil && call.ctx == nil {
+		recycleCall(call)
+	}
+}
+
+func recycleCall(unused *call) {
+	*unused = call{}
+	callPool.Put(unused)
 }
 
 func (call *call) getPhase() (phase callPhase, since time.Time) {

@@ -96,16 +96,10 @@ func (plan *plan) addRequest(node *fleet.Node, added request) *call {
 	planned := plan.getNode(node)
 	size := added.getPieceSize() + requestOverhead
 	if planned.openCall == nil || !plan.canExtendCall(planned.openCall, size) {
-		created := &call{
-			session:   plan.session,
-			link:      planned.link,
-			node:      node,
-			direction: plan.direction,
-			rank:      plan.getRank(),
-			createdAt: plan.now,
-		}
-		created.requests = created.inlineRequest[:0]
-		created.rpc.Node = piecerpc.Node{ID: node.ID, Address: node.Address}
+		created := newCall(plan.session, planned.link, node)
+		created.direction = plan.direction
+		created.rank = plan.getRank()
+		created.createdAt = plan.now
 		planned.openCall = created
 		plan.calls = append(plan.calls, plannedCall{call: created, isConnected: planned.isConnected})
 	}

@@ -72,7 +72,7 @@ type Range struct {
 	// NodeTime is the duration of the dial and the call.
 	NodeTime time.Duration
 
-	response *response
+	call *call
 }
 
 // Failure describes a holder that did not serve a read.
@@ -117,18 +117,6 @@ type holderState struct {
 	busyCount uint8
 }
 
-// response counts the ranges that reference the results of a call.
-type response struct {
-	rpc            *piecerpc.Call
-	referenceCount atomic.Int32
-}
-
-func (response *response) removeReference() {
-	if response.referenceCount.Add(-1) == 0 {
-		response.rpc.Release()
-	}
-}
-
 // SplitStripes divides stripes at the multiples of RangeStripeCount, where proofs are shortest.
 func SplitStripes(stripes merkle.StripeRange) (ranges []merkle.StripeRange) {
 	for first := stripes.First; first < stripes.GetEnd(); {
@@ -145,7 +133,7 @@ func (read *Read) IsComplete() bool { return len(read.Ranges) >= read.RequiredCo
 // Release recycles the memory of Ranges, and empties it.
 func (read *Read) Release() {
 	for index := range read.Ranges {
-		read.Ranges[index].response.removeReference()
+		read.Ranges[index].call.removeReference()
 	}
 	read.Ranges = nil
 }
@@ -218,9 +206,6 @@ func (plan *plan) requestRange(read *Read, holderIndex uint8) {
 func (request *request) getHolder() *Holder { return &request.read.Holders[request.holderIndex] }
 
 func (session *Session) applyReadResults(call *call, plan *plan) {
-	results := &response{rpc: &call.rpc}
-	results.referenceCount.Store(1)
-	defer results.removeReference()
 	plan.lane = call.lane
 	nodeTime := call.getNodeTime(call.endedAt)
 	for index := range call.requests {
@@ -238,14 +223,14 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 			result = call.rpc.GetResults[index]
 		}
 		if request.outcome == OutcomeOK {
-			results.referenceCount.Add(1)
+			call.referenceCount.Add(1)
 			read.Ranges = append(read.Ranges, Range{
 				Data:      result.Data,
 				Path:      result.Proof[len(result.Proof)-merkle.PathSize:],
 				PieceRoot: request.pieceRoot,
 				Number:    request.getHolder().Number,
 				NodeTime:  nodeTime,
-				response:  results,
+				call:      call,
 			})
 		} else {
 			read.addFailure(request, result.Data, session.config.CallTimeout == 0)

@@ -220,6 +220,7 @@ func (session *Session) handleCompletions(first *piecerpc.Call) bool {
 }
 
 func (session *Session) handleCompletion(call *call, plan *plan) {
+	defer call.removeReference()
 	delete(session.calls, call.rpc.Tag)
 	if call.endedAt.IsZero() {
 		call.finish(call.rpc.Err)

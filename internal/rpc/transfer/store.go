@@ -113,8 +113,17 @@ func (engine *Engine) NewStore(request StoreRequest) (*Store, error) {
 		encoded:      encoded,
 		session:      engine.scheduler.NewSession(SessionConfig{Slack: GetSlack(encoded.Layout.PlaintextSize)}),
 		sendDeadline: sendDeadline,
-		receipts:     &metadatapb.Receipts{},
+		receipts:     newReceipts(),
 	}, nil
+}
+
+func newReceipts() *metadatapb.Receipts {
+	return &metadatapb.Receipts{
+		PieceNumbers: make([]byte, 0, ids.TotalPieces),
+		Aliases:      make([]uint32, 0, ids.TotalPieces),
+		KeyVersions:  make([]uint32, 0, ids.TotalPieces),
+		Macs:         make([]byte, 0, ids.TotalPieces*order.MACSize),
+	}
 }
 
 // Send puts the pieces, and returns the message to commit once all have answered

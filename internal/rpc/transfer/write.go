@@ -76,7 +76,6 @@ func (session *Session) CancelWrite(write *Write) {
 }
 
 func (session *Session) applyWriteResults(call *call) {
-	defer call.rpc.Release()
 	for index := range call.requests {
 		request := &call.requests[index]
 		write := request.write

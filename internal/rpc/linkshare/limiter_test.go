@@ -1,0 +1,60 @@
+package linkshare
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// acquireAll takes permits until one does not come within a millisecond.
+func acquireAll(t *testing.T, limiter *Limiter, isUrgent bool, expectedCount int) (permits []*Permit) {
+	t.Helper()
+	for {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		permit, err := limiter.Acquire(ctx, isUrgent)
+		cancel()
+		if err != nil {
+			break
+		}
+		permits = append(permits, permit)
+	}
+	if len(permits) != expectedCount {
+		t.Fatalf("acquired %d permits, expected %d", len(permits), expectedCount)
+	}
+	return permits
+}
+
+// completeAll gives permits equal shares of a link that supports supportedCount transfers.
+func completeAll(permits []*Permit, supportedCount float64) {
+	time.Sleep(time.Second)
+	for _, permit := range permits {
+		permit.Complete(int(supportedCount*TargetBytesPerSecond)/len(permits), time.Second)
+	}
+	time.Sleep(time.Millisecond)
+}
+
+func TestLimitFollowsTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter Limiter
+		completeAll(acquireAll(t, &limiter, false, initialLimit), 100.5)
+		completeAll(acquireAll(t, &limiter, false, 100), 5.5)
+		completeAll(acquireAll(t, &limiter, false, 5), 0.5)
+		acquireAll(t, &limiter, false, minLimit)
+		acquireAll(t, &limiter, true, minLimit)
+	})
+}
+
+func TestSlowPeersDoNotLowerTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter Limiter
+		slowPermits := acquireAll(t, &limiter, false, initialLimit)
+		probe := limiter.TryAcquireProbe()
+		if probe == nil || limiter.TryAcquireProbe() != nil {
+			t.Fatal("expected exactly one probe")
+		}
+		completeAll([]*Permit{probe}, 2.05)
+		completeAll(slowPermits, 0.1)
+		acquireAll(t, &limiter, false, 2*(initialLimit+1))
+	})
+}
