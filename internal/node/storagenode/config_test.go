@@ -22,6 +22,7 @@ func TestInitRefusesInvalidConfigAndCreatesNothing(t *testing.T) {
 		"is not a loopback": func(config *storagenode.Config) { config.StatusAddress = ":7778" },
 		"at least 16MiB":    func(config *storagenode.Config) { config.Allocation = "500" },
 		"contains a comma":  func(config *storagenode.Config) { config.Allocation = "1,5TB" },
+		"at least 250kB":    func(config *storagenode.Config) { config.SendLimit = "100kB" },
 	} {
 		config, dataDirectory := valid, filepath.Join(t.TempDir(), "node")
 		change(&config)

@@ -14,13 +14,15 @@ const (
 	// TargetBytesPerSecond is the rate that the limit leaves to each transfer: one frame of the piece
 	// protocol a second, and well above the rate below which a node aborts a put.
 	TargetBytesPerSecond = 64 << 10
-	// initialLimit suits a link of 4 Mbit/s. The first fast transfer raises it.
-	initialLimit = 8
+	// initialLimit suits a link of 2 Mbit/s. The first fast transfer raises it.
+	initialLimit = 4
 	// minLimit keeps the link in use during the round trip of one transfer.
 	minLimit = 2
 	// urgentLimitFactor reserves permits for urgent transfers, which then need not wait for the end of others.
 	urgentLimitFactor = 2
-	// probeInterval bounds the transfers that exceed the limit.
+	// After a wait of probeDelay, one transfer per probeInterval exceeds the limit. If only the peers of the active
+	// transfers are slow, the probe is fast and raises the limit.
+	probeDelay    = 500 * time.Millisecond
 	probeInterval = 5 * time.Second
 	// minEvidenceCount slow transfers at once are not explained by slow peers.
 	minEvidenceCount = 16
@@ -70,28 +72,36 @@ func (limiter *Limiter) Acquire(ctx context.Context, isUrgent bool) (*Permit, er
 	limiter.admitWaiters(time.Now())
 	limiter.mutex.Unlock()
 
-	select {
-	case <-permit.granted:
-		return permit, nil
-	case <-ctx.Done():
-		permit.Release()
-		return nil, ctx.Err()
+	for {
+		select {
+		case <-permit.granted:
+			return permit, nil
+		case <-time.After(probeDelay):
+			limiter.admitProbe()
+		case <-ctx.Done():
+			permit.Release()
+			return nil, ctx.Err()
+		}
 	}
 }
 
-// TryAcquireProbe returns a permit beyond the limit, or nil if it has done so within probeInterval. If only the
-// peers of the active transfers are slow, the probe is fast and raises the limit.
-func (limiter *Limiter) TryAcquireProbe() *Permit {
+// admitProbe admits one waiter beyond the limit, at most once per probeInterval.
+func (limiter *Limiter) admitProbe() {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	now := time.Now()
-	if now.Sub(limiter.lastProbeAt) < probeInterval {
-		return nil
+	if now := time.Now(); len(limiter.waiters) > 0 && now.Sub(limiter.lastProbeAt) >= probeInterval {
+		limiter.lastProbeAt = now
+		limiter.admitFirstWaiter(now)
 	}
-	limiter.lastProbeAt = now
-	permit := &Permit{limiter: limiter}
-	limiter.activatePermit(permit, now)
-	return permit
+}
+
+// GetShare returns the bytes per second that the link is known to have for each active transfer. It
+// assumes that the first of a burst will not stay alone.
+func (limiter *Limiter) GetShare() float64 {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	transferCount := max(limiter.activeCount, urgentLimitFactor*initialLimit)
+	return float64(limiter.getLimit()) * TargetBytesPerSecond / float64(transferCount)
 }
 
 // Release ends a transfer that says nothing about the link. It is idempotent.
@@ -144,26 +154,26 @@ func (limiter *Limiter) adjustLimit(completed *Permit, bytesPerSecond float64, n
 
 func (limiter *Limiter) admitWaiters(now time.Time) {
 	for len(limiter.waiters) > 0 {
-		permit := limiter.waiters[0]
 		limit := limiter.getLimit()
-		if permit.isUrgent {
+		if limiter.waiters[0].isUrgent {
 			limit *= urgentLimitFactor
 		}
 		if limiter.activeCount >= limit {
 			return
 		}
-		limiter.waiters[0] = nil
-		limiter.waiters = limiter.waiters[1:]
-		limiter.activatePermit(permit, now)
-		close(permit.granted)
+		limiter.admitFirstWaiter(now)
 	}
 }
 
-func (limiter *Limiter) activatePermit(permit *Permit, now time.Time) {
+func (limiter *Limiter) admitFirstWaiter(now time.Time) {
+	permit := limiter.waiters[0]
+	limiter.waiters[0] = nil
+	limiter.waiters = limiter.waiters[1:]
 	limiter.addActiveCount(1, now)
 	permit.isActive = true
 	permit.grantedAt = now
 	permit.activeSecondsAtGrant = limiter.activeSeconds
+	close(permit.granted)
 }
 
 func (limiter *Limiter) addActiveCount(delta int, now time.Time) {

@@ -49,9 +49,11 @@ func TestSlowPeersDoNotLowerTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var limiter Limiter
 		slowPermits := acquireAll(t, &limiter, false, initialLimit)
-		probe := limiter.TryAcquireProbe()
-		if probe == nil || limiter.TryAcquireProbe() != nil {
-			t.Fatal("expected exactly one probe")
+		probe, err := limiter.Acquire(t.Context(), false)
+		ctx, cancel := context.WithTimeout(t.Context(), probeInterval-probeDelay)
+		defer cancel()
+		if _, secondErr := limiter.Acquire(ctx, false); err != nil || secondErr == nil {
+			t.Fatalf("two probes returned %v and %v, expected only the first to be admitted", err, secondErr)
 		}
 		completeAll([]*Permit{probe}, 2.05)
 		completeAll(slowPermits, 0.1)

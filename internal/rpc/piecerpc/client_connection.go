@@ -29,7 +29,9 @@ type clientConnection struct {
 	// lastProgress is the monotonic time of the last received bytes, of the last
 	// accepted fragment, or at which calls became non-empty.
 	lastProgress atomic.Int64
-	sender       sender
+	// probedProgress is the value of lastProgress at the last probe.
+	probedProgress atomic.Int64
+	sender         sender
 	// isFlushQueued is set while the connection is in Pool.flushes.
 	isFlushQueued atomic.Bool
 	// receiver belongs to the goroutine of readResponses.
@@ -43,8 +45,6 @@ type clientConnection struct {
 	closeError     error
 	lastCallID     uint32
 	isReaderPaused bool
-	// probedProgress is the value of lastProgress at the last probe.
-	probedProgress int64
 	// calls has every request that the node has yet to answer. An abandoned one
 	// maps to nil, and activeCount counts the others.
 	calls       map[uint32]*Call

@@ -2,7 +2,6 @@ package piecerpc
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -58,10 +57,7 @@ func (egress *egress) admitTransfer(ctx context.Context, priority Priority, size
 	ctx, cancel := context.WithTimeout(ctx, maxEgressDelays[priority])
 	defer cancel()
 	permit, err := egress.transfers.Acquire(ctx, priority == Foreground)
-	if errors.Is(err, context.DeadlineExceeded) {
-		permit = egress.transfers.TryAcquireProbe()
-	}
-	return permit, permit != nil
+	return permit, err == nil
 }
 
 // scheduleSend returns the time for which a response of size bytes must wait under the owner's limit. If it is

@@ -2,7 +2,6 @@ package piecerpc
 
 import (
 	"context"
-	"fmt"
 	"time"
 )
 
@@ -40,10 +39,8 @@ func (pool *Pool) runMaintenance() {
 func (pool *Pool) enforceTimeouts(ctx context.Context) {
 	for _, connection := range pool.listConnections() {
 		switch _, isWaiting, silence := connection.getActivity(); {
-		case isWaiting && silence >= pool.config.StallTimeout && connection.isEstablished.Load():
-			connection.close(fmt.Errorf("no progress for %s: %w", silence.Round(time.Millisecond), ErrTimeout))
-		case isWaiting && connection.isEstablished.Load() && connection.claimProbe(silence):
-			pool.goroutines.Go(func() { pool.probeConnection(ctx, connection) })
+		case isWaiting && connection.isEstablished.Load():
+			pool.handleSilence(ctx, connection, silence)
 		case !isWaiting && silence >= clientIdleTimeout:
 			pool.handleIdleConnection(connection)
 		}

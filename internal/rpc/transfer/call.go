@@ -71,12 +71,12 @@ type call struct {
 	phase          callPhase
 	phaseStartedAt time.Time
 	dialDuration   time.Duration
-	permit         *linkshare.Permit
 	abortCause     error
 
 	// These fields belong to the goroutine that runs the call, until the call is delivered.
 	rpc               piecerpc.Call
 	items             callItems
+	permit            *linkshare.Permit
 	handshakeDuration time.Duration
 	endedAt           time.Time
 	err               error
@@ -156,12 +156,6 @@ func (call *call) getAge(now time.Time) time.Duration {
 	return now.Sub(since)
 }
 
-func (call *call) getPermit() *linkshare.Permit {
-	call.mutex.Lock()
-	defer call.mutex.Unlock()
-	return call.permit
-}
-
 func (call *call) getAbortCause() error {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
@@ -187,6 +181,9 @@ func (call *call) execute() error {
 	}
 	if err := call.waitForAdmission(); err != nil {
 		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
+	}
+	if call.direction == directionWrite && call.lane == laneBulk {
+		call.rpc.ExpectedSilence = call.getUnobservedTime(call.link.getCallForecast(call, time.Now()))
 	}
 	call.prepareSend()
 	// abort cancels the call, which is cheaper than a registration with ctx.
@@ -223,9 +220,7 @@ func (call *call) waitForAdmission() error {
 		if err != nil {
 			return err
 		}
-		call.mutex.Lock()
 		call.permit = permit
-		call.mutex.Unlock()
 	}
 	if session.config.Admit != nil {
 		if err := session.config.Admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead)); err != nil {
@@ -339,7 +334,7 @@ func (call *call) summarizeOutcomes() {
 }
 
 func (call *call) returnPermit() {
-	permit := call.getPermit()
+	permit := call.permit
 	if permit == nil {
 		return
 	}

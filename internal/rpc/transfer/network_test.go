@@ -75,7 +75,9 @@ func (link *simulatedLink) setRate(bytesPerSecond int64) {
 type simulatedNetwork struct {
 	linksByAddress               map[string]*simulatedLink
 	clientUplink, clientDownlink transmitter
-	goroutines                   sync.WaitGroup
+	// extraQueueDelay lengthens every queue, which hides the progress of a sender.
+	extraQueueDelay atomic.Int64
+	goroutines      sync.WaitGroup
 }
 
 func (network *simulatedNetwork) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
@@ -114,7 +116,7 @@ func (network *simulatedNetwork) forwardStream(
 			}
 			delay := max(time.Until(nodeSide.enqueueBytes(size)), time.Until(clientSide.enqueueBytes(size)))
 			chunks <- chunk{data: bytes.Clone(buffer[:size]), deliverAt: time.Now().Add(delay + link.roundTrip/2)}
-			time.Sleep(delay - linkQueueDelay)
+			time.Sleep(delay - linkQueueDelay - time.Duration(network.extraQueueDelay.Load()))
 		}
 	})
 	network.goroutines.Go(func() {

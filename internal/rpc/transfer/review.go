@@ -35,8 +35,7 @@ const (
 	stallLatencyFactor     = 4
 	minStallSilence        = 250 * time.Millisecond
 	uncomparedStallSilence = 1500 * time.Millisecond
-	// maxPermitSilence is when a call stops counting against the process's own link.
-	maxPermitSilence = 3 * time.Second
+	maxUnobservedTime      = 40 * time.Second
 
 	// A write that makes progress straggles only if it needs minStragglerRemainder more than
 	// stragglerLatencyFactor times the mean latency. Slow nodes would otherwise lose their share of the pieces.
@@ -50,8 +49,14 @@ const (
 )
 
 // unobservedSizes are the bytes that can cross a link without any sign of progress: one TLS record of a
-// response, and the contents of the socket buffers for a put.
-var unobservedSizes = [directionCount]int{directionRead: 16 << 10, directionWrite: 256 << 10}
+// response, and the contents of the path's buffers for a put.
+var unobservedSizes = [directionCount]int{directionRead: 16 << 10, directionWrite: 512 << 10}
+
+// getUnobservedTime returns twice the time for which call may progress without any sign of it.
+func (call *call) getUnobservedTime(forecast callForecast) time.Duration {
+	rate := min(forecast.bytesPerSecond, call.session.scheduler.directions[call.direction].ownLink.GetShare())
+	return min(2*getTransferTime(min(call.size, unobservedSizes[call.direction]), rate), maxUnobservedTime)
+}
 
 // latencySummary describes the calls of one session in one direction.
 type latencySummary struct {
@@ -140,16 +145,15 @@ func (session *Session) detectStall(call *call, forecast callForecast, now time.
 	if maxSilence := session.config.MaxSilence; maxSilence != 0 && silence > maxSilence {
 		call.abort(fmt.Errorf("node at %s was silent for %s: %w", call.node.Address, maxSilence, piecerpc.ErrTimeout))
 	}
-	if silence > maxPermitSilence {
-		call.getPermit().Release()
-	}
 	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
 	threshold := uncomparedStallSilence
 	if isComparable {
 		threshold = minStallSilence
 	}
 	threshold = max(threshold, stallLatencyFactor*meanLatency) + 3*forecast.roundTrip
-	threshold += 2 * getTransferTime(min(call.size, unobservedSizes[call.direction]), forecast.bytesPerSecond)
+	if silence > threshold {
+		threshold += call.getUnobservedTime(forecast)
+	}
 	call.isStalled.Store(silence > threshold)
 }
 

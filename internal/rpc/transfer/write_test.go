@@ -14,14 +14,17 @@ import (
 )
 
 func TestEveryWriteSucceedsOverASlowUplink(t *testing.T) {
-	for _, rate := range []int64{1 * megabit, 5 * megabit} {
+	for rate, extraQueueDelay := range map[int64]time.Duration{1 * megabit: 0, 2 * megabit: 15 * time.Second, 5 * megabit: 0} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+				scheduler := cluster.newScheduler(nil)
+				runWrites(t, scheduler, newSegment(t, 1, 1).newWrites(cluster.holders))
+				cluster.network.extraQueueDelay.Store(int64(extraQueueDelay))
 				cluster.network.clientUplink.bytesPerSecond.Store(rate)
 				created := newSegment(t, 0, segmentSize)
 				writes := created.newWrites(cluster.holders)
 				startedAt := time.Now()
-				runWrites(t, cluster.newScheduler(nil), writes)
+				runWrites(t, scheduler, writes)
 				requireOutcome(t, writes, transfer.OutcomeOK)
 				checkAtMost(t, "the duration", time.Since(startedAt), getLinkTime(80*created.Geometry.PieceLength, rate)*11/10)
 			})

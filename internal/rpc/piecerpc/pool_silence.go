@@ -2,6 +2,7 @@ package piecerpc
 
 import (
 	"context"
+	"fmt"
 	"time"
 )
 
@@ -9,23 +10,31 @@ import (
 // time after which a loaded node answers "busy", and several retransmission timeouts.
 const probeSilence = 2 * time.Second
 
-// claimProbe reports whether the connection is due for a probe, which is at most once per silence.
-func (connection *clientConnection) claimProbe(silence time.Duration) bool {
+func (connection *clientConnection) getExpectedSilence() (silence time.Duration) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	requiredSilence := probeSilence
 	for _, call := range connection.calls {
-		if call != nil && call.request.header.size > maxFramePayload {
-			// The buffers on the path deliver the end of a large put without any sign of progress.
-			requiredSilence = max(probeSilence, connection.pool.config.StallTimeout/2)
+		if call != nil {
+			silence = max(silence, call.ExpectedSilence)
 		}
 	}
+	return silence
+}
+
+// claimProbe reports whether the current silence has had no probe.
+func (connection *clientConnection) claimProbe() bool {
 	progress := connection.lastProgress.Load()
-	if silence < requiredSilence || connection.probedProgress == progress {
-		return false
+	return connection.probedProgress.Swap(progress) != progress
+}
+
+// handleSilence takes an established connection with unanswered calls.
+func (pool *Pool) handleSilence(ctx context.Context, connection *clientConnection, silence time.Duration) {
+	switch unexplained := silence - connection.getExpectedSilence(); {
+	case unexplained >= pool.config.StallTimeout:
+		connection.close(fmt.Errorf("no progress for %s: %w", silence.Round(time.Millisecond), ErrTimeout))
+	case unexplained >= probeSilence && connection.claimProbe():
+		pool.goroutines.Go(func() { pool.probeConnection(ctx, connection) })
 	}
-	connection.probedProgress = progress
-	return true
 }
 
 // probeConnection replaces a silent connection if its node completes a handshake on another, as after a NAT
