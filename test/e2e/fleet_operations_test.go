@@ -136,17 +136,6 @@ func TestMassActionsNeedConfirmation(t *testing.T) {
 func TestDrainedOwnerLeavesNoPieceAndMaintenanceExpires(t *testing.T) {
 	t.Parallel()
 	cluster := startOperatedCluster(t, 77, 56, map[string]string{"repair.background_threshold": "0"})
-	cluster.requireSuccess("node maintenance --region region-0 --for 1h --yes", "11 nodes are in maintenance")
-	cluster.killRegions("region-0")
-	cluster.waitForNodeCount(fleet.StateOffline, 11)
-	if status := cluster.waitForWaitReason(admin.WaitGrace); status.Repair.BytesRead > 0 {
-		t.Fatalf("repair is %+v during maintenance, expected no traffic", status.Repair)
-	}
-	cluster.requireSuccess("node maintenance --region region-0 --for 1s")
-	cluster.WaitForStatus(t, "repair after the expiry", func(status admin.Status) bool {
-		return status.Segments.BelowThreshold == 0
-	})
-
 	drained := cluster.nodes[1:3]
 	cluster.requireSuccess("node assign --set-owner leaving " + drained[0].NodeID + " " + drained[1].NodeID)
 	cluster.requireSuccess("node drain --owner leaving --yes", "Started the exit of 2 nodes")
@@ -157,6 +146,17 @@ func TestDrainedOwnerLeavesNoPieceAndMaintenanceExpires(t *testing.T) {
 		}
 	}
 	cluster.waitForLogLine("node=" + drained[0].NodeID + " from=exiting to=exited")
+
+	cluster.requireSuccess("node maintenance --region region-0 --for 1h --yes", "11 nodes are in maintenance")
+	cluster.killRegions("region-0")
+	cluster.waitForNodeCount(fleet.StateOffline, 11)
+	if status := cluster.waitForWaitReason(admin.WaitGrace); status.Repair.BytesRead > 0 {
+		t.Fatalf("repair is %+v during maintenance, expected no traffic", status.Repair)
+	}
+	cluster.requireSuccess("node maintenance --region region-0 --for 1s")
+	cluster.WaitForStatus(t, "repair after the expiry", func(status admin.Status) bool {
+		return status.Segments.BelowThreshold == 0
+	})
 }
 
 func TestOnlyPermanentlyLostObjectsCanBeDeleted(t *testing.T) {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"slices"
 
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -18,17 +17,21 @@ func (status *Status) addGatewayAlerts(list *controlpb.GatewayList) {
 	if list == nil {
 		return
 	}
-	if len(list.Gateways) == 0 {
-		status.addAlert("no_gateway", "no gateway reports to the coordinators, so S3 may be unavailable")
-	}
-	severity := SeverityCritical
-	if slices.ContainsFunc(list.Gateways, func(gateway *controlpb.GatewayStatus) bool { return gateway.Problem == "" }) {
-		severity = SeverityWarning
-	}
+	servingCount := 0
 	for _, gateway := range list.Gateways {
-		if gateway.Problem != "" {
-			status.addAlertWithSeverity(severity, "gateway_cannot_serve", "gateway %s cannot serve: %s",
-				gateway.Name, gateway.Problem)
+		if gateway.Problem == "" {
+			servingCount++
+		} else {
+			status.addAlert("gateway_cannot_serve", "gateway %s cannot serve: %s", gateway.Name, gateway.Problem)
 		}
 	}
+	if servingCount > 0 {
+		return
+	}
+	severity := SeverityCritical
+	// A cluster may have no gateway, and a new control leader knows none for a few seconds.
+	if len(list.Gateways) == 0 {
+		severity = SeverityWarning
+	}
+	status.addAlertWithSeverity(severity, "no_gateway", "no gateway reports that it can serve, so S3 may be unavailable")
 }

@@ -36,7 +36,7 @@ func (client *Client) watchTopology(
 		polled, err := client.router.GetTopology(ctx)
 		// A poll that ctx interrupts finds every coordinator unreachable.
 		if ctx.Err() != nil && topology.Coordinators != nil {
-			return topology, nil //nolint:nilerr // The previous poll is the result.
+			return topology, nil
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return router.Topology{}, err

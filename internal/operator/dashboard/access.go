@@ -58,11 +58,17 @@ func requirePassword(password string, next http.Handler) http.Handler {
 	})
 }
 
-// addSecurityHeaders lets a page use the embedded style sheet and nothing else.
+// formatHashSource returns the Content Security Policy source that admits exactly content.
+func formatHashSource(content string) string {
+	digest := sha256.Sum256([]byte(content))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(digest[:]) + "'"
+}
+
+// addSecurityHeaders lets a page use the embedded style sheet and script, and nothing else.
 func addSecurityHeaders(next http.Handler) http.Handler {
-	digest := sha256.Sum256([]byte(styleSheet))
-	policy := fmt.Sprintf("default-src 'none'; style-src 'sha256-%s'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'",
-		base64.StdEncoding.EncodeToString(digest[:]))
+	policy := fmt.Sprintf("default-src 'none'; style-src %s; script-src %s; connect-src 'self'; "+
+		"form-action 'self'; base-uri 'none'; frame-ancestors 'none'",
+		formatHashSource(styleSheet), formatHashSource(updateScript))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		header := response.Header()
 		header.Set("Content-Security-Policy", policy)

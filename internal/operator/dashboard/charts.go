@@ -10,12 +10,14 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
-// The plot areas, in the user units of the SVG elements in overview.html.
+// The plot areas in overview.html. The histogram's horizontal coordinates are percentages and
+// its vertical ones pixels, so that its labels keep their size at every width.
 const (
-	histogramWidth, histogramHeight = 810.0, 270.0
-	timelineWidth, timelineHeight   = 400.0, 90.0
+	histogramHeight = 250.0
+	timelineWidth   = 400.0
+	timelineHeight  = 90.0
 
-	barPitch = histogramWidth / (ids.TotalPieces + 1)
+	barPitch = 100.0 / (ids.TotalPieces + 1)
 )
 
 // severity is the CSS class of a value.
@@ -58,8 +60,15 @@ type tick struct {
 }
 
 type histogramChart struct {
-	Bars                             []bar
-	CountTicks, HealthTicks, Markers []tick
+	Bars                    []bar
+	CountTicks, HealthTicks []tick
+	Markers                 []marker
+}
+
+// marker is a vertical line that starts at Top. Each has its own, so that no labels overlap.
+type marker struct {
+	tick
+	Top float64
 }
 
 // newHistogramChart uses a logarithmic scale, on which one endangered segment stays
@@ -75,7 +84,7 @@ func newHistogramChart(counts []uint64, limits thresholds) (chart histogramChart
 		if count > 0 {
 			height := getHeight(math.Log10(float64(count)))
 			chart.Bars = append(chart.Bars, bar{
-				X: float64(health)*barPitch + 1, Y: histogramHeight - height, Height: height,
+				X: float64(health) * barPitch, Y: histogramHeight - height, Height: height,
 				Health: health, Count: count, Severity: limits.classifyHealth(health),
 			})
 		}
@@ -87,40 +96,63 @@ func newHistogramChart(counts []uint64, limits thresholds) (chart histogramChart
 		label := fmt.Sprintf("%.0f%s", math.Pow10(decade%3), []string{"", "k", "M", "G", "T", "P", "E"}[decade/3])
 		chart.CountTicks = append(chart.CountTicks, tick{histogramHeight - getHeight(float64(decade)), label})
 	}
-	newMarker := func(name string, health int) tick {
-		return tick{float64(health) * barPitch, fmt.Sprintf("%s < %d", name, health)}
+	addMarker := func(name string, health int) {
+		const lineHeight = 14
+		chart.Markers = append(chart.Markers, marker{
+			tick: tick{float64(health) * barPitch, fmt.Sprintf("%s < %d", name, health)},
+			Top:  -lineHeight * float64(len(chart.Markers)+1),
+		})
 	}
-	chart.Markers = []tick{newMarker("lost", ids.RequiredPieces), newMarker("urgent", limits.Urgent), newMarker("repair", limits.Repair)}
+	addMarker("lost", ids.RequiredPieces)
+	addMarker("urgent", limits.Urgent)
+	addMarker("repair", limits.Repair)
 	return chart
 }
 
 type timelineChart struct {
-	// Line and Area are SVG point lists.
-	Line, Area string
+	// Runs has one element for each period in which the value was known.
+	Runs []timelineRun
 	// Peak labels the top of the chart, and Span its left edge.
 	Peak, Span string
 	// Limit is nil if the chart has no limit line.
 	Limit *tick
 }
 
-// newTimelineChart plots getValue for each index of samples. A limit of 0 is not drawn.
-func newTimelineChart(samples history, getValue func(index int) float64, limit float64, format func(float64) string) (chart timelineChart) {
+// timelineRun holds SVG point lists.
+type timelineRun struct{ Line, Area string }
+
+// newTimelineChart plots getValue for each index of samples, with a gap where it returns NaN.
+// A limit of 0 is not drawn.
+func newTimelineChart(
+	samples history, getValue func(index int) float64, limit float64, format func(float64) string,
+) timelineChart {
 	if len(samples) < 2 {
-		return chart
+		return timelineChart{}
 	}
 	values := make([]float64, len(samples))
+	peak := 0.0
 	for index := range samples {
 		values[index] = getValue(index)
+		if values[index] > peak {
+			peak = values[index]
+		}
 	}
 	const headroom = 1.15
-	peak, span := slices.Max(values), samples[len(samples)-1].time.Sub(samples[0].time).Seconds()
+	span := samples.getSpan().Seconds()
+	getX := func(index int) float64 { return timelineWidth * samples[:index+1].getSpan().Seconds() / span }
 	getY := func(value float64) float64 { return timelineHeight * (1 - value/(headroom*max(peak, limit, 1))) }
-	var line strings.Builder
-	for index, value := range values {
-		fmt.Fprintf(&line, "%.1f,%.1f ", timelineWidth*samples[index].time.Sub(samples[0].time).Seconds()/span, getY(value))
+	chart := timelineChart{Peak: format(peak), Span: admin.FormatSeconds(span)}
+	for index := 0; index < len(values); index++ {
+		firstIndex := index
+		var line strings.Builder
+		for ; index < len(values) && !math.IsNaN(values[index]); index++ {
+			fmt.Fprintf(&line, "%.1f,%.1f ", getX(index), getY(values[index]))
+		}
+		if index > firstIndex {
+			baseline := fmt.Sprintf("%.1f,%g %.1f,%[2]g", getX(index-1), timelineHeight, getX(firstIndex))
+			chart.Runs = append(chart.Runs, timelineRun{Line: line.String(), Area: line.String() + baseline})
+		}
 	}
-	chart = timelineChart{Line: line.String(), Peak: format(peak), Span: admin.FormatSeconds(span)}
-	chart.Area = fmt.Sprintf("%s%g,%g 0,%[3]g", chart.Line, timelineWidth, timelineHeight)
 	if limit > 0 {
 		chart.Limit = &tick{getY(limit), "cap " + format(limit)}
 	}

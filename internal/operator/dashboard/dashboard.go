@@ -1,12 +1,13 @@
 // Package dashboard serves the operator's read-only web pages. They are rendered on
-// the server and contain no script. One poller queries the cluster, so the load on
-// the coordinators does not depend on the number of viewers.
+// the server, and their only script fetches them again. One poller queries the cluster,
+// so the load on the coordinators does not depend on the number of viewers.
 package dashboard
 
 import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	// pollInterval is the pause between two queries, and the refresh interval of the overview.
 	pollInterval = 2 * time.Second
+	// maxDataAge allows a query 3 s. Older data is marked as outdated.
+	maxDataAge = pollInterval + 3*time.Second
 	// nodeReportTimeout covers an election of the control leader.
 	nodeReportTimeout = 10 * time.Second
 )
@@ -26,6 +29,7 @@ type Config struct {
 	GetOverview func(context.Context) (admin.Overview, error)
 	// GetNodeAudit takes a node ID or a prefix of one.
 	GetNodeAudit func(ctx context.Context, node string) (admin.NodeAudit, error)
+	FindAtRisk   func(context.Context, admin.RiskQuery) (admin.RiskReport, error)
 	// Password is required of every request, with HTTP Basic authentication.
 	Password string
 }
@@ -35,6 +39,9 @@ type Dashboard struct {
 	http.Handler
 	config Config
 	latest atomic.Pointer[snapshot]
+	// lastScan is nil before the first request in scanRequests has been served.
+	lastScan     atomic.Pointer[riskScan]
+	scanRequests chan struct{}
 }
 
 // snapshot is the immutable result of the polls so far.
@@ -52,10 +59,11 @@ func New(config Config) (*Dashboard, error) {
 	if err := checkPassword(config.Password); err != nil {
 		return nil, err
 	}
-	dashboard := &Dashboard{config: config}
+	dashboard := &Dashboard{config: config, scanRequests: make(chan struct{}, 1)}
 	dashboard.latest.Store(&snapshot{pollErr: errors.New("no coordinator has answered yet")})
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", dashboard.serveOverview)
+	routes.HandleFunc("GET /at-risk", dashboard.serveAtRisk)
 	routes.HandleFunc("GET /nodes", dashboard.serveNodeList)
 	routes.HandleFunc("GET /nodes/{node}", dashboard.serveNode)
 	dashboard.Handler = addSecurityHeaders(requirePassword(config.Password, routes))
@@ -64,6 +72,9 @@ func New(config Config) (*Dashboard, error) {
 
 // Run polls the cluster until ctx ends.
 func (dashboard *Dashboard) Run(ctx context.Context) {
+	var scanner sync.WaitGroup
+	defer scanner.Wait()
+	scanner.Go(func() { dashboard.scanOnDemand(ctx) })
 	for {
 		overview, err := dashboard.config.GetOverview(ctx)
 		dashboard.recordPoll(overview, err, time.Now())
@@ -74,10 +85,12 @@ func (dashboard *Dashboard) Run(ctx context.Context) {
 }
 
 func (dashboard *Dashboard) recordPoll(overview admin.Overview, err error, now time.Time) {
-	next := *dashboard.latest.Load()
-	if next.pollErr = err; err == nil {
-		next.overview, next.receivedAt = overview, now
-		next.history = next.history.withStatus(overview.Status, now)
+	updated := *dashboard.latest.Load()
+	updated.pollErr = err
+	updated.history = updated.history.withOverview(overview, now)
+	if err == nil {
+		updated.overview = overview
+		updated.receivedAt = now
 	}
-	dashboard.latest.Store(&next)
+	dashboard.latest.Store(&updated)
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/controlerror"
@@ -37,8 +38,11 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 	histogram[38], histogram[45], histogram[80] = 1, 999, 1_000_000
 	overview := admin.Overview{Settings: &values, ExitBacklogs: map[ids.NodeAlias]admin.ExitBacklog{1: {RemainingPieces: 4321}}, Status: admin.Status{
 		Segments: &admin.SegmentStatus{Total: 1_001_000, BelowThreshold: 1000, MinHealth: 38, HealthHistogram: histogram},
-		Repair:   &admin.RepairStatus{Queued: 1000, QueuedBytes: 3e9, BytesRead: repairBytes},
-		Nodes:    map[fleet.State]int{}, Alerts: []admin.Alert{{Name: "audit", Message: markupText}},
+		Repair: &admin.RepairStatus{
+			Queued: 1000, InjuredBytes: 3e9, BytesRead: repairBytes,
+			Waiting: []admin.WaitingSegments{{Reason: admin.WaitQueued, SegmentCount: 1000}},
+		},
+		Nodes: map[fleet.State]int{}, Alerts: []admin.Alert{{Name: "audit", Message: markupText}},
 		Coordinators: []router.Coordinator{{Name: markupText, Address: markupText, State: router.StateOnline}},
 	}}
 	for index := range nodeCount {
@@ -74,7 +78,8 @@ func newEmptyDashboard(t testing.TB) *Dashboard {
 
 // newStormDashboard has measured a repair rate of 40 MB/s.
 func newStormDashboard(t testing.TB, nodeCount int) *Dashboard {
-	dashboard, now := newEmptyDashboard(t), time.Now()
+	dashboard := newEmptyDashboard(t)
+	now := time.Now().Add(time.Hour) // The data must not become outdated during a slow test.
 	dashboard.recordPoll(newStormOverview(t, nodeCount, 0), nil, now.Add(-10*time.Second))
 	dashboard.recordPoll(newStormOverview(t, nodeCount, 400e6), nil, now)
 	return dashboard
@@ -96,6 +101,7 @@ func checkContent(t *testing.T, path, content string, expectedTexts ...string) {
 			t.Errorf("%s lacks %q", path, expected)
 		}
 	}
+	content = strings.Replace(content, "<script>// Updates the page", "", 1)
 	for _, forbidden := range []string{"<script", "<img", "ZgotmplZ", "NaN"} {
 		if strings.Contains(content, forbidden) {
 			t.Errorf("%s contains %q", path, forbidden)
@@ -146,27 +152,77 @@ func TestMissingDataIsNotShownAsHealthy(t *testing.T) {
 	dashboard.recordPoll(admin.Overview{}, nil, time.Now())
 	checkPage(t, dashboard, "/", http.StatusOK, "Segment health is unknown")
 	checkPage(t, dashboard, "/nodes", http.StatusOK, "node states are unknown")
+	if content := requestPage(dashboard, "/nodes", testPassword).Body.String(); strings.Contains(content, "0 match") {
+		t.Error("the node list counts unknown nodes as 0")
+	}
+	dashboard.recordPoll(newStormOverview(t, 16, 500e6), nil, time.Now())
+	checkPage(t, dashboard, "/", http.StatusOK, `Unknown</p><p class="muted">cap 50 MB/s`)
+	latest := dashboard.latest.Load()
+	if runs := newHealthView(latest.overview, latest.history, false).Backlog.Runs; len(runs) != 2 {
+		t.Errorf("the backlog chart has runs %v, expected two around the unknown samples", runs)
+	}
 }
 
-func TestTimeToSafe(t *testing.T) {
-	for _, test := range []struct {
-		belowThreshold uint64
-		repair         admin.RepairStatus
-		rate           float64
-		isPaused       bool
+func TestPendingPollMarksThePageOutdated(t *testing.T) {
+	dashboard := newEmptyDashboard(t)
+	overview := newStormOverview(t, 16, 0)
+	overview.Segments.BelowThreshold = 0
+	dashboard.recordPoll(overview, nil, time.Now().Add(-2*maxDataAge))
+	checkPage(t, dashboard, "/", http.StatusOK, "have not answered for", `class="outdated"`, "the data is outdated")
+}
+
+func TestAtRiskPagesShareOneScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dashboard := newEmptyDashboard(t)
+		scanCount := 0
+		dashboard.config.FindAtRisk = func(context.Context, admin.RiskQuery) (admin.RiskReport, error) {
+			scanCount++
+			totals := admin.RiskTotals{AtRiskObjects: 5, LostObjects: 3}
+			return admin.RiskReport{
+				RiskTotals: totals,
+				Accounts:   []admin.AccountRisk{{Account: "acme", RiskTotals: totals}},
+				Objects:    []admin.ObjectRisk{{Bucket: "lost", Key: markupText, Lost: true}, {Bucket: "injured", Key: "key"}},
+			}, nil
+		}
+		go dashboard.scanOnDemand(t.Context())
+		checkPage(t, dashboard, "/at-risk", http.StatusOK, "Scanning")
+		synctest.Wait()
+		checkPage(t, dashboard, "/at-risk?lost", http.StatusOK, "acme", "lost/&#34;&gt;&lt;script", "2 more")
+		checkPage(t, dashboard, "/at-risk", http.StatusOK, "injured/key", "3 more")
+		synctest.Wait()
+		if scanCount != 1 {
+			t.Errorf("three requests caused %d scans, expected 1", scanCount)
+		}
+	})
+}
+
+func TestTimeToSafeUsesOnlyTheRateUnderPresentConditions(t *testing.T) {
+	var samples history
+	now := time.Now()
+	overview := newStormOverview(t, 0, 0)
+	for _, phase := range []struct {
+		name           string
+		reason         admin.WaitReason
+		seconds        int
+		bytesPerSecond uint64
 		expected       string
 	}{
-		{0, admin.RepairStatus{Queued: 5, QueuedBytes: 500}, 10, false, "Safe"},
-		{5, admin.RepairStatus{Queued: 5, QueuedBytes: 500}, 10, false, "50 s"},
-		{50, admin.RepairStatus{Queued: 5, QueuedBytes: 500}, 10, false, "8 min 20 s"},
-		{5, admin.RepairStatus{Queued: 5, QueuedBytes: 500}, 10, true, "Paused"},
-		{5, admin.RepairStatus{Queued: 5, QueuedBytes: 500}, 0, false, "Unknown"},
-		{5, admin.RepairStatus{Queued: 5}, 10, false, "Finishing"},
-		{5, admin.RepairStatus{Deferred: 5}, 10, false, "Blocked"},
-		{5, admin.RepairStatus{}, 0, false, "Waiting"},
+		{"idle", admin.WaitGrace, 60, 0, "Waiting"},
+		{"first bytes", admin.WaitQueued, 2, 1000, "1 min 0 s"},
+		{"steady", admin.WaitQueued, 61, 25e6, "2 min 0 s"},
+		{"paused", admin.WaitPaused, 20, 0, "Paused"},
+		{"resumed", admin.WaitQueued, 12, 30e6, "1 min 40 s"},
+		{"stalled", admin.WaitQueued, 61, 0, "Unknown"},
+		{"without targets", admin.WaitNoTargets, 1, 0, "Blocked"},
 	} {
-		if actual, _ := describeTimeToSafe(&admin.SegmentStatus{BelowThreshold: test.belowThreshold}, &test.repair, test.rate, test.isPaused); actual != test.expected {
-			t.Errorf("time to safe of %+v is %q", test, actual)
+		overview.Repair.Waiting[0].Reason = phase.reason
+		for range phase.seconds {
+			now = now.Add(time.Second)
+			overview.Repair.BytesRead += phase.bytesPerSecond
+			samples = samples.withOverview(overview, now)
+		}
+		if actual, _ := describeTimeToSafe(overview.Status, samples); actual != phase.expected {
+			t.Errorf("time to safe is %q in phase %q, expected %q", actual, phase.name, phase.expected)
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package dashboard
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
@@ -11,64 +13,142 @@ const (
 	historyWindow = 15 * time.Minute
 	// rateWindow averages over several repair batches, whose bytes are counted in steps.
 	rateWindow = 15 * time.Second
+	// The time to safe uses the rate of the last estimateWindow, once repair has run for
+	// minEstimateWindow.
+	estimateWindow    = time.Minute
+	minEstimateWindow = 10 * time.Second
 )
 
 // sample is the state of repair at one poll.
 type sample struct {
-	time           time.Time
+	time time.Time
+	// isKnown is false if the poll returned no segment health. The remaining fields are then 0.
+	isKnown        bool
 	belowThreshold uint64
 	// repairBytes is the total read and written since the cluster was created.
 	repairBytes uint64
+	conditions  repairConditions
+}
+
+// repairConditions are equal for the samples over which the repair rate is comparable.
+type repairConditions struct {
+	// isRunning holds while workers may repair an injured segment.
+	isRunning      bool
+	bandwidthLimit int64
 }
 
 // history is immutable, ordered by time, and spans at most historyWindow.
 type history []sample
 
-// withStatus returns samples with one more for status, unless status lacks segment health.
-func (samples history) withStatus(status admin.Status, now time.Time) history {
-	next := slices.DeleteFunc(slices.Clone(samples), func(old sample) bool { return now.Sub(old.time) > historyWindow })
-	if status.Segments == nil {
-		return next
+// withOverview returns samples with one more for overview.
+func (samples history) withOverview(overview admin.Overview, now time.Time) history {
+	added := sample{time: now}
+	if overview.Segments != nil {
+		added.isKnown = true
+		added.belowThreshold = overview.Segments.BelowThreshold
+		added.repairBytes = overview.Repair.BytesRead + overview.Repair.BytesWritten
+		added.conditions.isRunning = slices.ContainsFunc(overview.Repair.Waiting, isBeingRepaired)
+		if overview.Settings != nil {
+			added.conditions.bandwidthLimit = settings.RepairBandwidthLimit.Get(*overview.Settings)
+		}
 	}
-	return append(next, sample{time: now, belowThreshold: status.Segments.BelowThreshold, repairBytes: status.Repair.BytesRead + status.Repair.BytesWritten})
+	recent := slices.DeleteFunc(slices.Clone(samples), func(old sample) bool { return now.Sub(old.time) > historyWindow })
+	return append(recent, added)
 }
 
-// getRepairRate returns the bytes per second in the rateWindow that ends at sample index.
+func isBeingRepaired(waiting admin.WaitingSegments) bool {
+	return waiting.Reason == admin.WaitQueued || waiting.Reason == admin.WaitBandwidthLimit
+}
+
+// getBacklog returns NaN if sample index is unknown.
+func (samples history) getBacklog(index int) float64 {
+	if !samples[index].isKnown {
+		return math.NaN()
+	}
+	return float64(samples[index].belowThreshold)
+}
+
+// getRepairRate returns the bytes per second in the rateWindow that ends at sample index, or NaN
+// unless that sample and the one before it are known.
 func (samples history) getRepairRate(index int) float64 {
-	if index < 1 {
+	return samples[:index+1].getSuffix(rateWindow, func(candidate sample) bool { return candidate.isKnown }).getRate()
+}
+
+// getSuffix returns the last samples that all match, up to the first that completes window.
+func (samples history) getSuffix(window time.Duration, matches func(sample) bool) history {
+	firstIndex := len(samples)
+	for firstIndex > 0 && matches(samples[firstIndex-1]) && samples[firstIndex:].getSpan() < window {
+		firstIndex--
+	}
+	return samples[firstIndex:]
+}
+
+func (samples history) getSpan() time.Duration {
+	if len(samples) == 0 {
 		return 0
 	}
-	first, last := index-1, samples[index]
-	for first > 0 && last.time.Sub(samples[first].time) < rateWindow {
-		first--
-	}
-	// A new shard leader may report a slightly lower total.
-	byteCount := last.repairBytes - min(last.repairBytes, samples[first].repairBytes)
-	return float64(byteCount) / last.time.Sub(samples[first].time).Seconds()
+	return samples[len(samples)-1].time.Sub(samples[0].time)
 }
 
-// describeTimeToSafe estimates when no segment will be below the repair threshold.
-func describeTimeToSafe(segments *admin.SegmentStatus, repair *admin.RepairStatus, bytesPerSecond float64, isPaused bool) (value, detail string) {
-	switch {
-	case segments.BelowThreshold == 0:
-		return "Safe", "no segment needs repair"
-	case isPaused:
-		return "Paused", "repair.paused is true"
-	case repair.Queued == 0 && repair.Deferred > 0:
-		return "Blocked", formatCount(repair.Deferred) + " segments are deferred"
-	case repair.Queued == 0:
-		return "Waiting", "for the offline grace or the next scan"
-	case repair.QueuedBytes == 0:
-		return "Finishing", "workers hold every queued segment"
-	case bytesPerSecond == 0:
-		return "Unknown", "no repair traffic was measured"
+// getRate returns NaN for fewer than two samples.
+func (samples history) getRate() float64 {
+	if len(samples) < 2 {
+		return math.NaN()
 	}
-	// The queue is bounded, so it may hold only a part of the segments that need repair.
-	repairableCount := segments.BelowThreshold - min(segments.BelowThreshold, repair.Deferred)
-	remainingBytes := float64(repair.QueuedBytes) * max(1, float64(repairableCount)/float64(repair.Queued))
-	detail = formatBytes(remainingBytes) + " at the current rate"
-	if repair.Deferred > 0 {
-		detail += ", without deferred segments"
+	// A new shard leader may report a slightly lower total.
+	lastBytes := samples[len(samples)-1].repairBytes
+	return float64(lastBytes-min(lastBytes, samples[0].repairBytes)) / samples.getSpan().Seconds()
+}
+
+// predictRepairRate returns the expected bytes per second, or 0, and the basis of that figure.
+// It excludes the time before the present backlog, pause or bandwidth limit.
+func (samples history) predictRepairRate() (bytesPerSecond float64, basis string) {
+	conditions := samples[len(samples)-1].conditions
+	steady := samples.getSuffix(estimateWindow, func(candidate sample) bool { return candidate.conditions == conditions })
+	// Workers report their first bytes some time after the work is queued.
+	for len(steady) > 1 && steady[1].repairBytes == steady[0].repairBytes && steady.getRate() > 0 {
+		steady = steady[1:]
 	}
-	return admin.FormatSeconds(max(1, remainingBytes/bytesPerSecond)), detail
+	limit := float64(conditions.bandwidthLimit)
+	if steady.getSpan() < minEstimateWindow || (limit > 0 && steady.getRate() > limit) {
+		return limit, "at the cap"
+	}
+	return steady.getRate(), "at the current rate"
+}
+
+// describeTimeToSafe estimates when no segment will be below the repair threshold. The last of
+// samples is that of status.
+func describeTimeToSafe(status admin.Status, samples history) (value, detail string) {
+	if status.Segments.BelowThreshold == 0 {
+		return "Safe", "no segment is injured"
+	}
+	if len(status.Repair.Waiting) == 0 {
+		return unknownValue, "the coordinators are too old to report it"
+	}
+	// The segments that repair can act on come first.
+	waiting := status.Repair.Waiting[0]
+	if !isBeingRepaired(waiting) {
+		return summarizeWaitReason(waiting.Reason), formatCount(waiting.SegmentCount) + " segments " + waiting.Description
+	}
+	detail = formatBytes(status.Repair.InjuredBytes)
+	bytesPerSecond, basis := samples.predictRepairRate()
+	if bytesPerSecond == 0 {
+		return unknownValue, detail + " remain, and no rate was measured"
+	}
+	detail += " " + basis
+	if otherCount := status.Segments.BelowThreshold - waiting.SegmentCount; otherCount > 0 {
+		detail += ", except for " + formatCount(otherCount) + " segments that wait"
+	}
+	return admin.FormatSeconds(max(1, float64(status.Repair.InjuredBytes)/bytesPerSecond)), detail
+}
+
+func summarizeWaitReason(reason admin.WaitReason) string {
+	switch reason {
+	case admin.WaitPaused:
+		return "Paused"
+	case admin.WaitGrace, admin.WaitNodesReturning:
+		return "Waiting"
+	default:
+		return "Blocked"
+	}
 }

@@ -25,7 +25,8 @@ type nodeFilter struct {
 }
 
 func (filter nodeFilter) matchesMember(member admin.Member) bool {
-	return (filter.Region == "" || filter.Region == member.Region) && (filter.State == "" || filter.State == member.State) &&
+	return (filter.Region == "" || filter.Region == member.Region) &&
+		(filter.State == "" || member.Facts.MatchesState(filter.State)) &&
 		(filter.Search == "" || strings.Contains(strings.ToLower(member.Address), filter.Search) || strings.HasPrefix(member.NodeID.String(), filter.Search))
 }
 
@@ -58,8 +59,10 @@ func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request 
 		view.NextPage = view.Page + 1
 	}
 	view.Members = matches[(view.Page-1)*nodesPerPage : min(view.Page*nodesPerPage, len(matches))]
-	data := latest.newPage("Nodes", view)
-	if data.Error == nil && latest.overview.Nodes == nil {
+	data := latest.newPage("Nodes")
+	if latest.overview.Nodes != nil {
+		data.Content = view
+	} else if data.Error == nil {
 		data.Error = errors.New("node states are unknown, because the control group is unavailable")
 	}
 	writePage(response, http.StatusOK, "nodes.html", data)

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 
@@ -15,14 +16,17 @@ import (
 // maxExitRows bounds the exits on the overview. The node list has all of them.
 const maxExitRows = 10
 
+// unknownValue replaces a figure that could not be read.
+const unknownValue = "Unknown"
+
 type overviewView struct {
 	admin.Status
 	// Health is nil while segment health is unknown.
-	Health    *healthView
-	States    []fleet.State
-	Regions   []regionRow
-	NodeCount int
-	Exits     []exitRow
+	Health     *healthView
+	Storage    []tile
+	Regions    []regionRow
+	AllRegions regionRow
+	Exits      []exitRow
 }
 
 type healthView struct {
@@ -35,6 +39,8 @@ type healthView struct {
 type tile struct {
 	Label, Value, Detail string
 	Severity             severity
+	// Link is the page that explains Value, or empty.
+	Link string
 }
 
 type regionRow struct {
@@ -46,8 +52,11 @@ type regionRow struct {
 
 // stateCell is the nodes of one state in a region, and their section of a bar of width 100.
 type stateCell struct {
-	State         fleet.State
-	Count         int
+	State fleet.State
+	// Count follows fleet.Facts.MatchesState, so the counts of a row may overlap.
+	Count int
+	// IsEssential holds for the columns that a narrow screen shows.
+	IsEssential   bool
 	Offset, Width float64
 }
 
@@ -60,31 +69,46 @@ type exitRow struct {
 func (dashboard *Dashboard) serveOverview(response http.ResponseWriter, request *http.Request) {
 	latest := dashboard.latest.Load()
 	overview := latest.overview
-	data := latest.newPage("Overview", overviewView{
-		Status: overview.Status, Health: newHealthView(overview, latest.history), States: fleet.States,
-		Regions: listRegions(overview.Members), NodeCount: len(overview.Members), Exits: listExits(overview),
-	})
+	data := latest.newPage("Overview")
+	data.Content = overviewView{
+		Status:     overview.Status,
+		Health:     newHealthView(overview, latest.history, data.IsOutdated),
+		Storage:    listStorageTiles(overview.Status),
+		Regions:    listRegions(overview.Members),
+		AllRegions: sumRegions(overview.Members),
+		Exits:      listExits(overview),
+	}
 	if !request.URL.Query().Has("paused") {
 		data.RefreshSeconds = int(pollInterval.Seconds())
 	}
 	writePage(response, http.StatusOK, "overview.html", data)
 }
 
-func newHealthView(overview admin.Overview, samples history) *healthView {
+func newHealthView(overview admin.Overview, samples history, isOutdated bool) *healthView {
 	segments, repair := overview.Segments, overview.Repair
 	if segments == nil {
 		return nil
 	}
 	values := *cmp.Or(overview.Settings, &settings.Values{})
 	limits := thresholds{Urgent: settings.RepairUrgentThreshold.Get(values), Repair: settings.RepairThreshold.Get(values)}
-	rate, rateLimit := samples.getRepairRate(len(samples)-1), float64(settings.RepairBandwidthLimit.Get(values))
+	rate := unknownValue
+	if bytesPerSecond := samples.getRepairRate(len(samples) - 1); !math.IsNaN(bytesPerSecond) {
+		rate = formatRate(bytesPerSecond)
+	}
+	rateLimit := float64(settings.RepairBandwidthLimit.Get(values))
 	rateDetail := "no cap"
 	if overview.Settings == nil {
 		rateDetail = "the cap is unknown"
 	} else if rateLimit > 0 {
 		rateDetail = "cap " + formatRate(rateLimit)
 	}
-	timeToSafe, timeDetail := describeTimeToSafe(segments, repair, rate, settings.RepairPaused.Get(values))
+	if repair.Queued > 0 && repair.Bottleneck != "" {
+		rateDetail += "; bottleneck: " + repair.Bottleneck
+	}
+	timeToSafe := tile{Label: "Time to safe", Value: unknownValue, Detail: "the data is outdated"}
+	if !isOutdated {
+		timeToSafe.Value, timeToSafe.Detail = describeTimeToSafe(overview.Status, samples)
+	}
 	lowest := limits.classifyHealth(segments.MinHealth)
 	lostSeverity := severityNone
 	if segments.Unrecoverable > 0 {
@@ -92,41 +116,89 @@ func newHealthView(overview admin.Overview, samples history) *healthView {
 	}
 	return &healthView{
 		Tiles: []tile{
-			{"Lowest health", formatCount(segments.MinHealth), "a segment needs " + formatCount(ids.RequiredPieces) + " pieces", lowest},
-			{"Below threshold", formatCount(segments.BelowThreshold), "of " + formatCount(segments.Total) + " segments", lowest},
-			{"Unrecoverable", formatCount(segments.Unrecoverable), "segments that cannot be read", lostSeverity},
-			{"Repair queue", formatCount(repair.Queued), formatCount(repair.Deferred) + " deferred, " + formatCount(repair.SegmentsRepaired) + " repaired", ""},
-			{"Repair rate", formatRate(rate), rateDetail, ""},
-			{"Time to safe", timeToSafe, timeDetail, ""},
+			{
+				Label: "Lowest health", Value: formatCount(segments.MinHealth), Severity: lowest,
+				Detail: "a segment needs " + formatCount(ids.RequiredPieces) + " pieces",
+			},
+			{
+				Label: "Below threshold", Value: formatCount(segments.BelowThreshold), Severity: lowest,
+				Detail: "of " + formatCount(segments.Total) + " segments", Link: "/at-risk",
+			},
+			{
+				Label: "Unrecoverable", Value: formatCount(segments.Unrecoverable), Severity: lostSeverity,
+				Detail: "segments that cannot be read", Link: "/at-risk?lost",
+			},
+			{
+				Label: "Repair queue", Value: formatCount(repair.Queued),
+				Detail: formatCount(repair.Deferred) + " deferred, " + formatCount(repair.SegmentsRepaired) + " repaired",
+			},
+			{Label: "Repair rate", Value: rate, Detail: rateDetail},
+			timeToSafe,
 		},
 		Histogram: newHistogramChart(segments.HealthHistogram, limits),
-		Backlog:   newTimelineChart(samples, func(index int) float64 { return float64(samples[index].belowThreshold) }, 0, formatCount),
+		Backlog:   newTimelineChart(samples, samples.getBacklog, 0, formatCount),
 		Traffic:   newTimelineChart(samples, samples.getRepairRate, rateLimit, formatRate),
 	}
 }
 
-func listRegions(members []admin.Member) []regionRow {
-	counts := map[string]map[fleet.State]int{}
-	for _, member := range members {
-		if counts[member.Region] == nil {
-			counts[member.Region] = map[fleet.State]int{}
-		}
-		counts[member.Region][member.State]++
+func listStorageTiles(status admin.Status) []tile {
+	stored := tile{Label: "Stored", Value: unknownValue, Detail: "before erasure coding"}
+	objects := tile{Label: "Objects", Value: unknownValue, Detail: "in all accounts"}
+	used := tile{Label: "Used capacity", Value: unknownValue}
+	free := tile{Label: "Free capacity", Value: unknownValue, Detail: "on healthy nodes"}
+	if status.Segments != nil {
+		stored.Value = formatBytes(status.Segments.StoredBytes)
 	}
-	var rows []regionRow
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		row, offset := regionRow{Name: name}, 0.0
-		for _, count := range counts[name] {
-			row.NodeCount += count
-		}
-		for _, state := range fleet.States {
-			cell := stateCell{State: state, Count: counts[name][state], Offset: offset}
-			cell.Width = 100 * float64(cell.Count) / float64(row.NodeCount)
-			row.Cells, offset = append(row.Cells, cell), offset+cell.Width
-		}
-		rows = append(rows, row)
+	if status.Objects != nil {
+		objects.Value = formatCount(*status.Objects)
+	}
+	if status.Capacity != nil {
+		used.Value = formatBytes(status.Capacity.UsedBytes)
+		used.Detail = formatBytes(status.Capacity.TrashBytes) + " of it is trash"
+		free.Value = formatBytes(status.Capacity.FreeBytes)
+	}
+	return []tile{stored, objects, used, free}
+}
+
+func listRegions(members []admin.Member) (rows []regionRow) {
+	factsByRegion := map[string][]fleet.Facts{}
+	for _, member := range members {
+		factsByRegion[member.Region] = append(factsByRegion[member.Region], member.Facts)
+	}
+	for _, name := range slices.Sorted(maps.Keys(factsByRegion)) {
+		rows = append(rows, newRegionRow(name, factsByRegion[name]))
 	}
 	return rows
+}
+
+func sumRegions(members []admin.Member) regionRow {
+	nodeFacts := make([]fleet.Facts, len(members))
+	for index, member := range members {
+		nodeFacts[index] = member.Facts
+	}
+	return newRegionRow("", nodeFacts)
+}
+
+func newRegionRow(name string, nodeFacts []fleet.Facts) regionRow {
+	row := regionRow{Name: name, NodeCount: len(nodeFacts)}
+	offset := 0.0
+	for _, state := range fleet.States {
+		cell := stateCell{State: state, Offset: offset}
+		cell.IsEssential = state == fleet.StateOnline || state == fleet.StateOffline
+		for _, facts := range nodeFacts {
+			if !facts.MatchesState(state) {
+				continue
+			}
+			cell.Count++
+			// The bar shows a node that matches two states as offline.
+			if state == fleet.StateOffline || !facts.MatchesState(fleet.StateOffline) {
+				cell.Width += 100 / float64(row.NodeCount)
+			}
+		}
+		row.Cells = append(row.Cells, cell)
+		offset += cell.Width
+	}
+	return row
 }
 
 // listExits returns the exits with the most blocked pieces, then the most remaining ones.

@@ -18,14 +18,18 @@ var (
 	templateFiles embed.FS
 	//go:embed assets/style.css
 	styleSheet string
+	//go:embed assets/update.js
+	updateScript string
 
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"getStyleSheet": func() template.CSS { return template.CSS(styleSheet) },
-		"formatCount":   formatCount[uint64],
-		"formatInt":     formatCount[int],
-		"formatBytes":   formatBytes[int64],
-		"formatSeconds": admin.FormatSeconds,
-		"formatTime":    func(at time.Time) string { return at.UTC().Format(time.DateTime) + " UTC" },
+		"getStyleSheet":   func() template.CSS { return template.CSS(styleSheet) },
+		"getUpdateScript": func() template.JS { return template.JS(updateScript) },
+		"formatSize":      formatBytes[uint64],
+		"formatCount":     formatCount[uint64],
+		"formatInt":       formatCount[int],
+		"formatBytes":     formatBytes[int64],
+		"formatSeconds":   admin.FormatSeconds,
+		"formatTime":      func(at time.Time) string { return at.UTC().Format(time.DateTime) + " UTC" },
 	}).ParseFS(templateFiles, "assets/*.html"))
 )
 
@@ -37,13 +41,20 @@ type page struct {
 	// RefreshSeconds is 0 for a page that does not reload.
 	RefreshSeconds int
 	Error          error
-	Content        any
+	// IsOutdated holds if Content may no longer be true.
+	IsOutdated bool
+	Content    any
 }
 
-func (latest *snapshot) newPage(title string, content any) page {
-	result := page{Title: title, ReceivedAt: latest.receivedAt, Error: latest.pollErr, Content: content}
-	if latest.pollErr != nil && !latest.receivedAt.IsZero() {
-		result.Error = fmt.Errorf("this page shows outdated data: %w", latest.pollErr)
+// newPage returns a page without Content.
+func (latest *snapshot) newPage(title string) page {
+	result := page{Title: title, ReceivedAt: latest.receivedAt, Error: latest.pollErr}
+	if age := time.Since(latest.receivedAt); result.Error == nil && age > maxDataAge {
+		result.Error = fmt.Errorf("the coordinators have not answered for %s", admin.FormatSeconds(age.Seconds()))
+	}
+	if result.Error != nil && !latest.receivedAt.IsZero() {
+		result.IsOutdated = true
+		result.Error = fmt.Errorf("this page shows outdated data: %w", result.Error)
 	}
 	return result
 }

@@ -70,7 +70,12 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 	}
 	defer coordinators.Close()
 	operator := admin.New(coordinators)
-	pages, err := dashboard.New(dashboard.Config{Password: password, GetOverview: operator.GetOverview, GetNodeAudit: operator.GetNodeAudit})
+	pages, err := dashboard.New(dashboard.Config{
+		Password:     password,
+		GetOverview:  operator.GetOverview,
+		GetNodeAudit: operator.GetNodeAudit,
+		FindAtRisk:   operator.FindAtRisk,
+	})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,54 @@
+// Updates the page in place, so that the scroll positions and the focus are preserved.
+"use strict";
+
+const REQUEST_TIMEOUT_MS = 5000;
+
+function copyAttributes(target, source) {
+  for (const name of target.getAttributeNames()) {
+    if (!source.hasAttribute(name)) target.removeAttribute(name);
+  }
+  for (const { name, value } of source.attributes) {
+    if (target.getAttribute(name) !== value) target.setAttribute(name, value);
+  }
+}
+
+// Makes target equal to source, and keeps each of its nodes whose position and type match.
+function patchNode(target, source) {
+  if (target.nodeName !== source.nodeName) {
+    target.replaceWith(source);
+    return;
+  }
+  if (target.nodeType !== Node.ELEMENT_NODE) {
+    if (target.nodeValue !== source.nodeValue) target.nodeValue = source.nodeValue;
+    return;
+  }
+  copyAttributes(target, source);
+  const targetChildren = [...target.childNodes];
+  const sourceChildren = [...source.childNodes];
+  sourceChildren.forEach((child, index) => {
+    if (index < targetChildren.length) patchNode(targetChildren[index], child);
+    else target.append(child);
+  });
+  for (const child of targetChildren.slice(sourceChildren.length)) child.remove();
+}
+
+async function updatePage() {
+  try {
+    // fetch refuses a URL with credentials, which a relative URL would inherit.
+    const url = location.origin + location.pathname + location.search;
+    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (!response.ok) throw new Error(`status ${response.status}`);
+    patchNode(document.body, new DOMParser().parseFromString(await response.text(), "text/html").body);
+  } catch {
+    document.getElementById("connection-alert").hidden = false;
+    document.body.classList.add("outdated");
+  }
+  scheduleUpdate();
+}
+
+function scheduleUpdate() {
+  const seconds = Number(document.body.dataset.refreshSeconds);
+  if (seconds > 0) setTimeout(updatePage, 1000 * seconds);
+}
+
+document.addEventListener("DOMContentLoaded", scheduleUpdate);

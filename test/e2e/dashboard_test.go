@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+const dashboardPassword = "0123456789abcdef"
+
+var timeToSafePattern = regexp.MustCompile(`Time to safe</h2>\s*<p[^>]*>([^<]*)<`)
+
+// dashboardProcess is a running "nimbara dashboard".
+type dashboardProcess struct {
+	t       *testing.T
+	rootURL string
+}
+
+func startDashboard(t *testing.T, cluster *devtest.Cluster) dashboardProcess {
+	passwordPath := filepath.Join(t.TempDir(), "password")
+	testcheck.RequireNoError(t, os.WriteFile(passwordPath, []byte(dashboardPassword), 0o600))
+	command := cluster.NewCommand(t, "nimbara", "dashboard", "--listen", "127.0.0.1:0", "--password-file", passwordPath)
+	output, err := command.StdoutPipe()
+	testcheck.RequireNoError(t, errors.Join(err, command.Start()))
+	t.Cleanup(func() {
+		_ = command.Process.Kill() // The end of the test's context may have killed it.
+		_ = command.Wait()
+	})
+	line, err := bufio.NewReader(output).ReadString('\n')
+	testcheck.RequireNoError(t, err)
+	return dashboardProcess{t: t, rootURL: strings.Fields(line)[1]}
+}
+
+func (dashboard dashboardProcess) fetchPage(path string) string {
+	request, err := http.NewRequestWithContext(dashboard.t.Context(), http.MethodGet, dashboard.rootURL+path, nil)
+	testcheck.RequireNoError(dashboard.t, err)
+	request.SetBasicAuth("operator", dashboardPassword)
+	response, err := http.DefaultClient.Do(request)
+	testcheck.RequireNoError(dashboard.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	testcheck.RequireNoError(dashboard.t, err)
+	return string(content)
+}
+
+func (dashboard dashboardProcess) waitForPage(path string, fragments ...string) (content string) {
+	dashboard.t.Helper()
+	devtest.WaitUntil(dashboard.t, func(context.Context) error {
+		content = dashboard.fetchPage(path)
+		for _, fragment := range fragments {
+			if !strings.Contains(content, fragment) {
+				return fmt.Errorf("page /%s lacks %q", path, fragment)
+			}
+		}
+		return nil
+	})
+	return content
+}
+
+// getTimeToSafe returns the text of that tile, or "" if the overview has none.
+func (dashboard dashboardProcess) getTimeToSafe() string {
+	if match := timeToSafePattern.FindStringSubmatch(dashboard.fetchPage("")); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+func TestDashboardNamesFaultsAndLossOfQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startOperatedCluster(t, 42, 42, nil)
+	dashboard := startDashboard(t, cluster.Cluster)
+	dashboard.waitForPage("", ">8.0 MB<", `>40</p><p class="muted">in all accounts`)
+
+	cluster.requireSuccess("set repair.paused=true gc.paused=true accounting.paused=true")
+	cluster.killRegions("region-0", "region-1", "region-2")
+	testcheck.RequireNoError(t, cluster.Kill("gateway-0"))
+	dashboard.waitForPage("", "critical: region_offline", "region-0 (6 of 6), region-1 (6 of 6), region-2 (6 of 6)",
+		"critical: task_paused</b> repair.paused", "warning: task_paused</b> gc.paused", "accounting.paused is true",
+		`href="/at-risk?lost"`, "S3 may be unavailable")
+	dashboard.waitForPage("at-risk?lost", ">dev<", operatedBucket+"/object-39")
+
+	testcheck.RequireNoError(t, cluster.Kill("coordinator-0", "coordinator-1"))
+	killedAt := time.Now()
+	content := dashboard.waitForPage("", "critical: quorum_lost", "only 1 of 3", "Segment health is unknown")
+	delay := time.Since(killedAt)
+	t.Logf("the warning appeared after %s", delay)
+	if delay > 10*time.Second || strings.Count(content, `class="state unreachable"`) != 2 {
+		t.Errorf("after %s the page is\n%s\nexpected two unreachable coordinators within 10 s", delay, content)
+	}
+	dashboard.waitForPage("nodes", "node states are unknown")
+	cluster.requireRefusal("status --json", `"name": "quorum_lost"`, `"segments": null`, `"capacity": null`)
+
+	testcheck.RequireNoError(t, cluster.Start("coordinator-0", "coordinator-1"))
+	dashboard.waitForPage("", ">8.0 MB<", "42 nodes")
+}
+
+func TestDashboardEstimatesTimeToSafeWithFewTargets(t *testing.T) {
+	t.Parallel()
+	cluster := startOperatedCluster(t, 70, 56, map[string]string{
+		"repair.paused": "true", "repair.bandwidth_limit": "500kB", "repair.background_threshold": "0",
+	})
+	dashboard := startDashboard(t, cluster.Cluster)
+	cluster.killRegions("region-0")
+	cluster.waitForNodeCount(fleet.StateOffline, 10)
+	dashboard.waitForPage("", ">Paused<")
+	predicted := decodeAdminOutput[struct{ Impact admin.Impact }](t, cluster.Cluster, "at-risk").Impact.Repair
+
+	cluster.requireSuccess("set repair.paused=false")
+	resumedAt := time.Now()
+	var predictedEnds []time.Time
+	devtest.WaitUntil(t, func(context.Context) error {
+		text := dashboard.getTimeToSafe()
+		if text == "Safe" {
+			return nil
+		}
+		if estimate, err := time.ParseDuration(strings.NewReplacer(" ", "", "min", "m").Replace(text)); err == nil {
+			predictedEnds = append(predictedEnds, time.Now().Add(estimate))
+		}
+		return fmt.Errorf("time to safe is %q, expected Safe", text)
+	})
+	safeAt := time.Now()
+	var maxError time.Duration
+	for _, predictedEnd := range predictedEnds {
+		maxError = max(maxError, predictedEnd.Sub(safeAt).Abs())
+	}
+	// The constant part covers the periods of the scan and of the poll.
+	tolerance := safeAt.Sub(resumedAt)/5 + 3*time.Second
+	t.Logf("safe after %s; the largest error of an estimate was %s", safeAt.Sub(resumedAt), maxError)
+	if len(predictedEnds) == 0 || maxError > tolerance {
+		t.Errorf("%d estimates had errors of up to %s, expected at most %s", len(predictedEnds), maxError, tolerance)
+	}
+	repair := cluster.WaitForStatus(t, "an empty queue", func(status admin.Status) bool {
+		return status.Repair.Queued == 0
+	}).Repair
+	ratio := float64(predicted.InjuredBytes) / float64(repair.BytesRead+repair.BytesWritten)
+	t.Logf("at-risk predicted %.3f times the traffic", ratio)
+	if ratio < 0.9 || ratio > 1.1 {
+		t.Errorf("at-risk predicted %+v and repair is %+v, expected equal traffic within 10%%", predicted, repair)
+	}
+}
