@@ -911,15 +911,16 @@ func (x *AssessImpactRequest) GetAssumption() *Assumption {
 	return nil
 }
 
-// The counts are numbers of segments. Those from degraded to lost include only the
-// segments that the assumption makes worse.
+// The counts are numbers of segments.
 type AssessImpactResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty after the last page.
 	NextCursor []byte `protobuf:"bytes,1,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	Total      uint64 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
-	// Their health falls.
-	Degraded uint64 `protobuf:"varint,3,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	// They have a piece on a node of the assumption, or their health falls.
+	Affected uint64 `protobuf:"varint,3,opt,name=affected,proto3" json:"affected,omitempty"`
+	// Their health falls, and they newly need a repair of any priority.
+	Queued uint64 `protobuf:"varint,12,opt,name=queued,proto3" json:"queued,omitempty"`
 	// Their health falls from at least repair.threshold to below it.
 	Injured uint64 `protobuf:"varint,4,opt,name=injured,proto3" json:"injured,omitempty"`
 	// Their health falls, and ends below 35.
@@ -983,9 +984,16 @@ func (x *AssessImpactResponse) GetTotal() uint64 {
 	return 0
 }
 
-func (x *AssessImpactResponse) GetDegraded() uint64 {
+func (x *AssessImpactResponse) GetAffected() uint64 {
 	if x != nil {
-		return x.Degraded
+		return x.Affected
+	}
+	return 0
+}
+
+func (x *AssessImpactResponse) GetQueued() uint64 {
+	if x != nil {
+		return x.Queued
 	}
 	return 0
 }
@@ -1317,12 +1325,13 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12<\n" +
 	"\n" +
 	"assumption\x18\x03 \x01(\v2\x1c.nimbara.shard.v1.AssumptionR\n" +
-	"assumption\"\xe8\x02\n" +
+	"assumption\"\x80\x03\n" +
 	"\x14AssessImpactResponse\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x1a\n" +
-	"\bdegraded\x18\x03 \x01(\x04R\bdegraded\x12\x18\n" +
+	"\baffected\x18\x03 \x01(\x04R\baffected\x12\x16\n" +
+	"\x06queued\x18\f \x01(\x04R\x06queued\x12\x18\n" +
 	"\ainjured\x18\x04 \x01(\x04R\ainjured\x12\x1e\n" +
 	"\n" +
 	"endangered\x18\x05 \x01(\x04R\n" +

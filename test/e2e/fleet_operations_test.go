@@ -127,8 +127,13 @@ func TestMassActionsNeedConfirmation(t *testing.T) {
 	cluster.requireSuccess("nodes --state offline", cluster.nodes[7].NodeID[:16]+"  suspended,offline")
 	cluster.requireSuccess("node reinstate --subnet 127.0.0.0/8", "Reinstated 8 nodes")
 
-	cluster.requireRefusal("set node.offline_disqualify_after=1m", "disqualification of 10 of 70 nodes", "--yes")
-	cluster.requireSuccess("settings --json", `"value": "30d",`+"\n"+`    "default": "30d",`+"\n"+`    "help": "A node`)
+	cluster.requireRefusal("set node.offline_disqualify_after=1m",
+		"disqualification of 10 of 70 nodes", "40 of 40 segments", "--yes")
+	for _, setting := range decodeAdminOutput[[]admin.Setting](t, cluster.Cluster, "settings") {
+		if setting.Name == "node.offline_disqualify_after" && setting.Value != setting.Default {
+			t.Fatalf("setting is %+v after a refusal, expected its default", setting)
+		}
+	}
 	cluster.requireSuccess("set node.offline_disqualify_after=20d repair.bandwidth_limit=50MB")
 	cluster.waitForNodeCount(fleet.StateOnline, 60)
 }
@@ -150,8 +155,8 @@ func TestDrainedOwnerLeavesNoPieceAndMaintenanceExpires(t *testing.T) {
 	cluster.requireSuccess("node maintenance --region region-0 --for 1h --yes", "11 nodes are in maintenance")
 	cluster.killRegions("region-0")
 	cluster.waitForNodeCount(fleet.StateOffline, 11)
-	if status := cluster.waitForWaitReason(admin.WaitGrace); status.Repair.BytesRead > 0 {
-		t.Fatalf("repair is %+v during maintenance, expected no traffic", status.Repair)
+	if status := cluster.waitForWaitReason(admin.WaitGrace); status.Repair.SegmentsRepaired+status.Repair.Queued > 0 {
+		t.Fatalf("repair is %+v during maintenance, expected none", status.Repair)
 	}
 	cluster.requireSuccess("node maintenance --region region-0 --for 1s")
 	cluster.WaitForStatus(t, "repair after the expiry", func(status admin.Status) bool {

@@ -2,6 +2,7 @@ package objectapi
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -41,11 +42,19 @@ func (service *inspectionService) AssessImpact(
 	response := &shardpb.AssessImpactResponse{MinHealth: ids.TotalPieces}
 	var workload ranking.Workload
 	var holders record.Holders
+	isAssumed := make([]bool, view.Nodes.GetAliasLimit())
+	for _, node := range request.GetAssumption().GetNodes() {
+		isAssumed[node.GetAlias()] = true
+	}
+	isAssumedHolder := func(alias ids.NodeAlias) bool { return int(alias) < len(isAssumed) && isAssumed[alias] }
 	response.NextCursor, err = scanSegmentPage(snapshot, request.GetCursor(), func(segment record.View) bool {
 		segment.ReadHolders(&holders)
 		before := assessor.AssessHolders(&holders, segment.GetFlags())
 		after := assumedAssessor.AssessHolders(&holders, segment.GetFlags())
-		countSegmentChange(response, &before.Counts, &after.Counts, assumedAssessor.Threshold)
+		if after.Counts.Health < before.Counts.Health || slices.ContainsFunc(holders.GetAliases(), isAssumedHolder) {
+			response.Affected++
+		}
+		countSegmentChange(response, &before, &after, assumedAssessor.Threshold)
 		workload.AddSegment(&assumedAssessor.Policy, &after, segment.GetFlags(), segment.GetPieceSize())
 		return true
 	})
@@ -56,20 +65,22 @@ func (service *inspectionService) AssessImpact(
 	return response, err
 }
 
-func countSegmentChange(response *shardpb.AssessImpactResponse, before, after *ranking.Counts, threshold int) {
+func countSegmentChange(response *shardpb.AssessImpactResponse, before, after *ranking.Assessment, threshold int) {
 	response.Total++
-	response.MinHealth = min(response.MinHealth, uint32(after.Health))
-	if after.IsUnrecoverable() && !before.IsUnrecoverable() {
+	response.MinHealth = min(response.MinHealth, uint32(after.Counts.Health))
+	if after.Counts.IsUnrecoverable() && !before.Counts.IsUnrecoverable() {
 		response.Lost++
 	}
-	if after.Health >= before.Health {
+	if after.Counts.Health >= before.Counts.Health {
 		return
 	}
-	response.Degraded++
-	if after.Health < threshold && before.Health >= threshold {
+	if after.Action == ranking.ActionRepair && before.Action != ranking.ActionRepair {
+		response.Queued++
+	}
+	if after.Counts.Health < threshold && before.Counts.Health >= threshold {
 		response.Injured++
 	}
-	if after.Health < ids.MinimumCommitPieces {
+	if after.Counts.Health < ids.MinimumCommitPieces {
 		response.Endangered++
 	}
 }

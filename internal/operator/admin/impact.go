@@ -22,7 +22,7 @@ import (
 const (
 	// concurrentShardCount limits the cores that a scan takes from the coordinators.
 	concurrentShardCount = 4
-	// massInjuryPercent of the segments may become injured without confirmation.
+	// massInjuryPercent of the segments may become injured, or need a repair, without confirmation.
 	massInjuryPercent = 1
 	// reportTimeout covers an election. After it, a change is not known to be harmless.
 	reportTimeout = 5 * time.Second
@@ -43,9 +43,11 @@ type Impact struct {
 // SegmentImpact counts the segments that a Change makes worse.
 type SegmentImpact struct {
 	Total uint64 `json:"total"`
-	// Degraded segments lose health. Injured ones fall below repair.threshold, and Endangered
-	// ones end below ids.MinimumCommitPieces.
-	Degraded   uint64 `json:"degraded"`
+	// Affected segments have a piece on a changed node, or lose health. The next three counts
+	// are of segments that lose health: Queued ones newly need a repair, Injured ones fall below
+	// repair.threshold, and Endangered ones end below ids.MinimumCommitPieces.
+	Affected   uint64 `json:"affected"`
+	Queued     uint64 `json:"queued"`
 	Injured    uint64 `json:"injured"`
 	Endangered uint64 `json:"endangered"`
 	Lost       uint64 `json:"lost"`
@@ -86,6 +88,7 @@ func (client *Client) IsChangeHarmless(ctx context.Context, change *Change) (boo
 		return false, err
 	}
 	threshold := settings.RepairThreshold.Get(change.fleet.view.Settings)
+	backgroundThreshold := settings.RepairBackgroundThreshold.Get(change.fleet.view.Settings)
 	var upperBound SegmentImpact
 	for _, report := range reports {
 		upperBound.Total += report.SegmentCount
@@ -96,9 +99,12 @@ func (client *Client) IsChangeHarmless(ctx context.Context, change *Change) (boo
 			if health >= threshold && health-maxHealthLoss < threshold {
 				upperBound.Injured += segmentCount
 			}
+			if health-maxHealthLoss < max(threshold, backgroundThreshold) {
+				upperBound.Queued += segmentCount
+			}
 		}
 	}
-	return len(upperBound.listHazards()) == 0, nil
+	return len(change.listSegmentHazards(&upperBound)) == 0, nil
 }
 
 // getMaxHealthLoss relies on each node holding at most one piece of a segment.
@@ -116,7 +122,7 @@ func (change *Change) getMaxHealthLoss() (int, error) {
 	return len(change.assumption.Nodes), nil
 }
 
-func (segments *SegmentImpact) listHazards() (hazards []string) {
+func (change *Change) listSegmentHazards(segments *SegmentImpact) (hazards []string) {
 	if segments.Lost > 0 {
 		hazards = append(hazards, fmt.Sprintf("%d segments would become unreadable", segments.Lost))
 	}
@@ -126,6 +132,9 @@ func (segments *SegmentImpact) listHazards() (hazards []string) {
 	}
 	if 100*segments.Injured > massInjuryPercent*segments.Total {
 		hazards = append(hazards, fmt.Sprintf("over %d%% of the segments would be injured", massInjuryPercent))
+	} else if 100*segments.Queued > massInjuryPercent*segments.Total && len(change.Members) != 1 {
+		// One node is exempt, because in a small cluster it holds a piece of most segments.
+		hazards = append(hazards, fmt.Sprintf("%d segments would need a repair", segments.Queued))
 	}
 	return hazards
 }
@@ -156,7 +165,8 @@ func (client *Client) AssessChange(ctx context.Context, change *Change) (Impact,
 	}
 	addPage := func(page *shardpb.AssessImpactResponse) {
 		segments.Total += page.Total
-		segments.Degraded += page.Degraded
+		segments.Affected += page.Affected
+		segments.Queued += page.Queued
 		segments.Injured += page.Injured
 		segments.Endangered += page.Endangered
 		segments.Lost += page.Lost
@@ -176,7 +186,7 @@ func (client *Client) AssessChange(ctx context.Context, change *Change) (Impact,
 	}
 	impact.Segments = segments
 	impact.Repair = repair
-	impact.Hazards = append(impact.Hazards, segments.listHazards()...)
+	impact.Hazards = append(impact.Hazards, change.listSegmentHazards(segments)...)
 	return impact, nil
 }
 

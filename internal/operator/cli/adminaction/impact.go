@@ -22,8 +22,8 @@ func FormatImpact(action string, impact admin.Impact) []string {
 		return append(lines, "Segments:\tnot counted")
 	}
 	lines = append(lines,
-		fmt.Sprintf("Segments:\t%d of %d segments would lose health, %d become injured and %d unreadable; lowest health %d",
-			segments.Degraded, segments.Total, segments.Injured, segments.Lost, segments.MinHealth))
+		fmt.Sprintf("Segments:\t%d of %d segments are affected; %d become injured and %d unreadable; lowest health %d",
+			segments.Affected, segments.Total, segments.Injured, segments.Lost, segments.MinHealth))
 	return append(lines, FormatRepairImpact(impact.Repair)...)
 }
 
