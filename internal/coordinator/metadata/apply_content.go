@@ -66,7 +66,9 @@ func (apply *applier) admitSegment(mutation *shardpb.Mutation, encoded []byte) (
 		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%d of %d receipts are from eligible nodes, expected at least %d",
 			pieceCount, receiptCount, ids.MinimumCommitPieces)
 	}
-	if err := occupancy.CheckSurvival(); err != nil {
+	// The growth of a fleet must not fail the uploads whose nodes were selected before it.
+	isBoundByRules := segment.ID.GetCreationMilliseconds() >= apply.survivalRulesSince.Milliseconds()
+	if err := occupancy.CheckSurvival(); err != nil && isBoundByRules {
 		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%v", err)
 	}
 	return segment, pieceCount, nil

@@ -68,7 +68,8 @@ func (shard *testShard) setFacts(alias ids.NodeAlias, facts fleet.Facts) {
 
 func (shard *testShard) newID() []byte {
 	shard.lastID++
-	return binary.BigEndian.AppendUint64(make([]byte, 8), shard.lastID)
+	id := binary.BigEndian.AppendUint64(nil, uint64(shard.GetTime().Milliseconds()))
+	return binary.BigEndian.AppendUint64(id, shard.lastID)
 }
 
 // newMutation adds a new ticket to mutation.

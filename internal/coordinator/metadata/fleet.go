@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -98,8 +99,14 @@ func (apply *applier) applyFleetDelta(delta *shardpb.FleetDelta) (*shardpb.Resul
 	for _, node := range nodes {
 		apply.store.Set(makeNodeKey(node.Alias), encodeNodeRow(&node))
 	}
-	apply.setFleet(apply.nodes, delta.GetFleet(), nodes)
-	return &shardpb.Result{FleetEpoch: delta.GetFleet().GetEpoch()}, writeRow(apply.store, fleetKey, delta.GetFleet())
+	row := delta.GetFleet()
+	row.SurvivalRulesSince = int64(apply.survivalRulesSince)
+	if (row.MustSurviveRegion && !apply.rules.MustSurviveRegion) ||
+		(row.MustSurviveUnvetted && !apply.rules.MustSurviveUnvetted) {
+		row.SurvivalRulesSince = int64(apply.now)
+	}
+	apply.setFleet(apply.nodes, row, nodes)
+	return &shardpb.Result{FleetEpoch: row.GetEpoch()}, writeRow(apply.store, fleetKey, row)
 }
 
 func encodeNodeRow(node *fleet.Node) []byte {
@@ -114,6 +121,7 @@ func encodeNodeRow(node *fleet.Node) []byte {
 
 func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, changes []fleet.Node) {
 	machine.nodes = base.WithChanges(fleet.Epoch(row.GetEpoch()), changes)
+	machine.survivalRulesSince = clustertime.Time(row.GetSurvivalRulesSince())
 	machine.trashLifetime = time.Duration(row.GetTrashLifetime())
 	machine.rules = placement.Rules{
 		RegionCap:           int(row.GetRegionCap()),

@@ -35,9 +35,10 @@ type StateMachine struct {
 	// nodes has only the alias, facts, region, subnet and owner of each node.
 	nodes *fleet.Table
 	rules placement.Rules
-	// trashLifetime is shardpb.FleetRow.TrashLifetime.
-	trashLifetime time.Duration
-	sealedBuckets map[ids.BucketID]bool
+	// survivalRulesSince and trashLifetime are the fields of shardpb.FleetRow.
+	survivalRulesSince clustertime.Time
+	trashLifetime      time.Duration
+	sealedBuckets      map[ids.BucketID]bool
 }
 
 // NewStateMachine returns the state machine of an empty shard.

@@ -31,8 +31,8 @@ var durabilityVariants = []durabilityVariant{
 	{name: "unequal", scenario: durability.Options{Regions: durability.UnequalRegions}},
 	{name: "unequal-two-regions", scenario: durability.Options{Regions: durability.UnequalRegions, LostRegionCount: 2}},
 	{name: "region-returns", scenario: durability.Options{OutageDuration: 6 * time.Hour}},
-	// A segment has about 71 pieces under the default settings.
-	{name: "nearly-full", scenario: durability.Options{CapacityPerSegment: 71 / 0.85}, dailyGrowth: 0.1},
+	// A segment has about 73 pieces under the default settings.
+	{name: "nearly-full", scenario: durability.Options{CapacityPerSegment: 73 / 0.85}, dailyGrowth: 0.1},
 	{name: "exits", scenario: durability.Options{MonthlyExits: 0.02}},
 	{name: "no-background", overrides: map[string]string{"repair.background_threshold": "0"}},
 	{name: "background-56", overrides: map[string]string{"repair.background_threshold": "56"}},

@@ -61,6 +61,11 @@ type PieceID struct {
 // Group returns the Raft group that replicates the shard.
 func (shard ShardID) Group() GroupID { return GroupID(shard) + 1 }
 
+// GetCreationMilliseconds returns the shard time of NewSegmentID, in milliseconds.
+func (id SegmentID) GetCreationMilliseconds() int64 {
+	return int64(binary.BigEndian.Uint64(id[:]) & (1<<48 - 1))
+}
+
 // Shard returns the shard that group replicates. group must not be ControlGroup.
 func (group GroupID) Shard() ShardID { return ShardID(group - 1) }
 

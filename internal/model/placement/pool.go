@@ -78,7 +78,11 @@ func (pool *pool) getGroup(index int) []candidate {
 
 // groupPoolsBySubnet prepares the pools of one tier for the subnet rule.
 func groupPoolsBySubnet(regions []regionPools, poolTier tier) {
-	regionCounts := map[fleet.SubnetID]int32{}
+	candidateCount := 0
+	for index := range regions {
+		candidateCount += len(regions[index].pools[poolTier].candidates)
+	}
+	regionCounts := make(map[fleet.SubnetID]int32, candidateCount)
 	for index := range regions {
 		pool := &regions[index].pools[poolTier]
 		pool.groupBySubnet()

@@ -90,6 +90,7 @@ type Selector struct {
 func NewSelector(view fleet.View) *Selector {
 	topology := newTopology(view)
 	selector := &Selector{view: view, rules: topology.deriveRules(view.Settings)}
+	selector.nodes = make([]*fleet.Node, 0, view.Nodes.GetAliasLimit())
 	seenRegions := map[fleet.RegionID]bool{}
 	for node := range view.Nodes.AllNodes() {
 		if !node.Facts.IsSelectable() {
@@ -110,7 +111,9 @@ func NewSelector(view fleet.View) *Selector {
 func (selector *Selector) buildPools() {
 	regionsByID := make(map[fleet.RegionID]*regionPools, len(selector.regions))
 	for index := range selector.regions {
-		regionsByID[selector.regions[index].id] = &selector.regions[index]
+		region := &selector.regions[index]
+		region.pools[tierVetted].candidates = make([]candidate, 0, len(selector.nodes)/len(selector.regions))
+		regionsByID[region.id] = region
 	}
 	reserve := fleet.NewReserve(selector.view.Settings)
 	for _, node := range selector.nodes {

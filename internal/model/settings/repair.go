@@ -21,11 +21,11 @@ var (
 		Help: "A segment with fewer healthy pieces is repaired after all other work; 0 turns that off.",
 	}, 0, ids.TotalPieces)
 	RepairBackgroundGrace = defineDuration(Definition{
-		Name: "repair.background_grace", Default: "1h", Development: "2s",
+		Name: "repair.background_grace", Default: "30m", Development: "2s",
 		Help: "Pieces on nodes offline for less than this still count toward the background threshold.",
 	}, 0)
 	RepairSlotRetention = defineDuration(Definition{
-		Name: "repair.slot_retention", Default: "12h", Development: "30s",
+		Name: "repair.slot_retention", Default: "12h", Development: "10s",
 		Help: "Repair prefers to leave pieces listed whose nodes have been offline for less than this.",
 	}, 0)
 	RepairSpaceReserve = defineFloat(Definition{

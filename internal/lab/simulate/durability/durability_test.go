@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/lab/simulate/population"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -57,5 +60,55 @@ func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
 	}
 	if storm.SecondsToNotUrgent <= 0 || storm.SecondsToNotUrgent > storm.SecondsToSafe/4 {
 		t.Errorf("urgent segments took %g of %g s, expected them in the first quarter", storm.SecondsToNotUrgent, storm.SecondsToSafe)
+	}
+}
+
+// runSmallFleet runs 1/20 of the production fleet for 20 days, with the loss after 5.
+func runSmallFleet(t *testing.T, options Options) Result {
+	t.Helper()
+	var err error
+	options.Settings, err = options.Settings.WithOverrides(map[string]string{"repair.bandwidth_limit": "250MB"})
+	testcheck.RequireNoError(t, err)
+	options.NodeCount = 1000
+	options.SampleCount = 3000
+	options.SegmentCount = 4_500_000
+	options.PieceBytes = population.GetMeanPieceBytes()
+	options.Duration = 20 * population.Day
+	options.LossTime = 5 * population.Day
+	options.MonthlyChurn = 0.02
+	result, err := Run(t.Context(), options)
+	testcheck.RequireNoError(t, err)
+	return result
+}
+
+func TestTheTwoLargestUnequalRegionsCanBeDestroyed(t *testing.T) {
+	result := runSmallFleet(t, Options{Regions: UnequalRegions, LostRegionCount: 2})
+	if result.SampledSegmentsLost > 0 || result.MinSampledHealth < placement.GuaranteedPieceCount {
+		t.Errorf("%d segments are lost and the lowest health is %d, expected none and at least 31",
+			result.SampledSegmentsLost, result.MinSampledHealth)
+	}
+}
+
+func TestReturningRegionLeavesLittleGarbageAndNoBacklog(t *testing.T) {
+	storm := runSmallFleet(t, Options{OutageDuration: 6 * time.Hour}).Storm
+	if storm.GarbageBytes >= storm.BytesMoved/10 || storm.SecondsToSettled < 0 || storm.SecondsToSettled > 7*3600 {
+		t.Errorf("%g of %g bytes replaced existing pieces, and repair ended after %g s; expected under 10%% and 7 h",
+			storm.GarbageBytes, storm.BytesMoved, storm.SecondsToSettled)
+	}
+}
+
+func TestUploadsLeaveRoomForRepair(t *testing.T) {
+	result := runSmallFleet(t, Options{CapacityPerSegment: 71 / 0.8, UploadsPerSecond: 5})
+	if result.AcceptedUploads == 0 || result.InjuredAtEnd > 0 || result.Storm.SecondsToSafe < 0 {
+		t.Errorf("%g uploads left %g injured segments, expected some and none",
+			result.AcceptedUploads, result.InjuredAtEnd)
+	}
+}
+
+func TestUnusedBandwidthIsNotSafety(t *testing.T) {
+	result := runSmallFleet(t, Options{CapacityPerSegment: 55, DrawInitialHealth: func(*rand.Rand) int { return 52 }})
+	if result.InjuredAtEnd == 0 || result.Storm.SecondsToSafe != notReached {
+		t.Errorf("a fleet without room has %g injured segments and is safe after %g s, expected some and never",
+			result.InjuredAtEnd, result.Storm.SecondsToSafe)
 	}
 }

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// The time step is minStep at the regional loss, and grows to 1/stormStepDivisor of the time
-	// since then. It is calmStep outside the storm.
+	// The time step is 1/stormStepDivisor of the distance from the regional loss, between minStep
+	// and calmStep. The short steps before the loss give it the queue of a real checker, which is
+	// minutes old. After the storm, the step is calmStep.
 	minStep          = time.Minute
 	stormStepDivisor = 40
 	calmStep         = 3 * time.Hour
@@ -122,8 +123,8 @@ func (run *simulation) measureStep(sinceLoss time.Duration) (step time.Duration)
 // chooseStep returns a step that ends no later than the loss, the return or the run.
 func (run *simulation) chooseStep(sinceLoss time.Duration, isStorm bool) time.Duration {
 	step := calmStep
-	if isStorm {
-		step = min(max(minStep, sinceLoss/stormStepDivisor), calmStep)
+	if isStorm || sinceLoss < 0 {
+		step = min(max(minStep, sinceLoss.Abs()/stormStepDivisor), calmStep)
 	}
 	for _, event := range []time.Duration{0, run.options.OutageDuration, run.options.Duration - run.options.LossTime} {
 		if sinceLoss < event {
