@@ -4,6 +4,7 @@
 package linkshare
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -30,13 +31,16 @@ const (
 
 // Limiter admits transfers up to a limit that follows the link. By Little's law, a transfer with rate
 // r among n concurrent ones shows a total of n*r, which supports n*r/TargetBytesPerSecond transfers.
-// Any fast transfer may raise the limit to that. A slow one lowers it only if no transfer was fast in
+// Any fast transfer raises the limit toward that. A slow one lowers it only if no transfer was fast in
 // the meantime, because a slow peer says nothing about this link.
 //
 // The zero value is ready for use. It is safe for concurrent use.
 type Limiter struct {
+	// InitialLimit, if not 0, replaces the default. It is set before the first use.
+	InitialLimit int
+
 	mutex sync.Mutex
-	// limit is 0 until it first changes from initialLimit.
+	// limit is 0 until it first changes.
 	limit       int
 	activeCount int
 	// waiters is in the order of admission.
@@ -130,10 +134,7 @@ func (permit *Permit) Complete(byteCount int, duration time.Duration) {
 }
 
 func (limiter *Limiter) getLimit() int {
-	if limiter.limit == 0 {
-		return initialLimit
-	}
-	return limiter.limit
+	return cmp.Or(limiter.limit, limiter.InitialLimit, initialLimit)
 }
 
 func (limiter *Limiter) adjustLimit(completed *Permit, bytesPerSecond float64, now time.Time) {
@@ -146,7 +147,9 @@ func (limiter *Limiter) adjustLimit(completed *Permit, bytesPerSecond float64, n
 	switch {
 	case bytesPerSecond >= TargetBytesPerSecond:
 		limiter.lastFastAt = now
-		limiter.limit = max(limit, supportedCount)
+		// Behind a deep FIFO queue the first transfer has the link to itself, so only its own rate is proven.
+		provenCount := int(bytesPerSecond / TargetBytesPerSecond)
+		limiter.limit = max(limit, min(supportedCount, max(provenCount, limit+1)))
 	case limiter.lastFastAt.Before(completed.grantedAt) && concurrency >= min(0.75*float64(limit), minEvidenceCount):
 		limiter.limit = min(limit, max(supportedCount, minLimit))
 	}

@@ -38,7 +38,8 @@ func TestLimitFollowsTheLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var limiter Limiter
 		completeAll(acquireAll(t, &limiter, false, initialLimit), 100.5)
-		completeAll(acquireAll(t, &limiter, false, 100), 5.5)
+		// The first completion proves 25 transfers, and each further one adds one.
+		completeAll(acquireAll(t, &limiter, false, 25+initialLimit-1), 5.5)
 		completeAll(acquireAll(t, &limiter, false, 5), 0.5)
 		acquireAll(t, &limiter, false, minLimit)
 		acquireAll(t, &limiter, true, minLimit)
@@ -55,8 +56,8 @@ func TestSlowPeersDoNotLowerTheLimit(t *testing.T) {
 		if _, secondErr := limiter.Acquire(ctx, false); err != nil || secondErr == nil {
 			t.Fatalf("two probes returned %v and %v, expected only the first to be admitted", err, secondErr)
 		}
-		completeAll([]*Permit{probe}, 2.05)
+		completeAll([]*Permit{probe}, 20.5)
 		completeAll(slowPermits, 0.1)
-		acquireAll(t, &limiter, false, 2*(initialLimit+1))
+		acquireAll(t, &limiter, false, 20)
 	})
 }

@@ -59,7 +59,12 @@ type directionState struct {
 }
 
 // NewScheduler returns a scheduler without estimates.
-func NewScheduler(config SchedulerConfig) *Scheduler { return &Scheduler{config: config} }
+func NewScheduler(config SchedulerConfig) *Scheduler {
+	scheduler := &Scheduler{config: config}
+	// Too many reads on a slow link only take longer, while too many writes fail.
+	scheduler.directions[directionRead].ownLink.InitialLimit = ids.RequiredPieces
+	return scheduler
+}
 
 func (scheduler *Scheduler) getPeer(id ids.NodeID) *peer {
 	if known, isKnown := scheduler.peers.Load(id); isKnown {

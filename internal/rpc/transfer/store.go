@@ -25,9 +25,11 @@ const (
 	// graceMargin covers the noise in the predictions of fast nodes.
 	graceMargin = 20 * time.Millisecond
 
-	// With the minimum reached at time t and no quorum, the upload stops waiting after quorumTimeoutFactor*t.
+	// With the minimum reached at time t and no quorum, the upload stops waiting after quorumTimeoutFactor*t:
+	// for stragglers after at least minStragglerTimeout, and for other puts after at least minQuorumTimeout.
 	quorumTimeoutFactor = 10
-	minQuorumTimeout    = 2 * time.Second
+	minStragglerTimeout = 2 * time.Second
+	minQuorumTimeout    = 20 * time.Second
 
 	// After the commit, puts that make progress continue for twice the time so far, and at least
 	// minLateWindow. Stragglers continue for stragglerWindow.
@@ -168,21 +170,26 @@ func (store *Store) parseTargets(ctx context.Context, orders *metadatapb.Orders)
 func (store *Store) waitForQuorum(ctx context.Context) bool {
 	ctx, cancel := context.WithDeadline(ctx, store.sendDeadline)
 	defer cancel()
-	var quorumTimer <-chan time.Time
+	var quorumTimer, stragglerTimer <-chan time.Time
+	isAwaited := (*pieceProgress).isPending
 	hasSpareNodes := true
 	for store.confirmedCount < store.quorum {
 		for hasSpareNodes && store.confirmedCount+store.countPieces((*pieceProgress).isExpected) < store.quorum {
 			hasSpareNodes = store.replacePuts(ctx)
 		}
-		if !store.HasPendingPieces() {
+		if store.countPieces(isAwaited) == 0 {
 			return false
 		}
 		if quorumTimer == nil && store.confirmedCount >= ids.MinimumCommitPieces {
-			quorumTimer = time.After(max(minQuorumTimeout, quorumTimeoutFactor*time.Since(store.startedAt)))
+			timeout := quorumTimeoutFactor * time.Since(store.startedAt)
+			quorumTimer = time.After(max(minQuorumTimeout, timeout))
+			stragglerTimer = time.After(max(minStragglerTimeout, timeout))
 		}
 		select {
 		case <-store.session.Ready():
 			store.handleEvents()
+		case <-stragglerTimer:
+			isAwaited = (*pieceProgress).isExpected
 		case <-quorumTimer:
 			return false
 		case <-ctx.Done():
