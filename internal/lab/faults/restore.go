@@ -39,6 +39,8 @@ func (r *run) runRestore(ctx context.Context) error {
 		wait,
 		func() error { return r.Start(fault.Targets...) },
 		wait,
+		// A stalling cheater would cost reconciliation a minute of timeouts.
+		func() error { return r.killProcesses(r.schedule.Cheaters...) },
 		func() error { return r.killProcesses(coordinators...) },
 		func() error { return r.restoreDataDirectories(ctx, directory, coordinators) },
 		func() error { return r.Start(coordinators...) },
@@ -51,7 +53,11 @@ func (r *run) runRestore(ctx context.Context) error {
 
 	stopCustomers := startTasks(ctx, r.runCustomers)
 	defer stopCustomers()
-	return runSteps(func() error { return r.reconcileAndResume(ctx) }, wait)
+	return runSteps(
+		func() error { return r.reconcileAndResume(ctx) },
+		func() error { return r.Start(r.schedule.Cheaters...) },
+		wait,
+	)
 }
 
 func (r *run) restoreDataDirectories(ctx context.Context, backupDirectory string, coordinators []string) error {
@@ -81,8 +87,7 @@ func (r *run) reconcileAndResume(ctx context.Context) error {
 	if err := r.Fleet.Refresh(ctx); err != nil {
 		return err
 	}
-	// The stalling cheater never answers, so its pieces must be marked unread.
-	config := verify.Config{Cluster: r.Fleet, Pool: pool, NodeTimeout: observationTimeout}
+	config := verify.Config{Cluster: r.Fleet, Pool: pool}
 	result, err := backup.Reconcile(ctx, r.Router, config, true)
 	if err != nil {
 		return err
