@@ -38,6 +38,8 @@ const (
 	backlogSpan = 4 * time.Second
 	// The initial size stands in for that measurement, and decays to minInitialFraction.
 	minInitialFraction = 1.0 / 16
+	// Jobs that start no transfer for maxIdleDuration wait for stalled nodes, and must not block others.
+	maxIdleDuration = time.Second
 	// cappedBacklogSpan bounds the initial size under a bandwidth limit, as time at the limit.
 	cappedBacklogSpan = 2 * time.Second
 	// minBacklogJobs lets one job read while another writes, whatever their size.
@@ -69,6 +71,8 @@ type backlog struct {
 	unfinished ranking.Load
 	// busySince is when unfinished last ceased to be empty.
 	busySince time.Time
+	// activeAt is when a job or a transfer last started.
+	activeAt time.Time
 	// recentBytes is the successful work up to updatedAt. It decays with the time constant backlogSpan.
 	recentBytes float64
 	updatedAt   time.Time
@@ -80,8 +84,15 @@ func (backlog *backlog) addWork(load ranking.Load, now time.Time) {
 	if backlog.unfinished.SegmentCount == 0 {
 		backlog.busySince = now
 	}
+	backlog.activeAt = now
 	backlog.unfinished.SegmentCount += load.SegmentCount
 	backlog.unfinished.ByteCount += load.ByteCount
+}
+
+func (backlog *backlog) recordTransfer(now time.Time) {
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	backlog.activeAt = now
 }
 
 // removeWork ends load, of which usefulBytes belonged to jobs that stored a piece.
@@ -106,6 +117,10 @@ func getDecayFactor(age time.Duration) float64 {
 func (backlog *backlog) hasRoom(class workClass, limits backlogLimits, now time.Time) bool {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
+	if now.Sub(backlog.activeAt) > maxIdleDuration {
+		backlog.recentBytes = max(backlog.getRecentBytes(now), float64(backlog.unfinished.ByteCount))
+		backlog.updatedAt = now
+	}
 	byteLimit := initialBacklogBytes[class] * max(minInitialFraction, getDecayFactor(now.Sub(backlog.busySince)))
 	if limits.bandwidthLimit != 0 {
 		byteLimit = min(byteLimit, float64(limits.bandwidthLimit)*cappedBacklogSpan.Seconds())

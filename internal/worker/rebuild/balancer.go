@@ -47,7 +47,8 @@ func newPeerIndex(nodes *fleet.Table) peerIndex {
 type targetBalancer struct {
 	predictWrite func(node *fleet.Node, size int) transfer.Prediction
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	random *rand.Rand
 	// surpluses has the bytes that each node was sent, less those that were drawn for it. Invariant:
 	// the sum is 0, and no entry is below -maxDeficitBytes.
 	surpluses map[ids.NodeAlias]int
@@ -66,7 +67,7 @@ func (balancer *targetBalancer) selectTarget(
 	selected := drawn
 	lowestCost := balancer.getCost(drawn, size)
 	for range alternativeCount {
-		candidate := candidates[rand.IntN(len(candidates))]
+		candidate := candidates[balancer.random.IntN(len(candidates))]
 		if cost := balancer.getCost(candidate, size); cost < lowestCost && hasRoom(candidate) {
 			selected = candidate
 			lowestCost = cost

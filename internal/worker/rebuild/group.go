@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -66,7 +65,9 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 		Priority:    piecerpc.Background,
 		MaxCallSize: int(bandwidth.GetLeaseSize(worker.getBandwidthLimit())),
 		Admit: func(ctx context.Context, byteCount int64) error {
-			return worker.pacer.WaitForLease(ctx, byteCount, group.isUrgent)
+			err := worker.pacer.WaitForLease(ctx, byteCount, group.isUrgent)
+			group.backlog.recordTransfer(time.Now())
+			return err
 		},
 	})
 	if jobs[0].class == classUrgent {
@@ -144,7 +145,7 @@ func (group *jobGroup) runTransfers() {
 	defer flushTicker.Stop()
 	commitTicker := time.NewTicker(partialCommitInterval)
 	defer commitTicker.Stop()
-	_, viewChanged := group.worker.Fleet.GetView()
+	view, viewChanged := group.worker.Fleet.GetView()
 	group.startReads(group.jobs)
 	for group.unfinishedCount > 0 {
 		select {
@@ -159,11 +160,11 @@ func (group *jobGroup) runTransfers() {
 				group.startWrites()
 			}
 		case <-viewChanged:
-			var view fleet.View
 			view, viewChanged = group.worker.Fleet.GetView()
 			// The nodes of an outage are marked offline one by one, after its repair has started.
 			group.session.CancelCallsToOfflineNodes(view.Nodes)
 		case <-flushTicker.C:
+			group.session.CancelCallsToOfflineNodes(view.Nodes) // A read asks them again as its last resort.
 			group.startWrites()
 			group.commitJobs(false)
 		case <-commitTicker.C:

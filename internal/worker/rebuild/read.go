@@ -23,10 +23,10 @@ func (group *jobGroup) startReads(jobs []*job) {
 	for _, job := range jobs {
 		switch job.phase {
 		case phaseCopying:
-			for _, holder := range job.listHolders(view.Nodes) {
-				if job.findOutput(holder.Number) != nil {
-					reads = job.appendReads(reads, job.layout.GetFullRange(), []transfer.Holder{holder}, 1)
-				}
+			for output := range job.allOutputs {
+				node := view.Nodes.GetNode(job.record.GetSlot(output.number).Alias)
+				holders := []transfer.Holder{{Node: node, Number: output.number}}
+				reads = job.appendReads(reads, job.layout.GetFullRange(), holders, 1)
 			}
 		case phaseProbing:
 			doubtfulHolders, requiredCount := job.listDoubtfulHolders(view.Nodes)
@@ -55,14 +55,14 @@ func (job *job) appendReads(
 	return reads
 }
 
-// listHolders returns every listed holder. Any may serve, since every range is verified.
+// listHolders returns every online holder. Any may serve, since every range is verified.
 func (job *job) listHolders(nodes *fleet.Table) []transfer.Holder {
 	holders := make([]transfer.Holder, 0, ids.TotalPieces)
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		slot := job.getSlot(number)
 		holder := transfer.Holder{Node: nodes.GetNode(slot.Alias), Number: number}
 		switch {
-		case holder.Node == nil:
+		case holder.Node == nil || !holder.Node.Facts.IsReachable():
 			continue
 		case slot.Lost || !holder.Node.Facts.IsRetrievable():
 			holder.Tier = transfer.TierLastResort
@@ -81,7 +81,7 @@ func (job *job) listDoubtfulHolders(nodes *fleet.Table) (holders []transfer.Hold
 	for _, holder := range job.listHolders(nodes) {
 		if holder.Tier != transfer.TierLastResort {
 			requiredCount--
-		} else if holder.Node.Facts.IsReachable() {
+		} else {
 			holders = append(holders, holder)
 		}
 	}
@@ -143,9 +143,6 @@ func (group *jobGroup) recordFailures(job *job, failures []transfer.Failure) {
 			job.isFoundLost[holder.Number] = true
 			job.lostSlots = workwire.AppendSlot(job.lostSlots, job.getExpectedSlot(holder.Number))
 		case transfer.OutcomeRejected, transfer.OutcomeUnanswered:
-			if !holder.Node.Facts.IsReachable() {
-				continue
-			}
 		default:
 			continue
 		}
@@ -156,15 +153,18 @@ func (group *jobGroup) recordFailures(job *job, failures []transfer.Failure) {
 // classifyFailedRead returns resultUnanswered if a holder that was expected to answer did not.
 func classifyFailedRead(read *transfer.Read) jobResult {
 	for _, failure := range read.Failures {
-		if isUnanswered(failure.Outcome) && failure.Holder.Tier != transfer.TierLastResort {
+		if isUnanswered(failure.Outcome, failure.Err) && failure.Holder.Tier != transfer.TierLastResort {
 			return resultUnanswered
 		}
 	}
 	return resultTooFewSources
 }
 
-func isUnanswered(outcome transfer.Outcome) bool {
-	return outcome == transfer.OutcomeUnanswered || outcome == transfer.OutcomeLocal
+func isUnanswered(outcome transfer.Outcome, err error) bool {
+	if outcome == transfer.OutcomeLocal {
+		return !errors.Is(err, transfer.ErrNodeOffline)
+	}
+	return outcome == transfer.OutcomeUnanswered
 }
 
 // rebuildRange computes one range of every output. After the last range it verifies the outputs.

@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -72,10 +73,10 @@ func NewWorker(config Config) *Worker {
 		Config:         config,
 		memory:         newMemoryBudget(config.MemoryBudget),
 		cores:          newCoreLimiter(runtime.GOMAXPROCS(0)),
+		balancer:       targetBalancer{predictWrite: config.Transfers.PredictWrite, random: placement.SharedRandom},
 		connectionSeed: rand.Uint32(),
 	}
 	worker.pacer = bandwidth.NewPacer(worker.getBandwidthLimit, worker.leaseBytes)
-	worker.balancer.predictWrite = config.Transfers.PredictWrite
 	return worker
 }
 

@@ -88,7 +88,7 @@ func (group *jobGroup) handleWrites(ended, stragglers []*transfer.Write) []*job 
 		} else if output.state != outputStored {
 			group.recordReceipt(job, output, write)
 		}
-		if isUnanswered(write.Outcome) {
+		if isUnanswered(write.Outcome, write.Err) {
 			job.failure = resultUnanswered
 		}
 		if output.state == outputStored && output.activeWriteCount == 0 {
