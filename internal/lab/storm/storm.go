@@ -4,6 +4,7 @@ package storm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/lab/workload"
@@ -28,8 +30,9 @@ const (
 	warmUpDuration = 2 * time.Second
 	// Preloading keeps this many bytes in progress, up to maxConcurrency objects, so
 	// that many puts share each node's fsync.
-	concurrentBytes = 256 << 20
-	maxConcurrency  = 1024
+	concurrentBytes    = 256 << 20
+	maxConcurrency     = 1024
+	maxPreloadAttempts = 5
 	// The traffic's own objects are in trafficBucket.
 	trafficBucket = "traffic"
 )
@@ -133,7 +136,13 @@ func (storm *run) preload(ctx context.Context) error {
 		if count := int(doneCount.Add(1)); count%max(options.SegmentCount/4, 1) == 0 {
 			storm.Logf("  %d segments", count)
 		}
-		return storm.objects.Put(ctx, workload.ClientStore{Client: storm.Client, MaxPieces: health}, index)
+		// While the nodes are being vetted, a part of an upload's pieces can have too few vetted holders.
+		for attemptCount := 1; ; attemptCount++ {
+			err := storm.objects.Put(ctx, workload.ClientStore{Client: storm.Client, MaxPieces: health}, index)
+			if !errors.Is(err, client.ErrTooFewPieces) || attemptCount == maxPreloadAttempts {
+				return err
+			}
+		}
 	})
 }
 
