@@ -65,7 +65,13 @@ type Reader struct {
 }
 
 // open reads the first window. On error the reader holds no resources.
-func (reader *Reader) open(ctx context.Context, client *Client, bucket string, target location, response *metadatapb.GetObjectResponse) (err error) {
+func (reader *Reader) open(
+	ctx context.Context,
+	client *Client,
+	bucket string,
+	target location,
+	response *metadatapb.GetObjectResponse,
+) (err error) {
 	// The reader outlives the call, and an HTTP server may reuse the strings' memory.
 	reader.bucket, target.key = strings.Clone(bucket), strings.Clone(target.key)
 	reader.client, reader.target, reader.version = client, target, response.GetObject().GetVersion()
@@ -151,7 +157,10 @@ func (reader *Reader) waitForHead() (*window, error) {
 		if err != nil {
 			return nil, err
 		}
-		if head.reservation, err = reader.client.shared.downloadMemory.Reserve(reader.ctx, head.getPeakMemory()); err != nil {
+		if head.reservation, err = reader.client.shared.downloadMemory.Reserve(
+			reader.ctx,
+			head.getPeakMemory(),
+		); err != nil {
 			return nil, err
 		}
 		finishLoad := head.startLoad(reader.ctx, 0)
@@ -169,7 +178,11 @@ func (reader *Reader) waitForHead() (*window, error) {
 	if !head.isLoaded() && reader.position > reader.Offset {
 		// A reader that stops early has then requested little more than it consumed.
 		consumedSize := reader.position - reader.Offset
-		reader.readAhead = min(2*max(reader.readAhead, head.end-head.start), initialReadAhead+4*consumedSize, maxReadAhead)
+		reader.readAhead = min(
+			2*max(reader.readAhead, head.end-head.start),
+			initialReadAhead+4*consumedSize,
+			maxReadAhead,
+		)
 	}
 	reader.startReadAhead()
 	head.wait()
@@ -215,8 +228,18 @@ func (reader *Reader) startReadAhead() {
 // planWindow returns the unloaded window that begins at start.
 func (reader *Reader) planWindow(start int64) (*window, error) {
 	if !reader.segment.contains(start) {
-		response, err := callShard(router.MarkContinuation(reader.ctx), reader.client, reader.target.shard, metadatapb.MetadataClient.GetObject,
-			&metadatapb.GetObjectRequest{BucketId: reader.target.bucketID, Key: reader.target.key, Offset: start, Version: reader.version})
+		response, err := callShard(
+			router.MarkContinuation(reader.ctx),
+			reader.client,
+			reader.target.shard,
+			metadatapb.MetadataClient.GetObject,
+			&metadatapb.GetObjectRequest{
+				BucketId: reader.target.bucketID,
+				Key:      reader.target.key,
+				Offset:   start,
+				Version:  reader.version,
+			},
+		)
 		if err != nil {
 			return nil, err
 		}

@@ -66,7 +66,13 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 		return 0, fmt.Errorf("size is %d, expected at most %d: %w", request.size, request.maxSize, ErrObjectTooLarge)
 	}
 	// An invalid key or an unknown bucket is refused before the body is read.
-	if _, err := withKey(ctx, client, request.bucket, request.key, func(target location) (location, error) { return target, nil }); err != nil {
+	if _, err := withKey(
+		ctx,
+		client,
+		request.bucket,
+		request.key,
+		func(target location) (location, error) { return target, nil },
+	); err != nil {
 		return 0, err
 	}
 	upload := &upload{client: client, request: request}
@@ -125,7 +131,12 @@ func (upload *upload) write(data []byte, isEnd bool) error {
 	case declaredSize != UnknownSize && (totalSize > declaredSize || (isEnd && totalSize < declaredSize)):
 		return fmt.Errorf("read %d bytes, expected %d: %w", totalSize, declaredSize, ErrBodySize)
 	case totalSize > upload.request.maxSize:
-		return fmt.Errorf("read %d bytes, expected at most %d: %w", totalSize, upload.request.maxSize, ErrObjectTooLarge)
+		return fmt.Errorf(
+			"read %d bytes, expected at most %d: %w",
+			totalSize,
+			upload.request.maxSize,
+			ErrObjectTooLarge,
+		)
 	case isEnd:
 		declaredSize = totalSize
 	}
@@ -196,12 +207,25 @@ func (upload *upload) flush() error {
 	}
 	staged, streamID := upload.takeStaged(), upload.streamID
 	upload.stores.Go(func() {
-		err := upload.storeSegment(staged, func(target pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
-			response, err := callShard(upload.ctx, upload.client, target.shard, metadatapb.MetadataClient.CommitSegment, &metadatapb.CommitSegmentRequest{
-				BucketId: target.bucketID, Key: target.key, StreamId: streamID, Offset: uint64(staged.offset), Segment: uploaded,
-			})
-			return response.GetPieceCount(), err
-		})
+		err := upload.storeSegment(
+			staged,
+			func(target pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+				response, err := callShard(
+					upload.ctx,
+					upload.client,
+					target.shard,
+					metadatapb.MetadataClient.CommitSegment,
+					&metadatapb.CommitSegmentRequest{
+						BucketId: target.bucketID,
+						Key:      target.key,
+						StreamId: streamID,
+						Offset:   uint64(staged.offset),
+						Segment:  uploaded,
+					},
+				)
+				return response.GetPieceCount(), err
+			},
+		)
 		if err != nil {
 			upload.cancel(err)
 		}
@@ -220,19 +244,32 @@ func (upload *upload) commit() error {
 	onlySegment := upload.takeStaged()
 	upload.mutex.Unlock()
 	if onlySegment != nil {
-		return upload.storeSegment(onlySegment, func(write pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
-			return upload.request.commit(upload.ctx, write, &metadatapb.Content{Segment: uploaded})
-		})
+		return upload.storeSegment(
+			onlySegment,
+			func(write pendingWrite, uploaded *metadatapb.UploadedSegment) (uint32, error) {
+				return upload.request.commit(upload.ctx, write, &metadatapb.Content{Segment: uploaded})
+			},
+		)
 	}
 	if upload.stores.Wait(); upload.ctx.Err() != nil {
 		return upload.ctx.Err()
 	}
-	_, err := withTicket(upload.getCallContext(upload.readSize), upload.client, upload.request.bucket, upload.request.key, func(write pendingWrite) (uint32, error) {
-		if err := upload.pinTarget(write.location); err != nil {
-			return 0, err
-		}
-		return upload.request.commit(upload.ctx, write, &metadatapb.Content{Ticket: write.ticket, StreamId: upload.streamID, Size: uint64(upload.readSize)})
-	})
+	_, err := withTicket(
+		upload.getCallContext(upload.readSize),
+		upload.client,
+		upload.request.bucket,
+		upload.request.key,
+		func(write pendingWrite) (uint32, error) {
+			if err := upload.pinTarget(write.location); err != nil {
+				return 0, err
+			}
+			return upload.request.commit(
+				upload.ctx,
+				write,
+				&metadatapb.Content{Ticket: write.ticket, StreamId: upload.streamID, Size: uint64(upload.readSize)},
+			)
+		},
+	)
 	return err
 }
 

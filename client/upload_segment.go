@@ -15,7 +15,10 @@ import (
 
 // storeSegment encodes staged, whose ownership it takes, puts its pieces and
 // passes their receipts to commit.
-func (upload *upload) storeSegment(staged *stagedSegment, commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error)) error {
+func (upload *upload) storeSegment(
+	staged *stagedSegment,
+	commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error),
+) error {
 	defer staged.release()
 	if err := staged.moveToMemory(upload.ctx, staged.size); err != nil {
 		return err
@@ -51,16 +54,32 @@ func (upload *upload) storeSegment(staged *stagedSegment, commit func(pendingWri
 	return err
 }
 
-func (upload *upload) beginSegment(ctx context.Context, plaintext []byte, reservation *membudget.Reservation) (write pendingWrite, store *transfer.Store, err error) {
+func (upload *upload) beginSegment(
+	ctx context.Context,
+	plaintext []byte,
+	reservation *membudget.Reservation,
+) (write pendingWrite, store *transfer.Store, err error) {
 	var target location
 	client, key := upload.client, upload.request.key
-	begin, err := withKey(ctx, client, upload.request.bucket, key, func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
-		target = resolved
-		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{
-			BucketId: target.bucketID, Key: key, MaxSize: uint32(len(plaintext)),
-			ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
-		})
-	})
+	begin, err := withKey(
+		ctx,
+		client,
+		upload.request.bucket,
+		key,
+		func(resolved location) (*metadatapb.BeginSegmentResponse, error) {
+			target = resolved
+			return callShard(
+				ctx,
+				client,
+				target.shard,
+				metadatapb.MetadataClient.BeginSegment,
+				&metadatapb.BeginSegmentRequest{
+					BucketId: target.bucketID, Key: key, MaxSize: uint32(len(plaintext)),
+					ConnectionLimit: client.shared.getUploadNodeLimit(), SubsetSeed: client.shared.subsetSeed,
+				},
+			)
+		},
+	)
 	if err == nil {
 		err = upload.pinTarget(target)
 	}
@@ -102,7 +121,11 @@ func (client *Client) addLateReceipts(target location, store *transfer.Store, re
 // commit with an unknown outcome, because it ignores a stream that is in use.
 func (upload *upload) abortStream() {
 	client, shard := upload.client, upload.target.shard
-	request := &metadatapb.AbortStreamRequest{BucketId: upload.target.bucketID, Key: strings.Clone(upload.target.key), StreamId: upload.streamID}
+	request := &metadatapb.AbortStreamRequest{
+		BucketId: upload.target.bucketID,
+		Key:      strings.Clone(upload.target.key),
+		StreamId: upload.streamID,
+	}
 	client.shared.runInBackground("AbortStream", func(ctx context.Context) error {
 		_, err := callShard(ctx, client, shard, metadatapb.MetadataClient.AbortStream, request)
 		return err
@@ -135,7 +158,13 @@ func (upload *upload) explainRefusedBucket(ctx context.Context, err error) error
 		return err
 	}
 	upload.client.shared.buckets.remove(upload.request.bucket)
-	if _, resolveErr := upload.client.resolveBucket(ctx, upload.request.bucket); errors.Is(resolveErr, ErrBucketNotFound) {
+	if _, resolveErr := upload.client.resolveBucket(
+		ctx,
+		upload.request.bucket,
+	); errors.Is(
+		resolveErr,
+		ErrBucketNotFound,
+	) {
 		return resolveErr
 	}
 	return fmt.Errorf("%w: the bucket changed during the upload: %s", ErrUnavailable, err.Error())

@@ -56,7 +56,12 @@ type measurement struct {
 	objects *workload.Objects
 }
 
-func measureCluster(ctx context.Context, bed *testbed.Testbed, options Options, loop measure.ClosedLoop) (Result, error) {
+func measureCluster(
+	ctx context.Context,
+	bed *testbed.Testbed,
+	options Options,
+	loop measure.ClosedLoop,
+) (Result, error) {
 	objects, err := workload.NewObjects(testbed.Bucket, int(options.ObjectSize))
 	if err != nil {
 		return Result{}, err
@@ -102,7 +107,11 @@ func (run *measurement) measureAudits(ctx context.Context) (result Result, err e
 		return result, err
 	}
 	defer audits.pool.Close()
-	result.LoopResult, err = run.loop.MeasureOperation(run.bed.CPU, 1, func() error { return audits.auditRandomStripe(ctx) })
+	result.LoopResult, err = run.loop.MeasureOperation(
+		run.bed.CPU,
+		1,
+		func() error { return audits.auditRandomStripe(ctx) },
+	)
 	return result, err
 }
 
@@ -118,7 +127,11 @@ func (run *measurement) newMeteredStore() *meteredStore {
 	return store
 }
 
-func (run *measurement) newOperation(ctx context.Context, objects *workload.Objects, store workload.Store) func() error {
+func (run *measurement) newOperation(
+	ctx context.Context,
+	objects *workload.Objects,
+	store workload.Store,
+) func() error {
 	if run.options.Operation == Upload {
 		return func() error { return objects.Put(ctx, store, objects.AddKey()) }
 	}

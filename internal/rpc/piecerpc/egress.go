@@ -47,7 +47,11 @@ func estimateResponseSize(items []GetItem) (size int64) {
 }
 
 // admitTransfer precedes the reading of a response of about size bytes. The permit is nil for a small one.
-func (egress *egress) admitTransfer(ctx context.Context, priority Priority, size int64) (_ *linkshare.Permit, isAdmitted bool) {
+func (egress *egress) admitTransfer(
+	ctx context.Context,
+	priority Priority,
+	size int64,
+) (_ *linkshare.Permit, isAdmitted bool) {
 	if _, isAdmitted := egress.scheduleSend(priority, size, false); !isAdmitted {
 		return nil, false
 	}

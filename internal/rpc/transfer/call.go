@@ -339,10 +339,11 @@ func (call *call) returnPermit() {
 		return
 	}
 	duration := call.getAge(call.endedAt)
+	isSlow := duration > getTransferTime(call.size, linkshare.TargetBytesPerSecond)
 	switch {
 	case call.outcome == OutcomeOK:
 		permit.Complete(call.servedSize, max(duration-call.handshakeDuration, duration/4))
-	case errors.Is(call.err, piecerpc.ErrConnectionLost) && duration > getTransferTime(call.size, linkshare.TargetBytesPerSecond):
+	case errors.Is(call.err, piecerpc.ErrConnectionLost) && isSlow:
 		// A node closes the connection of a transfer that is too slow.
 		permit.Complete(call.size, duration)
 	default:

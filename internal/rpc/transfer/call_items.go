@@ -158,7 +158,12 @@ func (call *call) verifyReceipts() {
 	rejectReceipt := func(index int) {
 		if request := &call.requests[index]; request.outcome == OutcomeOK {
 			request.setVerificationError(
-				fmt.Errorf("node at %s returned an invalid receipt for piece %d", call.node.Address, request.write.Number))
+				fmt.Errorf(
+					"node at %s returned an invalid receipt for piece %d",
+					call.node.Address,
+					request.write.Number,
+				),
+			)
 		}
 	}
 	for index := range call.requests {
@@ -174,7 +179,8 @@ func (call *call) verifyReceipts() {
 			KeyVersion:     item.Order.KeyVersion,
 			MAC:            results[index].Receipt.MAC,
 		}
-		if call.checkStatus(request, results[index].Status, request.write.Number) && results[index].Receipt != expected {
+		if call.checkStatus(request, results[index].Status, request.write.Number) &&
+			results[index].Receipt != expected {
 			rejectReceipt(index)
 		}
 	}

@@ -33,7 +33,12 @@ func (source *Source) StartFetch(stripes merkle.StripeRange, slack time.Duration
 	fetch := &Fetch{
 		source:  source,
 		session: source.engine.scheduler.NewSession(config),
-		read:    Read{Segment: &source.segment, Stripes: stripes, Holders: source.holders, RequiredCount: ids.RequiredPieces},
+		read: Read{
+			Segment:       &source.segment,
+			Stripes:       stripes,
+			Holders:       source.holders,
+			RequiredCount: ids.RequiredPieces,
+		},
 	}
 	fetch.session.AddReads(&fetch.read)
 	return fetch
@@ -64,8 +69,14 @@ func (fetch *Fetch) Decode(ctx context.Context, getBuffer func() []byte) ([]byte
 
 func (fetch *Fetch) newExhaustionError() error {
 	read := &fetch.read
-	err := fmt.Errorf("%w: at most %d of the %d listed pieces of segment %s are readable, expected %d",
-		ErrSourcesExhausted, len(read.Holders)-len(read.Failures), len(read.Holders), fetch.source.ID, ids.RequiredPieces)
+	err := fmt.Errorf(
+		"%w: at most %d of the %d listed pieces of segment %s are readable, expected %d",
+		ErrSourcesExhausted,
+		len(read.Holders)-len(read.Failures),
+		len(read.Holders),
+		fetch.source.ID,
+		ids.RequiredPieces,
+	)
 	if len(read.Failures) == 0 {
 		return err
 	}

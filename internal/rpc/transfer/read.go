@@ -146,7 +146,14 @@ func (session *Session) AddReads(reads ...*Read) {
 	totalSize := 0
 	for _, read := range reads {
 		if err := read.Segment.Geometry.ValidateRange(read.Stripes); err != nil || len(read.Holders) > ids.TotalPieces {
-			panic(fmt.Sprintf("read of segment %s with %d holders is invalid: %v", read.Segment.ID, len(read.Holders), err))
+			panic(
+				fmt.Sprintf(
+					"read of segment %s with %d holders is invalid: %v",
+					read.Segment.ID,
+					len(read.Holders),
+					err,
+				),
+			)
 		}
 		_, read.rangeSize = read.Segment.Geometry.GetByteRange(read.Stripes)
 		read.holderStates = make([]holderState, len(read.Holders))

@@ -65,8 +65,12 @@ func TestFaultyHoldersAreReplacedAndThenAvoided(t *testing.T) {
 					for range 3 {
 						readSegment(ids.RequiredPieces)
 					}
-					checkAtMost(t, "a later read", min(readSegment(ids.RequiredPieces), readSegment(ids.RequiredPieces)),
-						250*time.Millisecond)
+					checkAtMost(
+						t,
+						"a later read",
+						min(readSegment(ids.RequiredPieces), readSegment(ids.RequiredPieces)),
+						250*time.Millisecond,
+					)
 				})
 			})
 		}
@@ -82,7 +86,8 @@ func TestReadEndsOnceTooFewHoldersRemain(t *testing.T) {
 		session := cluster.newScheduler(nil).NewSession(foreground)
 		defer session.Close()
 		session.AddReads(read)
-		if waitForReads(t, session, 1) != 0 || len(read.Failures) != 2 || read.Failures[0].Outcome != transfer.OutcomeMissing {
+		if waitForReads(t, session, 1) != 0 || len(read.Failures) != 2 ||
+			read.Failures[0].Outcome != transfer.OutcomeMissing {
 			t.Errorf("failures are %v, expected an incomplete read with 2 missing pieces", read.Failures)
 		}
 		checkAtMost(t, "the duration", time.Since(startedAt), 250*time.Millisecond)
@@ -102,15 +107,27 @@ func TestManyProcessesShareSlowLinks(t *testing.T) {
 					for range processCount {
 						scheduler := cluster.newScheduler(nil)
 						for range readCount / processCount {
-							readers.Go(func() { timeReads(t, scheduler, config, stored.newReads(cluster.holders, requiredCount)...) })
+							readers.Go(
+								func() { timeReads(t, scheduler, config, stored.newReads(cluster.holders, requiredCount)...) },
+							)
 						}
 					}
 					time.Sleep(2 * time.Second)
-					auditDuration := timeReads(t, cluster.newScheduler(nil), foreground, stored.newShareRead(cluster.holders[1]))
+					auditDuration := timeReads(
+						t,
+						cluster.newScheduler(nil),
+						foreground,
+						stored.newShareRead(cluster.holders[1]),
+					)
 					checkAtMost(t, "an audit with its dial", auditDuration, 2*time.Second)
 					readers.Wait()
 					usefulSize := readCount * requiredCount * stored.Geometry.PieceLength
-					checkAtMost(t, "the duration", time.Since(startedAt), getLinkTime(usefulSize, (4*nodeCount-3)*megabit)*16/10)
+					checkAtMost(
+						t,
+						"the duration",
+						time.Since(startedAt),
+						getLinkTime(usefulSize, (4*nodeCount-3)*megabit)*16/10,
+					)
 					checkAtMost(t, "the received size in percent", 100*cluster.getReceivedSize()/usefulSize, 115)
 				})
 			})
@@ -133,7 +150,12 @@ func TestSilentlyDroppedConnectionIsReplaced(t *testing.T) {
 		scheduler := cluster.newScheduler(nil)
 		timeReads(t, scheduler, foreground, stored.newShareRead(cluster.holders[0]))
 		cluster.links[0].epoch.Add(1)
-		checkAtMost(t, "the read", timeReads(t, scheduler, foreground, stored.newShareRead(cluster.holders[0])), 3*time.Second)
+		checkAtMost(
+			t,
+			"the read",
+			timeReads(t, scheduler, foreground, stored.newShareRead(cluster.holders[0])),
+			3*time.Second,
+		)
 	})
 }
 
@@ -180,8 +202,14 @@ func TestNodeObeysItsSendLimitAndBusyReadsAreRetried(t *testing.T) {
 
 		sums := recorder.TakeSums()[0]
 		rangeCount := processCount * len(stored.newReads(nil, 1))
-		if int(sums.OtherBytes) != totalSize || sums.BusyCount == 0 || int(sums.ServedCount+sums.BusyCount) != rangeCount {
-			t.Errorf("the recorder has %v, expected %d bytes and %d first attempts, some busy", sums, totalSize, rangeCount)
+		if int(sums.OtherBytes) != totalSize || sums.BusyCount == 0 ||
+			int(sums.ServedCount+sums.BusyCount) != rangeCount {
+			t.Errorf(
+				"the recorder has %v, expected %d bytes and %d first attempts, some busy",
+				sums,
+				totalSize,
+				rangeCount,
+			)
 		}
 	})
 }
@@ -220,7 +248,11 @@ func TestReadsSurviveRandomFaultsAndCancellations(t *testing.T) {
 				scheduler := cluster.newScheduler(nil)
 				var readers sync.WaitGroup
 				for range 40 {
-					cluster.setBehavior(random.IntN(faultyCount), 1, piecetest.Behavior(random.IntN(int(piecetest.Missing)+1)))
+					cluster.setBehavior(
+						random.IntN(faultyCount),
+						1,
+						piecetest.Behavior(random.IntN(int(piecetest.Missing)+1)),
+					)
 					cluster.links[random.IntN(faultyCount)].epoch.Add(random.Int64N(2))
 					cluster.links[random.IntN(nodeCount)].setRate(megabit << random.IntN(8))
 					config := transfer.SessionConfig{Priority: piecerpc.Priority(random.IntN(2))}

@@ -17,7 +17,10 @@ import (
 
 func resolveToLoopback(_ context.Context, aliases []uint32) (addresses []*metadatapb.NodeAddress, _ error) {
 	for _, alias := range aliases {
-		addresses = append(addresses, &metadatapb.NodeAddress{Alias: alias, NodeId: make([]byte, len(ids.NodeID{})), Address: "127.0.0.1:1"})
+		addresses = append(
+			addresses,
+			&metadatapb.NodeAddress{Alias: alias, NodeId: make([]byte, len(ids.NodeID{})), Address: "127.0.0.1:1"},
+		)
 	}
 	return addresses, nil
 }
@@ -30,8 +33,15 @@ func FuzzNewSource(f *testing.F) {
 	layout, err := segment.NewLayout(1000)
 	testcheck.RequireNoError(f, err)
 	valid := &metadatapb.Segment{
-		SegmentId: make([]byte, len(ids.SegmentID{})), Root: make([]byte, len(ids.Hash{})), SegmentKey: make([]byte, segment.KeySize),
-		Size: uint32(layout.PlaintextSize), ShareSize: uint32(layout.ShareSize), PieceSize: uint32(layout.PieceLength),
+		SegmentId: make(
+			[]byte,
+			len(ids.SegmentID{}),
+		),
+		Root:           make([]byte, len(ids.Hash{})),
+		SegmentKey:     make([]byte, segment.KeySize),
+		Size:           uint32(layout.PlaintextSize),
+		ShareSize:      uint32(layout.ShareSize),
+		PieceSize:      uint32(layout.PieceLength),
 		HolderStatuses: make([]byte, 2),
 		Orders: &metadatapb.Orders{
 			PieceNumbers: []byte{0, ids.TotalPieces - 1}, Aliases: []uint32{1, 2}, AddressVersions: []uint32{0, 1},
@@ -57,7 +67,12 @@ func FuzzNewSource(f *testing.F) {
 		for _, holder := range source.holders {
 			number := holder.Order.Piece.Number
 			if number >= ids.TotalPieces || slices.Contains(numbers, number) {
-				t.Fatalf("piece number %d follows %v, expected distinct numbers below %d", number, numbers, ids.TotalPieces)
+				t.Fatalf(
+					"piece number %d follows %v, expected distinct numbers below %d",
+					number,
+					numbers,
+					ids.TotalPieces,
+				)
 			}
 			numbers = append(numbers, number)
 		}

@@ -138,7 +138,10 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	}
 	store.quorum = min(quorumPieces, len(targets))
 	if pieceCount, _ := ctx.Value(pieceCountKey{}).(int); pieceCount > 0 {
-		rand.Shuffle(len(targets), func(left, right int) { targets[left], targets[right] = targets[right], targets[left] })
+		rand.Shuffle(
+			len(targets),
+			func(left, right int) { targets[left], targets[right] = targets[right], targets[left] },
+		)
 		store.quorum = min(pieceCount, len(targets))
 		targets = targets[:store.quorum]
 	}
@@ -155,9 +158,15 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 		return nil, err
 	}
 	if store.confirmedCount < ids.MinimumCommitPieces {
-		return nil, fmt.Errorf("%w: %d of %d puts of segment %s succeeded, expected at least %d; last failure: %s",
-			objecterror.ErrTooFewPieces, store.confirmedCount, len(store.puts), store.segment.ID, ids.MinimumCommitPieces,
-			fmt.Sprint(store.lastFailure))
+		return nil, fmt.Errorf(
+			"%w: %d of %d puts of segment %s succeeded, expected at least %d; last failure: %s",
+			objecterror.ErrTooFewPieces,
+			store.confirmedCount,
+			len(store.puts),
+			store.segment.ID,
+			ids.MinimumCommitPieces,
+			fmt.Sprint(store.lastFailure),
+		)
 	}
 	return store.takeReceipts(), nil
 }
@@ -193,8 +202,11 @@ func (store *Store) waitForQuorum(ctx context.Context) bool {
 		case <-quorumTimer:
 			return false
 		case <-ctx.Done():
-			store.lastFailure = fmt.Errorf("%d puts were unfinished after %s: this machine's link or the nodes are too slow",
-				store.countPieces((*pieceProgress).isPending), time.Since(store.startedAt).Round(time.Millisecond))
+			store.lastFailure = fmt.Errorf(
+				"%d puts were unfinished after %s: this machine's link or the nodes are too slow",
+				store.countPieces((*pieceProgress).isPending),
+				time.Since(store.startedAt).Round(time.Millisecond),
+			)
 			return false
 		}
 	}
