@@ -56,7 +56,7 @@ func (r *run) checkHealth(ctx context.Context) error {
 		name, isRecovered := r.nodes[node.Alias].Name, node.State == fleet.StateOnline && node.AuditsPending == 0
 		switch {
 		case slices.Contains(r.schedule.Cheaters, name):
-			isRecovered = node.Facts.HasAny(verdictFacts)
+			isRecovered = r.isCaught(name, node.Facts)
 		case r.isDamaged[node.Alias]:
 			isRecovered = true
 		case slices.Contains(exitingNodes, name):
@@ -84,7 +84,8 @@ func (r *run) checkVerdicts(ctx context.Context) error {
 	for _, node := range nodes {
 		name, hasVerdict := r.nodes[node.Alias].Name, node.Facts.HasAny(verdictFacts)
 		if slices.Contains(r.schedule.Cheaters, name) {
-			r.report.expect(CheckCheaterCaught, hasVerdict, "the cheater %s", r.describeNode(ctx, node, !hasVerdict))
+			isCaught := r.isCaught(name, node.Facts)
+			r.report.expect(CheckCheaterCaught, isCaught, "the cheater %s", r.describeNode(ctx, node, !isCaught))
 		} else if isPenalised := hasVerdict || node.AuditsFailed > 0; !r.isDamaged[node.Alias] {
 			r.report.expect(CheckHonestNode, !isPenalised, "the honest %s", r.describeNode(ctx, node, isPenalised))
 		}

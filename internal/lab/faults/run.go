@@ -48,14 +48,16 @@ var clusterSettings = map[string]string{
 	// An outage of a dozen nodes causes repair.
 	"repair.threshold": "70",
 	// Only repair that is not urgent is distinguishable at the nodes, by its priority.
-	"repair.urgent_threshold":  strconv.Itoa(ids.MinimumCommitPieces),
-	"node.offline_timeout":     "3s",
-	"audit.challenges_per_day": "86400",
-	"audit.timeout":            "2s",
-	"containment.deadline":     "30s",
-	"upload.commit_timeout":    "12s",
-	"gc.interval":              "4s",
-	"gc.trash_retention":       "2s",
+	"repair.urgent_threshold":    strconv.Itoa(ids.MinimumCommitPieces),
+	"node.offline_timeout":       "3s",
+	"audit.challenges_per_day":   "86400",
+	"audit.timeout":              "2s",
+	"service.interval":           "1s",
+	"service.challenge_interval": "10s",
+	"containment.deadline":       "30s",
+	"upload.commit_timeout":      "12s",
+	"gc.interval":                "4s",
+	"gc.trash_retention":         "2s",
 }
 
 // Options configures Run.
@@ -193,7 +195,7 @@ func (r *run) runInDirectory(ctx context.Context, directory string) error {
 	}
 	defer timeline.Close()
 	err = os.Mkdir(r.environment.directory, 0o700)
-	for index, cheat := range [schedule.CheaterCount]host.Cheat{host.CheatDrop, host.CheatStall, host.CheatCorrupt} {
+	for index, cheat := range cheats {
 		name := r.schedule.Cheaters[index]
 		r.environment.conditions[name] = host.Conditions{Cheat: cheat}
 		err = errors.Join(err, host.SaveConditions(r.environment.directory, name, r.environment.conditions[name]))

@@ -55,6 +55,9 @@ const (
 	CheatStall = Cheat(faultynode.BehaviorStallMissing)
 	// CheatCorrupt serves wrong bytes for every piece.
 	CheatCorrupt = Cheat(faultynode.BehaviorCorrupt)
+	// CheatRetriesOnly refuses every first attempt, and passes every audit at its retry. Most
+	// pieces of a run have one share, so a node that served only audits would serve them too.
+	CheatRetriesOnly = Cheat(faultynode.BehaviorRetriesOnly)
 )
 
 func getConditionsPath(directory, name string) string {

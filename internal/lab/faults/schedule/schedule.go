@@ -20,7 +20,7 @@ const (
 	// MaxDamagedNodes counts cheaters and nodes whose disk is wiped, rolled back or unreadable.
 	MaxDamagedNodes = ids.MinimumCommitPieces - ids.RequiredPieces
 	// CheaterCount is the number of ways to cheat.
-	CheaterCount = 3
+	CheaterCount = 4
 	// ExitCount leaves spare nodes in a fleet of MinNodeCount.
 	ExitCount = 2
 	// MinNodeCount has a healthy node for every slot after all losses and exits.
