@@ -53,6 +53,7 @@ type countingMachine struct {
 }
 
 func (m countingMachine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
+	entry.FeatureVersion = feature.Latest // The simulated hosts negotiate only version 1.
 	result, err := m.StateMachine.Apply(transaction, entry)
 	var command proto.Message = &shardpb.Command{}
 	encoded := entry.Command
@@ -231,7 +232,7 @@ func (w *productionWorkload) generateValue(field protoreflect.FieldDescriptor, e
 		return protoreflect.ValueOfUint64(uint64(small))
 	case protoreflect.Int64Kind:
 		duration := choose(w.random, time.Second, 10*time.Second, time.Hour)
-		if field.Name() == "deadline" {
+		if field.Name() == "deadline" || field.Name() == "apply_deadline" {
 			return protoreflect.ValueOfInt64(int64(w.now.Add(duration)))
 		}
 		return protoreflect.ValueOfInt64(int64(duration))
@@ -290,4 +291,4 @@ func TestProductionStateMachinesAgreeUnderFaults(t *testing.T) {
 		"accepted_change_segments", "accepted_sweep", "accepted_join_node", "accepted_create_bucket", "accepted_update_liveness", "accepted_issue_round")
 }
 
-func (*capturingGroup) GetFeatureVersion() uint32 { return feature.Version1 }
+func (*capturingGroup) GetFeatureVersion() uint32 { return feature.Latest }
