@@ -121,7 +121,9 @@ func (server *Server) planCorrection(bucket ids.BucketID, seal *shardpb.SealRow)
 		return &shardpb.Command{Command: &shardpb.Command_RemoveBucket{RemoveBucket: removal}}
 	case record != nil && record.Phase == controlpb.BucketPhase_BUCKET_PHASE_ACTIVE && seal.GetIsSealed():
 		// The control group has lost or abandoned the attempt.
-		unseal := &shardpb.SetSeal{BucketId: uint64(bucket), Attempt: seal.Attempt, Action: shardpb.SetSeal_ACTION_UNSEAL}
+		unseal := &shardpb.SetSeal{
+			BucketId: uint64(bucket), Attempt: seal.Attempt, Action: shardpb.SetSeal_ACTION_UNSEAL,
+		}
 		return &shardpb.Command{Command: &shardpb.Command_SetSeal{SetSeal: unseal}}
 	default:
 		return nil

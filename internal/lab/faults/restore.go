@@ -25,7 +25,9 @@ const restoreStepDuration = 9 * time.Second
 func (r *run) runRestore(ctx context.Context) error {
 	fault := *r.schedule.Restore
 	directory := filepath.Join(r.environment.directory, "backup")
-	coordinators, err := r.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleCoordinator })
+	coordinators, err := r.ListNames(func(process devcluster.Process) bool {
+		return process.Role == devcluster.RoleCoordinator
+	})
 	if err != nil {
 		return err
 	}

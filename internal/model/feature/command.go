@@ -94,7 +94,8 @@ func checkEnumValues(message protoreflect.Message, field protoreflect.FieldDescr
 func convertToUnknownField(message protoreflect.Message, field protoreflect.FieldDescriptor) error {
 	isolated := message.New()
 	isolated.Set(field, message.Get(field))
-	unknownFields, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(message.GetUnknown(), isolated.Interface())
+	encoding := proto.MarshalOptions{Deterministic: true}
+	unknownFields, err := encoding.MarshalAppend(message.GetUnknown(), isolated.Interface())
 	if err != nil {
 		return fmt.Errorf("encode field %s: %w", field.FullName(), err)
 	}

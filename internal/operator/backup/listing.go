@@ -77,7 +77,8 @@ func (list *listing) fetchPageWithRetries(ctx context.Context, firstSegment ids.
 			return nil, fmt.Errorf("node %d is unknown", list.alias)
 		}
 		entries, err := list.fetchPage(ctx, node, firstSegment)
-		if err == nil || errors.Is(err, errListingUnsupported) || attempt == maxListAttempts || !node.Facts.IsReachable() {
+		isLastAttempt := attempt == maxListAttempts || !node.Facts.IsReachable()
+		if err == nil || errors.Is(err, errListingUnsupported) || isLastAttempt {
 			return entries, err
 		}
 		if err := poll.SleepFor(ctx, listRetryDelay); err != nil {

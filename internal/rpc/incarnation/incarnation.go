@@ -53,14 +53,14 @@ func parseValue(values []string) ids.Incarnation {
 // SetReplyValue attaches value to the reply of the unary handler that owns ctx.
 func SetReplyValue(ctx context.Context, value ids.Incarnation) {
 	if value != 0 {
-		_ = grpc.SetTrailer(ctx, metadata.Pairs(metadataKey, formatValue(value))) // It fails only after the call has ended.
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(metadataKey, formatValue(value))) // It fails only after the call.
 	}
 }
 
 // SetStreamValue attaches value to the replies of stream. It must precede the first one.
 func SetStreamValue(stream grpc.ServerStream, value ids.Incarnation) {
 	if value != 0 {
-		_ = stream.SetHeader(metadata.Pairs(metadataKey, formatValue(value))) // It fails only after the call has ended.
+		_ = stream.SetHeader(metadata.Pairs(metadataKey, formatValue(value))) // It fails only after the call.
 	}
 }
 
@@ -100,7 +100,8 @@ func (tracker *Tracker) Observe(value ids.Incarnation) error {
 	for {
 		highest := tracker.GetHighest()
 		if value < highest {
-			return rpcerror.ToStatus(fmt.Errorf("the coordinator has cluster incarnation %d, which %d has superseded: %w",
+			return rpcerror.ToStatus(fmt.Errorf(
+				"the coordinator has cluster incarnation %d, which %d has superseded: %w",
 				value, highest, rpcerror.ErrUnavailable))
 		}
 		if value == highest || tracker.highest.CompareAndSwap(uint64(highest), uint64(value)) {

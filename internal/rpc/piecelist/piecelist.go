@@ -80,7 +80,8 @@ func EncodePage(pieces []ids.PieceID) []byte {
 // ParsePage decodes a node's answer to the order for firstSegment.
 func ParsePage(page []byte, firstSegment ids.SegmentID) ([]Entry, error) {
 	if len(page)%entrySize != 0 || len(page) > PageLength*entrySize {
-		return nil, fmt.Errorf("piece list has %d bytes, expected at most %d entries of %d", len(page), PageLength, entrySize)
+		return nil, fmt.Errorf("piece list has %d bytes, expected at most %d entries of %d",
+			len(page), PageLength, entrySize)
 	}
 	entries := make([]Entry, 0, len(page)/entrySize)
 	previous := firstSegment

@@ -48,5 +48,6 @@ func (g *generator) generateRestore(honestNodes []string) *Fault {
 	if !isDue && !slices.Contains(g.Kinds, KindRestore) {
 		return nil
 	}
-	return &Fault{Kind: KindRestore, Role: devcluster.RoleCoordinator, Targets: g.chooseNames(honestNodes, restoreOutageNodeCount)}
+	targets := g.chooseNames(honestNodes, restoreOutageNodeCount)
+	return &Fault{Kind: KindRestore, Role: devcluster.RoleCoordinator, Targets: targets}
 }

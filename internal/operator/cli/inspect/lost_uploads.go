@@ -54,7 +54,9 @@ func (cluster cluster) findLostUploads(ctx context.Context, limit uint32, aborts
 	for shard := range ids.ShardID(cluster.shardCount) {
 		response, err := backup.CallReconciliation(ctx, cluster.coordinators, shard.Group(),
 			restorepb.ReconciliationClient.FindLostUploads,
-			&restorepb.FindLostUploadsRequest{Shard: uint32(shard), Limit: limit - uint32(len(report.LostUploads)), Aborts: aborts})
+			&restorepb.FindLostUploadsRequest{
+				Shard: uint32(shard), Limit: limit - uint32(len(report.LostUploads)), Aborts: aborts,
+			})
 		if err != nil {
 			return report, fmt.Errorf("scan the uploads of shard %d: %w", shard, err)
 		}
