@@ -28,6 +28,9 @@ const drainTimeout = 5 * time.Second
 
 // Run serves until ctx is canceled, then hands its leaderships to other members.
 func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger) (err error) {
+	if err := processlimit.RequestHugePages(); err != nil {
+		logger.Warn("running without huge pages", "error", err)
+	}
 	routerConfig, err := settings.GetRouterConfig()
 	if err != nil {
 		return err

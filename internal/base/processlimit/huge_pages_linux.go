@@ -1,0 +1,28 @@
+package processlimit
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxHugeHeapSize covers the heap of a coordinator with 20,000 nodes.
+const maxHugeHeapSize = 8 << 30
+
+// RequestHugePages asks the kernel to back the future heap with transparent huge pages,
+// which most distributions provide only on request. It advises an untouched allocation and
+// frees it, so the heap grows into that address range. Call it when the process starts.
+// journal/coordinator-cost.md has the gain.
+func RequestHugePages() error {
+	availableSize, err := GetAvailableMemory()
+	if err != nil {
+		return err
+	}
+	defer debug.FreeOSMemory()
+	size := min(availableSize/4, maxHugeHeapSize)
+	if err := unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE); err != nil {
+		return fmt.Errorf("request huge pages for %d bytes: %w", size, err)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package processlimit
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+// readMappingFlags returns the kernel's flags of the mapping that contains address.
+func readMappingFlags(t *testing.T, address uintptr) []string {
+	t.Helper()
+	content, err := os.ReadFile("/proc/self/smaps")
+	testcheck.RequireNoError(t, err)
+	containsAddress := false
+	for line := range strings.Lines(string(content)) {
+		var start, end uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x ", &start, &end); err == nil {
+			containsAddress = start <= address && address < end
+		}
+		if flags, found := strings.CutPrefix(line, "VmFlags:"); found && containsAddress {
+			return strings.Fields(flags)
+		}
+	}
+	return nil
+}
+
+func TestLaterAllocationsAreEligibleForHugePages(t *testing.T) {
+	err := RequestHugePages()
+	if errors.Is(err, unix.EINVAL) {
+		t.Skip("the kernel has no transparent huge pages")
+	}
+	testcheck.RequireNoError(t, err)
+	allocation := make([]byte, 256<<20)
+	flags := readMappingFlags(t, reflect.ValueOf(&allocation[len(allocation)-1]).Pointer())
+	if !slices.Contains(flags, "hg") {
+		t.Errorf("a new allocation has the flags %v, expected hg among them", flags)
+	}
+}

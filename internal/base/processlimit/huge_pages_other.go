@@ -1,0 +1,6 @@
+//go:build !linux
+
+package processlimit
+
+// RequestHugePages has no effect on this operating system.
+func RequestHugePages() error { return nil }
