@@ -41,7 +41,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&options.bucketName, "bucket", "", "verify only this bucket")
 	command.Flags().Float64Var(&options.sampleFraction, "sample", 1, "verify this random fraction of the segments")
-	command.Flags().DurationVar(&options.nodeTimeout, "node-timeout", verify.DefaultNodeTimeout, "timeout of one read from a node")
+	command.Flags().DurationVar(&options.nodeTimeout, "node-timeout", verify.DefaultNodeTimeout, "how long a node may be silent")
 	return bindAction(command, options.verifyCluster, formatVerification)
 }
 
