@@ -3,59 +3,62 @@ package faults
 import (
 	"slices"
 
-	"github.com/nimbara/nimbara/internal/lab/faults/trace"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-// segmentGain sums the improvements of one segment between consecutive scans.
-type segmentGain struct {
-	// pieceCount slots got a new holder, in scanCount scans.
-	pieceCount, scanCount int
+// repairProgress sums the repairs of one shard between consecutive scans.
+type repairProgress struct {
+	// movedBytes is the traffic that workers reported.
+	movedBytes uint64
+	// justifiedBytes is the traffic that the observed replacements can have needed.
+	justifiedBytes uint64
 }
 
-// recordGain adds the slots of after that got a new holder since before.
-func (observer *shardObserver) recordGain(before, after *record.Segment) {
-	gain := observer.gains[after.ID]
-	previousPieceCount := gain.pieceCount
+// addScan adds the changes from before to after. A restore may lower the traffic counters.
+func (progress *repairProgress) addScan(before, after *shardScan) {
+	progress.movedBytes += after.repairBytes - min(before.repairBytes, after.repairBytes)
+	for id, segment := range after.segments {
+		if previous := before.segments[id]; previous != nil {
+			transferCount := countJustifiedTransfers(previous, segment, after.nodesAfter)
+			progress.justifiedBytes += uint64(transferCount) * uint64(segment.PieceSize)
+		}
+	}
+}
+
+// countJustifiedTransfers allows a copy for each piece of an exiting node, and one rebuild for
+// all other replacements.
+func countJustifiedTransfers(before, after *record.Segment, nodes *fleet.Table) int {
+	var writeCount, copyCount int
 	for number, slot := range after.Slots {
-		if slot.Generation > before.Slots[number].Generation {
-			gain.pieceCount++
+		previous := before.Slots[number]
+		if slot.Generation <= previous.Generation {
+			continue
+		}
+		writeCount++
+		if nodes.GetFacts(previous.Alias).HasAny(fleet.Exiting) {
+			copyCount++
 		}
 	}
-	if gain.pieceCount == previousPieceCount {
-		return
+	if writeCount == copyCount {
+		return 2 * copyCount
 	}
-	if observer.gains == nil {
-		observer.gains = map[ids.SegmentID]segmentGain{}
-	}
-	gain.scanCount++
-	observer.gains[after.ID] = gain
+	return ids.RequiredPieces + writeCount
 }
 
-// checkRepairProgress requires that most repair bytes raised some segment's health. A new holder
-// justifies one write, and each scan that shows any justifies the reads of one rebuild. Only the
-// segments of the last scans count, because the deletion of the others may have voided a repair.
-func checkRepairProgress(report *report, transfers []trace.Event, shards []*shardObserver) {
-	movedBytes := map[ids.SegmentID]int{}
-	for _, transfer := range transfers {
-		movedBytes[transfer.Piece.Segment] += int(transfer.ByteCount)
-	}
-	var totalBytes, usefulBytes int
+// checkRepairProgress requires that most repair bytes raised some segment's health.
+func checkRepairProgress(report *report, shards []*shardObserver) {
+	var movedBytes, usefulBytes uint64
 	for _, shard := range shards {
-		for id, segment := range shard.previous.segments {
-			gain := shard.gains[id]
-			justifiedBytes := (gain.pieceCount + gain.scanCount*ids.RequiredPieces) * int(segment.PieceSize)
-			totalBytes += movedBytes[id]
-			usefulBytes += min(movedBytes[id], justifiedBytes)
-		}
+		movedBytes += shard.progress.movedBytes
+		usefulBytes += min(shard.progress.justifiedBytes, shard.progress.movedBytes)
 	}
-	if totalBytes > 0 {
-		report.UsefulRepairFraction = float64(usefulBytes) / float64(totalBytes)
-		report.expect(CheckRepairProgress, 2*usefulBytes > totalBytes,
-			"%d of %d repair bytes raised the health of a segment, expected most", usefulBytes, totalBytes)
+	if movedBytes > 0 {
+		report.UsefulRepairFraction = float64(usefulBytes) / float64(movedBytes)
+		report.expect(CheckRepairProgress, 2*usefulBytes > movedBytes,
+			"%d of %d repair bytes raised the health of a segment, expected most", usefulBytes, movedBytes)
 	}
 }
 

@@ -27,6 +27,8 @@ type shardScan struct {
 	fleetEpoch fleet.Epoch
 	// shardTime is the replicated time of the checker's last scan.
 	shardTime clustertime.Time
+	// repairBytes is the shard's counter of bytes read plus written.
+	repairBytes uint64
 	// nodesAfter has every fact that the shard had applied at the read.
 	nodesBefore, nodesAfter *fleet.Table
 	segments                map[ids.SegmentID]*record.Segment
@@ -39,8 +41,8 @@ type shardObserver struct {
 	isDamaged map[ids.NodeAlias]bool
 	previous  shardScan
 	// sizes has the plaintext size of every segment that any scan listed.
-	sizes map[ids.SegmentID]int
-	gains map[ids.SegmentID]segmentGain
+	sizes    map[ids.SegmentID]int
+	progress repairProgress
 }
 
 func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan, err error) {
@@ -63,6 +65,7 @@ func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan,
 		return scan, err
 	}
 	err = r.Fleet.Refresh(ctx)
+	scan.repairBytes = shardReport.GetRepair().GetBytesRead() + shardReport.GetRepair().GetBytesWritten()
 	scan.shardTime = clustertime.Time(shardReport.GetScanTime())
 	view, _ = r.Fleet.GetView()
 	scan.nodesAfter = view.Nodes
@@ -103,7 +106,6 @@ func (observer *shardObserver) checkScan(scan shardScan) {
 		if before == nil {
 			before = &record.Segment{}
 		}
-		observer.recordGain(before, segment)
 		for number, slot := range segment.Slots {
 			if previous := before.Slots[number]; slot != previous {
 				observer.checkSlotChange(scan, ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}, previous, slot)
@@ -111,6 +113,7 @@ func (observer *shardObserver) checkScan(scan shardScan) {
 		}
 	}
 	observer.checkExits(scan)
+	observer.progress.addScan(&observer.previous, &scan)
 	observer.previous = scan
 }
 

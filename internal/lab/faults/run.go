@@ -126,8 +126,8 @@ type run struct {
 	// preloadedHealth is keyed by segment size.
 	preloadedHealth map[int]int
 	isRestored      bool
-	// faultsStartedAt, capRemovedAt and healedAt are trace.GetTime values.
-	faultsStartedAt, capRemovedAt, healedAt time.Duration
+	// faultsStartedAt and capRemovedAt are trace.GetTime values.
+	faultsStartedAt, capRemovedAt time.Duration
 
 	// mutex guards the remaining fields.
 	mutex            sync.Mutex
@@ -284,7 +284,6 @@ func (r *run) runPhases(ctx context.Context) error {
 	r.Logf("All faults have ended")
 	r.capRemovedAt = trace.GetTime()
 	err = r.checkHealed(ctx)
-	r.healedAt = trace.GetTime()
 	if err == nil && r.schedule.Restore != nil {
 		stopObservers() // Their checks assume one history.
 		err = runSteps(func() error { return r.runRestore(ctx) }, func() error { return r.checkHealed(ctx) })
@@ -322,7 +321,7 @@ func (r *run) checkRecords() error {
 	}
 	checkDurability(r.report, traces, segmentSizes, r.acknowledgements)
 	checkRepairCap(r.report, listRepairTransfers(traces, r.capRemovedAt, r.releases), repairCap)
-	checkRepairProgress(r.report, listRepairTransfers(traces, r.healedAt, nil), r.shards)
+	checkRepairProgress(r.report, r.shards)
 	checkRepairOrder(r.report, listRepairTransfers(traces, r.faultsStartedAt, nil), preloadedHealth)
 	for _, outcome := range r.report.PartialOutcomes {
 		checkPartialOutcome(r.report, outcome, listRepairTransfers(traces, outcome.windowEnd, nil))
