@@ -13,6 +13,32 @@ import (
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
+// pieceReservation is the memory and the uplink of the pieces of one segment.
+type pieceReservation struct {
+	memory *membudget.Reservation
+	uplink *transfer.UploadAdmission
+}
+
+func (shared *sharedState) reservePieces(ctx context.Context, size int) (pieceReservation, error) {
+	memory, err := shared.pieceMemory.Reserve(ctx, size)
+	if err != nil {
+		return pieceReservation{}, err
+	}
+	uplink, err := shared.scheduler.AdmitUpload(ctx, size)
+	if err != nil {
+		memory.Release()
+		return pieceReservation{}, err
+	}
+	return pieceReservation{memory: memory, uplink: uplink}, nil
+}
+
+func (reservation pieceReservation) shrink(size int) {
+	reservation.memory.Shrink(size)
+	reservation.uplink.Shrink(size)
+}
+
+func (reservation pieceReservation) release() { reservation.shrink(0) }
+
 // storeSegment encodes staged, whose ownership it takes, puts its pieces and
 // passes their receipts to commit.
 func (upload *upload) storeSegment(
@@ -27,14 +53,14 @@ func (upload *upload) storeSegment(
 	if err != nil {
 		return err
 	}
-	// Memory is reserved first, so that waiting does not consume the ticket's lifetime.
-	reservation, err := upload.client.shared.pieceMemory.Reserve(upload.ctx, layout.GetEncodedSize())
+	// The reservation comes first, so that waiting does not consume the ticket's lifetime.
+	reservation, err := upload.client.shared.reservePieces(upload.ctx, layout.GetEncodedSize())
 	if err != nil {
 		return err
 	}
 	write, store, err := upload.beginSegment(upload.getCallContext(staged.offset), staged.buffer.Bytes, reservation)
 	if err != nil {
-		reservation.Release()
+		reservation.release()
 		return err
 	}
 	staged.release()
@@ -48,7 +74,7 @@ func (upload *upload) storeSegment(
 		upload.client.addLateReceipts(write.location, store, reservation)
 	} else {
 		store.Close()
-		reservation.Release()
+		reservation.release()
 	}
 	upload.recordPieceCount(int(pieceCount))
 	return err
@@ -57,7 +83,7 @@ func (upload *upload) storeSegment(
 func (upload *upload) beginSegment(
 	ctx context.Context,
 	plaintext []byte,
-	reservation *membudget.Reservation,
+	reservation pieceReservation,
 ) (write pendingWrite, store *transfer.Store, err error) {
 	var target location
 	client, key := upload.client, upload.request.key
@@ -87,7 +113,7 @@ func (upload *upload) beginSegment(
 		return write, nil, err
 	}
 	store, err = client.shared.engine.NewStore(transfer.StoreRequest{
-		Begin: begin, Plaintext: plaintext, ReportMemory: reservation.Shrink, Resolve: client.resolveNodes,
+		Begin: begin, Plaintext: plaintext, ReportMemory: reservation.shrink, Resolve: client.resolveNodes,
 		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
 			request.BucketId, request.Key = target.bucketID, key
 			response, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.SelectMoreNodes, request)
@@ -99,12 +125,12 @@ func (upload *upload) beginSegment(
 
 // addLateReceipts finishes the puts of a committed segment in the background,
 // and then releases store and reservation.
-func (client *Client) addLateReceipts(target location, store *transfer.Store, reservation *membudget.Reservation) {
+func (client *Client) addLateReceipts(target location, store *transfer.Store, reservation pieceReservation) {
 	key := strings.Clone(target.key) // The caller may reuse the string's memory after Put.
 	client.shared.runInBackground("AddReceipts", func(ctx context.Context) error {
-		late := store.CollectLateReceipts(ctx, reservation.WatchContention())
+		late := store.CollectLateReceipts(ctx, reservation.memory.WatchContention())
 		store.Close()
-		reservation.Release()
+		reservation.release()
 		if late == nil {
 			return nil
 		}

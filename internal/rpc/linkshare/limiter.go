@@ -99,6 +99,13 @@ func (limiter *Limiter) admitProbe() {
 	}
 }
 
+// GetRate returns the bytes per second that the link is known to have. A fast link may have far more.
+func (limiter *Limiter) GetRate() float64 {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	return float64(limiter.getLimit()) * TargetBytesPerSecond
+}
+
 // GetShare returns the bytes per second that the link is known to have for each active transfer. It
 // assumes that the first of a burst will not stay alone.
 func (limiter *Limiter) GetShare() float64 {

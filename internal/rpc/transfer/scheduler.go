@@ -10,6 +10,7 @@ package transfer
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
@@ -41,6 +42,8 @@ type Scheduler struct {
 	directions [directionCount]directionState
 	// failedTargets maps to its alias each *peer whose write link may still be failing.
 	failedTargets sync.Map
+	// uploadBacklogSize is the total size of every UploadAdmission.
+	uploadBacklogSize atomic.Int64
 }
 
 type direction uint8

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -115,4 +117,32 @@ func TestSmallPiecesShareCalls(t *testing.T) {
 			)
 		}
 	})
+}
+
+func TestSegmentsStartOnlyWhenTheUplinkCanFinishThem(t *testing.T) {
+	const segmentCount = 6
+	// A segment takes 74 s at 5 Mbit/s.
+	for rate, limit := range map[int64]time.Duration{5 * megabit: 150 * time.Second, 0: time.Second} {
+		runWithFleet(t, 80, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+			cluster.network.clientUplink.bytesPerSecond.Store(rate)
+			scheduler := cluster.newScheduler(nil)
+			created := newSegment(t, 0, segmentSize)
+			startedAt := time.Now()
+			var uploads sync.WaitGroup
+			for range segmentCount {
+				admission, err := scheduler.AdmitUpload(t.Context(), 80*created.Geometry.PieceLength)
+				testcheck.RequireNoError(t, err)
+				uploads.Go(func() {
+					defer admission.Shrink(0)
+					admittedAt := time.Now()
+					runWrites(t, scheduler, created.newWrites(cluster.holders))
+					checkAtMost(t, "the duration of a segment", time.Since(admittedAt), limit)
+				})
+			}
+			if rate == 0 {
+				checkAtMost(t, "the wait for admission", time.Since(startedAt), 200*time.Millisecond)
+			}
+			uploads.Wait()
+		})
+	}
 }
