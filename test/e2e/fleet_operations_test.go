@@ -75,9 +75,9 @@ func (cluster operatedCluster) killRegions(regions ...string) {
 	}
 }
 
-func (cluster operatedCluster) waitForNodeCount(state fleet.State, nodeCount int) admin.Status {
+func (cluster operatedCluster) waitForNodeCount(state fleet.State, nodeCount int) {
 	cluster.t.Helper()
-	return cluster.WaitForStatus(cluster.t, fmt.Sprintf("%d %s nodes", nodeCount, state),
+	cluster.WaitForStatus(cluster.t, fmt.Sprintf("%d %s nodes", nodeCount, state),
 		func(status admin.Status) bool { return status.Nodes[state] == nodeCount })
 }
 

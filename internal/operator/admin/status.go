@@ -116,9 +116,7 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 func (client *Client) fetchStatusSources(
 	ctx context.Context, maxAge, quorumTimeout time.Duration,
 ) (statusSources, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	leaderContext, cancelLeaderCalls := context.WithCancel(ctx)
+	leaderContext, cancelLeaderCalls := context.WithTimeout(ctx, statusTimeout)
 	defer cancelLeaderCalls()
 	var sources statusSources
 	done := make(chan struct{})
@@ -126,7 +124,7 @@ func (client *Client) fetchStatusSources(
 		defer close(done)
 		sources = client.fetchLeaderSources(leaderContext, maxAge)
 	}()
-	topology, err := client.watchTopology(ctx, done, quorumTimeout)
+	topology, err := client.watchTopology(leaderContext, done, quorumTimeout)
 	cancelLeaderCalls()
 	<-done
 	if err != nil {
@@ -161,8 +159,10 @@ func (client *Client) fetchLeaderSources(ctx context.Context, maxAge time.Durati
 	calls.Go(func() { sources.gateways = client.fetchGateways(ctx) })
 	calls.Go(func() { sources.reconciliation = client.fetchReconciliation(ctx) })
 	calls.Go(func() { sources.workers = client.fetchWorkers(ctx) })
-	calls.Go(func() { sources.objectCount = client.fetchObjectCount(ctx) })
 	calls.Wait()
+	if sources.reportsErr == nil {
+		sources.objectCount = client.fetchObjectCount(ctx)
+	}
 	return sources
 }
 
