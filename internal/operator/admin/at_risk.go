@@ -88,12 +88,21 @@ func (totals *RiskTotals) addObject(object ObjectRisk) {
 func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimit int) {
 	for _, found := range objects {
 		object := ObjectRisk{
-			Account: found.GetAccount(), Bucket: found.GetBucket(), Key: found.GetKey(), Size: found.GetSize(),
-			MinHealth: found.GetMinHealth(), MinRetrievable: found.GetMinRetrievable(), Lost: found.GetMinRetrievable() < ids.RequiredPieces,
+			Account:        found.GetAccount(),
+			Bucket:         found.GetBucket(),
+			Key:            found.GetKey(),
+			Size:           found.GetSize(),
+			MinHealth:      found.GetMinHealth(),
+			MinRetrievable: found.GetMinRetrievable(),
+			Lost:           found.GetMinRetrievable() < ids.RequiredPieces,
 		}
-		index, isListed := slices.BinarySearchFunc(report.Accounts, object.Account, func(account AccountRisk, name string) int {
-			return cmp.Compare(account.Account, name)
-		})
+		index, isListed := slices.BinarySearchFunc(
+			report.Accounts,
+			object.Account,
+			func(account AccountRisk, name string) int {
+				return cmp.Compare(account.Account, name)
+			},
+		)
 		if !isListed {
 			report.Accounts = slices.Insert(report.Accounts, index, AccountRisk{Account: object.Account})
 		}

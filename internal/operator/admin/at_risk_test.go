@@ -13,7 +13,10 @@ func TestAtRiskReportCountsAllObjectsAndListsTheWorst(t *testing.T) {
 		{Account: "second", Key: "degraded", Size: 1, MinHealth: 29, MinRetrievable: 29},
 		{Account: "first", Key: "mild", Size: 2, MinHealth: 50, MinRetrievable: 50},
 	}, 2)
-	report.addObjects([]*shardpb.AtRiskObject{{Account: "second", Key: "lost\x1b[2J", Size: 4, MinHealth: 28, MinRetrievable: 28}}, 2)
+	report.addObjects(
+		[]*shardpb.AtRiskObject{{Account: "second", Key: "lost\x1b[2J", Size: 4, MinHealth: 28, MinRetrievable: 28}},
+		2,
+	)
 
 	expectedAccounts := []AccountRisk{{"first", RiskTotals{1, 2, 0}}, {"second", RiskTotals{2, 5, 1}}}
 	if report.RiskTotals != (RiskTotals{3, 7, 1}) || !reflect.DeepEqual(report.Accounts, expectedAccounts) {

@@ -149,7 +149,13 @@ func (client *Client) fetchLeaderSources(ctx context.Context, maxAge time.Durati
 	calls.Go(func() { sources.nodes, sources.nodesErr = client.fetchNodes(ctx) })
 	calls.Go(func() { sources.reports, sources.reportsErr = client.fetchReports(ctx, maxAge, false) })
 	calls.Go(func() {
-		sources.audit, sources.auditErr = callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.GetAuditStatus, &auditpb.GetAuditStatusRequest{})
+		sources.audit, sources.auditErr = callControl(
+			ctx,
+			client,
+			auditpb.NewAuditAdminClient,
+			auditpb.AuditAdminClient.GetAuditStatus,
+			&auditpb.GetAuditStatusRequest{},
+		)
 	})
 	calls.Go(func() {
 		if values, err := client.fetchSettings(ctx); err == nil {
@@ -173,7 +179,11 @@ func composeStatus(sources statusSources) Status {
 	status := Status{Coordinators: sources.topology.Coordinators, Alerts: []Alert{}, Objects: sources.objectCount}
 	status.addQuorumAlerts()
 	if sources.reportsErr != nil || len(sources.reports) == 0 || slices.Contains(sources.reports, nil) {
-		status.addCriticalAlert("shard_report_missing", "segment health is unknown, because not every shard has reported: %v", sources.reportsErr)
+		status.addCriticalAlert(
+			"shard_report_missing",
+			"segment health is unknown, because not every shard has reported: %v",
+			sources.reportsErr,
+		)
 	} else {
 		status.addReports(sources.reports)
 		status.Repair.Waiting = sources.listWaitingSegments(status.Repair)
@@ -233,16 +243,34 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	}
 	status.Segments, status.Repair = segments, repair
 	if segments.Unrecoverable > 0 {
-		status.addCriticalAlert("segments_unrecoverable", "%d segments have fewer than %d retrievable pieces", segments.Unrecoverable, ids.RequiredPieces)
+		status.addCriticalAlert(
+			"segments_unrecoverable",
+			"%d segments have fewer than %d retrievable pieces",
+			segments.Unrecoverable,
+			ids.RequiredPieces,
+		)
 	}
 	if segments.MinHealth < ids.MinimumCommitPieces {
-		status.addCriticalAlert("segments_at_risk", "the lowest segment health is %d, expected at least %d", segments.MinHealth, ids.MinimumCommitPieces)
+		status.addCriticalAlert(
+			"segments_at_risk",
+			"the lowest segment health is %d, expected at least %d",
+			segments.MinHealth,
+			ids.MinimumCommitPieces,
+		)
 	}
 	if segments.Inconsistent > 0 {
-		status.addAlert("segments_inconsistent", "%d segments were coded inconsistently by their uploader and cannot be repaired", segments.Inconsistent)
+		status.addAlert(
+			"segments_inconsistent",
+			"%d segments were coded inconsistently by their uploader and cannot be repaired",
+			segments.Inconsistent,
+		)
 	}
 	if repair.Deferred > 0 {
-		status.addAlert("repair_deferred", "%d segments cannot be repaired now, for lack of sources or of eligible nodes", repair.Deferred)
+		status.addAlert(
+			"repair_deferred",
+			"%d segments cannot be repaired now, for lack of sources or of eligible nodes",
+			repair.Deferred,
+		)
 	}
 }
 
@@ -263,7 +291,10 @@ func (status *Status) addNodes(response *adminpb.ListNodesResponse) {
 	status.Capacity = sumCapacity(response.Nodes)
 	status.addOutageAlerts(members)
 	if response.MassSilence {
-		status.addCriticalAlert("mass_silence", "over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators")
+		status.addCriticalAlert(
+			"mass_silence",
+			"over a third of the nodes send no heartbeats but answer probes: check the network path to the coordinators",
+		)
 	}
 	if duplicateCount > 0 {
 		status.addAlert("duplicate_nodes", "%d node identities each run in two processes", duplicateCount)

@@ -53,13 +53,38 @@ func selectNodes(nodes []admin.Node, selector admin.Selector) ([]admin.Node, err
 
 func writeNodes(output io.Writer, nodes []admin.Node) {
 	const idPrefixLength = 16
-	cli.WriteRow(output, "NODE", "STATE", "REGION", "ADDRESS", "VETTED", "FREE", "PIECES", "PASSED", "FAILED", "OWED", "OWNER")
+	cli.WriteRow(
+		output,
+		"NODE",
+		"STATE",
+		"REGION",
+		"ADDRESS",
+		"VETTED",
+		"FREE",
+		"PIECES",
+		"PASSED",
+		"FAILED",
+		"OWED",
+		"OWNER",
+	)
 	for _, node := range nodes {
 		freeSpace := "unknown"
 		if node.Heartbeat != nil {
 			freeSpace = humanize.Bytes(uint64(node.Heartbeat.FreeBytes))
 		}
-		cli.WriteRow(output, node.NodeID.String()[:idPrefixLength], node.Facts.DescribeState(), node.Region, node.Address, formatBool(node.Vetted),
-			freeSpace, node.PieceCount, node.AuditsPassed, node.AuditsFailed, node.AuditsPending, cmp.Or(node.Owner, "-"))
+		cli.WriteRow(
+			output,
+			node.NodeID.String()[:idPrefixLength],
+			node.Facts.DescribeState(),
+			node.Region,
+			node.Address,
+			formatBool(node.Vetted),
+			freeSpace,
+			node.PieceCount,
+			node.AuditsPassed,
+			node.AuditsFailed,
+			node.AuditsPending,
+			cmp.Or(node.Owner, "-"),
+		)
 	}
 }

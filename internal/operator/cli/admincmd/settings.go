@@ -44,7 +44,8 @@ func planSettings(_ context.Context, run adminaction.Invocation, current *admin.
 }
 
 func newSettingsCommand() *cobra.Command {
-	return adminaction.Bind(&cobra.Command{Use: "settings", Short: "List the settings with their values and defaults", Args: cobra.NoArgs},
+	return adminaction.Bind(
+		&cobra.Command{Use: "settings", Short: "List the settings with their values and defaults", Args: cobra.NoArgs},
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.Setting, error) {
 			return run.Client.ListSettings(ctx)
 		},
@@ -53,5 +54,6 @@ func newSettingsCommand() *cobra.Command {
 			for _, setting := range list {
 				cli.WriteRow(output, setting.Name, setting.Value, setting.Default, setting.Help)
 			}
-		})
+		},
+	)
 }

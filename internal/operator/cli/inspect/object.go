@@ -70,9 +70,15 @@ func inspectObject(ctx context.Context, cluster cluster, arguments []string) (ob
 	report := objectReport{Segments: []segmentReport{}}
 	var page *shardpb.GetObjectSegmentsResponse
 	for page == nil || page.GetNextOffset() < page.GetSize() {
-		page, err = verify.CallInspection(ctx, cluster.coordinators, location.group, shardpb.InspectionClient.GetObjectSegments, &shardpb.GetObjectSegmentsRequest{
-			BucketId: uint64(location.bucket), Key: location.key, Offset: page.GetNextOffset(), Version: page.GetVersion(),
-		})
+		page, err = verify.CallInspection(
+			ctx,
+			cluster.coordinators,
+			location.group,
+			shardpb.InspectionClient.GetObjectSegments,
+			&shardpb.GetObjectSegmentsRequest{
+				BucketId: uint64(location.bucket), Key: location.key, Offset: page.GetNextOffset(), Version: page.GetVersion(),
+			},
+		)
 		if err != nil {
 			return objectReport{}, err
 		}
@@ -106,7 +112,13 @@ func newSegmentReport(
 	for number, slot := range segment.Slots {
 		if node := nodes.GetNode(slot.Alias); node != nil {
 			report.Pieces = append(report.Pieces, pieceReport{
-				Number: ids.PieceNumber(number), NodeID: node.ID, Lost: slot.Lost, State: node.Facts.Summarize(), Region: getRegionName(node.Region),
+				Number: ids.PieceNumber(
+					number,
+				),
+				NodeID: node.ID,
+				Lost:   slot.Lost,
+				State:  node.Facts.Summarize(),
+				Region: getRegionName(node.Region),
 			})
 		}
 	}
@@ -116,13 +128,22 @@ func newSegmentReport(
 func formatObject(report objectReport) []string {
 	lines := []string{fmt.Sprintf("%d bytes in %d segments", report.Size, len(report.Segments))}
 	for _, segment := range report.Segments {
-		summary := fmt.Sprintf("segment %s: %d bytes, health %d, retrievable %d", segment.ID, segment.Size, segment.Health, segment.Retrievable)
+		summary := fmt.Sprintf(
+			"segment %s: %d bytes, health %d, retrievable %d",
+			segment.ID,
+			segment.Size,
+			segment.Health,
+			segment.Retrievable,
+		)
 		if segment.Inconsistent {
 			summary += ", inconsistently coded by its uploader"
 		}
 		lines = append(lines, "", summary, "PIECE\tNODE\tREGION\tSTATE\tLOST")
 		for _, piece := range segment.Pieces {
-			lines = append(lines, fmt.Sprintf("%d\t%s\t%s\t%s\t%t", piece.Number, piece.NodeID, piece.Region, piece.State, piece.Lost))
+			lines = append(
+				lines,
+				fmt.Sprintf("%d\t%s\t%s\t%s\t%t", piece.Number, piece.NodeID, piece.Region, piece.State, piece.Lost),
+			)
 		}
 	}
 	return lines

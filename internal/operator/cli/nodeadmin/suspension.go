@@ -52,7 +52,11 @@ func bindSuspension(command *cobra.Command, suspends bool) *cobra.Command {
 }
 
 // setSuspensions continues after a failure, so that one node cannot block the others.
-func (selected selection) setSuspensions(ctx context.Context, suspends bool, reason string) (adminaction.Output, error) {
+func (selected selection) setSuspensions(
+	ctx context.Context,
+	suspends bool,
+	reason string,
+) (adminaction.Output, error) {
 	verb := "Reinstated"
 	members := selected.fleet.PlanReinstatement(selected.members).Members
 	if suspends {
