@@ -50,6 +50,8 @@ type Reader struct {
 	mutex sync.Mutex
 	// position is the next byte to return, and end the byte after the last.
 	position, end int64
+	// chargedEnd is the byte after the last stripe that recordDelivery has counted.
+	chargedEnd int64
 	// windows cover consecutive bytes from position on.
 	windows       []*window
 	windowStripes int
@@ -112,6 +114,7 @@ func (reader *Reader) Read(destination []byte) (int, error) {
 		return 0, reader.err
 	}
 	length := copy(destination, head.plaintext[reader.position-head.start:])
+	reader.recordDelivery(head, length)
 	isFirstRead := reader.position == reader.Offset
 	reader.position += int64(length)
 	if isFirstRead {

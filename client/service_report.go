@@ -24,3 +24,19 @@ func (client *Client) ReportService(ctx context.Context) { client.shared.reporte
 // IsIsolated reports whether the coordinators last told ReportService that most nodes fail
 // this process.
 func (client *Client) IsIsolated() bool { return client.shared.reporter.IsIsolated() }
+
+// recordDelivery meters length bytes of head at the reader's position. A stripe counts once, with its
+// first delivered byte, so read-ahead, hedges and repeated fetches are neither charged nor paid.
+func (reader *Reader) recordDelivery(head *window, length int) {
+	delivery := servicereport.Delivery{PlaintextBytes: length}
+	start := max(reader.position, reader.chargedEnd)
+	if end := reader.position + int64(length); start < end {
+		remote := head.segment
+		stripes := remote.layout.FindStripes(int(start-remote.offset), int(end-start))
+		_, delivery.BytesPerNode = remote.layout.GetByteRange(stripes)
+		delivery.Nodes = head.nodes[:]
+		chargedOffset, chargedLength := remote.layout.GetPlaintextRange(stripes)
+		reader.chargedEnd = remote.offset + int64(chargedOffset+chargedLength)
+	}
+	reader.client.shared.recorder.RecordDelivery(reader.ctx, delivery)
+}

@@ -138,6 +138,7 @@ type window struct {
 	// These are the result of the load.
 	buffer    *bufferpool.Buffer
 	plaintext []byte
+	nodes     [ids.RequiredPieces]ids.NodeAlias
 	err       error
 }
 
@@ -206,6 +207,7 @@ func (window *window) decodeOnce(ctx context.Context, fetch *transfer.Fetch) ([]
 		window.buffer = bufferpool.Get(length)
 		return window.buffer.Bytes[:0]
 	})
+	window.nodes = fetch.Nodes
 	if len(badPieces) > 0 {
 		window.segment.reportPieces(window.segment.source.Load().ID, badPieces)
 	}

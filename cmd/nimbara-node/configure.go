@@ -27,6 +27,7 @@ func listConfigFlags(config *storagenode.Config) []configFlag {
 		{"listen-address", "local HOST:PORT (default: the port of --address on every interface)", &config.ListenAddress},
 		{"status-address", "loopback HOST:PORT of the status page (default: no page)", &config.StatusAddress},
 		{"send-limit", "bytes a second that the node may send, such as 5MB (default: 0, no limit)", &config.SendLimit},
+		{"payout-address", "where the network's operator sends the pay, such as an IBAN", &config.PayoutAddress},
 	}
 }
 

@@ -60,9 +60,15 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	auditFallback := fallback.NewService(fallback.Config{
 		Fleet: state, Keys: keys, Router: peers, ListCoordinators: func() []string { return listReachableMembers(host) },
 	})
+	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
+		return checker.FetchReports(ctx, peers, request)
+	}
+	ledger := accounting.NewService(accounting.Config{
+		Groups: host, State: with.machines.ledger, FetchReports: fetchReports, Logger: logger,
+	})
 	auditService := audit.NewService(audit.Config{
 		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers},
-		Fallback: auditFallback, Keys: keys, Router: peers, Logger: logger,
+		Fallback: auditFallback, Keys: keys, RecordTraffic: ledger.RecordTraffic, Router: peers, Logger: logger,
 	})
 	segmentChecker := checker.New(checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger})
 	with.machines.checker.Store(segmentChecker)
@@ -70,13 +76,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys,
 		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 	})
-	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
-		return checker.FetchReports(ctx, peers, request)
-	}
 	exits := exit.NewMonitor(exit.Config{
 		Groups: host, Fleet: state, FetchReports: fetchReports, HasOpenChallenge: with.machines.audits.HasOpenChallenge, Logger: logger,
 	})
-	ledger := accounting.NewService(accounting.Config{Groups: host, State: with.machines.ledger, FetchReports: fetchReports, Logger: logger})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
 		AllowsCollection: with.machines.allowsGarbageCollection, Build: gc.NewRoutedBuildFunc(peers),

@@ -17,6 +17,8 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/servicereport"
 )
 
 // selection is the bytes of an object that a GET or a HEAD describes.
@@ -138,9 +140,10 @@ var errRangeIgnored = errors.New("range does not apply")
 func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Reader, selected selection, err error) {
 	name := newObjectName(input.Bucket, input.Key)
 	conditions := readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince}
+	ctx := servicereport.WithAccount(request.ctx, ids.AccountID(request.account.UserID))
 	for _, rangeHeader := range []string{*input.Range, ""} {
 		byteRange := convertRange(rangeHeader)
-		reader, err = request.getClient().Get(request.ctx, name.bucket, name.key, client.GetOptions{
+		reader, err = request.getClient().Get(ctx, name.bucket, name.key, client.GetOptions{
 			Range:      byteRange,
 			PartNumber: int(aws.ToInt32(input.PartNumber)),
 			Check: func(object client.Object) (err error) {

@@ -336,6 +336,8 @@ func (x *ListNodesResponse) GetControlTime() int64 {
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *controlpb.NodeRecord  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// record.joined_at on the wall clock. 0 from a coordinator of feature version 1.
+	JoinedUnixNanos int64 `protobuf:"varint,50,opt,name=joined_unix_nanos,json=joinedUnixNanos,proto3" json:"joined_unix_nanos,omitempty"`
 	// The remaining fields are set if the current leader has received a heartbeat.
 	HasHeartbeat bool `protobuf:"varint,2,opt,name=has_heartbeat,json=hasHeartbeat,proto3" json:"has_heartbeat,omitempty"`
 	// Nanoseconds.
@@ -384,6 +386,13 @@ func (x *NodeStatus) GetRecord() *controlpb.NodeRecord {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetJoinedUnixNanos() int64 {
+	if x != nil {
+		return x.JoinedUnixNanos
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetHasHeartbeat() bool {
@@ -807,10 +816,11 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.nimbara.admin.v1.NodeStatusR\x05nodes\x124\n" +
 	"\aregions\x18\x02 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12!\n" +
 	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\x12!\n" +
-	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\"\x9c\x02\n" +
+	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\"\xc8\x02\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
-	"\x06record\x18\x01 \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record\x12#\n" +
+	"\x06record\x18\x01 \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record\x12*\n" +
+	"\x11joined_unix_nanos\x182 \x01(\x03R\x0fjoinedUnixNanos\x12#\n" +
 	"\rhas_heartbeat\x18\x02 \x01(\bR\fhasHeartbeat\x12#\n" +
 	"\rheartbeat_age\x18\x03 \x01(\x03R\fheartbeatAge\x12\x1d\n" +
 	"\n" +

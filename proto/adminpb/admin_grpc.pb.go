@@ -32,7 +32,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Admin is called by role admin, at the control leader. Reads are linearizable.
+// Admin is called by role admin, at the control leader. Reads are linearizable. The times of
+// the accounts, keys and join tokens that it returns are Unix nanoseconds of the wall clock.
 type AdminClient interface {
 	ExecuteCommand(ctx context.Context, in *ExecuteCommandRequest, opts ...grpc.CallOption) (*ExecuteCommandResponse, error)
 	GetSettings(ctx context.Context, in *GetSettingsRequest, opts ...grpc.CallOption) (*GetSettingsResponse, error)
@@ -125,7 +126,8 @@ func (c *adminClient) ListRegionRules(ctx context.Context, in *ListRegionRulesRe
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
 //
-// Admin is called by role admin, at the control leader. Reads are linearizable.
+// Admin is called by role admin, at the control leader. Reads are linearizable. The times of
+// the accounts, keys and join tokens that it returns are Unix nanoseconds of the wall clock.
 type AdminServer interface {
 	ExecuteCommand(context.Context, *ExecuteCommandRequest) (*ExecuteCommandResponse, error)
 	GetSettings(context.Context, *GetSettingsRequest) (*GetSettingsResponse, error)

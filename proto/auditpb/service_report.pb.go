@@ -7,6 +7,7 @@
 package auditpb
 
 import (
+	ledgerpb "github.com/nimbara/nimbara/proto/ledgerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -30,8 +31,10 @@ type ReportServiceRequest struct {
 	// The reads that ended since the previous report.
 	Nodes            []*NodeReads            `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	ChallengeResults []*PieceChallengeResult `protobuf:"bytes,4,rep,name=challenge_results,json=challengeResults,proto3" json:"challenge_results,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The downloads since the previous report. Only a gateway has any.
+	Downloads     *ledgerpb.Downloads `protobuf:"bytes,50,opt,name=downloads,proto3" json:"downloads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportServiceRequest) Reset() {
@@ -88,6 +91,13 @@ func (x *ReportServiceRequest) GetNodes() []*NodeReads {
 func (x *ReportServiceRequest) GetChallengeResults() []*PieceChallengeResult {
 	if x != nil {
 		return x.ChallengeResults
+	}
+	return nil
+}
+
+func (x *ReportServiceRequest) GetDownloads() *ledgerpb.Downloads {
+	if x != nil {
+		return x.Downloads
 	}
 	return nil
 }
@@ -490,12 +500,13 @@ var File_auditpb_service_report_proto protoreflect.FileDescriptor
 
 const file_auditpb_service_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cauditpb/service_report.proto\x12\x10nimbara.audit.v1\"\xdc\x01\n" +
+	"\x1cauditpb/service_report.proto\x12\x10nimbara.audit.v1\x1a\x15ledgerpb/ledger.proto\"\x98\x02\n" +
 	"\x14ReportServiceRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1b.nimbara.audit.v1.NodeReadsR\x05nodes\x12S\n" +
-	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\"\x9c\x02\n" +
+	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\x12:\n" +
+	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\x9c\x02\n" +
 	"\tNodeReads\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
 	"\fserved_count\x18\x02 \x01(\x04R\vservedCount\x12%\n" +
@@ -562,18 +573,20 @@ var file_auditpb_service_report_proto_goTypes = []any{
 	(*ReportServiceResponse)(nil), // 2: nimbara.audit.v1.ReportServiceResponse
 	(*PieceChallenge)(nil),        // 3: nimbara.audit.v1.PieceChallenge
 	(*PieceChallengeResult)(nil),  // 4: nimbara.audit.v1.PieceChallengeResult
+	(*ledgerpb.Downloads)(nil),    // 5: nimbara.ledger.v1.Downloads
 }
 var file_auditpb_service_report_proto_depIdxs = []int32{
 	1, // 0: nimbara.audit.v1.ReportServiceRequest.nodes:type_name -> nimbara.audit.v1.NodeReads
 	4, // 1: nimbara.audit.v1.ReportServiceRequest.challenge_results:type_name -> nimbara.audit.v1.PieceChallengeResult
-	3, // 2: nimbara.audit.v1.ReportServiceResponse.challenges:type_name -> nimbara.audit.v1.PieceChallenge
-	0, // 3: nimbara.audit.v1.ServiceReports.ReportService:input_type -> nimbara.audit.v1.ReportServiceRequest
-	2, // 4: nimbara.audit.v1.ServiceReports.ReportService:output_type -> nimbara.audit.v1.ReportServiceResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: nimbara.audit.v1.ReportServiceRequest.downloads:type_name -> nimbara.ledger.v1.Downloads
+	3, // 3: nimbara.audit.v1.ReportServiceResponse.challenges:type_name -> nimbara.audit.v1.PieceChallenge
+	0, // 4: nimbara.audit.v1.ServiceReports.ReportService:input_type -> nimbara.audit.v1.ReportServiceRequest
+	2, // 5: nimbara.audit.v1.ServiceReports.ReportService:output_type -> nimbara.audit.v1.ReportServiceResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_service_report_proto_init() }

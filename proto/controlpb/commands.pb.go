@@ -33,7 +33,7 @@ const (
 	DeletionStep_DELETION_STEP_ABORT DeletionStep = 3
 	// Unsealing to active: every shard is unsealed.
 	DeletionStep_DELETION_STEP_RESTORE DeletionStep = 4
-	// Purging to deleted.
+	// Purging or removing to deleted.
 	DeletionStep_DELETION_STEP_REMOVE DeletionStep = 5
 )
 
@@ -100,6 +100,8 @@ type Command struct {
 	//	*Command_CreateBucket
 	//	*Command_AdvanceBucketDeletion
 	//	*Command_RaiseStoreCounters
+	//	*Command_SetNodeProfiles
+	//	*Command_RecordWallTime
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -230,6 +232,24 @@ func (x *Command) GetRaiseStoreCounters() *RaiseStoreCounters {
 	return nil
 }
 
+func (x *Command) GetSetNodeProfiles() *SetNodeProfiles {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetNodeProfiles); ok {
+			return x.SetNodeProfiles
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordWallTime() *RecordWallTime {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordWallTime); ok {
+			return x.RecordWallTime
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -270,6 +290,14 @@ type Command_RaiseStoreCounters struct {
 	RaiseStoreCounters *RaiseStoreCounters `protobuf:"bytes,20,opt,name=raise_store_counters,json=raiseStoreCounters,proto3,oneof"`
 }
 
+type Command_SetNodeProfiles struct {
+	SetNodeProfiles *SetNodeProfiles `protobuf:"bytes,50,opt,name=set_node_profiles,json=setNodeProfiles,proto3,oneof"`
+}
+
+type Command_RecordWallTime struct {
+	RecordWallTime *RecordWallTime `protobuf:"bytes,51,opt,name=record_wall_time,json=recordWallTime,proto3,oneof"`
+}
+
 func (*Command_Operator) isCommand_Operation() {}
 
 func (*Command_JoinNode) isCommand_Operation() {}
@@ -287,6 +315,10 @@ func (*Command_CreateBucket) isCommand_Operation() {}
 func (*Command_AdvanceBucketDeletion) isCommand_Operation() {}
 
 func (*Command_RaiseStoreCounters) isCommand_Operation() {}
+
+func (*Command_SetNodeProfiles) isCommand_Operation() {}
+
+func (*Command_RecordWallTime) isCommand_Operation() {}
 
 // The commands that the admin service accepts.
 type OperatorCommand struct {
@@ -307,6 +339,7 @@ type OperatorCommand struct {
 	//	*OperatorCommand_DrainNodes
 	//	*OperatorCommand_RetireNodes
 	//	*OperatorCommand_SetMaintenance
+	//	*OperatorCommand_DeleteAccount
 	Operation     isOperatorCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -475,6 +508,15 @@ func (x *OperatorCommand) GetSetMaintenance() *SetMaintenance {
 	return nil
 }
 
+func (x *OperatorCommand) GetDeleteAccount() *DeleteAccount {
+	if x != nil {
+		if x, ok := x.Operation.(*OperatorCommand_DeleteAccount); ok {
+			return x.DeleteAccount
+		}
+	}
+	return nil
+}
+
 type isOperatorCommand_Operation interface {
 	isOperatorCommand_Operation()
 }
@@ -536,6 +578,10 @@ type OperatorCommand_SetMaintenance struct {
 	SetMaintenance *SetMaintenance `protobuf:"bytes,42,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
 }
 
+type OperatorCommand_DeleteAccount struct {
+	DeleteAccount *DeleteAccount `protobuf:"bytes,50,opt,name=delete_account,json=deleteAccount,proto3,oneof"`
+}
+
 func (*OperatorCommand_SetSettings) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_CreateAccount) isOperatorCommand_Operation() {}
@@ -563,6 +609,8 @@ func (*OperatorCommand_DrainNodes) isOperatorCommand_Operation() {}
 func (*OperatorCommand_RetireNodes) isOperatorCommand_Operation() {}
 
 func (*OperatorCommand_SetMaintenance) isOperatorCommand_Operation() {}
+
+func (*OperatorCommand_DeleteAccount) isOperatorCommand_Operation() {}
 
 type SetSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -736,6 +784,61 @@ func (x *UpdateAccount) GetRequestsPerSecond() uint32 {
 	return 0
 }
 
+// Revokes the account's keys and starts the removal of its buckets. It cannot be undone,
+// and succeeds again for an account whose deletion has started or ended.
+type DeleteAccount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Without it, an account that has a bucket is refused.
+	Purge         bool `protobuf:"varint,2,opt,name=purge,proto3" json:"purge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteAccount) Reset() {
+	*x = DeleteAccount{}
+	mi := &file_controlpb_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteAccount) ProtoMessage() {}
+
+func (x *DeleteAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteAccount.ProtoReflect.Descriptor instead.
+func (*DeleteAccount) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeleteAccount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteAccount) GetPurge() bool {
+	if x != nil {
+		return x.Purge
+	}
+	return false
+}
+
 type CreateKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -748,7 +851,7 @@ type CreateKey struct {
 
 func (x *CreateKey) Reset() {
 	*x = CreateKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[5]
+	mi := &file_controlpb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +863,7 @@ func (x *CreateKey) String() string {
 func (*CreateKey) ProtoMessage() {}
 
 func (x *CreateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[5]
+	mi := &file_controlpb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +876,7 @@ func (x *CreateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKey.ProtoReflect.Descriptor instead.
 func (*CreateKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateKey) GetId() string {
@@ -816,7 +919,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[6]
+	mi := &file_controlpb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +931,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[6]
+	mi := &file_controlpb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +944,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RotateKey) GetOldId() string {
@@ -874,7 +977,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[7]
+	mi := &file_controlpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +989,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[7]
+	mi := &file_controlpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1002,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeKey) GetId() string {
@@ -923,7 +1026,7 @@ type CreateJoinToken struct {
 
 func (x *CreateJoinToken) Reset() {
 	*x = CreateJoinToken{}
-	mi := &file_controlpb_commands_proto_msgTypes[8]
+	mi := &file_controlpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1038,7 @@ func (x *CreateJoinToken) String() string {
 func (*CreateJoinToken) ProtoMessage() {}
 
 func (x *CreateJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[8]
+	mi := &file_controlpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1051,7 @@ func (x *CreateJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateJoinToken.ProtoReflect.Descriptor instead.
 func (*CreateJoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateJoinToken) GetDigest() string {
@@ -995,7 +1098,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_controlpb_commands_proto_msgTypes[9]
+	mi := &file_controlpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1110,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[9]
+	mi := &file_controlpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1123,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeJoinToken) GetDigest() string {
@@ -1039,7 +1142,7 @@ type RotateNodeKey struct {
 
 func (x *RotateNodeKey) Reset() {
 	*x = RotateNodeKey{}
-	mi := &file_controlpb_commands_proto_msgTypes[10]
+	mi := &file_controlpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1154,7 @@ func (x *RotateNodeKey) String() string {
 func (*RotateNodeKey) ProtoMessage() {}
 
 func (x *RotateNodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[10]
+	mi := &file_controlpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1167,7 @@ func (x *RotateNodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateNodeKey.ProtoReflect.Descriptor instead.
 func (*RotateNodeKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RotateNodeKey) GetNodeId() []byte {
@@ -1088,7 +1191,7 @@ type AssignNodes struct {
 
 func (x *AssignNodes) Reset() {
 	*x = AssignNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1203,7 @@ func (x *AssignNodes) String() string {
 func (*AssignNodes) ProtoMessage() {}
 
 func (x *AssignNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[11]
+	mi := &file_controlpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1216,7 @@ func (x *AssignNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignNodes.ProtoReflect.Descriptor instead.
 func (*AssignNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssignNodes) GetAliases() []uint32 {
@@ -1147,7 +1250,7 @@ type DrainNodes struct {
 
 func (x *DrainNodes) Reset() {
 	*x = DrainNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1262,7 @@ func (x *DrainNodes) String() string {
 func (*DrainNodes) ProtoMessage() {}
 
 func (x *DrainNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[12]
+	mi := &file_controlpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1275,7 @@ func (x *DrainNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodes.ProtoReflect.Descriptor instead.
 func (*DrainNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainNodes) GetAliases() []uint32 {
@@ -1193,7 +1296,7 @@ type RetireNodes struct {
 
 func (x *RetireNodes) Reset() {
 	*x = RetireNodes{}
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1308,7 @@ func (x *RetireNodes) String() string {
 func (*RetireNodes) ProtoMessage() {}
 
 func (x *RetireNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[13]
+	mi := &file_controlpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1321,7 @@ func (x *RetireNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodes.ProtoReflect.Descriptor instead.
 func (*RetireNodes) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetireNodes) GetAliases() []uint32 {
@@ -1246,7 +1349,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1361,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[14]
+	mi := &file_controlpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1374,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetMaintenance) GetAliases() []uint32 {
@@ -1303,7 +1406,7 @@ type JoinNode struct {
 
 func (x *JoinNode) Reset() {
 	*x = JoinNode{}
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1418,7 @@ func (x *JoinNode) String() string {
 func (*JoinNode) ProtoMessage() {}
 
 func (x *JoinNode) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[15]
+	mi := &file_controlpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1431,7 @@ func (x *JoinNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinNode.ProtoReflect.Descriptor instead.
 func (*JoinNode) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinNode) GetNodeId() []byte {
@@ -1388,7 +1491,7 @@ type ChangeNodeAddress struct {
 
 func (x *ChangeNodeAddress) Reset() {
 	*x = ChangeNodeAddress{}
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1503,7 @@ func (x *ChangeNodeAddress) String() string {
 func (*ChangeNodeAddress) ProtoMessage() {}
 
 func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[16]
+	mi := &file_controlpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1516,7 @@ func (x *ChangeNodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeAddress.ProtoReflect.Descriptor instead.
 func (*ChangeNodeAddress) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeNodeAddress) GetAlias() uint32 {
@@ -1472,7 +1575,7 @@ type UpdateLiveness struct {
 
 func (x *UpdateLiveness) Reset() {
 	*x = UpdateLiveness{}
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1587,7 @@ func (x *UpdateLiveness) String() string {
 func (*UpdateLiveness) ProtoMessage() {}
 
 func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[17]
+	mi := &file_controlpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1600,7 @@ func (x *UpdateLiveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLiveness.ProtoReflect.Descriptor instead.
 func (*UpdateLiveness) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateLiveness) GetOnline() []uint32 {
@@ -1574,7 +1677,7 @@ type NodeSpace struct {
 
 func (x *NodeSpace) Reset() {
 	*x = NodeSpace{}
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1689,7 @@ func (x *NodeSpace) String() string {
 func (*NodeSpace) ProtoMessage() {}
 
 func (x *NodeSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[18]
+	mi := &file_controlpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1702,7 @@ func (x *NodeSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpace.ProtoReflect.Descriptor instead.
 func (*NodeSpace) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeSpace) GetAlias() uint32 {
@@ -1633,7 +1736,7 @@ type RaiseStoreCounters struct {
 
 func (x *RaiseStoreCounters) Reset() {
 	*x = RaiseStoreCounters{}
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1748,7 @@ func (x *RaiseStoreCounters) String() string {
 func (*RaiseStoreCounters) ProtoMessage() {}
 
 func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[19]
+	mi := &file_controlpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1761,7 @@ func (x *RaiseStoreCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseStoreCounters.ProtoReflect.Descriptor instead.
 func (*RaiseStoreCounters) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaiseStoreCounters) GetCounters() []*StoreCounter {
@@ -1666,6 +1769,105 @@ func (x *RaiseStoreCounters) GetCounters() []*StoreCounter {
 		return x.Counters
 	}
 	return nil
+}
+
+type SetNodeProfiles struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By node alias.
+	Profiles      map[uint32]*NodeProfile `protobuf:"bytes,1,rep,name=profiles,proto3" json:"profiles,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeProfiles) Reset() {
+	*x = SetNodeProfiles{}
+	mi := &file_controlpb_commands_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeProfiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeProfiles) ProtoMessage() {}
+
+func (x *SetNodeProfiles) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeProfiles.ProtoReflect.Descriptor instead.
+func (*SetNodeProfiles) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetNodeProfiles) GetProfiles() map[uint32]*NodeProfile {
+	if x != nil {
+		return x.Profiles
+	}
+	return nil
+}
+
+// Records the difference between the wall clock and the entry's time as a ClockOffset.
+type RecordWallTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WallUnixNanos int64                  `protobuf:"varint,1,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
+	// The control time from which the difference has held.
+	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordWallTime) Reset() {
+	*x = RecordWallTime{}
+	mi := &file_controlpb_commands_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordWallTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordWallTime) ProtoMessage() {}
+
+func (x *RecordWallTime) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_commands_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordWallTime.ProtoReflect.Descriptor instead.
+func (*RecordWallTime) Descriptor() ([]byte, []int) {
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecordWallTime) GetWallUnixNanos() int64 {
+	if x != nil {
+		return x.WallUnixNanos
+	}
+	return 0
+}
+
+func (x *RecordWallTime) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 type RequestExit struct {
@@ -1677,7 +1879,7 @@ type RequestExit struct {
 
 func (x *RequestExit) Reset() {
 	*x = RequestExit{}
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1891,7 @@ func (x *RequestExit) String() string {
 func (*RequestExit) ProtoMessage() {}
 
 func (x *RequestExit) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[20]
+	mi := &file_controlpb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1904,7 @@ func (x *RequestExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestExit.ProtoReflect.Descriptor instead.
 func (*RequestExit) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{20}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestExit) GetAlias() uint32 {
@@ -1724,7 +1926,7 @@ type MarkExited struct {
 
 func (x *MarkExited) Reset() {
 	*x = MarkExited{}
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1938,7 @@ func (x *MarkExited) String() string {
 func (*MarkExited) ProtoMessage() {}
 
 func (x *MarkExited) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[21]
+	mi := &file_controlpb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1951,7 @@ func (x *MarkExited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkExited.ProtoReflect.Descriptor instead.
 func (*MarkExited) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{21}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MarkExited) GetAlias() uint32 {
@@ -1778,7 +1980,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1992,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[22]
+	mi := &file_controlpb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2005,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{22}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateBucket) GetAccountId() uint64 {
@@ -1839,7 +2041,7 @@ type AdvanceBucketDeletion struct {
 
 func (x *AdvanceBucketDeletion) Reset() {
 	*x = AdvanceBucketDeletion{}
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2053,7 @@ func (x *AdvanceBucketDeletion) String() string {
 func (*AdvanceBucketDeletion) ProtoMessage() {}
 
 func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_commands_proto_msgTypes[23]
+	mi := &file_controlpb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2066,7 @@ func (x *AdvanceBucketDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceBucketDeletion.ProtoReflect.Descriptor instead.
 func (*AdvanceBucketDeletion) Descriptor() ([]byte, []int) {
-	return file_controlpb_commands_proto_rawDescGZIP(), []int{23}
+	return file_controlpb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdvanceBucketDeletion) GetBucketId() uint64 {
@@ -1892,7 +2094,7 @@ var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\xf0\x05\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\x93\a\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12A\n" +
@@ -1905,8 +2107,10 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"markExited\x12G\n" +
 	"\rcreate_bucket\x18\b \x01(\v2 .nimbara.control.v1.CreateBucketH\x00R\fcreateBucket\x12c\n" +
 	"\x17advance_bucket_deletion\x18\t \x01(\v2).nimbara.control.v1.AdvanceBucketDeletionH\x00R\x15advanceBucketDeletion\x12Z\n" +
-	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCountersB\v\n" +
-	"\toperation\"\x97\b\n" +
+	"\x14raise_store_counters\x18\x14 \x01(\v2&.nimbara.control.v1.RaiseStoreCountersH\x00R\x12raiseStoreCounters\x12Q\n" +
+	"\x11set_node_profiles\x182 \x01(\v2#.nimbara.control.v1.SetNodeProfilesH\x00R\x0fsetNodeProfiles\x12N\n" +
+	"\x10record_wall_time\x183 \x01(\v2\".nimbara.control.v1.RecordWallTimeH\x00R\x0erecordWallTimeB\v\n" +
+	"\toperation\"\xe3\b\n" +
 	"\x0fOperatorCommand\x12D\n" +
 	"\fset_settings\x18\x01 \x01(\v2\x1f.nimbara.control.v1.SetSettingsH\x00R\vsetSettings\x12J\n" +
 	"\x0ecreate_account\x18\x02 \x01(\v2!.nimbara.control.v1.CreateAccountH\x00R\rcreateAccount\x12J\n" +
@@ -1926,7 +2130,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\vdrain_nodes\x18( \x01(\v2\x1e.nimbara.control.v1.DrainNodesH\x00R\n" +
 	"drainNodes\x12D\n" +
 	"\fretire_nodes\x18) \x01(\v2\x1f.nimbara.control.v1.RetireNodesH\x00R\vretireNodes\x12M\n" +
-	"\x0fset_maintenance\x18* \x01(\v2\".nimbara.control.v1.SetMaintenanceH\x00R\x0esetMaintenanceB\v\n" +
+	"\x0fset_maintenance\x18* \x01(\v2\".nimbara.control.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12J\n" +
+	"\x0edelete_account\x182 \x01(\v2!.nimbara.control.v1.DeleteAccountH\x00R\rdeleteAccountB\v\n" +
 	"\toperation\"\x99\x01\n" +
 	"\vSetSettings\x12L\n" +
 	"\toverrides\x18\x01 \x03(\v2..nimbara.control.v1.SetSettings.OverridesEntryR\toverrides\x1a<\n" +
@@ -1947,7 +2152,10 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"_suspendedB\x0e\n" +
 	"\f_quota_bytesB\x16\n" +
-	"\x14_requests_per_second\"~\n" +
+	"\x14_requests_per_second\"9\n" +
+	"\rDeleteAccount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05purge\x18\x02 \x01(\bR\x05purge\"~\n" +
 	"\tCreateKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\faccount_name\x18\x02 \x01(\tR\vaccountName\x12\x1b\n" +
@@ -2016,7 +2224,15 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"R\n" +
 	"\x12RaiseStoreCounters\x12<\n" +
-	"\bcounters\x18\x01 \x03(\v2 .nimbara.control.v1.StoreCounterR\bcounters\"#\n" +
+	"\bcounters\x18\x01 \x03(\v2 .nimbara.control.v1.StoreCounterR\bcounters\"\xbe\x01\n" +
+	"\x0fSetNodeProfiles\x12M\n" +
+	"\bprofiles\x18\x01 \x03(\v21.nimbara.control.v1.SetNodeProfiles.ProfilesEntryR\bprofiles\x1a\\\n" +
+	"\rProfilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\x05value:\x028\x01\"N\n" +
+	"\x0eRecordWallTime\x12&\n" +
+	"\x0fwall_unix_nanos\x18\x01 \x01(\x03R\rwallUnixNanos\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"#\n" +
 	"\vRequestExit\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\"H\n" +
 	"\n" +
@@ -2053,7 +2269,7 @@ func file_controlpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_controlpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_controlpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_controlpb_commands_proto_goTypes = []any{
 	(DeletionStep)(0),             // 0: nimbara.control.v1.DeletionStep
 	(*Command)(nil),               // 1: nimbara.control.v1.Command
@@ -2061,62 +2277,72 @@ var file_controlpb_commands_proto_goTypes = []any{
 	(*SetSettings)(nil),           // 3: nimbara.control.v1.SetSettings
 	(*CreateAccount)(nil),         // 4: nimbara.control.v1.CreateAccount
 	(*UpdateAccount)(nil),         // 5: nimbara.control.v1.UpdateAccount
-	(*CreateKey)(nil),             // 6: nimbara.control.v1.CreateKey
-	(*RotateKey)(nil),             // 7: nimbara.control.v1.RotateKey
-	(*RevokeKey)(nil),             // 8: nimbara.control.v1.RevokeKey
-	(*CreateJoinToken)(nil),       // 9: nimbara.control.v1.CreateJoinToken
-	(*RevokeJoinToken)(nil),       // 10: nimbara.control.v1.RevokeJoinToken
-	(*RotateNodeKey)(nil),         // 11: nimbara.control.v1.RotateNodeKey
-	(*AssignNodes)(nil),           // 12: nimbara.control.v1.AssignNodes
-	(*DrainNodes)(nil),            // 13: nimbara.control.v1.DrainNodes
-	(*RetireNodes)(nil),           // 14: nimbara.control.v1.RetireNodes
-	(*SetMaintenance)(nil),        // 15: nimbara.control.v1.SetMaintenance
-	(*JoinNode)(nil),              // 16: nimbara.control.v1.JoinNode
-	(*ChangeNodeAddress)(nil),     // 17: nimbara.control.v1.ChangeNodeAddress
-	(*UpdateLiveness)(nil),        // 18: nimbara.control.v1.UpdateLiveness
-	(*NodeSpace)(nil),             // 19: nimbara.control.v1.NodeSpace
-	(*RaiseStoreCounters)(nil),    // 20: nimbara.control.v1.RaiseStoreCounters
-	(*RequestExit)(nil),           // 21: nimbara.control.v1.RequestExit
-	(*MarkExited)(nil),            // 22: nimbara.control.v1.MarkExited
-	(*CreateBucket)(nil),          // 23: nimbara.control.v1.CreateBucket
-	(*AdvanceBucketDeletion)(nil), // 24: nimbara.control.v1.AdvanceBucketDeletion
-	nil,                           // 25: nimbara.control.v1.SetSettings.OverridesEntry
-	(*RegionRule)(nil),            // 26: nimbara.control.v1.RegionRule
-	(*StoreCounter)(nil),          // 27: nimbara.control.v1.StoreCounter
+	(*DeleteAccount)(nil),         // 6: nimbara.control.v1.DeleteAccount
+	(*CreateKey)(nil),             // 7: nimbara.control.v1.CreateKey
+	(*RotateKey)(nil),             // 8: nimbara.control.v1.RotateKey
+	(*RevokeKey)(nil),             // 9: nimbara.control.v1.RevokeKey
+	(*CreateJoinToken)(nil),       // 10: nimbara.control.v1.CreateJoinToken
+	(*RevokeJoinToken)(nil),       // 11: nimbara.control.v1.RevokeJoinToken
+	(*RotateNodeKey)(nil),         // 12: nimbara.control.v1.RotateNodeKey
+	(*AssignNodes)(nil),           // 13: nimbara.control.v1.AssignNodes
+	(*DrainNodes)(nil),            // 14: nimbara.control.v1.DrainNodes
+	(*RetireNodes)(nil),           // 15: nimbara.control.v1.RetireNodes
+	(*SetMaintenance)(nil),        // 16: nimbara.control.v1.SetMaintenance
+	(*JoinNode)(nil),              // 17: nimbara.control.v1.JoinNode
+	(*ChangeNodeAddress)(nil),     // 18: nimbara.control.v1.ChangeNodeAddress
+	(*UpdateLiveness)(nil),        // 19: nimbara.control.v1.UpdateLiveness
+	(*NodeSpace)(nil),             // 20: nimbara.control.v1.NodeSpace
+	(*RaiseStoreCounters)(nil),    // 21: nimbara.control.v1.RaiseStoreCounters
+	(*SetNodeProfiles)(nil),       // 22: nimbara.control.v1.SetNodeProfiles
+	(*RecordWallTime)(nil),        // 23: nimbara.control.v1.RecordWallTime
+	(*RequestExit)(nil),           // 24: nimbara.control.v1.RequestExit
+	(*MarkExited)(nil),            // 25: nimbara.control.v1.MarkExited
+	(*CreateBucket)(nil),          // 26: nimbara.control.v1.CreateBucket
+	(*AdvanceBucketDeletion)(nil), // 27: nimbara.control.v1.AdvanceBucketDeletion
+	nil,                           // 28: nimbara.control.v1.SetSettings.OverridesEntry
+	nil,                           // 29: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	(*RegionRule)(nil),            // 30: nimbara.control.v1.RegionRule
+	(*StoreCounter)(nil),          // 31: nimbara.control.v1.StoreCounter
+	(*NodeProfile)(nil),           // 32: nimbara.control.v1.NodeProfile
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
-	16, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
-	17, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
-	18, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
-	21, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
-	22, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
-	23, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
-	24, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
-	20, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
-	3,  // 9: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
-	4,  // 10: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
-	5,  // 11: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
-	6,  // 12: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
-	7,  // 13: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
-	8,  // 14: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
-	9,  // 15: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
-	10, // 16: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
-	26, // 17: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
-	11, // 18: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
-	12, // 19: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
-	13, // 20: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
-	14, // 21: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
-	15, // 22: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
-	25, // 23: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	19, // 24: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	27, // 25: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	0,  // 26: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 1: nimbara.control.v1.Command.join_node:type_name -> nimbara.control.v1.JoinNode
+	18, // 2: nimbara.control.v1.Command.change_node_address:type_name -> nimbara.control.v1.ChangeNodeAddress
+	19, // 3: nimbara.control.v1.Command.update_liveness:type_name -> nimbara.control.v1.UpdateLiveness
+	24, // 4: nimbara.control.v1.Command.request_exit:type_name -> nimbara.control.v1.RequestExit
+	25, // 5: nimbara.control.v1.Command.mark_exited:type_name -> nimbara.control.v1.MarkExited
+	26, // 6: nimbara.control.v1.Command.create_bucket:type_name -> nimbara.control.v1.CreateBucket
+	27, // 7: nimbara.control.v1.Command.advance_bucket_deletion:type_name -> nimbara.control.v1.AdvanceBucketDeletion
+	21, // 8: nimbara.control.v1.Command.raise_store_counters:type_name -> nimbara.control.v1.RaiseStoreCounters
+	22, // 9: nimbara.control.v1.Command.set_node_profiles:type_name -> nimbara.control.v1.SetNodeProfiles
+	23, // 10: nimbara.control.v1.Command.record_wall_time:type_name -> nimbara.control.v1.RecordWallTime
+	3,  // 11: nimbara.control.v1.OperatorCommand.set_settings:type_name -> nimbara.control.v1.SetSettings
+	4,  // 12: nimbara.control.v1.OperatorCommand.create_account:type_name -> nimbara.control.v1.CreateAccount
+	5,  // 13: nimbara.control.v1.OperatorCommand.update_account:type_name -> nimbara.control.v1.UpdateAccount
+	7,  // 14: nimbara.control.v1.OperatorCommand.create_key:type_name -> nimbara.control.v1.CreateKey
+	8,  // 15: nimbara.control.v1.OperatorCommand.rotate_key:type_name -> nimbara.control.v1.RotateKey
+	9,  // 16: nimbara.control.v1.OperatorCommand.revoke_key:type_name -> nimbara.control.v1.RevokeKey
+	10, // 17: nimbara.control.v1.OperatorCommand.create_join_token:type_name -> nimbara.control.v1.CreateJoinToken
+	11, // 18: nimbara.control.v1.OperatorCommand.revoke_join_token:type_name -> nimbara.control.v1.RevokeJoinToken
+	30, // 19: nimbara.control.v1.OperatorCommand.set_region_rule:type_name -> nimbara.control.v1.RegionRule
+	12, // 20: nimbara.control.v1.OperatorCommand.rotate_node_key:type_name -> nimbara.control.v1.RotateNodeKey
+	13, // 21: nimbara.control.v1.OperatorCommand.assign_nodes:type_name -> nimbara.control.v1.AssignNodes
+	14, // 22: nimbara.control.v1.OperatorCommand.drain_nodes:type_name -> nimbara.control.v1.DrainNodes
+	15, // 23: nimbara.control.v1.OperatorCommand.retire_nodes:type_name -> nimbara.control.v1.RetireNodes
+	16, // 24: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
+	6,  // 25: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
+	28, // 26: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
+	20, // 27: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	31, // 28: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	29, // 29: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	0,  // 30: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	32, // 31: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }
@@ -2135,6 +2361,8 @@ func file_controlpb_commands_proto_init() {
 		(*Command_CreateBucket)(nil),
 		(*Command_AdvanceBucketDeletion)(nil),
 		(*Command_RaiseStoreCounters)(nil),
+		(*Command_SetNodeProfiles)(nil),
+		(*Command_RecordWallTime)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*OperatorCommand_SetSettings)(nil),
@@ -2151,16 +2379,17 @@ func file_controlpb_commands_proto_init() {
 		(*OperatorCommand_DrainNodes)(nil),
 		(*OperatorCommand_RetireNodes)(nil),
 		(*OperatorCommand_SetMaintenance)(nil),
+		(*OperatorCommand_DeleteAccount)(nil),
 	}
 	file_controlpb_commands_proto_msgTypes[4].OneofWrappers = []any{}
-	file_controlpb_commands_proto_msgTypes[11].OneofWrappers = []any{}
+	file_controlpb_commands_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_commands_proto_rawDesc), len(file_controlpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AccountPhase int32
+
+const (
+	AccountPhase_ACCOUNT_PHASE_ACTIVE AccountPhase = 0
+	// The keys are revoked, and the buckets are being removed.
+	AccountPhase_ACCOUNT_PHASE_DELETING AccountPhase = 1
+	// The name is free. The record remains for the ledger.
+	AccountPhase_ACCOUNT_PHASE_DELETED AccountPhase = 2
+)
+
+// Enum value maps for AccountPhase.
+var (
+	AccountPhase_name = map[int32]string{
+		0: "ACCOUNT_PHASE_ACTIVE",
+		1: "ACCOUNT_PHASE_DELETING",
+		2: "ACCOUNT_PHASE_DELETED",
+	}
+	AccountPhase_value = map[string]int32{
+		"ACCOUNT_PHASE_ACTIVE":   0,
+		"ACCOUNT_PHASE_DELETING": 1,
+		"ACCOUNT_PHASE_DELETED":  2,
+	}
+)
+
+func (x AccountPhase) Enum() *AccountPhase {
+	p := new(AccountPhase)
+	*p = x
+	return p
+}
+
+func (x AccountPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AccountPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_controlpb_records_proto_enumTypes[0].Descriptor()
+}
+
+func (AccountPhase) Type() protoreflect.EnumType {
+	return &file_controlpb_records_proto_enumTypes[0]
+}
+
+func (x AccountPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AccountPhase.Descriptor instead.
+func (AccountPhase) EnumDescriptor() ([]byte, []int) {
+	return file_controlpb_records_proto_rawDescGZIP(), []int{0}
+}
+
 type BucketPhase int32
 
 const (
@@ -31,6 +82,8 @@ const (
 	BucketPhase_BUCKET_PHASE_UNSEALING BucketPhase = 2
 	// Every shard is sealed, and is being told to discard unfinished uploads.
 	BucketPhase_BUCKET_PHASE_PURGING BucketPhase = 3
+	// The account is being deleted, and every shard is being told to delete the bucket's objects.
+	BucketPhase_BUCKET_PHASE_REMOVING BucketPhase = 4
 )
 
 // Enum value maps for BucketPhase.
@@ -40,12 +93,14 @@ var (
 		1: "BUCKET_PHASE_SEALING",
 		2: "BUCKET_PHASE_UNSEALING",
 		3: "BUCKET_PHASE_PURGING",
+		4: "BUCKET_PHASE_REMOVING",
 	}
 	BucketPhase_value = map[string]int32{
 		"BUCKET_PHASE_ACTIVE":    0,
 		"BUCKET_PHASE_SEALING":   1,
 		"BUCKET_PHASE_UNSEALING": 2,
 		"BUCKET_PHASE_PURGING":   3,
+		"BUCKET_PHASE_REMOVING":  4,
 	}
 )
 
@@ -60,11 +115,11 @@ func (x BucketPhase) String() string {
 }
 
 func (BucketPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_controlpb_records_proto_enumTypes[0].Descriptor()
+	return file_controlpb_records_proto_enumTypes[1].Descriptor()
 }
 
 func (BucketPhase) Type() protoreflect.EnumType {
-	return &file_controlpb_records_proto_enumTypes[0]
+	return &file_controlpb_records_proto_enumTypes[1]
 }
 
 func (x BucketPhase) Number() protoreflect.EnumNumber {
@@ -73,7 +128,7 @@ func (x BucketPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BucketPhase.Descriptor instead.
 func (BucketPhase) EnumDescriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{0}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{1}
 }
 
 type NodeRecord struct {
@@ -110,7 +165,8 @@ type NodeRecord struct {
 	FreeBytes int64 `protobuf:"varint,32,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	UsedBytes int64 `protobuf:"varint,33,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// Before this time no grace period of an outage ends. 0 if no maintenance was announced.
-	MaintenanceUntil int64 `protobuf:"varint,40,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
+	MaintenanceUntil int64        `protobuf:"varint,40,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
+	Profile          *NodeProfile `protobuf:"bytes,50,opt,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -299,6 +355,111 @@ func (x *NodeRecord) GetMaintenanceUntil() int64 {
 	return 0
 }
 
+func (x *NodeRecord) GetProfile() *NodeProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+// What a node states about itself in its heartbeats.
+type NodeProfile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PayoutAddress string                 `protobuf:"bytes,1,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProfile) Reset() {
+	*x = NodeProfile{}
+	mi := &file_controlpb_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProfile) ProtoMessage() {}
+
+func (x *NodeProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProfile.ProtoReflect.Descriptor instead.
+func (*NodeProfile) Descriptor() ([]byte, []int) {
+	return file_controlpb_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeProfile) GetPayoutAddress() string {
+	if x != nil {
+		return x.PayoutAddress
+	}
+	return ""
+}
+
+// From the control time since until that of the next record, the wall clock is ahead by offset.
+type ClockOffset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockOffset) Reset() {
+	*x = ClockOffset{}
+	mi := &file_controlpb_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockOffset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockOffset) ProtoMessage() {}
+
+func (x *ClockOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockOffset.ProtoReflect.Descriptor instead.
+func (*ClockOffset) Descriptor() ([]byte, []int) {
+	return file_controlpb_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockOffset) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ClockOffset) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // The highest counter that a node has reported from its piece store's manifest.
 type StoreCounter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -310,7 +471,7 @@ type StoreCounter struct {
 
 func (x *StoreCounter) Reset() {
 	*x = StoreCounter{}
-	mi := &file_controlpb_records_proto_msgTypes[1]
+	mi := &file_controlpb_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +483,7 @@ func (x *StoreCounter) String() string {
 func (*StoreCounter) ProtoMessage() {}
 
 func (x *StoreCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[1]
+	mi := &file_controlpb_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +496,7 @@ func (x *StoreCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCounter.ProtoReflect.Descriptor instead.
 func (*StoreCounter) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{1}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreCounter) GetAlias() uint32 {
@@ -362,7 +523,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_controlpb_records_proto_msgTypes[2]
+	mi := &file_controlpb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +535,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[2]
+	mi := &file_controlpb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +548,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{2}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Region) GetId() uint32 {
@@ -415,7 +576,7 @@ type RegionRule struct {
 
 func (x *RegionRule) Reset() {
 	*x = RegionRule{}
-	mi := &file_controlpb_records_proto_msgTypes[3]
+	mi := &file_controlpb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +588,7 @@ func (x *RegionRule) String() string {
 func (*RegionRule) ProtoMessage() {}
 
 func (x *RegionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[3]
+	mi := &file_controlpb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +601,7 @@ func (x *RegionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRule.ProtoReflect.Descriptor instead.
 func (*RegionRule) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{3}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionRule) GetCidr() string {
@@ -477,7 +638,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_controlpb_records_proto_msgTypes[4]
+	mi := &file_controlpb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +650,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[4]
+	mi := &file_controlpb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +663,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{4}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinToken) GetDigest() string {
@@ -567,14 +728,15 @@ type Account struct {
 	UsedBytes int64 `protobuf:"varint,6,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	CreatedAt int64 `protobuf:"varint,7,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// Deleted or overwritten bytes that nodes still hold, as of the same scan.
-	TrashBytes    int64 `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	TrashBytes    int64        `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	Phase         AccountPhase `protobuf:"varint,50,opt,name=phase,proto3,enum=nimbara.control.v1.AccountPhase" json:"phase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_controlpb_records_proto_msgTypes[5]
+	mi := &file_controlpb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +748,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[5]
+	mi := &file_controlpb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +761,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{5}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Account) GetId() uint64 {
@@ -658,6 +820,13 @@ func (x *Account) GetTrashBytes() int64 {
 	return 0
 }
 
+func (x *Account) GetPhase() AccountPhase {
+	if x != nil {
+		return x.Phase
+	}
+	return AccountPhase_ACCOUNT_PHASE_ACTIVE
+}
+
 // The secret is derived from id and the master key, and is not stored.
 type AccessKey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -677,7 +846,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_controlpb_records_proto_msgTypes[6]
+	mi := &file_controlpb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +858,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[6]
+	mi := &file_controlpb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +871,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{6}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AccessKey) GetId() string {
@@ -769,7 +938,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_controlpb_records_proto_msgTypes[7]
+	mi := &file_controlpb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +950,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[7]
+	mi := &file_controlpb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +963,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{7}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Bucket) GetId() uint64 {
@@ -857,7 +1026,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_controlpb_records_proto_msgTypes[8]
+	mi := &file_controlpb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1038,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[8]
+	mi := &file_controlpb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1051,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{8}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counters) GetAppliedIndex() uint64 {
@@ -944,7 +1113,7 @@ type SettingOverride struct {
 
 func (x *SettingOverride) Reset() {
 	*x = SettingOverride{}
-	mi := &file_controlpb_records_proto_msgTypes[9]
+	mi := &file_controlpb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1125,7 @@ func (x *SettingOverride) String() string {
 func (*SettingOverride) ProtoMessage() {}
 
 func (x *SettingOverride) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[9]
+	mi := &file_controlpb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1138,7 @@ func (x *SettingOverride) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingOverride.ProtoReflect.Descriptor instead.
 func (*SettingOverride) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{9}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettingOverride) GetName() string {
@@ -998,7 +1167,7 @@ type RequestResult struct {
 
 func (x *RequestResult) Reset() {
 	*x = RequestResult{}
-	mi := &file_controlpb_records_proto_msgTypes[10]
+	mi := &file_controlpb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1179,7 @@ func (x *RequestResult) String() string {
 func (*RequestResult) ProtoMessage() {}
 
 func (x *RequestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_records_proto_msgTypes[10]
+	mi := &file_controlpb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1192,7 @@ func (x *RequestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
 func (*RequestResult) Descriptor() ([]byte, []int) {
-	return file_controlpb_records_proto_rawDescGZIP(), []int{10}
+	return file_controlpb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestResult) GetRequestId() string {
@@ -1051,7 +1220,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xbd\x05\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xf8\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -1082,7 +1251,13 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"free_bytes\x18  \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18! \x01(\x03R\tusedBytes\x12+\n" +
-	"\x11maintenance_until\x18( \x01(\x03R\x10maintenanceUntil\":\n" +
+	"\x11maintenance_until\x18( \x01(\x03R\x10maintenanceUntil\x129\n" +
+	"\aprofile\x182 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\"4\n" +
+	"\vNodeProfile\x12%\n" +
+	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\";\n" +
+	"\vClockOffset\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\":\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x10R\x05value\",\n" +
@@ -1102,7 +1277,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\xfb\x01\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\xb3\x02\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1115,7 +1290,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\a \x01(\x03R\tcreatedAt\x12\x1f\n" +
 	"\vtrash_bytes\x18\x1e \x01(\x03R\n" +
-	"trashBytes\"\xd2\x01\n" +
+	"trashBytes\x126\n" +
+	"\x05phase\x182 \x01(\x0e2 .nimbara.control.v1.AccountPhaseR\x05phase\"\xd2\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1153,12 +1329,17 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\x12\x1d\n" +
 	"\n" +
-	"applied_at\x18\x03 \x01(\x03R\tappliedAt*v\n" +
+	"applied_at\x18\x03 \x01(\x03R\tappliedAt*_\n" +
+	"\fAccountPhase\x12\x18\n" +
+	"\x14ACCOUNT_PHASE_ACTIVE\x10\x00\x12\x1a\n" +
+	"\x16ACCOUNT_PHASE_DELETING\x10\x01\x12\x19\n" +
+	"\x15ACCOUNT_PHASE_DELETED\x10\x02*\x91\x01\n" +
 	"\vBucketPhase\x12\x17\n" +
 	"\x13BUCKET_PHASE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14BUCKET_PHASE_SEALING\x10\x01\x12\x1a\n" +
 	"\x16BUCKET_PHASE_UNSEALING\x10\x02\x12\x18\n" +
-	"\x14BUCKET_PHASE_PURGING\x10\x03B,Z*github.com/nimbara/nimbara/proto/controlpbb\x06proto3"
+	"\x14BUCKET_PHASE_PURGING\x10\x03\x12\x19\n" +
+	"\x15BUCKET_PHASE_REMOVING\x10\x04B,Z*github.com/nimbara/nimbara/proto/controlpbb\x06proto3"
 
 var (
 	file_controlpb_records_proto_rawDescOnce sync.Once
@@ -1172,29 +1353,34 @@ func file_controlpb_records_proto_rawDescGZIP() []byte {
 	return file_controlpb_records_proto_rawDescData
 }
 
-var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_controlpb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_controlpb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_controlpb_records_proto_goTypes = []any{
-	(BucketPhase)(0),        // 0: nimbara.control.v1.BucketPhase
-	(*NodeRecord)(nil),      // 1: nimbara.control.v1.NodeRecord
-	(*StoreCounter)(nil),    // 2: nimbara.control.v1.StoreCounter
-	(*Region)(nil),          // 3: nimbara.control.v1.Region
-	(*RegionRule)(nil),      // 4: nimbara.control.v1.RegionRule
-	(*JoinToken)(nil),       // 5: nimbara.control.v1.JoinToken
-	(*Account)(nil),         // 6: nimbara.control.v1.Account
-	(*AccessKey)(nil),       // 7: nimbara.control.v1.AccessKey
-	(*Bucket)(nil),          // 8: nimbara.control.v1.Bucket
-	(*Counters)(nil),        // 9: nimbara.control.v1.Counters
-	(*SettingOverride)(nil), // 10: nimbara.control.v1.SettingOverride
-	(*RequestResult)(nil),   // 11: nimbara.control.v1.RequestResult
+	(AccountPhase)(0),       // 0: nimbara.control.v1.AccountPhase
+	(BucketPhase)(0),        // 1: nimbara.control.v1.BucketPhase
+	(*NodeRecord)(nil),      // 2: nimbara.control.v1.NodeRecord
+	(*NodeProfile)(nil),     // 3: nimbara.control.v1.NodeProfile
+	(*ClockOffset)(nil),     // 4: nimbara.control.v1.ClockOffset
+	(*StoreCounter)(nil),    // 5: nimbara.control.v1.StoreCounter
+	(*Region)(nil),          // 6: nimbara.control.v1.Region
+	(*RegionRule)(nil),      // 7: nimbara.control.v1.RegionRule
+	(*JoinToken)(nil),       // 8: nimbara.control.v1.JoinToken
+	(*Account)(nil),         // 9: nimbara.control.v1.Account
+	(*AccessKey)(nil),       // 10: nimbara.control.v1.AccessKey
+	(*Bucket)(nil),          // 11: nimbara.control.v1.Bucket
+	(*Counters)(nil),        // 12: nimbara.control.v1.Counters
+	(*SettingOverride)(nil), // 13: nimbara.control.v1.SettingOverride
+	(*RequestResult)(nil),   // 14: nimbara.control.v1.RequestResult
 }
 var file_controlpb_records_proto_depIdxs = []int32{
-	0, // 0: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
+	0, // 1: nimbara.control.v1.Account.phase:type_name -> nimbara.control.v1.AccountPhase
+	1, // 2: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_records_proto_init() }
@@ -1207,8 +1393,8 @@ func file_controlpb_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_records_proto_rawDesc), len(file_controlpb_records_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   11,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

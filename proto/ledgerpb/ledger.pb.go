@@ -81,6 +81,11 @@ type Period struct {
 	IntervalCount uint64 `protobuf:"varint,4,opt,name=interval_count,json=intervalCount,proto3" json:"interval_count,omitempty"`
 	IsClosed      bool   `protobuf:"varint,5,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	Currency      string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	// start_time and end_time as Unix milliseconds of the wall clock. 0 before feature version 2.
+	StartWallTime int64 `protobuf:"varint,7,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
+	EndWallTime   int64 `protobuf:"varint,8,opt,name=end_wall_time,json=endWallTime,proto3" json:"end_wall_time,omitempty"`
+	// Present between BeginInterval and FinishInterval.
+	Pending       *PendingInterval `protobuf:"bytes,9,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +162,205 @@ func (x *Period) GetCurrency() string {
 	return ""
 }
 
+func (x *Period) GetStartWallTime() int64 {
+	if x != nil {
+		return x.StartWallTime
+	}
+	return 0
+}
+
+func (x *Period) GetEndWallTime() int64 {
+	if x != nil {
+		return x.EndWallTime
+	}
+	return 0
+}
+
+func (x *Period) GetPending() *PendingInterval {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+// PendingInterval covers the time from the period's end_time to its own.
+type PendingInterval struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	EndTime      int64                  `protobuf:"varint,1,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	EndWallTime  int64                  `protobuf:"varint,2,opt,name=end_wall_time,json=endWallTime,proto3" json:"end_wall_time,omitempty"`
+	ClosesPeriod bool                   `protobuf:"varint,3,opt,name=closes_period,json=closesPeriod,proto3" json:"closes_period,omitempty"`
+	// Every page before this one is accrued.
+	NextPage      *PageID `protobuf:"bytes,4,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingInterval) Reset() {
+	*x = PendingInterval{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingInterval) ProtoMessage() {}
+
+func (x *PendingInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingInterval.ProtoReflect.Descriptor instead.
+func (*PendingInterval) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PendingInterval) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
+func (x *PendingInterval) GetEndWallTime() int64 {
+	if x != nil {
+		return x.EndWallTime
+	}
+	return 0
+}
+
+func (x *PendingInterval) GetClosesPeriod() bool {
+	if x != nil {
+		return x.ClosesPeriod
+	}
+	return false
+}
+
+func (x *PendingInterval) GetNextPage() *PageID {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+// A page is the parties of one kind whose IDs, divided by accounting.pageSize, equal index.
+// Pages are ordered by kind and then by index.
+type PageID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          PartyKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=nimbara.ledger.v1.PartyKind" json:"kind,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageID) Reset() {
+	*x = PageID{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageID) ProtoMessage() {}
+
+func (x *PageID) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageID.ProtoReflect.Descriptor instead.
+func (*PageID) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PageID) GetKind() PartyKind {
+	if x != nil {
+		return x.Kind
+	}
+	return PartyKind_PARTY_KIND_UNSPECIFIED
+}
+
+func (x *PageID) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// TrafficPage has the traffic that no interval has accrued yet. Each list is empty, or has
+// one element for each ID of the page.
+type TrafficPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DownloadBytes []uint64               `protobuf:"varint,1,rep,packed,name=download_bytes,json=downloadBytes,proto3" json:"download_bytes,omitempty"`
+	BilledBytes   []uint64               `protobuf:"varint,2,rep,packed,name=billed_bytes,json=billedBytes,proto3" json:"billed_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficPage) Reset() {
+	*x = TrafficPage{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficPage) ProtoMessage() {}
+
+func (x *TrafficPage) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficPage.ProtoReflect.Descriptor instead.
+func (*TrafficPage) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TrafficPage) GetDownloadBytes() []uint64 {
+	if x != nil {
+		return x.DownloadBytes
+	}
+	return nil
+}
+
+func (x *TrafficPage) GetBilledBytes() []uint64 {
+	if x != nil {
+		return x.BilledBytes
+	}
+	return nil
+}
+
 // Entry is the total of one node or account in one period. Items are pieces for a
 // node and segments for an account.
 type Entry struct {
@@ -164,14 +368,22 @@ type Entry struct {
 	ByteMilliseconds []byte                 `protobuf:"bytes,1,opt,name=byte_milliseconds,json=byteMilliseconds,proto3" json:"byte_milliseconds,omitempty"`
 	ItemMilliseconds []byte                 `protobuf:"bytes,2,opt,name=item_milliseconds,json=itemMilliseconds,proto3" json:"item_milliseconds,omitempty"`
 	// In units of 1/accounting.amountScale microunits, so that no interval rounds.
-	ScaledAmount  []byte `protobuf:"bytes,3,opt,name=scaled_amount,json=scaledAmount,proto3" json:"scaled_amount,omitempty"`
+	ScaledAmount []byte `protobuf:"bytes,3,opt,name=scaled_amount,json=scaledAmount,proto3" json:"scaled_amount,omitempty"`
+	// Served to customers by the node, or delivered to the account.
+	DownloadBytes uint64 `protobuf:"varint,4,opt,name=download_bytes,json=downloadBytes,proto3" json:"download_bytes,omitempty"`
+	// The traffic that scaled_amount includes: for a node also that of repair, and for an
+	// account whole stripes.
+	BilledBytes uint64        `protobuf:"varint,5,opt,name=billed_bytes,json=billedBytes,proto3" json:"billed_bytes,omitempty"`
+	Adjustments []*Adjustment `protobuf:"bytes,6,rep,name=adjustments,proto3" json:"adjustments,omitempty"`
+	// Stored for a node when the period closes.
+	Settlement    *Settlement `protobuf:"bytes,7,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +395,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +408,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetByteMilliseconds() []byte {
@@ -220,6 +432,190 @@ func (x *Entry) GetScaledAmount() []byte {
 	return nil
 }
 
+func (x *Entry) GetDownloadBytes() uint64 {
+	if x != nil {
+		return x.DownloadBytes
+	}
+	return 0
+}
+
+func (x *Entry) GetBilledBytes() uint64 {
+	if x != nil {
+		return x.BilledBytes
+	}
+	return 0
+}
+
+func (x *Entry) GetAdjustments() []*Adjustment {
+	if x != nil {
+		return x.Adjustments
+	}
+	return nil
+}
+
+func (x *Entry) GetSettlement() *Settlement {
+	if x != nil {
+		return x.Settlement
+	}
+	return nil
+}
+
+type Adjustment struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Microunits int64                  `protobuf:"zigzag64,1,opt,name=microunits,proto3" json:"microunits,omitempty"`
+	Reason     string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The name in the caller's certificate.
+	Author        string `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adjustment) Reset() {
+	*x = Adjustment{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adjustment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adjustment) ProtoMessage() {}
+
+func (x *Adjustment) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adjustment.ProtoReflect.Descriptor instead.
+func (*Adjustment) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Adjustment) GetMicrounits() int64 {
+	if x != nil {
+		return x.Microunits
+	}
+	return 0
+}
+
+func (x *Adjustment) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Adjustment) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+// Settlement is the change of a node's held pay at the end of a period. Amounts are microunits.
+type Settlement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Withheld  []byte                 `protobuf:"bytes,1,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Released  []byte                 `protobuf:"bytes,2,opt,name=released,proto3" json:"released,omitempty"`
+	Forfeited []byte                 `protobuf:"bytes,3,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	// The held pay afterwards.
+	Held          []byte `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
+	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	PayoutAddress string `protobuf:"bytes,6,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
+	// fleet.State.
+	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Settlement) GetWithheld() []byte {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
+func (x *Settlement) GetReleased() []byte {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+func (x *Settlement) GetForfeited() []byte {
+	if x != nil {
+		return x.Forfeited
+	}
+	return nil
+}
+
+func (x *Settlement) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Settlement) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Settlement) GetPayoutAddress() string {
+	if x != nil {
+		return x.PayoutAddress
+	}
+	return ""
+}
+
+func (x *Settlement) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // NodeMeter is the state of one node across periods.
 type NodeMeter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -233,13 +629,19 @@ type NodeMeter struct {
 	ClosedMicrounits []byte `protobuf:"bytes,5,opt,name=closed_microunits,json=closedMicrounits,proto3" json:"closed_microunits,omitempty"`
 	// piece_count when the node requested its exit.
 	ExitPieceCount uint64 `protobuf:"varint,6,opt,name=exit_piece_count,json=exitPieceCount,proto3" json:"exit_piece_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The largest earlier piece_bytes.
+	PeakBytes           uint64 `protobuf:"varint,7,opt,name=peak_bytes,json=peakBytes,proto3" json:"peak_bytes,omitempty"`
+	HeldMicrounits      []byte `protobuf:"bytes,8,opt,name=held_microunits,json=heldMicrounits,proto3" json:"held_microunits,omitempty"`
+	ForfeitedMicrounits []byte `protobuf:"bytes,9,opt,name=forfeited_microunits,json=forfeitedMicrounits,proto3" json:"forfeited_microunits,omitempty"`
+	// The paid time in the pending interval, if the node's facts changed before its page was accrued.
+	PendingPaidMilliseconds *int64 `protobuf:"varint,10,opt,name=pending_paid_milliseconds,json=pendingPaidMilliseconds,proto3,oneof" json:"pending_paid_milliseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeMeter) Reset() {
 	*x = NodeMeter{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +653,7 @@ func (x *NodeMeter) String() string {
 func (*NodeMeter) ProtoMessage() {}
 
 func (x *NodeMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +666,7 @@ func (x *NodeMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeter.ProtoReflect.Descriptor instead.
 func (*NodeMeter) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeMeter) GetPieceCount() uint64 {
@@ -309,7 +711,35 @@ func (x *NodeMeter) GetExitPieceCount() uint64 {
 	return 0
 }
 
-// Holdings has parallel lists, ordered by node alias or account ID. Absent parties hold nothing.
+func (x *NodeMeter) GetPeakBytes() uint64 {
+	if x != nil {
+		return x.PeakBytes
+	}
+	return 0
+}
+
+func (x *NodeMeter) GetHeldMicrounits() []byte {
+	if x != nil {
+		return x.HeldMicrounits
+	}
+	return nil
+}
+
+func (x *NodeMeter) GetForfeitedMicrounits() []byte {
+	if x != nil {
+		return x.ForfeitedMicrounits
+	}
+	return nil
+}
+
+func (x *NodeMeter) GetPendingPaidMilliseconds() int64 {
+	if x != nil && x.PendingPaidMilliseconds != nil {
+		return *x.PendingPaidMilliseconds
+	}
+	return 0
+}
+
+// Holdings has parallel lists. IDs are node aliases or account IDs. Absent parties hold nothing.
 type Holdings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -321,7 +751,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +763,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +776,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Holdings) GetIds() []uint64 {
@@ -370,25 +800,31 @@ func (x *Holdings) GetByteCounts() []uint64 {
 	return nil
 }
 
-// RecordInterval is the command of the control module. It covers the time from the
-// end of the open period to the time of its log entry.
+// RecordInterval is the command of the control module. Without an operation, as in feature
+// version 1, it records a whole interval from the end of the open period to its log entry.
 type RecordInterval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The open period when the sample began. The command is rejected if that has changed.
+	// The open period when the sample began. A step of an interval is rejected if that has changed.
 	PeriodNumber  uint64    `protobuf:"varint,1,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
 	IntervalCount uint64    `protobuf:"varint,2,opt,name=interval_count,json=intervalCount,proto3" json:"interval_count,omitempty"`
 	Nodes         *Holdings `protobuf:"bytes,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Accounts      *Holdings `protobuf:"bytes,4,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	ClosesPeriod  bool      `protobuf:"varint,5,opt,name=closes_period,json=closesPeriod,proto3" json:"closes_period,omitempty"`
-	// The plaintext bytes of recently deleted segments, by account ID. They are not charged.
-	TrashBytes    map[uint64]uint64 `protobuf:"bytes,6,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Types that are valid to be assigned to Operation:
+	//
+	//	*RecordInterval_BeginInterval
+	//	*RecordInterval_AccruePage
+	//	*RecordInterval_FinishInterval
+	//	*RecordInterval_RecordTraffic
+	//	*RecordInterval_AddAdjustment
+	Operation     isRecordInterval_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordInterval) Reset() {
 	*x = RecordInterval{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +836,7 @@ func (x *RecordInterval) String() string {
 func (*RecordInterval) ProtoMessage() {}
 
 func (x *RecordInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +849,7 @@ func (x *RecordInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordInterval.ProtoReflect.Descriptor instead.
 func (*RecordInterval) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordInterval) GetPeriodNumber() uint64 {
@@ -451,11 +887,545 @@ func (x *RecordInterval) GetClosesPeriod() bool {
 	return false
 }
 
-func (x *RecordInterval) GetTrashBytes() map[uint64]uint64 {
+func (x *RecordInterval) GetOperation() isRecordInterval_Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *RecordInterval) GetBeginInterval() *BeginInterval {
+	if x != nil {
+		if x, ok := x.Operation.(*RecordInterval_BeginInterval); ok {
+			return x.BeginInterval
+		}
+	}
+	return nil
+}
+
+func (x *RecordInterval) GetAccruePage() *AccruePage {
+	if x != nil {
+		if x, ok := x.Operation.(*RecordInterval_AccruePage); ok {
+			return x.AccruePage
+		}
+	}
+	return nil
+}
+
+func (x *RecordInterval) GetFinishInterval() *FinishInterval {
+	if x != nil {
+		if x, ok := x.Operation.(*RecordInterval_FinishInterval); ok {
+			return x.FinishInterval
+		}
+	}
+	return nil
+}
+
+func (x *RecordInterval) GetRecordTraffic() *RecordTraffic {
+	if x != nil {
+		if x, ok := x.Operation.(*RecordInterval_RecordTraffic); ok {
+			return x.RecordTraffic
+		}
+	}
+	return nil
+}
+
+func (x *RecordInterval) GetAddAdjustment() *AddAdjustmentRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*RecordInterval_AddAdjustment); ok {
+			return x.AddAdjustment
+		}
+	}
+	return nil
+}
+
+type isRecordInterval_Operation interface {
+	isRecordInterval_Operation()
+}
+
+type RecordInterval_BeginInterval struct {
+	BeginInterval *BeginInterval `protobuf:"bytes,7,opt,name=begin_interval,json=beginInterval,proto3,oneof"`
+}
+
+type RecordInterval_AccruePage struct {
+	AccruePage *AccruePage `protobuf:"bytes,8,opt,name=accrue_page,json=accruePage,proto3,oneof"`
+}
+
+type RecordInterval_FinishInterval struct {
+	FinishInterval *FinishInterval `protobuf:"bytes,9,opt,name=finish_interval,json=finishInterval,proto3,oneof"`
+}
+
+type RecordInterval_RecordTraffic struct {
+	RecordTraffic *RecordTraffic `protobuf:"bytes,10,opt,name=record_traffic,json=recordTraffic,proto3,oneof"`
+}
+
+type RecordInterval_AddAdjustment struct {
+	AddAdjustment *AddAdjustmentRequest `protobuf:"bytes,11,opt,name=add_adjustment,json=addAdjustment,proto3,oneof"`
+}
+
+func (*RecordInterval_BeginInterval) isRecordInterval_Operation() {}
+
+func (*RecordInterval_AccruePage) isRecordInterval_Operation() {}
+
+func (*RecordInterval_FinishInterval) isRecordInterval_Operation() {}
+
+func (*RecordInterval_RecordTraffic) isRecordInterval_Operation() {}
+
+func (*RecordInterval_AddAdjustment) isRecordInterval_Operation() {}
+
+// BeginInterval fixes the end of an interval at the time of its log entry.
+type BeginInterval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix milliseconds.
+	WallTime      int64 `protobuf:"varint,1,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginInterval) Reset() {
+	*x = BeginInterval{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginInterval) ProtoMessage() {}
+
+func (x *BeginInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginInterval.ProtoReflect.Descriptor instead.
+func (*BeginInterval) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BeginInterval) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
+// AccruePage adds the pending interval to the entries of one page.
+type AccruePage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Page     *PageID                `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Holdings *Holdings              `protobuf:"bytes,2,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	// The plaintext bytes of recently deleted segments, by account ID. They are not charged.
+	TrashBytes    map[uint64]uint64 `protobuf:"bytes,3,rep,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccruePage) Reset() {
+	*x = AccruePage{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccruePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccruePage) ProtoMessage() {}
+
+func (x *AccruePage) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccruePage.ProtoReflect.Descriptor instead.
+func (*AccruePage) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AccruePage) GetPage() *PageID {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *AccruePage) GetHoldings() *Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+func (x *AccruePage) GetTrashBytes() map[uint64]uint64 {
 	if x != nil {
 		return x.TrashBytes
 	}
 	return nil
+}
+
+// FinishInterval follows the last page that has a party.
+type FinishInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishInterval) Reset() {
+	*x = FinishInterval{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishInterval) ProtoMessage() {}
+
+func (x *FinishInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishInterval.ProtoReflect.Descriptor instead.
+func (*FinishInterval) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+// ByteCounts has parallel lists.
+type ByteCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Node aliases or account IDs.
+	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	ByteCounts    []uint64 `protobuf:"varint,2,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ByteCounts) Reset() {
+	*x = ByteCounts{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ByteCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ByteCounts) ProtoMessage() {}
+
+func (x *ByteCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ByteCounts.ProtoReflect.Descriptor instead.
+func (*ByteCounts) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ByteCounts) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ByteCounts) GetByteCounts() []uint64 {
+	if x != nil {
+		return x.ByteCounts
+	}
+	return nil
+}
+
+// Downloads is what a gateway has delivered. The sums of served and charged are equal.
+type Downloads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By node, the verified shares from which the delivered stripes were decoded.
+	Served *ByteCounts `protobuf:"bytes,1,opt,name=served,proto3" json:"served,omitempty"`
+	// By account, the plaintext and those shares.
+	Delivered     *ByteCounts `protobuf:"bytes,2,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Charged       *ByteCounts `protobuf:"bytes,3,opt,name=charged,proto3" json:"charged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Downloads) Reset() {
+	*x = Downloads{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Downloads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Downloads) ProtoMessage() {}
+
+func (x *Downloads) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Downloads.ProtoReflect.Descriptor instead.
+func (*Downloads) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Downloads) GetServed() *ByteCounts {
+	if x != nil {
+		return x.Served
+	}
+	return nil
+}
+
+func (x *Downloads) GetDelivered() *ByteCounts {
+	if x != nil {
+		return x.Delivered
+	}
+	return nil
+}
+
+func (x *Downloads) GetCharged() *ByteCounts {
+	if x != nil {
+		return x.Charged
+	}
+	return nil
+}
+
+// RecordTraffic has no effect unless sequence exceeds that of the reporter's last command.
+type RecordTraffic struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ReporterIncarnation uint64                 `protobuf:"fixed64,1,opt,name=reporter_incarnation,json=reporterIncarnation,proto3" json:"reporter_incarnation,omitempty"`
+	Sequence            uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Downloads           *Downloads             `protobuf:"bytes,3,opt,name=downloads,proto3" json:"downloads,omitempty"`
+	// By node, the verified bytes that a worker has read.
+	RepairReads   *ByteCounts `protobuf:"bytes,4,opt,name=repair_reads,json=repairReads,proto3" json:"repair_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordTraffic) Reset() {
+	*x = RecordTraffic{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordTraffic) ProtoMessage() {}
+
+func (x *RecordTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordTraffic.ProtoReflect.Descriptor instead.
+func (*RecordTraffic) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecordTraffic) GetReporterIncarnation() uint64 {
+	if x != nil {
+		return x.ReporterIncarnation
+	}
+	return 0
+}
+
+func (x *RecordTraffic) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RecordTraffic) GetDownloads() *Downloads {
+	if x != nil {
+		return x.Downloads
+	}
+	return nil
+}
+
+func (x *RecordTraffic) GetRepairReads() *ByteCounts {
+	if x != nil {
+		return x.RepairReads
+	}
+	return nil
+}
+
+type AddAdjustmentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A repetition with the same ID changes nothing.
+	Id   string    `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind PartyKind `protobuf:"varint,2,opt,name=kind,proto3,enum=nimbara.ledger.v1.PartyKind" json:"kind,omitempty"`
+	// The node ID in hexadecimal, or the account name.
+	Name          string      `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Adjustment    *Adjustment `protobuf:"bytes,4,opt,name=adjustment,proto3" json:"adjustment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddAdjustmentRequest) Reset() {
+	*x = AddAdjustmentRequest{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddAdjustmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddAdjustmentRequest) ProtoMessage() {}
+
+func (x *AddAdjustmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddAdjustmentRequest.ProtoReflect.Descriptor instead.
+func (*AddAdjustmentRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AddAdjustmentRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AddAdjustmentRequest) GetKind() PartyKind {
+	if x != nil {
+		return x.Kind
+	}
+	return PartyKind_PARTY_KIND_UNSPECIFIED
+}
+
+func (x *AddAdjustmentRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddAdjustmentRequest) GetAdjustment() *Adjustment {
+	if x != nil {
+		return x.Adjustment
+	}
+	return nil
+}
+
+// AdjustmentRecord is stored under the ID of its request.
+type AdjustmentRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *AddAdjustmentRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	PeriodNumber  uint64                 `protobuf:"varint,2,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdjustmentRecord) Reset() {
+	*x = AdjustmentRecord{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdjustmentRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdjustmentRecord) ProtoMessage() {}
+
+func (x *AdjustmentRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdjustmentRecord.ProtoReflect.Descriptor instead.
+func (*AdjustmentRecord) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AdjustmentRecord) GetRequest() *AddAdjustmentRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *AdjustmentRecord) GetPeriodNumber() uint64 {
+	if x != nil {
+		return x.PeriodNumber
+	}
+	return 0
 }
 
 type ListPeriodsRequest struct {
@@ -466,7 +1436,7 @@ type ListPeriodsRequest struct {
 
 func (x *ListPeriodsRequest) Reset() {
 	*x = ListPeriodsRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +1448,7 @@ func (x *ListPeriodsRequest) String() string {
 func (*ListPeriodsRequest) ProtoMessage() {}
 
 func (x *ListPeriodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +1461,7 @@ func (x *ListPeriodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeriodsRequest.ProtoReflect.Descriptor instead.
 func (*ListPeriodsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 type ListPeriodsResponse struct {
@@ -505,7 +1475,7 @@ type ListPeriodsResponse struct {
 
 func (x *ListPeriodsResponse) Reset() {
 	*x = ListPeriodsResponse{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +1487,7 @@ func (x *ListPeriodsResponse) String() string {
 func (*ListPeriodsResponse) ProtoMessage() {}
 
 func (x *ListPeriodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +1500,7 @@ func (x *ListPeriodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeriodsResponse.ProtoReflect.Descriptor instead.
 func (*ListPeriodsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPeriodsResponse) GetPeriods() []*Period {
@@ -559,7 +1529,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +1541,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +1554,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatementRequest) GetPeriodNumber() uint64 {
@@ -620,7 +1590,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +1602,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +1615,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatementResponse) GetPeriod() *Period {
@@ -678,7 +1648,7 @@ type ClosePeriodRequest struct {
 
 func (x *ClosePeriodRequest) Reset() {
 	*x = ClosePeriodRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +1660,7 @@ func (x *ClosePeriodRequest) String() string {
 func (*ClosePeriodRequest) ProtoMessage() {}
 
 func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +1673,7 @@ func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
 func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClosePeriodRequest) GetPeriodNumber() uint64 {
@@ -725,7 +1695,7 @@ type GetStatementResponse_Line struct {
 
 func (x *GetStatementResponse_Line) Reset() {
 	*x = GetStatementResponse_Line{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +1707,7 @@ func (x *GetStatementResponse_Line) String() string {
 func (*GetStatementResponse_Line) ProtoMessage() {}
 
 func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +1720,7 @@ func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse_Line.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse_Line) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8, 0}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *GetStatementResponse_Line) GetId() uint64 {
@@ -778,7 +1748,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x11nimbara.ledger.v1\"\xba\x01\n" +
+	"\x15ledgerpb/ledger.proto\x12\x11nimbara.ledger.v1\"\xc4\x02\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -786,11 +1756,47 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bend_time\x18\x03 \x01(\x03R\aendTime\x12%\n" +
 	"\x0einterval_count\x18\x04 \x01(\x04R\rintervalCount\x12\x1b\n" +
 	"\tis_closed\x18\x05 \x01(\bR\bisClosed\x12\x1a\n" +
-	"\bcurrency\x18\x06 \x01(\tR\bcurrency\"\x86\x01\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12&\n" +
+	"\x0fstart_wall_time\x18\a \x01(\x03R\rstartWallTime\x12\"\n" +
+	"\rend_wall_time\x18\b \x01(\x03R\vendWallTime\x12<\n" +
+	"\apending\x18\t \x01(\v2\".nimbara.ledger.v1.PendingIntervalR\apending\"\xad\x01\n" +
+	"\x0fPendingInterval\x12\x19\n" +
+	"\bend_time\x18\x01 \x01(\x03R\aendTime\x12\"\n" +
+	"\rend_wall_time\x18\x02 \x01(\x03R\vendWallTime\x12#\n" +
+	"\rcloses_period\x18\x03 \x01(\bR\fclosesPeriod\x126\n" +
+	"\tnext_page\x18\x04 \x01(\v2\x19.nimbara.ledger.v1.PageIDR\bnextPage\"P\n" +
+	"\x06PageID\x120\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1c.nimbara.ledger.v1.PartyKindR\x04kind\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"W\n" +
+	"\vTrafficPage\x12%\n" +
+	"\x0edownload_bytes\x18\x01 \x03(\x04R\rdownloadBytes\x12!\n" +
+	"\fbilled_bytes\x18\x02 \x03(\x04R\vbilledBytes\"\xd0\x02\n" +
 	"\x05Entry\x12+\n" +
 	"\x11byte_milliseconds\x18\x01 \x01(\fR\x10byteMilliseconds\x12+\n" +
 	"\x11item_milliseconds\x18\x02 \x01(\fR\x10itemMilliseconds\x12#\n" +
-	"\rscaled_amount\x18\x03 \x01(\fR\fscaledAmount\"\xf8\x01\n" +
+	"\rscaled_amount\x18\x03 \x01(\fR\fscaledAmount\x12%\n" +
+	"\x0edownload_bytes\x18\x04 \x01(\x04R\rdownloadBytes\x12!\n" +
+	"\fbilled_bytes\x18\x05 \x01(\x04R\vbilledBytes\x12?\n" +
+	"\vadjustments\x18\x06 \x03(\v2\x1d.nimbara.ledger.v1.AdjustmentR\vadjustments\x12=\n" +
+	"\n" +
+	"settlement\x18\a \x01(\v2\x1d.nimbara.ledger.v1.SettlementR\n" +
+	"settlement\"\\\n" +
+	"\n" +
+	"Adjustment\x12\x1e\n" +
+	"\n" +
+	"microunits\x18\x01 \x01(\x12R\n" +
+	"microunits\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\"\xc9\x01\n" +
+	"\n" +
+	"Settlement\x12\x1a\n" +
+	"\bwithheld\x18\x01 \x01(\fR\bwithheld\x12\x1a\n" +
+	"\breleased\x18\x02 \x01(\fR\breleased\x12\x1c\n" +
+	"\tforfeited\x18\x03 \x01(\fR\tforfeited\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\fR\x04held\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12%\n" +
+	"\x0epayout_address\x18\x06 \x01(\tR\rpayoutAddress\x12\x14\n" +
+	"\x05state\x18\a \x01(\tR\x05state\"\xd2\x03\n" +
 	"\tNodeMeter\x12\x1f\n" +
 	"\vpiece_count\x18\x01 \x01(\x04R\n" +
 	"pieceCount\x12\x1f\n" +
@@ -799,24 +1805,70 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x13unpaid_milliseconds\x18\x03 \x01(\x03R\x12unpaidMilliseconds\x12!\n" +
 	"\funpaid_since\x18\x04 \x01(\x03R\vunpaidSince\x12+\n" +
 	"\x11closed_microunits\x18\x05 \x01(\fR\x10closedMicrounits\x12(\n" +
-	"\x10exit_piece_count\x18\x06 \x01(\x04R\x0eexitPieceCount\"^\n" +
+	"\x10exit_piece_count\x18\x06 \x01(\x04R\x0eexitPieceCount\x12\x1d\n" +
+	"\n" +
+	"peak_bytes\x18\a \x01(\x04R\tpeakBytes\x12'\n" +
+	"\x0fheld_microunits\x18\b \x01(\fR\x0eheldMicrounits\x121\n" +
+	"\x14forfeited_microunits\x18\t \x01(\fR\x13forfeitedMicrounits\x12?\n" +
+	"\x19pending_paid_milliseconds\x18\n" +
+	" \x01(\x03H\x00R\x17pendingPaidMilliseconds\x88\x01\x01B\x1c\n" +
+	"\x1a_pending_paid_milliseconds\"^\n" +
 	"\bHoldings\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1f\n" +
 	"\vitem_counts\x18\x02 \x03(\x04R\n" +
 	"itemCounts\x12\x1f\n" +
 	"\vbyte_counts\x18\x03 \x03(\x04R\n" +
-	"byteCounts\"\x80\x03\n" +
+	"byteCounts\"\xf2\x04\n" +
 	"\x0eRecordInterval\x12#\n" +
 	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x12%\n" +
 	"\x0einterval_count\x18\x02 \x01(\x04R\rintervalCount\x121\n" +
 	"\x05nodes\x18\x03 \x01(\v2\x1b.nimbara.ledger.v1.HoldingsR\x05nodes\x127\n" +
 	"\baccounts\x18\x04 \x01(\v2\x1b.nimbara.ledger.v1.HoldingsR\baccounts\x12#\n" +
-	"\rcloses_period\x18\x05 \x01(\bR\fclosesPeriod\x12R\n" +
-	"\vtrash_bytes\x18\x06 \x03(\v21.nimbara.ledger.v1.RecordInterval.TrashBytesEntryR\n" +
+	"\rcloses_period\x18\x05 \x01(\bR\fclosesPeriod\x12I\n" +
+	"\x0ebegin_interval\x18\a \x01(\v2 .nimbara.ledger.v1.BeginIntervalH\x00R\rbeginInterval\x12@\n" +
+	"\vaccrue_page\x18\b \x01(\v2\x1d.nimbara.ledger.v1.AccruePageH\x00R\n" +
+	"accruePage\x12L\n" +
+	"\x0ffinish_interval\x18\t \x01(\v2!.nimbara.ledger.v1.FinishIntervalH\x00R\x0efinishInterval\x12I\n" +
+	"\x0erecord_traffic\x18\n" +
+	" \x01(\v2 .nimbara.ledger.v1.RecordTrafficH\x00R\rrecordTraffic\x12P\n" +
+	"\x0eadd_adjustment\x18\v \x01(\v2'.nimbara.ledger.v1.AddAdjustmentRequestH\x00R\raddAdjustmentB\v\n" +
+	"\toperation\",\n" +
+	"\rBeginInterval\x12\x1b\n" +
+	"\twall_time\x18\x01 \x01(\x03R\bwallTime\"\x83\x02\n" +
+	"\n" +
+	"AccruePage\x12-\n" +
+	"\x04page\x18\x01 \x01(\v2\x19.nimbara.ledger.v1.PageIDR\x04page\x127\n" +
+	"\bholdings\x18\x02 \x01(\v2\x1b.nimbara.ledger.v1.HoldingsR\bholdings\x12N\n" +
+	"\vtrash_bytes\x18\x03 \x03(\v2-.nimbara.ledger.v1.AccruePage.TrashBytesEntryR\n" +
 	"trashBytes\x1a=\n" +
 	"\x0fTrashBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x10\n" +
+	"\x0eFinishInterval\"?\n" +
+	"\n" +
+	"ByteCounts\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1f\n" +
+	"\vbyte_counts\x18\x02 \x03(\x04R\n" +
+	"byteCounts\"\xb8\x01\n" +
+	"\tDownloads\x125\n" +
+	"\x06served\x18\x01 \x01(\v2\x1d.nimbara.ledger.v1.ByteCountsR\x06served\x12;\n" +
+	"\tdelivered\x18\x02 \x01(\v2\x1d.nimbara.ledger.v1.ByteCountsR\tdelivered\x127\n" +
+	"\acharged\x18\x03 \x01(\v2\x1d.nimbara.ledger.v1.ByteCountsR\acharged\"\xdc\x01\n" +
+	"\rRecordTraffic\x121\n" +
+	"\x14reporter_incarnation\x18\x01 \x01(\x06R\x13reporterIncarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12:\n" +
+	"\tdownloads\x18\x03 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\x12@\n" +
+	"\frepair_reads\x18\x04 \x01(\v2\x1d.nimbara.ledger.v1.ByteCountsR\vrepairReads\"\xab\x01\n" +
+	"\x14AddAdjustmentRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1c.nimbara.ledger.v1.PartyKindR\x04kind\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12=\n" +
+	"\n" +
+	"adjustment\x18\x04 \x01(\v2\x1d.nimbara.ledger.v1.AdjustmentR\n" +
+	"adjustment\"z\n" +
+	"\x10AdjustmentRecord\x12A\n" +
+	"\arequest\x18\x01 \x01(\v2'.nimbara.ledger.v1.AddAdjustmentRequestR\arequest\x12#\n" +
+	"\rperiod_number\x18\x02 \x01(\x04R\fperiodNumber\"\x14\n" +
 	"\x12ListPeriodsRequest\"g\n" +
 	"\x13ListPeriodsResponse\x123\n" +
 	"\aperiods\x18\x01 \x03(\v2\x19.nimbara.ledger.v1.PeriodR\aperiods\x12\x1b\n" +
@@ -838,11 +1890,12 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tPartyKind\x12\x1a\n" +
 	"\x16PARTY_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPARTY_KIND_NODE\x10\x01\x12\x16\n" +
-	"\x12PARTY_KIND_ACCOUNT\x10\x022\x98\x02\n" +
+	"\x12PARTY_KIND_ACCOUNT\x10\x022\xed\x02\n" +
 	"\x06Ledger\x12\\\n" +
 	"\vListPeriods\x12%.nimbara.ledger.v1.ListPeriodsRequest\x1a&.nimbara.ledger.v1.ListPeriodsResponse\x12_\n" +
 	"\fGetStatement\x12&.nimbara.ledger.v1.GetStatementRequest\x1a'.nimbara.ledger.v1.GetStatementResponse\x12O\n" +
-	"\vClosePeriod\x12%.nimbara.ledger.v1.ClosePeriodRequest\x1a\x19.nimbara.ledger.v1.PeriodB+Z)github.com/nimbara/nimbara/proto/ledgerpbb\x06proto3"
+	"\vClosePeriod\x12%.nimbara.ledger.v1.ClosePeriodRequest\x1a\x19.nimbara.ledger.v1.Period\x12S\n" +
+	"\rAddAdjustment\x12'.nimbara.ledger.v1.AddAdjustmentRequest\x1a\x19.nimbara.ledger.v1.PeriodB+Z)github.com/nimbara/nimbara/proto/ledgerpbb\x06proto3"
 
 var (
 	file_ledgerpb_ledger_proto_rawDescOnce sync.Once
@@ -857,42 +1910,77 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(PartyKind)(0),                    // 0: nimbara.ledger.v1.PartyKind
 	(*Period)(nil),                    // 1: nimbara.ledger.v1.Period
-	(*Entry)(nil),                     // 2: nimbara.ledger.v1.Entry
-	(*NodeMeter)(nil),                 // 3: nimbara.ledger.v1.NodeMeter
-	(*Holdings)(nil),                  // 4: nimbara.ledger.v1.Holdings
-	(*RecordInterval)(nil),            // 5: nimbara.ledger.v1.RecordInterval
-	(*ListPeriodsRequest)(nil),        // 6: nimbara.ledger.v1.ListPeriodsRequest
-	(*ListPeriodsResponse)(nil),       // 7: nimbara.ledger.v1.ListPeriodsResponse
-	(*GetStatementRequest)(nil),       // 8: nimbara.ledger.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 9: nimbara.ledger.v1.GetStatementResponse
-	(*ClosePeriodRequest)(nil),        // 10: nimbara.ledger.v1.ClosePeriodRequest
-	nil,                               // 11: nimbara.ledger.v1.RecordInterval.TrashBytesEntry
-	(*GetStatementResponse_Line)(nil), // 12: nimbara.ledger.v1.GetStatementResponse.Line
+	(*PendingInterval)(nil),           // 2: nimbara.ledger.v1.PendingInterval
+	(*PageID)(nil),                    // 3: nimbara.ledger.v1.PageID
+	(*TrafficPage)(nil),               // 4: nimbara.ledger.v1.TrafficPage
+	(*Entry)(nil),                     // 5: nimbara.ledger.v1.Entry
+	(*Adjustment)(nil),                // 6: nimbara.ledger.v1.Adjustment
+	(*Settlement)(nil),                // 7: nimbara.ledger.v1.Settlement
+	(*NodeMeter)(nil),                 // 8: nimbara.ledger.v1.NodeMeter
+	(*Holdings)(nil),                  // 9: nimbara.ledger.v1.Holdings
+	(*RecordInterval)(nil),            // 10: nimbara.ledger.v1.RecordInterval
+	(*BeginInterval)(nil),             // 11: nimbara.ledger.v1.BeginInterval
+	(*AccruePage)(nil),                // 12: nimbara.ledger.v1.AccruePage
+	(*FinishInterval)(nil),            // 13: nimbara.ledger.v1.FinishInterval
+	(*ByteCounts)(nil),                // 14: nimbara.ledger.v1.ByteCounts
+	(*Downloads)(nil),                 // 15: nimbara.ledger.v1.Downloads
+	(*RecordTraffic)(nil),             // 16: nimbara.ledger.v1.RecordTraffic
+	(*AddAdjustmentRequest)(nil),      // 17: nimbara.ledger.v1.AddAdjustmentRequest
+	(*AdjustmentRecord)(nil),          // 18: nimbara.ledger.v1.AdjustmentRecord
+	(*ListPeriodsRequest)(nil),        // 19: nimbara.ledger.v1.ListPeriodsRequest
+	(*ListPeriodsResponse)(nil),       // 20: nimbara.ledger.v1.ListPeriodsResponse
+	(*GetStatementRequest)(nil),       // 21: nimbara.ledger.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 22: nimbara.ledger.v1.GetStatementResponse
+	(*ClosePeriodRequest)(nil),        // 23: nimbara.ledger.v1.ClosePeriodRequest
+	nil,                               // 24: nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	(*GetStatementResponse_Line)(nil), // 25: nimbara.ledger.v1.GetStatementResponse.Line
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
-	4,  // 0: nimbara.ledger.v1.RecordInterval.nodes:type_name -> nimbara.ledger.v1.Holdings
-	4,  // 1: nimbara.ledger.v1.RecordInterval.accounts:type_name -> nimbara.ledger.v1.Holdings
-	11, // 2: nimbara.ledger.v1.RecordInterval.trash_bytes:type_name -> nimbara.ledger.v1.RecordInterval.TrashBytesEntry
-	1,  // 3: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
-	0,  // 4: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	1,  // 5: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
-	12, // 6: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	2,  // 7: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	6,  // 8: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	8,  // 9: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	10, // 10: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	7,  // 11: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	9,  // 12: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 13: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 0: nimbara.ledger.v1.Period.pending:type_name -> nimbara.ledger.v1.PendingInterval
+	3,  // 1: nimbara.ledger.v1.PendingInterval.next_page:type_name -> nimbara.ledger.v1.PageID
+	0,  // 2: nimbara.ledger.v1.PageID.kind:type_name -> nimbara.ledger.v1.PartyKind
+	6,  // 3: nimbara.ledger.v1.Entry.adjustments:type_name -> nimbara.ledger.v1.Adjustment
+	7,  // 4: nimbara.ledger.v1.Entry.settlement:type_name -> nimbara.ledger.v1.Settlement
+	9,  // 5: nimbara.ledger.v1.RecordInterval.nodes:type_name -> nimbara.ledger.v1.Holdings
+	9,  // 6: nimbara.ledger.v1.RecordInterval.accounts:type_name -> nimbara.ledger.v1.Holdings
+	11, // 7: nimbara.ledger.v1.RecordInterval.begin_interval:type_name -> nimbara.ledger.v1.BeginInterval
+	12, // 8: nimbara.ledger.v1.RecordInterval.accrue_page:type_name -> nimbara.ledger.v1.AccruePage
+	13, // 9: nimbara.ledger.v1.RecordInterval.finish_interval:type_name -> nimbara.ledger.v1.FinishInterval
+	16, // 10: nimbara.ledger.v1.RecordInterval.record_traffic:type_name -> nimbara.ledger.v1.RecordTraffic
+	17, // 11: nimbara.ledger.v1.RecordInterval.add_adjustment:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	3,  // 12: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
+	9,  // 13: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
+	24, // 14: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	14, // 15: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
+	14, // 16: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
+	14, // 17: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
+	15, // 18: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
+	14, // 19: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
+	0,  // 20: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	6,  // 21: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
+	17, // 22: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	1,  // 23: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
+	0,  // 24: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	1,  // 25: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
+	25, // 26: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
+	5,  // 27: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
+	19, // 28: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	21, // 29: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	23, // 30: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	17, // 31: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
+	20, // 32: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	22, // 33: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 34: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	1,  // 35: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -900,13 +1988,21 @@ func file_ledgerpb_ledger_proto_init() {
 	if File_ledgerpb_ledger_proto != nil {
 		return
 	}
+	file_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ledgerpb_ledger_proto_msgTypes[9].OneofWrappers = []any{
+		(*RecordInterval_BeginInterval)(nil),
+		(*RecordInterval_AccruePage)(nil),
+		(*RecordInterval_FinishInterval)(nil),
+		(*RecordInterval_RecordTraffic)(nil),
+		(*RecordInterval_AddAdjustment)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

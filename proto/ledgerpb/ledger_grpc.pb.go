@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_ListPeriods_FullMethodName  = "/nimbara.ledger.v1.Ledger/ListPeriods"
-	Ledger_GetStatement_FullMethodName = "/nimbara.ledger.v1.Ledger/GetStatement"
-	Ledger_ClosePeriod_FullMethodName  = "/nimbara.ledger.v1.Ledger/ClosePeriod"
+	Ledger_ListPeriods_FullMethodName   = "/nimbara.ledger.v1.Ledger/ListPeriods"
+	Ledger_GetStatement_FullMethodName  = "/nimbara.ledger.v1.Ledger/GetStatement"
+	Ledger_ClosePeriod_FullMethodName   = "/nimbara.ledger.v1.Ledger/ClosePeriod"
+	Ledger_AddAdjustment_FullMethodName = "/nimbara.ledger.v1.Ledger/AddAdjustment"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -35,6 +36,8 @@ type LedgerClient interface {
 	GetStatement(ctx context.Context, in *GetStatementRequest, opts ...grpc.CallOption) (*GetStatementResponse, error)
 	// ClosePeriod records a last interval and closes the period. It is idempotent.
 	ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Period, error)
+	// AddAdjustment adds an amount to a line of the open period, and returns that period.
+	AddAdjustment(ctx context.Context, in *AddAdjustmentRequest, opts ...grpc.CallOption) (*Period, error)
 }
 
 type ledgerClient struct {
@@ -75,6 +78,16 @@ func (c *ledgerClient) ClosePeriod(ctx context.Context, in *ClosePeriodRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) AddAdjustment(ctx context.Context, in *AddAdjustmentRequest, opts ...grpc.CallOption) (*Period, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Period)
+	err := c.cc.Invoke(ctx, Ledger_AddAdjustment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -86,6 +99,8 @@ type LedgerServer interface {
 	GetStatement(context.Context, *GetStatementRequest) (*GetStatementResponse, error)
 	// ClosePeriod records a last interval and closes the period. It is idempotent.
 	ClosePeriod(context.Context, *ClosePeriodRequest) (*Period, error)
+	// AddAdjustment adds an amount to a line of the open period, and returns that period.
+	AddAdjustment(context.Context, *AddAdjustmentRequest) (*Period, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -104,6 +119,9 @@ func (UnimplementedLedgerServer) GetStatement(context.Context, *GetStatementRequ
 }
 func (UnimplementedLedgerServer) ClosePeriod(context.Context, *ClosePeriodRequest) (*Period, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClosePeriod not implemented")
+}
+func (UnimplementedLedgerServer) AddAdjustment(context.Context, *AddAdjustmentRequest) (*Period, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddAdjustment not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -180,6 +198,24 @@ func _Ledger_ClosePeriod_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_AddAdjustment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddAdjustmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).AddAdjustment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_AddAdjustment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).AddAdjustment(ctx, req.(*AddAdjustmentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +234,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClosePeriod",
 			Handler:    _Ledger_ClosePeriod_Handler,
+		},
+		{
+			MethodName: "AddAdjustment",
+			Handler:    _Ledger_AddAdjustment_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

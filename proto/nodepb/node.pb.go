@@ -159,6 +159,7 @@ type HeartbeatRequest struct {
 	TrashBytes uint64 `protobuf:"varint,20,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
 	// Absent if the node's program keeps no store counter.
 	StoreCounter  *StoreCounter `protobuf:"bytes,21,opt,name=store_counter,json=storeCounter,proto3" json:"store_counter,omitempty"`
+	PayoutAddress string        `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +248,13 @@ func (x *HeartbeatRequest) GetStoreCounter() *StoreCounter {
 		return x.StoreCounter
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetPayoutAddress() string {
+	if x != nil {
+		return x.PayoutAddress
+	}
+	return ""
 }
 
 // StoreCounter tells a node's piece store from an outdated copy of it. The
@@ -596,7 +604,7 @@ type AuditRecord struct {
 	SegmentId   []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	PieceNumber uint32                 `protobuf:"varint,2,opt,name=piece_number,json=pieceNumber,proto3" json:"piece_number,omitempty"`
 	StripeIndex uint32                 `protobuf:"varint,3,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
-	// Control time at which the challenge was issued (owed) or failed.
+	// The time at which the challenge was issued (owed) or failed.
 	Time          int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -736,8 +744,14 @@ type Earnings struct {
 	PeriodMicrounits int64   `protobuf:"varint,2,opt,name=period_microunits,json=periodMicrounits,proto3" json:"period_microunits,omitempty"`
 	ClosedMicrounits int64   `protobuf:"varint,3,opt,name=closed_microunits,json=closedMicrounits,proto3" json:"closed_microunits,omitempty"`
 	Currency         string  `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Bytes served to customers and to repair in the open period.
+	PeriodServedBytes uint64 `protobuf:"varint,5,opt,name=period_served_bytes,json=periodServedBytes,proto3" json:"period_served_bytes,omitempty"`
+	// The part of closed_microunits that is held back, and the part that was forfeited.
+	HeldMicrounits      int64  `protobuf:"varint,6,opt,name=held_microunits,json=heldMicrounits,proto3" json:"held_microunits,omitempty"`
+	ForfeitedMicrounits int64  `protobuf:"varint,7,opt,name=forfeited_microunits,json=forfeitedMicrounits,proto3" json:"forfeited_microunits,omitempty"`
+	PayoutAddress       string `protobuf:"bytes,8,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Earnings) Reset() {
@@ -794,6 +808,34 @@ func (x *Earnings) GetClosedMicrounits() int64 {
 func (x *Earnings) GetCurrency() string {
 	if x != nil {
 		return x.Currency
+	}
+	return ""
+}
+
+func (x *Earnings) GetPeriodServedBytes() uint64 {
+	if x != nil {
+		return x.PeriodServedBytes
+	}
+	return 0
+}
+
+func (x *Earnings) GetHeldMicrounits() int64 {
+	if x != nil {
+		return x.HeldMicrounits
+	}
+	return 0
+}
+
+func (x *Earnings) GetForfeitedMicrounits() int64 {
+	if x != nil {
+		return x.ForfeitedMicrounits
+	}
+	return 0
+}
+
+func (x *Earnings) GetPayoutAddress() string {
+	if x != nil {
+		return x.PayoutAddress
 	}
 	return ""
 }
@@ -867,6 +909,7 @@ func (x *ExitProgress) GetBlocker() string {
 	return ""
 }
 
+// Times are Unix nanoseconds of the wall clock.
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// fleet.State.
@@ -1123,7 +1166,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xab\x02\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xd2\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1137,7 +1180,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"pieceCount\x12\x1f\n" +
 	"\vtrash_bytes\x18\x14 \x01(\x04R\n" +
 	"trashBytes\x12B\n" +
-	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\"O\n" +
+	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\x12%\n" +
+	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\"O\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x03R\x05value\x12)\n" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
@@ -1169,12 +1213,16 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\aVetting\x12\x16\n" +
 	"\x06vetted\x18\x01 \x01(\bR\x06vetted\x12'\n" +
 	"\x0frequired_passes\x18\x02 \x01(\x04R\x0erequiredPasses\x12'\n" +
-	"\x0fremaining_nanos\x18\x03 \x01(\x03R\x0eremainingNanos\"\xac\x01\n" +
+	"\x0fremaining_nanos\x18\x03 \x01(\x03R\x0eremainingNanos\"\xdf\x02\n" +
 	"\bEarnings\x12*\n" +
 	"\x11period_byte_hours\x18\x01 \x01(\x01R\x0fperiodByteHours\x12+\n" +
 	"\x11period_microunits\x18\x02 \x01(\x03R\x10periodMicrounits\x12+\n" +
 	"\x11closed_microunits\x18\x03 \x01(\x03R\x10closedMicrounits\x12\x1a\n" +
-	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"\xaf\x01\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\x12.\n" +
+	"\x13period_served_bytes\x18\x05 \x01(\x04R\x11periodServedBytes\x12'\n" +
+	"\x0fheld_microunits\x18\x06 \x01(\x03R\x0eheldMicrounits\x121\n" +
+	"\x14forfeited_microunits\x18\a \x01(\x03R\x13forfeitedMicrounits\x12%\n" +
+	"\x0epayout_address\x18\b \x01(\tR\rpayoutAddress\"\xaf\x01\n" +
 	"\fExitProgress\x12!\n" +
 	"\frequested_at\x18\x01 \x01(\x03R\vrequestedAt\x12.\n" +
 	"\x13initial_piece_count\x18\x02 \x01(\x04R\x11initialPieceCount\x122\n" +

@@ -28,6 +28,8 @@ const (
 	SetSeal_ACTION_UNSEAL SetSeal_Action = 0
 	SetSeal_ACTION_SEAL   SetSeal_Action = 1
 	SetSeal_ACTION_PURGE  SetSeal_Action = 2
+	// Seals the bucket even if it has objects, and deletes them and its uploads.
+	SetSeal_ACTION_REMOVE SetSeal_Action = 3
 )
 
 // Enum value maps for SetSeal_Action.
@@ -36,11 +38,13 @@ var (
 		0: "ACTION_UNSEAL",
 		1: "ACTION_SEAL",
 		2: "ACTION_PURGE",
+		3: "ACTION_REMOVE",
 	}
 	SetSeal_Action_value = map[string]int32{
 		"ACTION_UNSEAL": 0,
 		"ACTION_SEAL":   1,
 		"ACTION_PURGE":  2,
+		"ACTION_REMOVE": 3,
 	}
 )
 
@@ -1834,15 +1838,16 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x05facts\x18\x04 \x03(\rR\x05facts\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\rR\aregions\x12\x18\n" +
 	"\asubnets\x18\x06 \x03(\x06R\asubnets\x12\x16\n" +
-	"\x06owners\x18\a \x03(\x06R\x06owners\"\xba\x01\n" +
+	"\x06owners\x18\a \x03(\x06R\x06owners\"\xcd\x01\n" +
 	"\aSetSeal\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x128\n" +
-	"\x06action\x18\x03 \x01(\x0e2 .nimbara.shard.v1.SetSeal.ActionR\x06action\">\n" +
+	"\x06action\x18\x03 \x01(\x0e2 .nimbara.shard.v1.SetSeal.ActionR\x06action\"Q\n" +
 	"\x06Action\x12\x11\n" +
 	"\rACTION_UNSEAL\x10\x00\x12\x0f\n" +
 	"\vACTION_SEAL\x10\x01\x12\x10\n" +
-	"\fACTION_PURGE\x10\x02\"*\n" +
+	"\fACTION_PURGE\x10\x02\x12\x11\n" +
+	"\rACTION_REMOVE\x10\x03\"*\n" +
 	"\vAbortStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"$\n" +
 	"\x05Sweep\x12\x1b\n" +

@@ -57,7 +57,7 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 	}
 
 	// The holdings were constant, so each total is exactly the bytes times the period.
-	milliseconds := period.End.Sub(period.Start).Milliseconds()
+	milliseconds := period.Milliseconds
 	accounts := decodeAdminOutput[ledgeradmin.Statement](t, cluster.Cluster, "ledger", "accounts", periodFlag)
 	if expected := big.NewInt(auditObjectCount * auditObjectSize * milliseconds); len(accounts.Lines) != 1 || accounts.Lines[0].ByteMilliseconds.Cmp(expected) != 0 {
 		t.Fatalf("the account statement is %+v, expected one line of %d byte-milliseconds", accounts, expected)

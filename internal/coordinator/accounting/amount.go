@@ -1,11 +1,13 @@
 // Package accounting keeps the ledger of node pay and customer charges in the control
-// group. Its inputs are metadata scans and node facts, never a node's claim.
-// docs/accounting.md states the rules.
+// group. Its inputs are metadata scans, node facts and the reports of gateways and workers,
+// never a node's claim. docs/accounting.md states the rules.
 package accounting
 
 import (
 	"math"
 	"math/big"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
@@ -50,16 +52,36 @@ func (a *accumulator) addProduct(first uint64, others ...uint64) *accumulator {
 
 // accrueEntry returns entry, which may be nil, plus held for milliseconds at rate.
 // The arithmetic is exact, so the result does not depend on how time is divided.
-func (a *accumulator) accrueEntry(entry *ledgerpb.Entry, held holding, milliseconds uint64, rate prices) *ledgerpb.Entry {
-	return &ledgerpb.Entry{
-		ByteMilliseconds: a.loadSum(entry.GetByteMilliseconds()).addProduct(held.byteCount, milliseconds).sum.Bytes(),
-		ItemMilliseconds: a.loadSum(entry.GetItemMilliseconds()).addProduct(held.itemCount, milliseconds).sum.Bytes(),
-		ScaledAmount: a.loadSum(entry.GetScaledAmount()).addProduct(held.byteCount, milliseconds, rate.perTerabyte).
-			addProduct(held.itemCount, milliseconds, rate.perMillionItems, itemPriceScale).sum.Bytes(),
-	}
+func (a *accumulator) accrueEntry(
+	entry *ledgerpb.Entry, held holding, milliseconds uint64, rate prices,
+) *ledgerpb.Entry {
+	entry = copyEntry(entry)
+	entry.ByteMilliseconds = a.loadSum(entry.ByteMilliseconds).addProduct(held.byteCount, milliseconds).sum.Bytes()
+	entry.ItemMilliseconds = a.loadSum(entry.ItemMilliseconds).addProduct(held.itemCount, milliseconds).sum.Bytes()
+	entry.ScaledAmount = a.loadSum(entry.ScaledAmount).addProduct(held.byteCount, milliseconds, rate.perTerabyte).
+		addProduct(held.itemCount, milliseconds, rate.perMillionItems, itemPriceScale).sum.Bytes()
+	return entry
 }
 
-// GetMicrounits returns the amount of entry, which may be nil, rounded down.
+// copyEntry returns a modifiable copy of entry, which may be nil.
+func copyEntry(entry *ledgerpb.Entry) *ledgerpb.Entry {
+	if entry == nil {
+		return &ledgerpb.Entry{}
+	}
+	return proto.CloneOf(entry)
+}
+
+func addInteger(encoded []byte, addend *big.Int) []byte {
+	return new(big.Int).Add(DecodeInteger(encoded), addend).Bytes()
+}
+
+// scaleInteger returns value times numerator, divided by denominator and rounded down.
+func scaleInteger(value *big.Int, numerator uint64, denominator int64) *big.Int {
+	product := new(big.Int).Mul(value, new(big.Int).SetUint64(numerator))
+	return product.Quo(product, big.NewInt(denominator))
+}
+
+// GetMicrounits returns the amount of entry, which may be nil, rounded down and without adjustments.
 func GetMicrounits(entry *ledgerpb.Entry) *big.Int {
 	amount := DecodeInteger(entry.GetScaledAmount())
 	return amount.Quo(amount, amountScale)

@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -13,8 +15,8 @@ import (
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
-// maxPageLines keeps a page of a statement below 10 MB.
-const maxPageLines = 65536
+// maxStatementPageBytes keeps a response below gRPC's default limit of 4 MiB.
+const maxStatementPageBytes = 3 << 20
 
 // ListPeriods implements ledgerpb.LedgerServer.
 func (service *Service) ListPeriods(ctx context.Context, _ *ledgerpb.ListPeriodsRequest) (*ledgerpb.ListPeriodsResponse, error) {
@@ -49,20 +51,54 @@ func (service *Service) GetStatement(ctx context.Context, request *ledgerpb.GetS
 		if response.Period, err = readPeriod(store, request.PeriodNumber); err != nil {
 			return err
 		}
-		return scanRows(store, encodeKey(keyEntry, response.Period.Number, uint64(request.Kind)), request.FirstId, func(id uint64, entry *ledgerpb.Entry) bool {
-			if len(response.Lines) == maxPageLines {
+		prefix := encodeKey(keyEntry, response.Period.Number, uint64(request.Kind))
+		pageBytes := 0
+		err = scanRows(store, prefix, request.FirstId, func(id uint64, entry *ledgerpb.Entry) bool {
+			if pageBytes >= maxStatementPageBytes {
 				response.NextId = id
 				return false
 			}
-			response.Lines = append(response.Lines, &ledgerpb.GetStatementResponse_Line{Id: id, Name: service.getName(party{request.Kind, id}), Entry: entry})
+			line := &ledgerpb.GetStatementResponse_Line{Id: id, Name: service.getName(party{request.Kind, id}), Entry: entry}
+			response.Lines = append(response.Lines, line)
+			pageBytes += proto.Size(line)
 			return true
 		})
+		if err != nil || request.Kind != kindNode || response.Period.IsClosed {
+			return err
+		}
+		return service.previewSettlements(store, response.Lines)
 	})
+}
+
+// previewSettlements gives the node lines of the open period the settlement of closing it now.
+func (service *Service) previewSettlements(store kv.Reader, lines []*ledgerpb.GetStatementResponse_Line) error {
+	core := service.config.State.core
+	view, _ := core.GetView()
+	for _, line := range lines {
+		if line.Entry.Settlement != nil {
+			continue
+		}
+		meter := &ledgerpb.NodeMeter{}
+		if _, err := readRow(store, encodeKey(keyMeter, line.Id), meter); err != nil {
+			return err
+		}
+		line.Entry.Settlement = computeSettlement(core.GetNode(ids.NodeAlias(line.Id)), meter, line.Entry, view.Settings)
+	}
+	return nil
+}
+
+// fetchPeriod is readPeriod on a linearizable view.
+func (service *Service) fetchPeriod(ctx context.Context, number uint64) (period *ledgerpb.Period, err error) {
+	err = service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		period, err = readPeriod(store, number)
+		return err
+	})
+	return period, err
 }
 
 func (service *Service) getName(owner party) string {
 	core := service.config.State.core
-	if owner.kind == ledgerpb.PartyKind_PARTY_KIND_NODE {
+	if owner.kind == kindNode {
 		return hex.EncodeToString(core.GetNode(ids.NodeAlias(owner.id)).GetId())
 	}
 	return core.GetAccount(ids.AccountID(owner.id)).GetName()
@@ -75,11 +111,7 @@ func (service *Service) ClosePeriod(ctx context.Context, request *ledgerpb.Close
 	}
 	defer service.sampleLock.Release(1)
 	for number := request.PeriodNumber; ; {
-		var period *ledgerpb.Period
-		err := service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
-			period, err = readPeriod(store, number)
-			return err
-		})
+		period, err := service.fetchPeriod(ctx, number)
 		if err != nil || period.IsClosed {
 			return period, err
 		}

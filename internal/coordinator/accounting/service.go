@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -83,66 +81,66 @@ func (service *Service) recordIntervalIfDue(ctx context.Context) error {
 	defer service.sampleLock.Release(1)
 	view, _ := service.config.State.core.GetView()
 	period := service.config.State.getOpenPeriod()
-	elapsedMilliseconds := service.group.GetTime().Milliseconds() - period.GetEndTime()
-	if settings.AccountingPaused.Get(view.Settings) || elapsedMilliseconds < settings.AccountingInterval.Get(view.Settings).Milliseconds() {
+	if settings.AccountingPaused.Get(view.Settings) || !service.isIntervalDue(period, view.Settings) {
 		return nil
 	}
 	return service.recordInterval(ctx, period, false)
 }
 
-// recordInterval samples every shard and extends period. The caller holds sampleLock.
+func (service *Service) isIntervalDue(period *ledgerpb.Period, values settings.Values) bool {
+	elapsedMilliseconds := service.group.GetTime().Milliseconds() - period.GetEndTime()
+	return period.GetPending() != nil ||
+		elapsedMilliseconds >= settings.AccountingInterval.Get(values).Milliseconds() ||
+		hasMonthEnded(period, service.group.GetWallTime().UnixMilli(), values)
+}
+
+// recordInterval samples every shard and extends period. If period has a pending interval, it
+// completes that one instead and ignores closesPeriod. The caller holds sampleLock.
 func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Period, closesPeriod bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	reports, err := service.config.FetchReports(ctx, &repairpb.GetShardReportRequest{IncludeNodes: true, IncludeAccounts: true, Fresh: closesPeriod})
+	request := &repairpb.GetShardReportRequest{IncludeNodes: true, IncludeAccounts: true, Fresh: closesPeriod}
+	reports, err := service.config.FetchReports(ctx, request)
 	if err != nil {
 		return fmt.Errorf("sample the shards: %w", err)
 	}
-	command := sumReports(reports)
-	command.PeriodNumber, command.IntervalCount, command.ClosesPeriod = period.GetNumber(), period.GetIntervalCount(), closesPeriod
-	if service.group.GetFeatureVersion() >= feature.Version2 {
-		command.TrashBytes = sumTrash(reports)
+	sampled := sumReports(reports)
+	if service.group.GetFeatureVersion() < feature.Version2 {
+		return service.proposeStep(ctx, period, sampled.newVersion1Command(closesPeriod))
 	}
-	_, err = control.Propose(ctx, service.group, control.TagAccounting, command)
+	if period.GetPending() == nil {
+		begin := &ledgerpb.BeginInterval{WallTime: service.group.GetWallTime().UnixMilli()}
+		command := &ledgerpb.RecordInterval{
+			ClosesPeriod: closesPeriod, Operation: &ledgerpb.RecordInterval_BeginInterval{BeginInterval: begin},
+		}
+		if err := service.proposeStep(ctx, period, command); err != nil {
+			return err
+		}
+		period = service.config.State.getOpenPeriod()
+	}
+	return service.completeInterval(ctx, period, sampled)
+}
+
+// completeInterval proposes one page at a time, so that other commands wait for at most one.
+func (service *Service) completeInterval(ctx context.Context, period *ledgerpb.Period, sampled sample) error {
+	for _, page := range listPages(service.config.State.core) {
+		if comparePages(page, decodePageID(period.GetPending().GetNextPage())) < 0 {
+			continue
+		}
+		if err := service.proposeStep(ctx, period, sampled.newPageCommand(page)); err != nil {
+			return err
+		}
+	}
+	finish := &ledgerpb.RecordInterval_FinishInterval{FinishInterval: &ledgerpb.FinishInterval{}}
+	return service.proposeStep(ctx, period, &ledgerpb.RecordInterval{Operation: finish})
+}
+
+// proposeStep replicates command as a step of the interval that follows period.
+func (service *Service) proposeStep(
+	ctx context.Context, period *ledgerpb.Period, command *ledgerpb.RecordInterval,
+) error {
+	command.PeriodNumber = period.GetNumber()
+	command.IntervalCount = period.GetIntervalCount()
+	_, err := control.Propose(ctx, service.group, control.TagAccounting, command)
 	return err
-}
-
-// holdingSums is keyed by node alias or account ID.
-type holdingSums map[uint64]holding
-
-func (sums holdingSums) addHolding(id, itemCount, byteCount uint64) {
-	if itemCount > 0 {
-		sums[id] = holding{itemCount: sums[id].itemCount + itemCount, byteCount: sums[id].byteCount + byteCount}
-	}
-}
-
-func (sums holdingSums) toMessage() *ledgerpb.Holdings {
-	holdings := &ledgerpb.Holdings{Ids: slices.Sorted(maps.Keys(sums))}
-	for _, id := range holdings.Ids {
-		holdings.ItemCounts, holdings.ByteCounts = append(holdings.ItemCounts, sums[id].itemCount), append(holdings.ByteCounts, sums[id].byteCount)
-	}
-	return holdings
-}
-
-func sumReports(reports []*repairpb.ShardReport) *ledgerpb.RecordInterval {
-	nodes, accounts := holdingSums{}, holdingSums{}
-	for _, report := range reports {
-		for alias, pieceCount := range report.Nodes.GetPieceCounts() {
-			nodes.addHolding(uint64(alias), pieceCount, report.Nodes.PieceBytes[alias])
-		}
-		for index, id := range report.Accounts.GetAccountIds() {
-			accounts.addHolding(id, report.Accounts.SegmentCounts[index], report.Accounts.PlaintextBytes[index])
-		}
-	}
-	return &ledgerpb.RecordInterval{Nodes: nodes.toMessage(), Accounts: accounts.toMessage()}
-}
-
-func sumTrash(reports []*repairpb.ShardReport) map[uint64]uint64 {
-	bytesByAccount := map[uint64]uint64{}
-	for _, report := range reports {
-		for account, byteCount := range report.Accounts.GetTrashBytes() {
-			bytesByAccount[account] += byteCount
-		}
-	}
-	return bytesByAccount
 }

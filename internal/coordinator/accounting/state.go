@@ -3,6 +3,7 @@ package accounting
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/big"
 	"sync"
 
@@ -24,6 +25,17 @@ const (
 	keyMeter = 'm'
 	// keyEntry is followed by the period number, the party kind and the party's ID.
 	keyEntry = 'e'
+	// keyTraffic is followed by the party kind and the page index.
+	keyTraffic = 't'
+	// keyReporter is followed by the incarnation of a gateway or a worker.
+	keyReporter = 'r'
+	// keyAdjustment is followed by the text of the adjustment's ID.
+	keyAdjustment = 'a'
+)
+
+const (
+	kindNode    = ledgerpb.PartyKind_PARTY_KIND_NODE
+	kindAccount = ledgerpb.PartyKind_PARTY_KIND_ACCOUNT
 )
 
 // party is a node or an account.
@@ -33,7 +45,14 @@ type party struct {
 }
 
 func getNodeParty(alias ids.NodeAlias) party {
-	return party{ledgerpb.PartyKind_PARTY_KIND_NODE, uint64(alias)}
+	return party{kindNode, uint64(alias)}
+}
+
+func (state *State) hasParty(owner party) bool {
+	if owner.kind == kindNode {
+		return owner.id <= math.MaxUint32 && state.core.GetNode(ids.NodeAlias(owner.id)) != nil
+	}
+	return owner.kind == kindAccount && state.core.GetAccount(ids.AccountID(owner.id)) != nil
 }
 
 // State implements control.Module. It keeps the open period in memory; closed periods
@@ -49,11 +68,18 @@ type State struct {
 	period  *ledgerpb.Period
 	entries map[party]*ledgerpb.Entry
 	meters  map[ids.NodeAlias]*ledgerpb.NodeMeter
+	// traffic belongs to the applying goroutine, which changes its pages in place.
+	traffic map[pageID]*ledgerpb.TrafficPage
 }
 
 // Register adds the module to core, before core is loaded, and returns it.
 func Register(core *control.State) *State {
-	state := &State{core: core, entries: map[party]*ledgerpb.Entry{}, meters: map[ids.NodeAlias]*ledgerpb.NodeMeter{}}
+	state := &State{
+		core:    core,
+		entries: map[party]*ledgerpb.Entry{},
+		meters:  map[ids.NodeAlias]*ledgerpb.NodeMeter{},
+		traffic: map[pageID]*ledgerpb.TrafficPage{},
+	}
 	control.AddModule(core, control.TagAccounting, state)
 	return state
 }
@@ -67,13 +93,24 @@ func encodeKey(keyType byte, values ...uint64) []byte {
 }
 
 // putRow panics if row does not encode, which requires a string that is not UTF-8.
-// The only string is the validated currency.
+// Every string comes from a decoded command.
 func putRow(store kv.Transaction, key []byte, row proto.Message) {
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(row)
 	if err != nil {
 		panic(fmt.Sprintf("encode ledger row %x: %v", key, err))
 	}
 	store.Set(key, encoded)
+}
+
+func readRow(store kv.Reader, key []byte, row proto.Message) (found bool, err error) {
+	encoded, found, err := store.Get(key)
+	if err == nil {
+		err = proto.Unmarshal(encoded, row)
+	}
+	if err != nil {
+		return false, fmt.Errorf("read ledger row %x: %w", key, err)
+	}
+	return found, nil
 }
 
 // scanRows calls visit, until it returns false, for the rows under prefix whose last
@@ -113,6 +150,7 @@ func (state *State) Load(store kv.Reader) error {
 	state.period = nil
 	clear(state.entries)
 	clear(state.meters)
+	clear(state.traffic)
 	periods, err := readPeriods(store)
 	if err != nil {
 		return err
@@ -120,9 +158,16 @@ func (state *State) Load(store kv.Reader) error {
 	if len(periods) > 0 {
 		state.period = periods[len(periods)-1]
 	}
-	for _, kind := range []ledgerpb.PartyKind{ledgerpb.PartyKind_PARTY_KIND_NODE, ledgerpb.PartyKind_PARTY_KIND_ACCOUNT} {
+	for _, kind := range []ledgerpb.PartyKind{kindNode, kindAccount} {
 		err := scanRows(store, encodeKey(keyEntry, state.period.GetNumber(), uint64(kind)), 0, func(id uint64, entry *ledgerpb.Entry) bool {
 			state.entries[party{kind, id}] = entry
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		err = scanRows(store, encodeKey(keyTraffic, uint64(kind)), 0, func(index uint64, page *ledgerpb.TrafficPage) bool {
+			state.traffic[pageID{kind, index}] = page
 			return true
 		})
 		if err != nil {
@@ -154,7 +199,12 @@ func (state *State) FillNodeStatus(alias ids.NodeAlias, status *nodepb.GetStatus
 	byteHours, _ := new(big.Rat).SetFrac(DecodeInteger(entry.GetByteMilliseconds()), big.NewInt(MillisecondsPerHour)).Float64()
 	status.Earnings = &nodepb.Earnings{
 		PeriodByteHours: byteHours, PeriodMicrounits: saturateInt64(GetMicrounits(entry)),
-		ClosedMicrounits: saturateInt64(DecodeInteger(meter.GetClosedMicrounits())), Currency: settings.AccountingCurrency.Get(view.Settings),
+		ClosedMicrounits:    saturateInt64(DecodeInteger(meter.GetClosedMicrounits())),
+		Currency:            settings.AccountingCurrency.Get(view.Settings),
+		PeriodServedBytes:   entry.GetBilledBytes(),
+		HeldMicrounits:      saturateInt64(DecodeInteger(meter.GetHeldMicrounits())),
+		ForfeitedMicrounits: saturateInt64(DecodeInteger(meter.GetForfeitedMicrounits())),
+		PayoutAddress:       state.core.GetNode(alias).GetProfile().GetPayoutAddress(),
 	}
 	if exit := status.Exit; exit != nil {
 		exit.InitialPieceCount = max(exit.InitialPieceCount, exit.RemainingPieceCount, meter.GetExitPieceCount())

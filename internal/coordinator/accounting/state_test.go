@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +28,32 @@ const month = millisecondsPerMonth * time.Millisecond
 type fixture struct {
 	*Service
 	t     testing.TB
-	group *replicationtest.Group
+	group *testGroup
+	// report is that of each of two shards.
+	report *repairpb.ShardReport
+}
+
+// testGroup has a wall clock that only the test changes, and lets it act around each proposal.
+type testGroup struct {
+	*replicationtest.Group
+	wallTime time.Time
+	// beforePropose, if set, fails the proposal by returning an error.
+	beforePropose     func() error
+	proposalDurations []time.Duration
+}
+
+func (group *testGroup) GetWallTime() time.Time { return group.wallTime }
+
+func (group *testGroup) Propose(ctx context.Context, command []byte) (any, error) {
+	if group.beforePropose != nil {
+		if err := group.beforePropose(); err != nil {
+			return nil, err
+		}
+	}
+	startedAt := time.Now()
+	result, err := group.Group.Propose(ctx, command)
+	group.proposalDurations = append(group.proposalDurations, time.Since(startedAt))
+	return result, err
 }
 
 func newFixture(t testing.TB, nodeCount, accountCount int) *fixture {
@@ -35,12 +61,16 @@ func newFixture(t testing.TB, nodeCount, accountCount int) *fixture {
 	state := Register(core)
 	groups := replicationtest.NewGroups(0, func(ids.GroupID) replication.StateMachine { return core })
 	report := &repairpb.ShardReport{Nodes: &repairpb.NodeUsage{PieceCounts: []uint64{0}, PieceBytes: []uint64{0}}, Accounts: &repairpb.AccountUsage{}}
-	f := &fixture{t: t, group: groups.GetTestGroup(ids.ControlGroup), Service: NewService(Config{
+	group := &testGroup{
+		Group: groups.GetTestGroup(ids.ControlGroup), wallTime: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
+	}
+	f := &fixture{t: t, group: group, report: report, Service: NewService(Config{
 		Groups: groups, State: state,
 		FetchReports: func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 			return []*repairpb.ShardReport{report, report}, nil
 		},
 	})}
+	f.Service.group = group
 	digest := control.DigestJoinSecret(nil)
 	f.proposeOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}}})
 	for index := range nodeCount {
@@ -67,7 +97,7 @@ func (f *fixture) requireNoError(_ any, err error) {
 }
 
 func (f *fixture) proposeCommand(command *controlpb.Command) {
-	f.requireNoError(control.ProposeCore(f.t.Context(), f.group, command))
+	f.requireNoError(control.ProposeCore(f.t.Context(), f.group.Group, command))
 }
 
 func (f *fixture) proposeOperatorCommand(command *controlpb.OperatorCommand) {
@@ -99,6 +129,7 @@ func (f *fixture) getFirstEntry(periodNumber uint64, kind ledgerpb.PartyKind) *l
 
 func TestMonthAtChangingPricesIsExactAndClosesItself(t *testing.T) {
 	f := newFixture(t, 1, 1)
+	f.setSetting("accounting.period", "30d")
 	const intervalCount = 1000
 	for index := range intervalCount {
 		if index == intervalCount/2 {
@@ -121,32 +152,61 @@ func TestMonthAtChangingPricesIsExactAndClosesItself(t *testing.T) {
 	}
 }
 
+// Facts change, and leaders fail, before and between the entries of an interval.
 func TestNodeEarnsForExactlyItsPaidTime(t *testing.T) {
-	f, random := newFixture(t, 1, 0), rand.New(rand.NewPCG(4, 4))
-	isOnline, paidMilliseconds := true, uint64(0)
-	for range 2000 {
-		step := random.Uint64N(10_000)
-		f.group.AdvanceTime(time.Duration(step) * time.Millisecond)
-		if isOnline {
-			paidMilliseconds += step
-		}
-		switch random.IntN(4) {
-		case 0:
-			f.recordAfter(0)
-		case 1:
-			f.reloadState()
-		default:
-			update := &controlpb.UpdateLiveness{Offline: []uint32{1}}
-			if isOnline = !isOnline; isOnline {
-				update = &controlpb.UpdateLiveness{Online: []uint32{1}}
+	f := newFixture(t, 1, 1)
+	random := rand.New(rand.NewPCG(4, 4))
+	errLeaderFailed := errors.New("the leader has failed")
+	isOnline := true
+	var paidMilliseconds, totalMilliseconds uint64
+	// paidUntil maps a control time in milliseconds to the paid time before it.
+	paidUntil := map[int64]uint64{}
+	f.group.beforePropose = func() error {
+		for range random.IntN(4) {
+			isOnline = random.IntN(2) == 0
+			f.setOnline(1, isOnline)
+			step := random.Uint64N(10_000)
+			f.group.AdvanceTime(time.Duration(step) * time.Millisecond)
+			totalMilliseconds += step
+			if isOnline {
+				paidMilliseconds += step
 			}
-			f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_UpdateLiveness{UpdateLiveness: update}})
 		}
+		paidUntil[f.group.GetTime().Milliseconds()] = paidMilliseconds
+		if random.IntN(5) == 0 {
+			return errLeaderFailed
+		}
+		return nil
 	}
+	for range 1000 {
+		err := f.recordInterval(t.Context(), f.config.State.getOpenPeriod(), false)
+		if errors.Is(err, errLeaderFailed) {
+			f.reloadState()
+			continue
+		}
+		f.requireNoError(nil, err)
+		f.requireMeteredTime(getNodeParty(1), paidUntil[f.config.State.getOpenPeriod().EndTime])
+	}
+	f.group.beforePropose = nil
+	f.recordAfter(0) // May complete a pending interval.
 	f.recordAfter(0)
-	actual, expected := DecodeInteger(f.getFirstEntry(0, ledgerpb.PartyKind_PARTY_KIND_NODE).ByteMilliseconds), multiplyExactly(bytesPerTerabyte, paidMilliseconds)
-	if actual.Cmp(expected) != 0 {
-		t.Errorf("the node has %d byte-milliseconds, expected %d", actual, expected)
+	f.requireMeteredTime(getNodeParty(1), paidMilliseconds)
+	f.requireMeteredTime(party{kindAccount, 1}, totalMilliseconds)
+}
+
+func (f *fixture) setOnline(alias uint32, isOnline bool) {
+	update := &controlpb.UpdateLiveness{Offline: []uint32{alias}}
+	if isOnline {
+		update = &controlpb.UpdateLiveness{Online: []uint32{alias}}
+	}
+	f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_UpdateLiveness{UpdateLiveness: update}})
+}
+
+func (f *fixture) requireMeteredTime(owner party, milliseconds uint64) {
+	f.t.Helper()
+	actual := DecodeInteger(f.config.State.entries[owner].GetByteMilliseconds())
+	if expected := multiplyExactly(bytesPerTerabyte, milliseconds); actual.Cmp(expected) != 0 {
+		f.t.Fatalf("party %v has %d byte-milliseconds, expected %d", owner, actual, expected)
 	}
 }
 
@@ -172,10 +232,20 @@ func TestLargestInputsDoNotOverflow(t *testing.T) {
 	}
 }
 
+// The longest entry of an interval is the time for which the control group applies nothing else.
 func BenchmarkRecordInterval(b *testing.B) {
 	f := newFixture(b, 20_000, 60_000)
-	for b.Loop() {
-		f.recordAfter(time.Minute)
+	for _, closesPeriod := range []bool{false, true} {
+		b.Run(fmt.Sprint("closesPeriod=", closesPeriod), func(b *testing.B) {
+			f.group.proposalDurations = nil
+			for b.Loop() {
+				f.group.AdvanceTime(time.Minute)
+				f.requireNoError(nil, f.recordInterval(b.Context(), f.config.State.getOpenPeriod(), closesPeriod))
+			}
+			durations := slices.Sorted(slices.Values(f.group.proposalDurations))
+			b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "ms/median-entry")
+			b.ReportMetric(slices.Max(durations).Seconds()*1000, "ms/longest-entry")
+		})
 	}
 }
 

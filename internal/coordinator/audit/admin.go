@@ -60,7 +60,7 @@ func (service *Service) ListNodeAudits(
 				Passed:     nodeReputation.Passed,
 				Failed:     nodeReputation.Failed,
 				Pending:    uint32(len(nodeReputation.Pending)),
-				LastPassAt: int64(nodeReputation.LastPassAt),
+				LastPassAt: service.config.Control.ToWallTime(int64(nodeReputation.LastPassAt)),
 			})
 		}
 	}
@@ -134,7 +134,7 @@ func (service *Service) describeNode(current *term, node *fleet.Node) *auditpb.N
 	serviceScore := current.scores.GetScore(node)
 	current.mutex.Unlock()
 	nodeReputation := service.config.State.GetReputation(node.Alias)
-	return &auditpb.NodeAudit{
+	audit := &auditpb.NodeAudit{
 		NodeId:            node.ID[:],
 		Alias:             uint32(node.Alias),
 		Address:           node.Address,
@@ -145,5 +145,21 @@ func (service *Service) describeNode(current *term, node *fleet.Node) *auditpb.N
 		History:           auditpb.NewHistory(nodeReputation),
 		ServiceScore:      serviceScore,
 		ServiceScoreLimit: servicescore.ScoreLimit,
+	}
+	service.convertAuditTimes(audit)
+	return audit
+}
+
+// convertAuditTimes replaces the control times that operators see by those of the wall clock.
+func (service *Service) convertAuditTimes(audit *auditpb.NodeAudit) {
+	times := []*int64{&audit.Counters.LastPassAt, &audit.History.StatusChangedAt}
+	for _, pending := range audit.History.Debts {
+		times = append(times, &pending.OpenedAt)
+	}
+	for _, failure := range audit.History.Failures {
+		times = append(times, &failure.Time)
+	}
+	for _, controlTime := range times {
+		*controlTime = service.config.Control.ToWallTime(*controlTime)
 	}
 }

@@ -39,6 +39,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -62,6 +63,8 @@ type Config struct {
 	Fallback Fallback
 	// Keys signs the orders of piece challenges.
 	Keys *order.Keyring
+	// RecordTraffic, if set, must succeed before a service report is acknowledged.
+	RecordTraffic func(context.Context, *ledgerpb.RecordTraffic) error
 	// Router forwards scrub reports to the control leader.
 	Router *router.Router
 	Logger *slog.Logger

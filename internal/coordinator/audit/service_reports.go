@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
 // sequenceRetention is the time for which the sequence number of a silent reporter is kept.
@@ -51,10 +52,28 @@ func (service *Service) ReportService(
 	current.recordServiceReport(policy, view.Nodes, witness, request, service.getTime(current))
 	response.IsIsolated = current.scores.IsIsolated(witness)
 	current.mutex.Unlock()
+	if recordTraffic := service.config.RecordTraffic; recordTraffic != nil {
+		if err := recordTraffic(ctx, extractTraffic(request)); err != nil {
+			return nil, err
+		}
+	}
 	if !settings.AuditPaused.Get(view.Settings) {
 		response.Challenges = service.drawPieceChallenges(ctx, current, policy, witness)
 	}
 	return response, nil
+}
+
+func extractTraffic(request *auditpb.ReportServiceRequest) *ledgerpb.RecordTraffic {
+	traffic := &ledgerpb.RecordTraffic{
+		ReporterIncarnation: request.Incarnation,
+		Sequence:            request.Sequence,
+		Downloads:           request.Downloads,
+		RepairReads:         &ledgerpb.ByteCounts{},
+	}
+	for _, sums := range request.Nodes {
+		traffic.RepairReads.AppendCount(uint64(sums.Alias), sums.OtherBytes)
+	}
+	return traffic
 }
 
 // recordServiceReport ignores a report that this term has already recorded. It requires current.mutex.

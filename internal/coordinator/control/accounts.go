@@ -50,6 +50,9 @@ func (change *Change) requireAccount(name string) (*controlpb.Account, error) {
 	if account == nil {
 		return nil, fmt.Errorf("account %q: %w", name, controlerror.ErrNotFound)
 	}
+	if !IsAccountActive(account) {
+		return nil, fmt.Errorf("account %q is being deleted: %w", name, controlerror.ErrNotFound)
+	}
 	return account, nil
 }
 

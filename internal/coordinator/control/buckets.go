@@ -22,7 +22,7 @@ func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, err
 	switch existing := state.FindBucket(command.Name); {
 	case command.ApplyDeadline != 0 && int64(change.Time) > command.ApplyDeadline:
 		return 0, fmt.Errorf("create bucket %q: %w", command.Name, objecterror.ErrApplyDeadlineExceeded)
-	case state.GetAccount(accountID) == nil:
+	case !IsAccountActive(state.GetAccount(accountID)):
 		return 0, fmt.Errorf("account %d: %w", accountID, controlerror.ErrNotFound)
 	case existing != nil && existing.AccountId == command.AccountId:
 		return 0, fmt.Errorf("create bucket %q: %w", command.Name, controlerror.ErrBucketAlreadyOwned)
@@ -47,6 +47,7 @@ func (change *Change) advanceBucketDeletion(command *controlpb.AdvanceBucketDele
 		sealing   = controlpb.BucketPhase_BUCKET_PHASE_SEALING
 		unsealing = controlpb.BucketPhase_BUCKET_PHASE_UNSEALING
 		purging   = controlpb.BucketPhase_BUCKET_PHASE_PURGING
+		removing  = controlpb.BucketPhase_BUCKET_PHASE_REMOVING
 	)
 	bucket := change.state.buckets.get(command.BucketId)
 	if bucket == nil {
@@ -62,8 +63,9 @@ func (change *Change) advanceBucketDeletion(command *controlpb.AdvanceBucketDele
 		bucket.DeletionAttempt++
 	case step == controlpb.DeletionStep_DELETION_STEP_COMMIT && isAt(sealing):
 		bucket.Phase = purging
-	case step == controlpb.DeletionStep_DELETION_STEP_REMOVE && isAt(purging):
+	case step == controlpb.DeletionStep_DELETION_STEP_REMOVE && (isAt(purging) || isAt(removing)):
 		change.state.buckets.remove(change.Store, bucket)
+		change.finishAccountDeletion(ids.AccountID(bucket.AccountId))
 		return nil
 	case step == controlpb.DeletionStep_DELETION_STEP_ABORT && isAt(sealing):
 		bucket.Phase = unsealing

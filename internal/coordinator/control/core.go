@@ -110,6 +110,12 @@ func (change *Change) executeCommand(command *controlpb.Command) (uint64, error)
 	case *controlpb.Command_RaiseStoreCounters:
 		change.raiseStoreCounters(operation.RaiseStoreCounters)
 		return 0, nil
+	case *controlpb.Command_SetNodeProfiles:
+		change.setNodeProfiles(operation.SetNodeProfiles)
+		return 0, nil
+	case *controlpb.Command_RecordWallTime:
+		change.recordWallTime(operation.RecordWallTime)
+		return 0, nil
 	case *controlpb.Command_RequestExit:
 		return 0, change.requestExit(operation.RequestExit)
 	case *controlpb.Command_MarkExited:
@@ -131,6 +137,8 @@ func (change *Change) executeOperatorCommand(command *controlpb.OperatorCommand)
 		return change.createAccount(operation.CreateAccount)
 	case *controlpb.OperatorCommand_UpdateAccount:
 		return change.updateAccount(operation.UpdateAccount)
+	case *controlpb.OperatorCommand_DeleteAccount:
+		return change.deleteAccount(operation.DeleteAccount)
 	case *controlpb.OperatorCommand_CreateKey:
 		return change.createKey(operation.CreateKey)
 	case *controlpb.OperatorCommand_RotateKey:

@@ -43,10 +43,10 @@ func (state *State) GetAccount(id ids.AccountID) *controlpb.Account {
 	return state.accounts.get(uint64(id))
 }
 
-// FindAccount returns the account with name.
+// FindAccount returns the account with name, unless it is deleted.
 func (state *State) FindAccount(name string) *controlpb.Account { return state.accounts.find(name) }
 
-// ListAccounts returns every account in ID order.
+// ListAccounts returns every account in ID order, including deleted ones.
 func (state *State) ListAccounts() []*controlpb.Account { return state.accounts.listAll() }
 
 // GetKey returns the access key with id, which may be revoked or expired.

@@ -101,7 +101,9 @@ func (change *Change) startIncarnation(incarnation *restorepb.Incarnation) error
 	// The shards may lack a deletion's seals, or have those of a lost attempt.
 	for _, bucket := range state.buckets.listAll() {
 		bucket = proto.CloneOf(bucket)
-		bucket.Phase = controlpb.BucketPhase_BUCKET_PHASE_ACTIVE
+		if bucket.Phase != controlpb.BucketPhase_BUCKET_PHASE_REMOVING {
+			bucket.Phase = controlpb.BucketPhase_BUCKET_PHASE_ACTIVE
+		}
 		bucket.DeletionAttempt = max(bucket.DeletionAttempt, floor)
 		state.buckets.put(change.Store, bucket)
 	}

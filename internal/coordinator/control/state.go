@@ -44,6 +44,7 @@ type State struct {
 	storeCounters recordTable[uint32, *controlpb.StoreCounter]
 
 	incarnation incarnationModule
+	wallClock   wallClock
 
 	view         broadcast[fleet.View]
 	appliedIndex broadcast[uint64]
@@ -59,7 +60,7 @@ func NewState() *State {
 	state.regionRules.keyType, state.regionRules.getKey = 'm', (*controlpb.RegionRule).GetCidr
 	state.joinTokens.keyType, state.joinTokens.getKey = 't', (*controlpb.JoinToken).GetDigest
 	state.accounts.keyType, state.accounts.getKey = 'a', (*controlpb.Account).GetId
-	state.accounts.getName = (*controlpb.Account).GetName
+	state.accounts.getName = getAccountIndexName
 	state.keys.keyType, state.keys.getKey = 'k', (*controlpb.AccessKey).GetId
 	state.keys.getOwner = (*controlpb.AccessKey).GetAccountId
 	state.buckets.keyType, state.buckets.getKey = 'b', (*controlpb.Bucket).GetId
@@ -99,6 +100,7 @@ func (state *State) loadRecords(store kv.Reader) error {
 	for _, load := range []func(kv.Reader) error{
 		state.nodes.load, state.regions.load, state.regionRules.load, state.joinTokens.load,
 		state.accounts.load, state.keys.load, state.buckets.load, state.overrides.load, state.storeCounters.load,
+		state.wallClock.load,
 	} {
 		if err := load(store); err != nil {
 			return err

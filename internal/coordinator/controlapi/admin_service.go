@@ -43,10 +43,11 @@ func (service adminService) ExecuteCommand(ctx context.Context, request *adminpb
 		return nil, err
 	}
 	state := service.replica.state
+	keyID := cmp.Or(request.Command.GetCreateKey().GetId(), request.Command.GetRotateKey().GetNewId())
 	response := &adminpb.ExecuteCommandResponse{
-		Account:   state.GetAccount(ids.AccountID(accountID)),
-		JoinToken: state.GetJoinToken(request.Command.GetCreateJoinToken().GetDigest()),
-		Key:       state.GetKey(cmp.Or(request.Command.GetCreateKey().GetId(), request.Command.GetRotateKey().GetNewId())),
+		Account:   service.convertAccountTimes(state.GetAccount(ids.AccountID(accountID))),
+		JoinToken: service.convertTokenTimes(state.GetJoinToken(request.Command.GetCreateJoinToken().GetDigest())),
+		Key:       service.convertKeyTimes(state.GetKey(keyID)),
 	}
 	if response.Key != nil {
 		response.SecretKey = service.authorizer.getSecret(response.Key)
@@ -77,7 +78,7 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.MassSilence = tracker.IsMassSilenceContradicted()
 		for _, record := range records {
-			node := &adminpb.NodeStatus{Record: record}
+			node := &adminpb.NodeStatus{Record: record, JoinedUnixNanos: service.replica.state.ToWallTime(record.JoinedAt)}
 			if status := tracker.GetNodeStatus(ids.NodeAlias(record.Alias)); status.HasHeartbeat {
 				node.HasHeartbeat, node.HeartbeatAge, node.DuplicateInstance = true, int64(now-status.LastContactAt), status.IsDuplicated
 				node.FreeBytes, node.UsedBytes = status.FreeBytes, status.UsedBytes
@@ -93,7 +94,13 @@ func (service adminService) ListAccounts(ctx context.Context, _ *adminpb.ListAcc
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
-	return &adminpb.ListAccountsResponse{Accounts: service.replica.state.ListAccounts()}, nil
+	response := &adminpb.ListAccountsResponse{}
+	for _, account := range service.replica.state.ListAccounts() {
+		if account.Phase != controlpb.AccountPhase_ACCOUNT_PHASE_DELETED {
+			response.Accounts = append(response.Accounts, service.convertAccountTimes(account))
+		}
+	}
+	return response, nil
 }
 
 func (service adminService) GetAccount(ctx context.Context, request *adminpb.GetAccountRequest) (*adminpb.GetAccountResponse, error) {
@@ -106,16 +113,27 @@ func (service adminService) GetAccount(ctx context.Context, request *adminpb.Get
 		return nil, fmt.Errorf("account %q: %w", request.Name, controlerror.ErrNotFound)
 	}
 	id := ids.AccountID(account.Id)
-	return &adminpb.GetAccountResponse{
-		Account: account, Keys: state.ListKeys(id), Buckets: state.ListBuckets(id), ControlTime: int64(service.replica.group.GetTime()),
-	}, nil
+	response := &adminpb.GetAccountResponse{
+		Account: service.convertAccountTimes(account),
+		Buckets: state.ListBuckets(id),
+		// The caller compares it with the expiry of the keys.
+		ControlTime: state.ToWallTime(int64(service.replica.group.GetTime())),
+	}
+	for _, key := range state.ListKeys(id) {
+		response.Keys = append(response.Keys, service.convertKeyTimes(key))
+	}
+	return response, nil
 }
 
 func (service adminService) ListJoinTokens(ctx context.Context, _ *adminpb.ListJoinTokensRequest) (*adminpb.ListJoinTokensResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
-	return &adminpb.ListJoinTokensResponse{Tokens: service.replica.state.ListJoinTokens()}, nil
+	response := &adminpb.ListJoinTokensResponse{}
+	for _, token := range service.replica.state.ListJoinTokens() {
+		response.Tokens = append(response.Tokens, service.convertTokenTimes(token))
+	}
+	return response, nil
 }
 
 func (service adminService) ListRegionRules(ctx context.Context, _ *adminpb.ListRegionRulesRequest) (*adminpb.ListRegionRulesResponse, error) {

@@ -92,7 +92,11 @@ func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
 	if key == nil || !control.IsKeyValid(key, authorizer.replica.group.GetTime()) {
 		return Identity{}, errInvalidCredential
 	}
-	return Identity{Account: state.GetAccount(ids.AccountID(key.AccountId)), Key: key}, nil
+	account := state.GetAccount(ids.AccountID(key.AccountId))
+	if !control.IsAccountActive(account) {
+		return Identity{}, errInvalidCredential
+	}
+	return Identity{Account: account, Key: key}, nil
 }
 
 // Authenticate verifies the credential in the gRPC metadata of ctx, refuses a

@@ -86,6 +86,9 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 		step, err = controlpb.DeletionStep_DELETION_STEP_RESTORE, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_UNSEAL)
 	case controlpb.BucketPhase_BUCKET_PHASE_PURGING:
 		step, err = controlpb.DeletionStep_DELETION_STEP_REMOVE, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_PURGE)
+	case controlpb.BucketPhase_BUCKET_PHASE_REMOVING:
+		step = controlpb.DeletionStep_DELETION_STEP_REMOVE
+		err = deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_REMOVE)
 	}
 	if err != nil {
 		return fmt.Errorf("delete bucket %q: %w", bucket.Name, err)

@@ -41,8 +41,9 @@ func (service *bucketService) checkChangeRate(identity Identity) error {
 	return nil
 }
 
-func newBucketInfo(bucket *controlpb.Bucket) *controlpb.BucketInfo {
-	return &controlpb.BucketInfo{Id: bucket.Id, Name: bucket.Name, CreatedAt: bucket.CreatedAt}
+func (service *bucketService) newBucketInfo(bucket *controlpb.Bucket) *controlpb.BucketInfo {
+	createdAt := service.replica.state.ToWallTime(bucket.CreatedAt)
+	return &controlpb.BucketInfo{Id: bucket.Id, Name: bucket.Name, CreatedAt: createdAt}
 }
 
 func (service *bucketService) BeginBucketCreation(ctx context.Context, _ *controlpb.BeginBucketCreationRequest,
@@ -74,7 +75,8 @@ func (service *bucketService) CreateBucket(ctx context.Context, request *control
 		return nil, err
 	}
 	// The record is absent if the bucket was deleted before this retry.
-	return &controlpb.BucketInfo{Id: id, Name: request.Name, CreatedAt: service.replica.state.GetBucket(ids.BucketID(id)).GetCreatedAt()}, nil
+	createdAt := service.replica.state.GetBucket(ids.BucketID(id)).GetCreatedAt()
+	return service.newBucketInfo(&controlpb.Bucket{Id: id, Name: request.Name, CreatedAt: createdAt}), nil
 }
 
 func (service *bucketService) ListBuckets(ctx context.Context, _ *controlpb.ListBucketsRequest) (*controlpb.ListBucketsResponse, error) {
@@ -85,7 +87,7 @@ func (service *bucketService) ListBuckets(ctx context.Context, _ *controlpb.List
 	response := &controlpb.ListBucketsResponse{}
 	for _, bucket := range service.replica.state.ListBuckets(ids.AccountID(identity.Account.Id)) {
 		if identity.checkBucket(bucket, AccessRead) == nil {
-			response.Buckets = append(response.Buckets, newBucketInfo(bucket))
+			response.Buckets = append(response.Buckets, service.newBucketInfo(bucket))
 		}
 	}
 	slices.SortFunc(response.Buckets, func(left, right *controlpb.BucketInfo) int { return cmp.Compare(left.Name, right.Name) })
@@ -104,7 +106,7 @@ func (service *bucketService) ResolveBucket(ctx context.Context, request *contro
 	if err := identity.checkBucket(bucket, AccessRead); err != nil {
 		return nil, err
 	}
-	return newBucketInfo(bucket), nil
+	return service.newBucketInfo(bucket), nil
 }
 
 // findSettledBucket waits up to maxSettleWait for a deletion in progress to end, so that

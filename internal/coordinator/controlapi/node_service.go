@@ -145,6 +145,7 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 		// The leader must still see this instance, to admit it once the other stops.
 		return nil, cmp.Or(service.forwarder.enqueueHeartbeat(heartbeat), errDuplicateInstance)
 	}
+	service.profiles.observeHeartbeat(node, request)
 	response := service.newHeartbeatResponse(node)
 	response.NextStoreCounter = nextStoreCounter
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
@@ -230,6 +231,7 @@ func (service *nodeService) GetStatus(ctx context.Context, _ *nodepb.GetStatusRe
 			return nil, err
 		}
 	}
+	service.convertStatusTimes(status)
 	return status, nil
 }
 

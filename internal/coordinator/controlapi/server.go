@@ -73,6 +73,7 @@ type Server struct {
 	addresses  *addressVerifier
 	deleter    *bucketDeleter
 	counters   *storeCounterGuard
+	profiles   *profileRecorder
 
 	reachability *reachabilityChecker
 	gateways     *gatewayService
@@ -106,6 +107,7 @@ func New(config Config) *Server {
 	}
 	server.reachability = newReachabilityChecker(server.addresses)
 	server.counters = &storeCounterGuard{replica: local, forwarder: server.forwarder, logger: config.Logger}
+	server.profiles = &profileRecorder{replica: local, logger: config.Logger}
 	server.gateways = newGatewayService(local)
 	leader.hooks = &server.NodeHooks
 	return server
@@ -146,6 +148,8 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
 	loops.Go(func() { server.counters.replicateCounters(ctx) })
+	loops.Go(func() { server.profiles.replicateProfiles(ctx) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.trackWallClock) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })
 	loops.Go(func() { logStateChanges(ctx, server.replica.state, server.config.Logger) })
 	loops.Go(func() {

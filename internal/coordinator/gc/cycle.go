@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -92,13 +94,18 @@ func (service *Service) RunCycle(ctx context.Context, _ *gcpb.RunCycleRequest) (
 	return service.GetStatus(ctx, nil)
 }
 
-// GetStatus implements gcpb.GarbageAdminServer.
+// GetStatus implements gcpb.GarbageAdminServer. Its times are those of the wall clock.
 func (service *Service) GetStatus(ctx context.Context, _ *gcpb.GetStatusRequest) (*gcpb.Status, error) {
 	status := &gcpb.Status{IsRunning: service.isCycleRunning.Load()}
 	return status, service.getControlGroup().Read(ctx, func(_ kv.Reader, now clustertime.Time) error {
 		view, _ := service.config.Control.GetView()
 		status.LastCycle, status.IsPaused = service.config.State.lastCycle.Load(), settings.GCPaused.Get(view.Settings)
-		status.NextCycleAt = int64(max(now, getNextCycleTime(status.LastCycle, view.Settings)))
+		nextCycleAt := max(now, getNextCycleTime(status.LastCycle, view.Settings))
+		status.NextCycleAt = service.config.Control.ToWallTime(int64(nextCycleAt))
+		if completedAt := status.LastCycle.GetCompletedAt(); completedAt != 0 {
+			status.LastCycle = proto.CloneOf(status.LastCycle)
+			status.LastCycle.CompletedAt = service.config.Control.ToWallTime(completedAt)
+		}
 		for node := range view.Nodes.AllNodes() {
 			if !node.Facts.IsFinal() && !service.config.AllowsCollection(node.Alias) {
 				status.WithheldNodeCount++

@@ -22,6 +22,11 @@ func (apply *applier) removeBucket(command *shardpb.RemoveBucket) error {
 	id := encodeBucketID(command.GetBucketId())
 	sealExpiry := apply.addTimeout(time.Duration(command.GetSealRetentionNanos()))
 	apply.store.Set(makeTimerKey(sealExpiry, timerDeleteSeal, id), nil)
+	return apply.startBucketDeletion(id)
+}
+
+// startBucketDeletion deletes the objects and uploads of the sealed bucket id, in this and later entries.
+func (apply *applier) startBucketDeletion(id []byte) error {
 	if err := apply.startDeletion(timerDeleteObjects, id); err != nil {
 		return err
 	}

@@ -45,6 +45,11 @@ func (apply *applier) setSeal(command *shardpb.SetSeal) error {
 			return reject(shardpb.Rejection_REJECTION_STALE_ATTEMPT, "bucket ID %d is not sealed by attempt %d", bucket, attempt)
 		}
 		return apply.startDeletion(timerDeleteUploads, encodeBucketID(uint64(bucket)))
+	case shardpb.SetSeal_ACTION_REMOVE:
+		if err := apply.writeSeal(bucket, max(attempt, row.GetAttempt()), true); err != nil {
+			return err
+		}
+		return apply.startBucketDeletion(encodeBucketID(uint64(bucket)))
 	default:
 		return reject(shardpb.Rejection_REJECTION_MALFORMED, "unknown seal action %d", command.GetAction())
 	}

@@ -22,6 +22,6 @@ func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier
 // Milliseconds returns t in milliseconds.
 func (t Time) Milliseconds() int64 { return int64(t) / int64(time.Millisecond) }
 
-// ToUTC converts t for display. The result lags the wall clock by the total time
-// for which the group had no leader.
+// ToUTC reads t as a Unix time. It lags the wall clock by the total time for which the
+// group had no leader, unless a coordinator has converted t with control.State.ToWallTime.
 func (t Time) ToUTC() time.Time { return time.Unix(0, int64(t)).UTC() }

@@ -19,9 +19,13 @@ var (
 		Help: "Time between two samples of what each node and account holds.",
 	}, 100*time.Millisecond)
 	AccountingPeriod = defineDuration(Definition{
-		Name: "accounting.period", Default: "30d",
+		Name: "accounting.period", Default: "32d",
 		Help: "A ledger period closes with the first interval that makes it at least this long.",
 	}, time.Second)
+	AccountingCalendarMonths = defineBool(Definition{
+		Name: "accounting.calendar_months", Default: "true",
+		Help: "Closes the ledger period at the end of each calendar month in UTC.",
+	})
 	AccountingCurrency = define(Definition{
 		Name: "accounting.currency", Default: "USD",
 		Help: "Three-letter label of the amounts. Changing it converts nothing.",
@@ -29,15 +33,32 @@ var (
 	NodePayPerTBMonth = define(Definition{
 		Name: "accounting.node_pay_per_tb_month", Default: "1.50",
 		Help: "Pay for holding 10^12 bytes of pieces for 30 days.",
-	}, parsePrice)
+	}, ParsePrice)
+	NodePayPerTBServed = define(Definition{
+		Name: "accounting.node_pay_per_tb_served", Default: "2.00",
+		Help: "Pay for serving 10^12 bytes to customers or to repair. Above the download price, an owner profits from " +
+			"downloading.",
+	}, ParsePrice)
+	HeldPayPerTB = define(Definition{
+		Name: "accounting.held_pay_per_tb", Default: "3.00",
+		Help: "Limit of a node's held pay per 10^12 bytes of its peak holdings: the cost of repairing them.",
+	}, ParsePrice)
+	HeldPayPercent = defineInt(Definition{
+		Name: "accounting.held_pay_percent", Default: "50",
+		Help: "Percentage of a node's pay in each period that is withheld, until its held pay reaches the limit.",
+	}, 0, 100)
+	PricePerTBDownload = define(Definition{
+		Name: "accounting.price_per_tb_download", Default: "7.00",
+		Help: "Charge for downloading 10^12 bytes through a gateway, counted in whole stripes.",
+	}, ParsePrice)
 	PricePerTBMonth = define(Definition{
 		Name: "accounting.price_per_tb_month", Default: "6.00",
 		Help: "Charge for storing 10^12 bytes of objects for 30 days.",
-	}, parsePrice)
+	}, ParsePrice)
 	PricePerMillionSegmentsMonth = define(Definition{
 		Name: "accounting.price_per_million_segments_month", Default: "5.00",
 		Help: "Charge for storing a million segments for 30 days.",
-	}, parsePrice)
+	}, ParsePrice)
 )
 
 const priceFractionDigits = 6
@@ -54,8 +75,8 @@ func parseCurrency(text string) (string, error) {
 	return text, nil
 }
 
-// parsePrice converts a decimal number to millionths without rounding.
-func parsePrice(text string) (uint64, error) {
+// ParsePrice converts a decimal number to millionths without rounding.
+func ParsePrice(text string) (uint64, error) {
 	match := pricePattern.FindStringSubmatch(text)
 	if match == nil {
 		return 0, errors.New("invalid price, expected a form such as 1.50, with at most 12 digits before the point and 6 after it")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/jointoken"
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	StatusAddress string `toml:"status_address" comment:"Loopback HOST:PORT of the status page. Empty disables it."`
 	// SendLimit is empty, or a byte count per second such as "5MB".
 	SendLimit string `toml:"send_limit,omitempty" comment:"Bytes a second that the node may send, such as 5MB."`
+	// PayoutAddress is empty, or valid for fleet.ValidatePayoutAddress.
+	PayoutAddress string `toml:"payout_address,omitempty" comment:"Where the network's operator sends the pay."`
 }
 
 // Validate returns an error that names the first invalid key.
@@ -77,6 +80,9 @@ func (config Config) Validate() error {
 		}
 	}
 	if _, err := config.parseSendLimit(); err != nil {
+		return err
+	}
+	if err := fleet.ValidatePayoutAddress(config.PayoutAddress); err != nil {
 		return err
 	}
 	_, err = config.parseAllocation()

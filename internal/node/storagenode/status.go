@@ -74,6 +74,13 @@ type Earnings struct {
 	PeriodMicrounits int64   `json:"period_microunits"`
 	ClosedMicrounits int64   `json:"closed_microunits"`
 	Currency         string  `json:"currency"`
+	// PeriodServedBytes went to customers and to repair.
+	PeriodServedBytes uint64 `json:"period_served_bytes"`
+	// HeldMicrounits and ForfeitedMicrounits are parts of ClosedMicrounits.
+	HeldMicrounits      int64 `json:"held_microunits"`
+	ForfeitedMicrounits int64 `json:"forfeited_microunits"`
+	// PayoutAddress is the one that the coordinators have recorded.
+	PayoutAddress string `json:"payout_address"`
 }
 
 // ExitProgress describes a graceful exit.
@@ -148,6 +155,8 @@ func convertNetworkStatus(reply *nodepb.GetStatusResponse) *NetworkStatus {
 		Earnings: Earnings{
 			PeriodByteHours: earnings.GetPeriodByteHours(), PeriodMicrounits: earnings.GetPeriodMicrounits(),
 			ClosedMicrounits: earnings.GetClosedMicrounits(), Currency: earnings.GetCurrency(),
+			PeriodServedBytes: earnings.GetPeriodServedBytes(), PayoutAddress: earnings.GetPayoutAddress(),
+			HeldMicrounits: earnings.GetHeldMicrounits(), ForfeitedMicrounits: earnings.GetForfeitedMicrounits(),
 		},
 	}
 	if exit := reply.GetExit(); exit != nil {

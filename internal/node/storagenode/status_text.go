@@ -66,9 +66,7 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 	}
 	rows.addRow("Region", "%s", network.Region)
 	rows.addRow("Paid", "%s in %d pieces", formatBytes(network.PaidBytes), network.PaidPieceCount)
-	earnings := network.Earnings
-	rows.addRow("Earnings", "%s this period (%.3f GB-hours), %s in closed periods",
-		earnings.formatAmount(earnings.PeriodMicrounits), earnings.PeriodByteHours/1e9, earnings.formatAmount(earnings.ClosedMicrounits))
+	network.Earnings.addRows(rows)
 	if network.Vetted {
 		rows.addRow("Vetting", "complete")
 	} else {
@@ -93,6 +91,22 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 		if exit.Blocker != "" {
 			rows.addRow("Exit blocker", "%s", exit.Blocker)
 		}
+	}
+}
+
+func (earnings Earnings) addRows(rows *statusRows) {
+	rows.addRow("Earnings", "%s this period (%.3f GB-hours, %s served), %s in closed periods",
+		earnings.formatAmount(earnings.PeriodMicrounits), earnings.PeriodByteHours/1e9,
+		formatBytes(earnings.PeriodServedBytes), earnings.formatAmount(earnings.ClosedMicrounits))
+	if earnings.ForfeitedMicrounits > 0 {
+		rows.addRow("Forfeited", "%s", earnings.formatAmount(earnings.ForfeitedMicrounits))
+	}
+	rows.addRow("Held pay", "%s, released by a finished exit and forfeited by disqualification",
+		earnings.formatAmount(earnings.HeldMicrounits))
+	if earnings.PayoutAddress == "" {
+		rows.addRow("Payout to", `no address; set one with "nimbara-node configure --payout-address"`)
+	} else {
+		rows.addRow("Payout to", "%s", earnings.PayoutAddress)
 	}
 }
 

@@ -3,8 +3,12 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -21,6 +25,8 @@ type Account struct {
 	ID        uint64 `json:"id"`
 	Name      string `json:"name"`
 	Suspended bool   `json:"suspended"`
+	// Deleting is set from the start of a deletion until the account disappears.
+	Deleting bool `json:"deleting"`
 	AccountLimits
 	// UsedBytes is the result of the last accounting scan.
 	UsedBytes int64 `json:"used_bytes"`
@@ -76,6 +82,7 @@ func convertAccount(record *controlpb.Account) Account {
 		AccountLimits: AccountLimits{QuotaBytes: record.GetQuotaBytes(), RequestsPerSecond: record.GetRequestsPerSecond()},
 		UsedBytes:     record.GetUsedBytes(), TrashBytes: record.GetTrashBytes(),
 		CreatedAt: convertTime(record.GetCreatedAt()),
+		Deleting:  record.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETING,
 	}
 }
 
@@ -108,6 +115,32 @@ func (client *Client) UpdateAccount(ctx context.Context, name string, changes Ac
 		},
 	}})
 	return convertAccount(response.GetAccount()), err
+}
+
+// deletionPollInterval is the period at which DeleteAccount checks its progress.
+const deletionPollInterval = 250 * time.Millisecond
+
+// DeleteAccount returns once the account name and its buckets are gone. Without purge it refuses
+// an account that has a bucket. The coordinators complete a deletion whose caller has stopped,
+// and a repeated call waits for it again.
+func (client *Client) DeleteAccount(ctx context.Context, name string, purge bool) error {
+	deletion := &controlpb.OperatorCommand_DeleteAccount{DeleteAccount: &controlpb.DeleteAccount{Name: name, Purge: purge}}
+	if _, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion}); err != nil {
+		return err
+	}
+	for {
+		account, err := client.GetAccount(ctx, name)
+		// An account that is not being deleted is a new one with the same name.
+		if errors.Is(err, controlerror.ErrNotFound) || err == nil && !account.Deleting {
+			return nil
+		}
+		if err == nil {
+			err = poll.SleepFor(ctx, deletionPollInterval)
+		}
+		if err != nil {
+			return fmt.Errorf("the deletion of account %q continues; repeat the command to wait for it: %w", name, err)
+		}
+	}
 }
 
 // ListAccounts returns every account in order of creation.

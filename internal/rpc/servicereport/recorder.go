@@ -1,5 +1,6 @@
 // Package servicereport counts, in a gateway or a worker, how each storage node serves
-// reads, and reports the counts to the control leader. docs/audits.md describes their use.
+// reads, and reports the counts to the control leader. docs/audits.md and docs/accounting.md
+// describe their use.
 package servicereport
 
 import (
@@ -45,6 +46,7 @@ const partitionCount = 64
 // use, and a nil Recorder discards every read.
 type Recorder struct {
 	partitions [partitionCount]partition
+	downloads  downloadSums
 }
 
 type partition struct {

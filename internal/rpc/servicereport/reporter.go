@@ -105,6 +105,7 @@ func (reporter *Reporter) sendReport(ctx context.Context) (*auditpb.ReportServic
 			Incarnation:      reporter.incarnation,
 			Sequence:         reporter.sequence,
 			Nodes:            reporter.config.Recorder.TakeSums(),
+			Downloads:        reporter.config.Recorder.TakeDownloads(),
 			ChallengeResults: reporter.takeResults(),
 		}
 	}

@@ -22,6 +22,9 @@ type BadPiece struct {
 
 // Fetch is a download's read of one stripe range.
 type Fetch struct {
+	// Nodes served the ranges that Decode has used.
+	Nodes [ids.RequiredPieces]ids.NodeAlias
+
 	source  *Source
 	session *Session
 	read    Read
@@ -62,6 +65,9 @@ func (fetch *Fetch) Decode(ctx context.Context, getBuffer func() []byte) ([]byte
 	var ranges segment.Ranges
 	for index := range fetch.read.Ranges {
 		ranges[fetch.read.Ranges[index].Number] = fetch.read.Ranges[index].Data
+	}
+	for index := range fetch.Nodes {
+		fetch.Nodes[index] = fetch.read.Ranges[index].call.node.Alias
 	}
 	plaintext, err := segment.Decode(getBuffer(), source.key, source.ID, source.Layout, fetch.read.Stripes, &ranges)
 	return plaintext, badPieces, err

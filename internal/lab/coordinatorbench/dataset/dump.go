@@ -7,9 +7,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"

@@ -27,7 +27,28 @@ func newAccountCommand() *cobra.Command {
 		}, writeAccountDetails)
 	return cli.NewGroup("account", "Manage customer accounts", newAccountCreateCommand(), newAccountLimitCommand(), list, show,
 		newSuspensionCommand("suspend NAME", "Refuse every request of an account, and keep its data", true),
-		newSuspensionCommand("resume NAME", "End the suspension of an account", false))
+		newSuspensionCommand("resume NAME", "End the suspension of an account", false), newAccountDeleteCommand())
+}
+
+func newAccountDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "delete NAME", Short: "Delete an account and its keys; this cannot be undone", Args: cobra.ExactArgs(1),
+	}
+	purge := command.Flags().Bool("purge", false, "also delete all buckets and objects of the account")
+	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
+	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		name := run.Arguments[0]
+		if *isConfirmed {
+			return fmt.Sprintf("Deleted account %s.", name), run.Client.DeleteAccount(ctx, name, *purge)
+		}
+		account, err := run.Client.GetAccount(ctx, name)
+		if err != nil {
+			return "", err
+		}
+		return "", adminaction.NewUnconfirmedError(fmt.Sprintf(
+			"the deletion of account %s, with %d keys, %d buckets and %s, cannot be undone",
+			name, len(account.Keys), len(account.Buckets), humanize.Bytes(uint64(account.UsedBytes))))
+	})
 }
 
 // addLimitFlags returns a function that reads the limits whose flags were given.
@@ -86,7 +107,7 @@ func writeAccount(output io.Writer, account admin.Account) {
 }
 
 func writeAccounts(output io.Writer, accounts []admin.Account) {
-	cli.WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S", "TRASH")
+	cli.WriteRow(output, "ACCOUNT", "ID", "SUSPENDED", "USED", "QUOTA", "REQUESTS/S", "TRASH", "DELETING")
 	for _, account := range accounts {
 		quota := "unlimited"
 		if account.QuotaBytes != 0 {
@@ -94,7 +115,7 @@ func writeAccounts(output io.Writer, accounts []admin.Account) {
 		}
 		cli.WriteRow(output, account.Name, account.ID, formatBool(account.Suspended),
 			humanize.Bytes(uint64(account.UsedBytes)), quota, formatLimit(account.RequestsPerSecond),
-			humanize.Bytes(uint64(account.TrashBytes)))
+			humanize.Bytes(uint64(account.TrashBytes)), formatBool(account.Deleting))
 	}
 }
 

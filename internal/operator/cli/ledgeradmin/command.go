@@ -3,6 +3,7 @@
 package ledgeradmin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,14 +19,16 @@ import (
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
-// Period covers the control time from Start to End.
+// Period lasts from Start to End on the wall clock.
 type Period struct {
-	Number    uint64    `json:"number"`
-	Start     time.Time `json:"start"`
-	End       time.Time `json:"end"`
-	Intervals uint64    `json:"intervals"`
-	Closed    bool      `json:"closed"`
-	Currency  string    `json:"currency"`
+	Number uint64    `json:"number"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	// Milliseconds is the metered time, which omits the time without a control leader.
+	Milliseconds int64  `json:"milliseconds"`
+	Intervals    uint64 `json:"intervals"`
+	Closed       bool   `json:"closed"`
+	Currency     string `json:"currency"`
 }
 
 // PeriodList has the periods oldest first. The last one is open.
@@ -36,8 +39,13 @@ type PeriodList struct {
 
 func newPeriod(period *ledgerpb.Period) Period {
 	return Period{
-		Number: period.GetNumber(), Start: time.UnixMilli(period.GetStartTime()).UTC(), End: time.UnixMilli(period.GetEndTime()).UTC(),
-		Intervals: period.GetIntervalCount(), Closed: period.GetIsClosed(), Currency: period.GetCurrency(),
+		Number:       period.GetNumber(),
+		Start:        time.UnixMilli(cmp.Or(period.GetStartWallTime(), period.GetStartTime())).UTC(),
+		End:          time.UnixMilli(cmp.Or(period.GetEndWallTime(), period.GetEndTime())).UTC(),
+		Milliseconds: period.GetEndTime() - period.GetStartTime(),
+		Intervals:    period.GetIntervalCount(),
+		Closed:       period.GetIsClosed(),
+		Currency:     period.GetCurrency(),
 	}
 }
 
@@ -60,9 +68,11 @@ func NewCommand() *cobra.Command {
 				cli.WriteRow(output, "Accounting is paused by accounting.paused.")
 			}
 		})
-	return cli.NewGroup("ledger", "Show node pay and customer charges, and close periods", periods, newCloseCommand(),
-		newStatementCommand("nodes", "Show the pay of each node", ledgerpb.PartyKind_PARTY_KIND_NODE, columnNames{"node_id", "piece_hours"}),
-		newStatementCommand("accounts", "Show the charge of each account", ledgerpb.PartyKind_PARTY_KIND_ACCOUNT, columnNames{"account", "segment_hours"}))
+	return cli.NewGroup("ledger", "Show node pay and customer charges, and close periods", periods,
+		newCloseCommand(), newAdjustCommand(),
+		newStatementCommand("nodes", "Show the pay of each node", ledgerpb.PartyKind_PARTY_KIND_NODE, nodeColumns),
+		newStatementCommand("accounts", "Show the charge of each account", ledgerpb.PartyKind_PARTY_KIND_ACCOUNT,
+			accountColumns))
 }
 
 func listPeriods(ctx context.Context, invocation adminaction.Invocation) (PeriodList, error) {
@@ -92,7 +102,7 @@ func newCloseCommand() *cobra.Command {
 	}, func(output io.Writer, period Period) { cli.WriteRow(output, period.formatSummary()) })
 }
 
-func newStatementCommand(name, description string, kind ledgerpb.PartyKind, columns columnNames) *cobra.Command {
+func newStatementCommand(name, description string, kind ledgerpb.PartyKind, columns []column) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
 	periodNumber := command.Flags().Uint64("period", 0, "number of the period (default: the open period)")
 	asCSV := command.Flags().Bool("csv", false, "print CSV with a header row")

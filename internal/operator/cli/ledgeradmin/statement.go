@@ -2,16 +2,10 @@ package ledgeradmin
 
 import (
 	"context"
-	"encoding/csv"
 	"encoding/json"
-	"fmt"
-	"io"
 	"math/big"
-	"strings"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
-	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
@@ -22,16 +16,47 @@ type Statement struct {
 	Lines  []Line `json:"lines"`
 	// TotalAmount is the sum of the rounded amounts of Lines.
 	TotalAmount json.Number `json:"total_amount"`
+	// TotalPayout is set for nodes.
+	TotalPayout json.Number `json:"total_payout,omitempty"`
 }
 
 // Line is the total of one node or account. Items are pieces or segments.
 type Line struct {
 	// Name is the node ID or the account name.
-	Name             string      `json:"name"`
+	Name string `json:"name"`
+	// ID is the node alias or the account ID. It tells a deleted account from a new one with its name.
+	ID               uint64      `json:"id"`
 	ByteMilliseconds *big.Int    `json:"byte_milliseconds"`
 	ByteHours        json.Number `json:"byte_hours"`
 	ItemHours        json.Number `json:"item_hours"`
-	Amount           json.Number `json:"amount"`
+	// DownloadBytes and BilledBytes are those of ledgerpb.Entry.
+	DownloadBytes uint64 `json:"download_bytes"`
+	BilledBytes   uint64 `json:"billed_bytes"`
+	// Amount includes Adjustment, the sum of Adjustments.
+	Amount      json.Number  `json:"amount"`
+	Adjustment  json.Number  `json:"adjustment"`
+	Adjustments []Adjustment `json:"adjustments,omitempty"`
+	// Settlement is nil for an account.
+	*Settlement
+}
+
+// Adjustment is an amount that an operator has added to a line.
+type Adjustment struct {
+	Amount json.Number `json:"amount"`
+	Reason string      `json:"reason"`
+	Author string      `json:"author"`
+}
+
+// Settlement says what to pay a node, and where. Payout is Line.Amount minus Withheld plus Released.
+type Settlement struct {
+	Withheld      json.Number `json:"withheld"`
+	Released      json.Number `json:"released"`
+	Forfeited     json.Number `json:"forfeited"`
+	Held          json.Number `json:"held"`
+	Payout        json.Number `json:"payout"`
+	State         string      `json:"state"`
+	Owner         string      `json:"owner"`
+	PayoutAddress string      `json:"payout_address"`
 }
 
 func formatQuotient(numerator *big.Int, denominator int64, fractionDigits int) json.Number {
@@ -45,65 +70,93 @@ func formatHours(milliseconds *big.Int) json.Number {
 }
 
 // fetchStatement starts again if the period gains an interval between two pages.
-func fetchStatement(ctx context.Context, coordinators *router.Router, kind ledgerpb.PartyKind, periodNumber uint64) (Statement, error) {
+func fetchStatement(
+	ctx context.Context, coordinators *router.Router, kind ledgerpb.PartyKind, periodNumber uint64,
+) (Statement, error) {
 	request := &ledgerpb.GetStatementRequest{PeriodNumber: periodNumber, Kind: kind}
-	var statement Statement
-	var total *big.Int
+	var period *ledgerpb.Period
+	var lines []*ledgerpb.GetStatementResponse_Line
 	for {
 		page, err := callLeader(ctx, coordinators, request, ledgerpb.LedgerClient.GetStatement)
 		if err != nil {
 			return Statement{}, err
 		}
 		if request.FirstId == 0 {
-			statement, total = Statement{Period: newPeriod(page.Period), Lines: []Line{}}, new(big.Int)
-		} else if page.Period.IntervalCount != statement.Period.Intervals {
+			period = page.Period
+			lines = nil
+		} else if page.Period.IntervalCount != period.GetIntervalCount() {
 			request.FirstId = 0
 			continue
 		}
-		for _, line := range page.Lines {
-			byteMilliseconds, microunits := accounting.DecodeInteger(line.Entry.GetByteMilliseconds()), accounting.GetMicrounits(line.Entry)
-			total.Add(total, microunits)
-			statement.Lines = append(statement.Lines, Line{
-				Name: line.Name, ByteMilliseconds: byteMilliseconds, ByteHours: formatHours(byteMilliseconds),
-				ItemHours: formatHours(accounting.DecodeInteger(line.Entry.GetItemMilliseconds())), Amount: formatAmount(microunits),
-			})
-		}
+		lines = append(lines, page.Lines...)
 		if page.NextId == 0 {
-			statement.TotalAmount = formatAmount(total)
-			return statement, nil
+			return newStatement(period, kind, lines), nil
 		}
-		request.PeriodNumber, request.FirstId = page.Period.Number, page.NextId
+		request.PeriodNumber = page.Period.Number
+		request.FirstId = page.NextId
 	}
 }
 
-// columnNames are the headings that depend on the party kind.
-type columnNames struct{ party, itemHours string }
-
-func (statement Statement) writeTable(output io.Writer, columns columnNames) {
-	cli.WriteRow(output, statement.Period.formatSummary()+"\n")
-	cli.WriteRow(output, strings.ToUpper(columns.party), "BYTE_HOURS", strings.ToUpper(columns.itemHours), statement.Period.Currency)
-	for _, line := range statement.Lines {
-		cli.WriteRow(output, line.Name, line.ByteHours, line.ItemHours, line.Amount)
+func newStatement(
+	period *ledgerpb.Period, kind ledgerpb.PartyKind, lines []*ledgerpb.GetStatementResponse_Line,
+) Statement {
+	statement := Statement{Period: newPeriod(period), Lines: []Line{}}
+	var totalAmount, totalPayout big.Int
+	for _, message := range lines {
+		line, amount := convertLine(message)
+		totalAmount.Add(&totalAmount, amount)
+		if kind == ledgerpb.PartyKind_PARTY_KIND_NODE {
+			var payout *big.Int
+			line.Settlement, payout = convertSettlement(message.Entry.GetSettlement(), amount)
+			totalPayout.Add(&totalPayout, payout)
+		}
+		statement.Lines = append(statement.Lines, line)
 	}
-	cli.WriteRow(output, "total", "", "", statement.TotalAmount)
+	statement.TotalAmount = formatAmount(&totalAmount)
+	if kind == ledgerpb.PartyKind_PARTY_KIND_NODE {
+		statement.TotalPayout = formatAmount(&totalPayout)
+	}
+	return statement
 }
 
-func (statement Statement) writeCSV(output io.Writer, columns columnNames) error {
-	rows := [][]string{{"period", "start", "end", "closed", columns.party, "byte_hours", columns.itemHours, "amount", "currency"}}
-	period := statement.Period
-	for _, line := range statement.Lines {
-		rows = append(rows, []string{
-			fmt.Sprint(period.Number), period.Start.Format(time.RFC3339Nano), period.End.Format(time.RFC3339Nano), fmt.Sprint(period.Closed),
-			escapeFormula(line.Name), line.ByteHours.String(), line.ItemHours.String(), line.Amount.String(), escapeFormula(period.Currency),
-		})
+func convertLine(message *ledgerpb.GetStatementResponse_Line) (line Line, amount *big.Int) {
+	entry := message.Entry
+	byteMilliseconds := accounting.DecodeInteger(entry.GetByteMilliseconds())
+	line = Line{
+		Name:             message.Name,
+		ID:               message.Id,
+		ByteMilliseconds: byteMilliseconds,
+		ByteHours:        formatHours(byteMilliseconds),
+		ItemHours:        formatHours(accounting.DecodeInteger(entry.GetItemMilliseconds())),
+		DownloadBytes:    entry.GetDownloadBytes(),
+		BilledBytes:      entry.GetBilledBytes(),
 	}
-	return csv.NewWriter(output).WriteAll(rows)
+	amount = new(big.Int)
+	for _, adjustment := range entry.GetAdjustments() {
+		microunits := big.NewInt(adjustment.Microunits)
+		amount.Add(amount, microunits)
+		line.Adjustments = append(line.Adjustments, Adjustment{formatAmount(microunits), adjustment.Reason, adjustment.Author})
+	}
+	line.Adjustment = formatAmount(amount)
+	amount.Add(amount, accounting.GetMicrounits(entry))
+	line.Amount = formatAmount(amount)
+	return line, amount
 }
 
-// escapeFormula prefixes an apostrophe to text that a spreadsheet would evaluate.
-func escapeFormula(text string) string {
-	if strings.IndexAny(strings.TrimLeft(text, " "), "=+-@\t\r\n") == 0 {
-		return "'" + text
-	}
-	return text
+// convertSettlement accepts the nil message of a period that closed before feature version 2.
+func convertSettlement(message *ledgerpb.Settlement, amount *big.Int) (settlement *Settlement, payout *big.Int) {
+	withheld := accounting.DecodeInteger(message.GetWithheld())
+	released := accounting.DecodeInteger(message.GetReleased())
+	payout = new(big.Int).Sub(amount, withheld)
+	payout.Add(payout, released)
+	return &Settlement{
+		Withheld:      formatAmount(withheld),
+		Released:      formatAmount(released),
+		Forfeited:     formatAmount(accounting.DecodeInteger(message.GetForfeited())),
+		Held:          formatAmount(accounting.DecodeInteger(message.GetHeld())),
+		Payout:        formatAmount(payout),
+		State:         message.GetState(),
+		Owner:         message.GetOwner(),
+		PayoutAddress: message.GetPayoutAddress(),
+	}, payout
 }

@@ -11,7 +11,7 @@ func TestCSVKeepsNamesAsText(t *testing.T) {
 		"plain": "plain", "=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", "\t=1": "'\t=1", " =1": "' =1", "a,\"=1\"": "a,\"=1\"",
 	} {
 		var output strings.Builder
-		if err := (Statement{Lines: []Line{{Name: name}}}).writeCSV(&output, columnNames{"account", "segment_hours"}); err != nil {
+		if err := (Statement{Lines: []Line{{Name: name}}}).writeCSV(&output, accountColumns); err != nil {
 			t.Fatal(err)
 		}
 		if rows, err := csv.NewReader(strings.NewReader(output.String())).ReadAll(); err != nil || rows[1][4] != expected {

@@ -1,0 +1,175 @@
+package accounting
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
+)
+
+// pageSize is the number of IDs that one entry accrues, which takes a few milliseconds.
+// It is part of the stored format.
+const pageSize = 512
+
+// pageID is a comparable ledgerpb.PageID.
+type pageID struct {
+	kind  ledgerpb.PartyKind
+	index uint64
+}
+
+func decodePageID(page *ledgerpb.PageID) pageID { return pageID{page.GetKind(), page.GetIndex()} }
+
+func (owner party) getPage() pageID { return pageID{owner.kind, owner.id / pageSize} }
+
+func comparePages(left, right pageID) int {
+	return cmp.Or(cmp.Compare(left.kind, right.kind), cmp.Compare(left.index, right.index))
+}
+
+func hasMaximumLength(period *ledgerpb.Period, now int64, values settings.Values) bool {
+	return now-period.StartTime >= settings.AccountingPeriod.Get(values).Milliseconds()
+}
+
+// hasMonthEnded reports whether period, which may be nil, must close because wallTime and
+// the end of its last interval are in different calendar months.
+func hasMonthEnded(period *ledgerpb.Period, wallTime int64, values settings.Values) bool {
+	if period.GetEndWallTime() == 0 || !settings.AccountingCalendarMonths.Get(values) {
+		return false
+	}
+	end := time.UnixMilli(period.EndWallTime).UTC()
+	now := time.UnixMilli(wallTime).UTC()
+	return now.Year() != end.Year() || now.Month() != end.Month()
+}
+
+func (state *State) beginInterval(change *control.Change, wallTime int64, closesPeriod bool) error {
+	if state.period.GetPending() != nil {
+		return newConflictError("interval %d is pending", state.period.IntervalCount+1)
+	}
+	now := change.Time.Milliseconds()
+	period := proto.CloneOf(cmp.Or(state.period, newPeriod(1, now, wallTime)))
+	if period.StartWallTime == 0 { // The period was opened by a restore or at feature version 1.
+		period.StartWallTime = wallTime - (now - period.StartTime)
+		period.EndWallTime = wallTime - (now - period.EndTime)
+	}
+	values := change.GetSettings()
+	period.Pending = &ledgerpb.PendingInterval{
+		EndTime:      now,
+		EndWallTime:  wallTime,
+		ClosesPeriod: closesPeriod || hasMaximumLength(period, now, values) || hasMonthEnded(period, wallTime, values),
+	}
+	state.putPeriod(change, period)
+	return nil
+}
+
+// isAccrualPending reports whether an interval has begun and has yet to accrue page.
+func (state *State) isAccrualPending(page pageID) bool {
+	pending := state.period.GetPending()
+	return pending != nil && comparePages(page, decodePageID(pending.NextPage)) >= 0
+}
+
+func (state *State) accruePage(change *control.Change, command *ledgerpb.AccruePage) error {
+	page := decodePageID(command.Page)
+	if !state.isAccrualPending(page) {
+		return newConflictError("page %d of %s is not pending", page.index, page.kind)
+	}
+	holdings, err := indexHoldings(command.Holdings)
+	if err != nil {
+		return err
+	}
+	pending := state.period.Pending
+	state.accrueTraffic(change, page)
+	for id := page.index * pageSize; id < (page.index+1)*pageSize; id++ {
+		switch {
+		case !state.hasParty(party{page.kind, id}):
+		case page.kind == kindNode:
+			node := change.GetNode(ids.NodeAlias(id))
+			state.accrueNode(change, node, holdings[id], pending.EndTime)
+			if pending.ClosesPeriod {
+				state.settleNode(change, node)
+			}
+		default:
+			state.accrueAccount(change, state.core.GetAccount(ids.AccountID(id)), holdings[id], pending.EndTime)
+			setAccountUsage(change, id, holdings[id].byteCount, command.TrashBytes[id])
+		}
+	}
+	period := proto.CloneOf(state.period)
+	period.Pending.NextPage = &ledgerpb.PageID{Kind: page.kind, Index: page.index + 1}
+	state.putPeriod(change, period)
+	return nil
+}
+
+func (state *State) finishInterval(change *control.Change) error {
+	pending := state.period.GetPending()
+	if pending == nil {
+		return newConflictError("no interval is pending")
+	}
+	state.extendPeriod(change)
+	if pending.ClosesPeriod {
+		state.closePeriod(change, pending.EndTime, pending.EndWallTime)
+	}
+	return nil
+}
+
+// extendPeriod makes the pending interval a part of the open period.
+func (state *State) extendPeriod(change *control.Change) {
+	period := proto.CloneOf(state.period)
+	period.EndTime = period.Pending.EndTime
+	period.EndWallTime = period.Pending.EndWallTime
+	period.Pending = nil
+	period.Currency = settings.AccountingCurrency.Get(change.GetSettings())
+	period.IntervalCount++
+	state.putPeriod(change, period)
+}
+
+func newPeriod(number uint64, startTime, startWallTime int64) *ledgerpb.Period {
+	return &ledgerpb.Period{
+		Number: number, StartTime: startTime, EndTime: startTime, StartWallTime: startWallTime, EndWallTime: startWallTime,
+	}
+}
+
+func (state *State) putPeriod(change *control.Change, period *ledgerpb.Period) {
+	state.period = period
+	putRow(change.Store, encodeKey(keyPeriod, period.Number), period)
+}
+
+// closePeriod opens the next period at nextStartTime.
+func (state *State) closePeriod(change *control.Change, nextStartTime, nextStartWallTime int64) {
+	state.entries = map[party]*ledgerpb.Entry{}
+	closed := proto.CloneOf(state.period)
+	closed.IsClosed = true
+	state.putPeriod(change, closed)
+	opened := newPeriod(closed.Number+1, nextStartTime, nextStartWallTime)
+	opened.Currency = closed.Currency
+	state.putPeriod(change, opened)
+}
+
+// RestartLedger closes the open period where the backup left it and opens the next at the
+// time of change. The time between, and traffic that was not accrued, are not recorded,
+// because the lost cluster may already have issued statements for them.
+func (state *State) RestartLedger(change *control.Change) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.period == nil {
+		return
+	}
+	if state.period.Pending != nil {
+		state.extendPeriod(change)
+	}
+	for _, node := range state.core.ListNodes() {
+		state.settleNode(change, node)
+	}
+	state.closePeriod(change, change.Time.Milliseconds(), 0)
+	for alias := range state.meters {
+		state.updateMeter(change, alias, func(meter *ledgerpb.NodeMeter) {
+			meter.UnpaidMilliseconds = 0
+			meter.PendingPaidMilliseconds = nil
+		})
+	}
+	for page := range state.traffic {
+		state.deleteTraffic(change, page)
+	}
+}

@@ -1,0 +1,65 @@
+package accounting
+
+import (
+	"math/big"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
+)
+
+func getPeakBytes(meter *ledgerpb.NodeMeter) uint64 {
+	return max(meter.GetPeakBytes(), meter.GetPieceBytes())
+}
+
+// computeSettlement returns the change of the held pay of node, if the period closes with entry.
+// The limit follows the peak holdings, because repair empties a failing node before its verdict.
+func computeSettlement(
+	node *controlpb.NodeRecord, meter *ledgerpb.NodeMeter, entry *ledgerpb.Entry, values settings.Values,
+) *ledgerpb.Settlement {
+	facts := fleet.Facts(node.GetFacts())
+	limit := new(big.Int)
+	if !facts.HasAny(fleet.Exited) {
+		limit = scaleInteger(new(big.Int).SetUint64(getPeakBytes(meter)), settings.HeldPayPerTB.Get(values), bytesPerTerabyte)
+	}
+	previous := DecodeInteger(meter.GetHeldMicrounits())
+	held := scaleInteger(GetMicrounits(entry), uint64(settings.HeldPayPercent.Get(values)), 100)
+	held.Add(held, previous)
+	if held.Cmp(limit) > 0 {
+		held = limit
+	}
+	settlement := &ledgerpb.Settlement{
+		Owner: node.GetOwner(), PayoutAddress: node.GetProfile().GetPayoutAddress(), State: string(facts.Summarize()),
+	}
+	if difference := new(big.Int).Sub(held, previous); difference.Sign() > 0 {
+		settlement.Withheld = difference.Bytes()
+	} else {
+		settlement.Released = difference.Bytes() // Bytes omits the sign.
+	}
+	if facts.HasAny(fleet.Disqualified) {
+		settlement.Forfeited = held.Bytes()
+	} else {
+		settlement.Held = held.Bytes()
+	}
+	return settlement
+}
+
+// settleNode stores the settlement of the open period, unless node has no entry or is settled.
+func (state *State) settleNode(change *control.Change, node *controlpb.NodeRecord) {
+	alias := ids.NodeAlias(node.Alias)
+	entry := state.entries[getNodeParty(alias)]
+	if entry == nil || entry.Settlement != nil {
+		return
+	}
+	entry = copyEntry(entry)
+	entry.Settlement = computeSettlement(node, state.meters[alias], entry, change.GetSettings())
+	state.putEntry(change, getNodeParty(alias), entry)
+	state.updateMeter(change, alias, func(meter *ledgerpb.NodeMeter) {
+		meter.ClosedMicrounits = addInteger(meter.ClosedMicrounits, GetMicrounits(entry))
+		meter.HeldMicrounits = entry.Settlement.Held
+		meter.ForfeitedMicrounits = addInteger(meter.ForfeitedMicrounits, DecodeInteger(entry.Settlement.Forfeited))
+	})
+}

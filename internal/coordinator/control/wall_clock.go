@@ -1,0 +1,52 @@
+package control
+
+import (
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+// minOffsetChange exceeds the usual delay between reading the wall clock and appending the entry.
+const minOffsetChange = 100 * time.Millisecond
+
+// wallClock maps control time, which stops without a leader, to dates. It serves display only.
+type wallClock struct {
+	table recordTable[int64, *controlpb.ClockOffset]
+	// offsets has the records of table in order of time.
+	offsets atomic.Pointer[[]*controlpb.ClockOffset]
+}
+
+func (clock *wallClock) load(store kv.Reader) error {
+	clock.table.keyType = 'w'
+	clock.table.getKey = (*controlpb.ClockOffset).GetSince
+	err := clock.table.load(store)
+	clock.offsets.Store(new(clock.table.listAll()))
+	return err
+}
+
+// ToWallTime converts controlTime to the Unix nanoseconds that the wall clock showed then, or
+// will show if no outage intervenes. It maps 0, which means never, to 0.
+func (state *State) ToWallTime(controlTime int64) int64 {
+	offsets := state.wallClock.offsets.Load()
+	if offsets == nil || controlTime == 0 {
+		return controlTime
+	}
+	earlierCount := sort.Search(len(*offsets), func(index int) bool { return (*offsets)[index].Since > controlTime })
+	if earlierCount == 0 {
+		return controlTime
+	}
+	return controlTime + (*offsets)[earlierCount-1].Offset
+}
+
+func (change *Change) recordWallTime(command *controlpb.RecordWallTime) {
+	now := int64(change.Time)
+	if time.Duration(command.WallUnixNanos-change.state.ToWallTime(now)).Abs() < minOffsetChange {
+		return
+	}
+	clock := &change.state.wallClock
+	clock.table.put(change.Store, &controlpb.ClockOffset{Since: command.Since, Offset: command.WallUnixNanos - now})
+	clock.offsets.Store(new(clock.table.listAll()))
+}

@@ -1,0 +1,80 @@
+package controlapi
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+const (
+	wallClockCheckInterval = time.Second
+	// maxDateError exceeds the age of the last entry in an idle group.
+	maxDateError = 2 * time.Second
+)
+
+// trackWallClock records the wall clock at the start of a term, which follows every stop of
+// the control time, and whenever the dates have drifted.
+func (server *Server) trackWallClock(ctx context.Context) {
+	group := server.replica.group
+	isRecorded := false
+	poll.RunNowAndAtEachTick(ctx, wallClockCheckInterval, func() {
+		record := &controlpb.RecordWallTime{Since: int64(group.GetTime()), WallUnixNanos: group.GetWallTime().UnixNano()}
+		dateError := time.Duration(record.WallUnixNanos - server.replica.state.ToWallTime(record.Since))
+		if group.GetFeatureVersion() < feature.Version2 || isRecorded && dateError.Abs() < maxDateError {
+			return
+		}
+		command := &controlpb.Command{Operation: &controlpb.Command_RecordWallTime{RecordWallTime: record}}
+		_, err := control.ProposeCore(ctx, group, command)
+		isRecorded = err == nil
+	})
+}
+
+// convertAccountTimes returns a copy of account, which may be nil, with times of the wall clock.
+func (server *Server) convertAccountTimes(account *controlpb.Account) *controlpb.Account {
+	if account == nil {
+		return nil
+	}
+	account = proto.CloneOf(account)
+	account.CreatedAt = server.replica.state.ToWallTime(account.CreatedAt)
+	return account
+}
+
+func (server *Server) convertKeyTimes(key *controlpb.AccessKey) *controlpb.AccessKey {
+	if key == nil {
+		return nil
+	}
+	key = proto.CloneOf(key)
+	key.CreatedAt = server.replica.state.ToWallTime(key.CreatedAt)
+	key.ExpiresAt = server.replica.state.ToWallTime(key.ExpiresAt)
+	return key
+}
+
+func (server *Server) convertTokenTimes(token *controlpb.JoinToken) *controlpb.JoinToken {
+	if token == nil {
+		return nil
+	}
+	token = proto.CloneOf(token)
+	token.CreatedAt = server.replica.state.ToWallTime(token.CreatedAt)
+	token.ExpiresAt = server.replica.state.ToWallTime(token.ExpiresAt)
+	return token
+}
+
+// convertStatusTimes changes status in place.
+func (server *Server) convertStatusTimes(status *nodepb.GetStatusResponse) {
+	state := server.replica.state
+	status.JoinedAt = state.ToWallTime(status.JoinedAt)
+	if status.Exit != nil {
+		status.Exit.RequestedAt = state.ToWallTime(status.Exit.RequestedAt)
+	}
+	for _, record := range slices.Concat(status.OwedAudits, status.FailedAudits) {
+		record.Time = state.ToWallTime(record.Time)
+	}
+}
