@@ -1,5 +1,8 @@
 # Node selection
 
+Selection takes the region that is furthest below its share, and then samples a node of it by rejection. The caps relax in even
+splits. [Readiness for a regional loss](regional-readiness.md) has what proportional shares gain.
+
 ## Problem
 
 Every upload selects 80 nodes and every repair about 30: one per node and subnet, at most 17 per region, few unvetted. At 4,000
@@ -44,8 +47,40 @@ have the subnet rule off, so they do not reach this code.
 A gateway's subset is still drawn by node. It has only 16 seeds, so one node per subnet would leave a large subnet's other nodes without
 uploads. By calculation, a large subnet gains at most the fleet's size over the subset's: 2.4 times with 8,192 of 20,000 nodes.
 
+## Proportional shares
+
+Each piece goes to the region with the lowest (pieces + u) / healthy nodes, where u is a random fraction per region and selection. That
+rounds the shares, redistributes those of capped or full regions, and rebalances a segment at each repair, with no table of quotas. A
+subset falls back to the whole fleet region by region, so it cannot distort the shares.
+
+The first version had a pool per region, which gave a subnet that spans 7 regions 0.56% of the pieces instead of 0.1%. An existing test
+caught it. A draw of such a subnet is now accepted with probability 1 / its number of regions.
+
+On a machine at load average 75, two alternating runs of `BenchmarkSelectNodes` with 20,000 nodes gave 4.6 and 14.2 µs before, and 16.6
+and 20.1 µs after. Building a selector took 3.1 and 5.9 ms before, and 11.3 and 16.7 ms after, before its slices were sized in advance.
+Even 20 µs is 0.08 cores at 4,000 uploads a second.
+
+## When a cap relaxes
+
+a299222 divided 80 by the number of regions with a selectable node. So two regions of one node cut uploads from 80 pieces to 53, and a
+fleet whose only free space was in one region put whole segments there. Now that the cap also defines health, it must not move often.
+
+| Option | Why not |
+|---|---|
+| The lowest cap under which the regions' nodes add up to 80 | Two single nodes lower it from 27 to 26. Each then needs a piece of every segment, and every segment loses health |
+| Count only regions of at least 14 nodes | Three such regions beside three of 6,000 would set the cap to 14, fill up, and leave uploads with 42 pieces |
+| Count only regions with 4% of the nodes | None of 30 equal regions counts |
+| Chosen: a node can hold 3 times the mean, and the cap moves in even splits (14, 16, 20, 27, 40, 80) | |
+
+Always demanding 80 pieces was also wrong: 100 nodes beside four regions of 10 would get a cap of 40, and lose segments with the large
+region. If the usable regions are numerous enough for a cap, 66 pieces suffice, which gives that fleet 27.
+
+The owner cap is checked together with the region cap. Checked alone, an owner of three of six regions would get 6, and no segment could
+exceed 48.
+
+The survival rules apply at the commit too. A benchmark's upload failed when the 80th node was vetted between its start and its commit,
+so a rule now binds only the segments whose ID is younger than the rule.
+
 ## Known limits
 
-- A region is usable if it has one selectable node. Five regions of which four have one node each give 17 + 4 = 21 pieces, and uploads
-  are refused until the operator raises `placement.region_cap`.
 - With fewer than 76 vetted nodes, each of them receives a piece of nearly every segment.

@@ -1,5 +1,8 @@
 # Repair defaults, judged by a simulated year
 
+The threshold of 52, the urgent threshold and the offline grace still hold. [Readiness for a regional loss](regional-readiness.md)
+replaced the region cap of 17, and added background repair. The figures below are those of a299222.
+
 ## Problem
 
 The threshold (52), the urgent threshold (41), the region cap (17), the grace (10 min) and repairing straight to 80 were chosen by

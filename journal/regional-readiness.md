@@ -1,0 +1,80 @@
+# Readiness for a regional loss
+
+**Decision.** Place in proportion to the regions under a cap of 14. Repair in the background below 60, with a grace of 30 minutes.
+Leave the slots of offline nodes listed for 12 hours, and those of an offline region for as long as the segment is injured.
+
+## Problem
+
+With a299222, one lost region injured 24 million segments, and the bandwidth cap made that 4.9 days. Repair ran within 4% of the cap, so
+only fewer injured segments could help.
+
+All figures are simulated unless they are labelled as real: 90 million segments, a year with the loss at six months, 5 GB/s. "Second
+loss" is the expected number of segments lost if 3,000 random nodes are destroyed with the region.
+
+## What each change gains
+
+20,000 nodes, 30,000 sampled segments, seed 1. "Without proportional shares" is a temporary patch that draws the region at random under a
+cap of 17, and "without kept slots" one that always fills all slots.
+
+| Policy | Injured | Until none is injured | Second loss | Fewest pieces without two regions | Traffic | Garbage in the storm | Mean health |
+|---|---|---|---|---|---|---|---|
+| None of the changes | 21.8 million | 105 h | 11,800 | 28 | 7.32 PB | 95 TB | 66.9 |
+| Only proportional shares | 23.5 million | 113 h | 4,900 | 34 | 7.52 PB | 105 TB | 67.0 |
+| Only kept slots | 21.8 million | 80 h | 11,900 | 28 | 6.70 PB | 24 TB | 64.9 |
+| Only background repair | 2.4 million | 12.3 h | 67 | 33 | 8.81 PB | 201 TB | 71.2 |
+| All but proportional shares | 2.4 million | 8.1 h | 74 | 33 | 8.42 PB | 56 TB | 71.0 |
+| All but kept slots | 0.8 million | 4.0 h | 14 | 40 | 8.90 PB | 224 TB | 71.3 |
+| All but background repair | 23.2 million | 86 h | 5,300 | 32 | 6.76 PB | 26 TB | 64.8 |
+| **All** | 1.0 million | 3.6 h | 18 | 39 | 8.49 PB | 61 TB | 71.1 |
+
+With 100,000 sampled segments, seeds 1 to 3 gave 3.4, 3.5 and 3.4 h; second losses of 17, 15 and 16; and 8.49, 8.53 and 8.39 PB.
+
+The target of 71 mean pieces is missed. Mean health is 71.1, and 73.3 pieces exist if those on offline nodes count. The simulator of
+a299222, patched to print both, gives 67.2 and 69.2, so either rises by 6%.
+
+## The grace
+
+The plan was a grace of hours, because outages that end cause much of the calm traffic. The first default was 12 hours, and it took
+21.7 h until safe with a second loss of 104. A grace is a lower threshold in disguise: 3% of the nodes are always offline, and what matters
+at the loss is the health without them.
+
+Once slots were retained for 12 hours whatever the grace, the grace saved almost nothing. Its gain had come from not replacing the
+offline pieces, and not from starting fewer repairs. 20,000 nodes:
+
+| Grace | Seeds | Until none is injured | Second loss | Calm traffic | Traffic in the year |
+|---|---|---|---|---|---|
+| 10 min | 3 | 2.5 to 3.2 h | 13 to 15 | 191 to 200 MB/s | 8.43 to 8.58 PB |
+| **30 min** | 3 | 3.4 to 3.5 h | 15 to 17 | 189 to 197 MB/s | 8.39 to 8.53 PB |
+| 1 h | 3 | 3.8 to 4.2 h | 18 to 20 | 186 to 194 MB/s | 8.34 to 8.49 PB |
+| 12 h | 1 | 24.5 h | 119 | 180 MB/s | 8.41 PB |
+
+30 minutes is the longest of these that meets 4 hours in every seed. With 4,000 nodes, a threshold of 64 with a grace of 3 days (4.7 h,
+8.28 PB) matched 60 with 1 hour (4.5 h, 8.35 PB), so there is no better point along that direction.
+
+## How long to keep a slot
+
+The first version kept a region's slots for as long as it was offline. Every repair of the storm then ended at 69, and the segments came
+back within months. With 4,000 nodes and a grace of 1 hour:
+
+| Slots are kept | Traffic in the year |
+|---|---|
+| A region's for ever, a node's for 1 h | 11.72 PB |
+| A region's for 12 h, a node's for 1 h | 8.84 PB |
+| **Any for 12 h** | 8.35 PB |
+| Any for 2 days | 8.66 PB |
+
+The repair of an injured segment still keeps an offline region's slots without a limit, because there the time to safety counts.
+
+## The simulator
+
+- It starts with an unmeasured year. Its initial distribution of health was a guess that suited one grace, and a segment's cycle from one
+  repair to the next takes about 10 months.
+- Its steps also shrink before the loss. With steps of 3 hours, the loss met a queue of that age. On 3,000 nodes, steps of 30 minutes
+  throughout halved the injured segments and changed the traffic by 0.2%.
+- It took unused bandwidth for safety, and now counts the injured segments. If a node that went offline a minute ago already counts as
+  missing, the last segment leaves 51 only after 17 to 25 hours. Both times are reported.
+
+## Open
+
+Exits of 2% a month add 6.5 PB, where copies alone would need about 3.6. The likely cause is that an exiting node that is offline for over
+10 minutes has its pieces rebuilt from 29 reads each. With unequal regions, the loss of the largest (30%) takes 30 hours.
