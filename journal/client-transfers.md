@@ -1,5 +1,7 @@
 # Client transfers: hedging, grace and memory
 
+**Replaced.** The [transfer scheduler](transfer-scheduler.md) has replaced the hedge delays, the latency classes and the early segments below.
+
 ## Problem
 
 When a region freezes, 15% of the nodes neither answer nor refuse. Nearly every upload, and 99% of

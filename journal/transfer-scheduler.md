@@ -1,0 +1,89 @@
+# One transfer scheduler with per-node flow control
+
+**Decision.** Every piece transfer goes through `internal/rpc/transfer`. It estimates each node's round trip and rate, reads
+128 KiB ranges from the holders with the earliest predicted completion, and times out on silence. One limiter, used by both the
+client and the node, bounds the concurrent transfers on a process's own link. The wire format is unchanged.
+[Transfers](../docs/transfers.md) has the rules.
+
+## Problem
+
+Downloads, repair, audits and verification each read pieces in their own way, and three trackers judged slow nodes. All were tuned
+for kilobyte pieces on loopback. With 1.15 MB pieces behind home links, a 32 MiB download took 943 ms, uploads abandoned 6 to 12 of
+their pieces, 16 MiB could not be uploaded over 5 Mbit/s, and repair collapsed on 4 Mbit/s links.
+
+A bare prototype with one mutex and one dispatcher, which visited every node each millisecond, gave the floor: 209 ms for that
+download. It had no orders, cancellation or small pieces, and its dispatcher could not serve 20,000 nodes.
+
+## Structure
+
+| Option | Verdict |
+|---|---|
+| One dispatcher that binds a range to a node only when a window opens | Not built. Kilobyte downloads complete 275,000 calls a second, all of which would take its mutex. |
+| **Bind at once, queue per node, move later** | Built. A plan takes one forecast per holder, so its cost does not depend on the fleet. A review every 10 to 200 ms moves queued calls, which approximates late binding. |
+| A separate connection for puts | Not built, and not measured. It doubles 15,000 connections. With 32 KiB unsent per socket, a request waits behind at most 160 KiB of a put, and the targets were met. |
+| A new slot change for late pieces | Not needed. `AddReceipts` already filled only slots that never had a holder. Pieces were lost because the client abandoned them when another upload needed memory. It now frees each piece at its receipt, and keeps the rest. |
+| A new status for "busy" | Not needed. Old clients treat the existing refusal frame as busy. |
+| Reading the 29 data pieces, which need no decoding | Removed. A sixth of them are on the slowest links. |
+
+## Each mechanism by itself
+
+These are the tests of the package: the real protocol with TLS on simulated links in virtual time, so they have no CPU noise.
+Cells are the median (worst) of three runs.
+
+- *Shared*: 32 cold processes each read 6 of 12 pieces of a 16 MiB segment. Eleven nodes have 4 Mbit/s and one has 1. The links need 19.8 s.
+- *Warm*: 16 MiB from 80 nodes, half at 50 Mbit/s and 80 ms, half at 4 Mbit/s and 10 ms. *Drop*: the same after 10 fast nodes fell to 1 Mbit/s.
+- *Downlink*: 16 MiB over the client's own 2 Mbit/s, which needs 67 s.
+
+| Variant | Shared, background, s | Shared, foreground, s | Warm, ms | Drop, s | Downlink, s |
+|---|---|---|---|---|---|
+| All mechanisms | 21.0 (21.6) | 23.1 (23.2) | 143 | 0.4 (1.1) | 71 |
+| Whole pieces instead of ranges | 26.2 (26.2) | 32.2 (34.3) | 1,100 | 4.7 | 77 |
+| No limit and no "busy" in the node | 31.1 (33.5) | 29.5 (30.6) | 143 | 0.4 (2.1) | 71 |
+| No duplicates of calls that progress | 21.1 (21.3) | 22.5 (22.8) | 143 | 3.2 | 68 |
+| No limit for the client's own link | 20.8 (21.3) | 21.1 (22.3) | 143 | 2.0 (2.1) | 89 |
+| No window per node | 21.5 (21.6) | 21.7 (23.4) | 143 | 0.4 (1.1) | 69 |
+
+Without the limit for the client's own link, puts also failed on uplinks below 5 Mbit/s. The window gains nothing in these columns,
+because a process has only a few calls per node there. It is kept for long queues: a call that has been sent can be neither
+promoted nor moved for free. In the prototype, a fixed window made 8 workers on slow links 2.8 times as slow.
+
+## Wrong guesses
+
+**Foreground reads need no limit in the node.** The first version let TCP share the link between them, so that slow readers could
+not occupy the node's permits. With 32 processes and 32 MiB segments it took 1.33 times the links' time. With a limit it takes
+1.04 times. Slow readers are handled by a probe instead: one transfer per 5 s may exceed the limit, and raises it if it is fast.
+
+**Hedge when a call is overdue.** When every node is slow, every call is overdue. With 8 MiB segments, 32 cold processes moved 1.16 to
+1.19 times the useful bytes. A smaller initial budget gave 1.11 to 1.14, and a smaller initial window gained nothing. Waiting until half
+of the session's calls are answered gave 1.04 to 1.06. That short run still takes 1.3 to 1.7 times the links' time in the
+foreground, because every range is requested before any estimate exists.
+
+**A silent call does not use the link.** The first version released the permit of a put after 3 s of silence, for frozen nodes. It
+passed in simulation. On sockets, 0 of 84 puts succeeded over 5 Mbit/s: buffers took most of each piece at once, the put fell silent,
+and further puts started. The expected silence now follows the link's measured share. The same 16 MiB then took 75 s where the link
+needs 74, with nodes of the first release.
+
+**Rate times concurrency is the link's rate.** That holds under fair sharing. Behind a deep FIFO queue the first transfer of a burst
+has the whole link, and the limit rose too far. It now rises to what the one transfer proves, or by one.
+
+**A limit on calls is enough for a slow uplink.** A large upload took tickets for as many segments as fit in memory, which would
+expire while they share the link. Segments now start only while the backlog is below 2 minutes.
+
+**Committing after 2 s without a quorum is safe.** On an overloaded machine a segment was committed with 36 pieces. An upload now
+gives up early only on stragglers, and waits at least 20 s for other puts.
+
+**Audits should bypass the scheduler**, since a wait in our queue must not count against a node. The timeout now counts only the dial
+and the time after the request is sent, which removes the objection.
+
+## Memory
+
+A slow upload used to be cut into a short segment when others needed its memory, and customers pay per segment. Reserving block by
+block would deadlock once all uploads hold partial segments. A slow segment therefore moves to an encrypted temporary file. A new
+upload without free memory starts there, and waits for memory only after 1 MiB shows that it is fast.
+
+A reader requests 32 MiB at once, because growing from one window would cost a round trip per doubling. It takes no more read-ahead
+than stays free, so slow readers cannot exhaust the budget.
+
+## Not measured
+
+Real TCP with loss and slow start, congestion control algorithms, and the seeks that ranges cost a hard disk.
