@@ -39,7 +39,8 @@ func TestCoordinatorStopsAtACorruptBlockAndAnotherLeads(t *testing.T) {
 	_, err := cluster.Client.CreateBucket(t.Context(), "bucket")
 	testcheck.RequireNoError(t, err)
 	for index := range objectCount {
-		_, err := cluster.Client.Put(t.Context(), "bucket", fmt.Sprint(index), strings.NewReader("x"), 1, client.PutOptions{})
+		content := strings.NewReader("x")
+		_, err := cluster.Client.Put(t.Context(), "bucket", fmt.Sprint(index), content, 1, client.PutOptions{})
 		testcheck.RequireNoError(t, err)
 	}
 	coordinators, err := cluster.ListProcesses(devcluster.RoleCoordinator)
@@ -70,5 +71,7 @@ func TestCoordinatorStopsAtACorruptBlockAndAnotherLeads(t *testing.T) {
 	}
 
 	testcheck.RequireNoError(t, errors.Join(os.RemoveAll(damaged.DataDirectory), cluster.Start(damaged.Name)))
-	cluster.WaitForStatus(t, "a complete scan", func(status admin.Status) bool { return status.Segments.Total == objectCount })
+	cluster.WaitForStatus(t, "a complete scan", func(status admin.Status) bool {
+		return status.Segments.Total == objectCount
+	})
 }

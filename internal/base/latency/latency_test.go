@@ -8,17 +8,17 @@ import (
 const sampleInterval = 100 * time.Millisecond
 
 func TestLinkReportsOnlySustainedDelayBeyondItsDistance(t *testing.T) {
-	const milliseconds = time.Millisecond
+	const ms = time.Millisecond
 	for name, test := range map[string]struct {
 		distance, delay time.Duration
 		isDelayed       func(sampleIndex int) bool
 		expectedPeak    time.Duration
 	}{
-		"distant site":         {150 * milliseconds, 0, func(int) bool { return false }, 0},
-		"one long stall":       {milliseconds, time.Second, func(index int) bool { return index >= 55 && index < 65 }, 0},
-		"new delay":            {80 * milliseconds, 60 * milliseconds, func(index int) bool { return index >= 50 }, 60 * milliseconds},
-		"delay from the start": {0, 300 * milliseconds, func(int) bool { return true }, 100 * milliseconds},
-		"retransmissions":      {milliseconds, 200 * milliseconds, func(index int) bool { return index%5 == 4 }, 40 * milliseconds},
+		"distant site":         {150 * ms, 0, func(int) bool { return false }, 0},
+		"one long stall":       {ms, time.Second, func(index int) bool { return (index+5)/10 == 6 }, 0},
+		"new delay":            {80 * ms, 60 * ms, func(index int) bool { return index >= 50 }, 60 * ms},
+		"delay from the start": {0, 300 * ms, func(int) bool { return true }, 100 * ms},
+		"retransmissions":      {ms, 200 * ms, func(index int) bool { return index%5 == 4 }, 40 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var link Link

@@ -14,9 +14,11 @@ var (
 	leaderlessGroups = describeMetric("nimbara_raft_groups_without_leader", "Groups for which this coordinator knows no leader.")
 	memberReachable  = describeMetric("nimbara_raft_member_reachable", "1 if this coordinator has recently heard from the member.", "member")
 
-	coordinatorProblem = describeMetric("nimbara_coordinator_problem", "1 while this coordinator has the problem.", "cause")
-	coordinatorDemoted = describeMetric("nimbara_coordinator_demoted", "1 while this coordinator is unfit or on probation.")
-	diskFreeBytes      = describeMetric("nimbara_coordinator_disk_free_bytes", "Free space for the data directory.")
+	coordinatorProblem = describeMetric("nimbara_coordinator_problem",
+		"1 while this coordinator has the problem.", "cause")
+	coordinatorDemoted = describeMetric("nimbara_coordinator_demoted",
+		"1 while this coordinator is unfit or on probation.")
+	diskFreeBytes = describeMetric("nimbara_coordinator_disk_free_bytes", "Free space for the data directory.")
 )
 
 func collectReplication(output sink, status replication.Status) {

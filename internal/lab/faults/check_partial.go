@@ -82,7 +82,8 @@ func checkPartialOutcome(report *report, outcome *PartialOutcome, repairTransfer
 		expect(CheckPartialLeadership, !outcome.HasTargetLed, "it led a group after %s", adaptationTimeout)
 	}
 	if fault.alertPattern != "" {
-		expect(CheckPartialAlert, outcome.Alert != "", "no alert %q named it within %s", fault.alertPattern, alertTimeout)
+		expect(CheckPartialAlert, outcome.Alert != "",
+			"no alert %q named it within %s", fault.alertPattern, alertTimeout)
 	}
 	if fault.makesTargetUnready {
 		expect(CheckPartialReadiness, outcome.UnreadyReason != "", "it reports that it is ready")

@@ -94,7 +94,9 @@ var partialFaults = map[schedule.Kind]partialFault{
 		alertPattern: "coordinator_slow_disk", demotesTarget: true, makesTargetUnready: true,
 	},
 	KindSlowRejoin: {role: devcluster.RoleCoordinator, begin: (*run).rejoinSlowly},
-	KindWrongClock: {role: devcluster.RoleCoordinator, begin: (*run).advanceClock, alertPattern: "coordinator_clock_skew"},
+	KindWrongClock: {
+		role: devcluster.RoleCoordinator, begin: (*run).advanceClock, alertPattern: "coordinator_clock_skew",
+	},
 }
 
 // ListPartialKinds returns the values that Options.Kinds accepts with Options.IsPartial.
@@ -102,7 +104,9 @@ func ListPartialKinds() []schedule.Kind { return slices.Sorted(maps.Keys(partial
 
 // listNames returns the processes of role in order.
 func (r *run) listNames(role devcluster.Role) []string {
-	return slices.DeleteFunc(r.listAllNames(), func(name string) bool { return r.environment.processes[name].Role != role })
+	return slices.DeleteFunc(r.listAllNames(), func(name string) bool {
+		return r.environment.processes[name].Role != role
+	})
 }
 
 func (r *run) listAllNames() []string { return slices.Sorted(maps.Keys(r.environment.processes)) }
@@ -142,14 +146,18 @@ func (r *run) impairFlows(flows []flow, impairment host.Impairment) (end step, e
 
 func (r *run) slowDisk(targets partialTargets) (step, error) {
 	setDelay := func(delay time.Duration) error {
-		return r.environment.updateConditions([]string{targets.target}, func(c *host.Conditions) { c.SyncDelay = delay })
+		return r.environment.updateConditions([]string{targets.target}, func(conditions *host.Conditions) {
+			conditions.SyncDelay = delay
+		})
 	}
 	return func() error { return setDelay(0) }, setDelay(400 * time.Millisecond)
 }
 
 func (r *run) advanceClock(targets partialTargets) (step, error) {
 	setOffset := func(offset time.Duration) error {
-		return r.environment.updateConditions([]string{targets.target}, func(c *host.Conditions) { c.ClockOffset = offset })
+		return r.environment.updateConditions([]string{targets.target}, func(conditions *host.Conditions) {
+			conditions.ClockOffset = offset
+		})
 	}
 	return func() error { return setOffset(0) }, setOffset(35 * 24 * time.Hour)
 }

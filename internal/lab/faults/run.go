@@ -94,7 +94,7 @@ func (options Options) validate() error {
 	if options.IsPartial {
 		validKinds = ListPartialKinds()
 		if options.Duration <= adaptationTimeout {
-			return fmt.Errorf("duration of a partial fault is %s, expected more than %s", options.Duration, adaptationTimeout)
+			return fmt.Errorf("duration is %s, expected more than %s", options.Duration, adaptationTimeout)
 		}
 	}
 	for _, kind := range options.Kinds {

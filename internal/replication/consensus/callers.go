@@ -26,7 +26,9 @@ func (n *Node) RecordCallerReport(caller string, unreachableMembers []string) {
 }
 
 func (n *Node) expireCallerReports() {
-	maps.DeleteFunc(n.callerReports, func(_ string, report callerReport) bool { return n.tickCount >= report.expiryTick })
+	maps.DeleteFunc(n.callerReports, func(_ string, report callerReport) bool {
+		return n.tickCount >= report.expiryTick
+	})
 }
 
 // listCutOffCallers returns, for each member that more callers fail to reach than the median member,

@@ -13,7 +13,7 @@ const (
 	idleGroupLoad load = 100
 	// requestRateTicks is the time constant of a group's request rate, so that a burst moves no leader.
 	requestRateTicks = 100
-	// loadMargin is the share of a member's request rate by which a transfer must improve the balance.
+	// loadMargin is the share of a member's request rate by which its successor must stay below its load.
 	loadMargin = 0.1
 )
 
@@ -43,16 +43,16 @@ func (n *Node) getPeerLoads() memberLoads {
 	return loads
 }
 
-// planLoadTransfer returns the transfer that most reduces the higher of the two members' loads, or
-// nil if none reduces it by the margin. Such a transfer is never undone while the loads stay the same.
+// planLoadTransfer returns the transfer that most reduces the higher of the two members' loads, or nil.
+// The successor's new load must be below the node's by a margin, so that noise does not undo the transfer.
 // The control group stays, because its leader holds the most soft state.
 func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
-	var localLoad load
-	bestGain := idleGroupLoad / 2
+	var localLoad, bestGain load
+	margin := idleGroupLoad / 2
 	for _, g := range n.groups {
 		if g.leadership != nil {
 			localLoad += g.getLoad()
-			bestGain += loadMargin * g.requestRate
+			margin += loadMargin * g.requestRate
 		}
 	}
 	peerLoads := n.getPeerLoads()
@@ -65,7 +65,8 @@ func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
 			continue
 		}
 		groupLoad := g.getLoad()
-		if gain := min(groupLoad, localLoad-peerLoads[successor.Member]-groupLoad); gain > bestGain {
+		headroom := localLoad - peerLoads[successor.Member] - groupLoad
+		if gain := min(groupLoad, headroom); headroom > margin && gain > bestGain {
 			best = g
 			bestSuccessor = successor
 			bestGain = gain

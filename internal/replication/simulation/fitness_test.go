@@ -91,11 +91,14 @@ func TestDegradedMemberLeadsNothingUntilItIsWell(t *testing.T) {
 		"delay":       fitness.CauseSlowNetwork,
 		"slow_disk":   fitness.CauseSlowDisk,
 	} {
-		for _, shape := range [][2]int{{3, 3}, {5, 3}, {5, 5}} {
-			faultDuration := time.Minute
-			if shape == [2]int{5, 3} && !testing.Short() {
-				faultDuration = 10 * time.Minute
-			}
+		// The flag simulation.count selects the long version.
+		shapes := [][2]int{{3, 3}, {5, 3}}
+		faultDuration := 30 * time.Second
+		if *seedCount > 0 {
+			shapes = append(shapes, [2]int{5, 5})
+			faultDuration = 10 * time.Minute
+		}
+		for _, shape := range shapes {
 			t.Run(fmt.Sprintf("%s/%d_members_%d_replicas", name, shape[0], shape[1]), func(t *testing.T) {
 				runFitnessScenario(t, shape[0], shape[1], func(s *simulation) {
 					s.expectDemotion(degradations[name](s), cause, faultDuration)
@@ -240,7 +243,8 @@ func TestMemberWithAWrongClockKnowsTheTimeOfTheMajority(t *testing.T) {
 		for range adaptationTimeout / consensus.TickInterval {
 			s.advance(consensus.TickInterval)
 			for _, p := range s.listProcesses() {
-				if skew := p.node.GetMajorityClock().GetTime(p.GetElapsed()).Sub(s.getWallTime()); skew.Abs() > time.Second {
+				skew := p.node.GetMajorityClock().GetTime(p.GetElapsed()).Sub(s.getWallTime())
+				if skew.Abs() > time.Second {
 					failf("the time of %s is wrong by %s", p.member.name, skew)
 				}
 			}
@@ -298,8 +302,28 @@ func TestProbationEndsWhenMostMembersAreDemoted(t *testing.T) {
 		for _, target := range s.members[:2] {
 			s.heal()
 			target.degradation = degradations["gateway_cut"](s)
-			s.waitUntil("the member leads nothing", adaptationTimeout, func() bool { return target.countLedGroups() == 0 })
+			s.waitUntil("it leads nothing", adaptationTimeout, func() bool { return target.countLedGroups() == 0 })
 		}
-		s.waitUntil("the first member leads again", adaptationTimeout, func() bool { return s.members[0].countLedGroups() > 0 })
+		s.waitUntil("the first leads", adaptationTimeout, func() bool { return s.members[0].countLedGroups() > 0 })
+	})
+}
+
+// Each group has less than the margin of its leader's load.
+func TestRestartedMemberRegainsItsShareOfManyBusyGroups(t *testing.T) {
+	const groupCount = 36
+	runScenarioSeeds(t, 1, 3, 3, groupCount, func(s *simulation) {
+		s.repeat(50*time.Millisecond, func() {
+			for _, p := range s.listProcesses() {
+				for group := range ids.GroupID(groupCount) {
+					p.node.RecordRequests(group, 100)
+				}
+			}
+		})
+		s.injectKill(s.members[0], 10*time.Second)
+		s.advance(25 * time.Second)
+		if count := s.members[0].countLedGroups(); count < groupCount/3-2 {
+			failf("the restarted member leads %d of %d groups", count, groupCount)
+		}
+		s.expectNoElectionFor(10 * time.Second)
 	})
 }

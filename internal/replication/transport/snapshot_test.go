@@ -50,8 +50,9 @@ func connectToSlowReceiver(t *testing.T, windowSize int32) *Transport {
 	testcheck.RequireNoError(t, err)
 	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, &certificate)
 	testcheck.RequireNoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
 	newTransport := func(name string) *Transport {
-		created := New(Config{Name: name, TLS: clientTLS, Handler: slowReceiver{}, Logger: slog.New(slog.DiscardHandler)})
+		created := New(Config{Name: name, TLS: clientTLS, Handler: slowReceiver{}, Logger: logger})
 		t.Cleanup(created.Close)
 		return created
 	}
