@@ -1820,7 +1820,7 @@ func (x *SetNodeProfiles) GetProfiles() map[uint32]*NodeProfile {
 type RecordWallTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WallUnixNanos int64                  `protobuf:"varint,1,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
-	// The control time from which the difference has held.
+	// The control time after which the difference has held.
 	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

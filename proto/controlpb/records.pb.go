@@ -407,7 +407,7 @@ func (x *NodeProfile) GetPayoutAddress() string {
 	return ""
 }
 
-// From the control time since until that of the next record, the wall clock is ahead by offset.
+// After the control time since until that of the next record, the wall clock is ahead by offset.
 type ClockOffset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`

@@ -34,7 +34,8 @@ func (state *State) ToWallTime(controlTime int64) int64 {
 	if offsets == nil || controlTime == 0 {
 		return controlTime
 	}
-	earlierCount := sort.Search(len(*offsets), func(index int) bool { return (*offsets)[index].Since > controlTime })
+	// A term starts at the time of the previous entry, which keeps the earlier offset.
+	earlierCount := sort.Search(len(*offsets), func(index int) bool { return (*offsets)[index].Since >= controlTime })
 	if earlierCount == 0 {
 		return controlTime
 	}
