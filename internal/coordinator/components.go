@@ -73,7 +73,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	segmentChecker := checker.New(checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger})
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
-		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys,
+		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, ReportLoss: suspects.ReportLoss,
 		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 	})
 	exits := exit.NewMonitor(exit.Config{

@@ -578,8 +578,10 @@ func (x *Piece) GetGeneration() uint32 {
 }
 
 type ReportSuspectsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pieces        []*Piece               `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pieces []*Piece               `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// Pieces whose slots a repair has just marked lost, each of one holder. Role: coordinator.
+	LostPieces    []*Stripe `protobuf:"bytes,2,rep,name=lost_pieces,json=lostPieces,proto3" json:"lost_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +619,13 @@ func (*ReportSuspectsRequest) Descriptor() ([]byte, []int) {
 func (x *ReportSuspectsRequest) GetPieces() []*Piece {
 	if x != nil {
 		return x.Pieces
+	}
+	return nil
+}
+
+func (x *ReportSuspectsRequest) GetLostPieces() []*Stripe {
+	if x != nil {
+		return x.LostPieces
 	}
 	return nil
 }
@@ -1711,9 +1720,11 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"H\n" +
+	"generation\"\x83\x01\n" +
 	"\x15ReportSuspectsRequest\x12/\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\"\x18\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\x129\n" +
+	"\vlost_pieces\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\n" +
+	"lostPieces\"\x18\n" +
 	"\x16ReportSuspectsResponse\":\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1c\n" +
@@ -1864,47 +1875,48 @@ var file_auditpb_services_proto_depIdxs = []int32{
 	1,  // 1: nimbara.audit.v1.LeaseRoundResponse.tasks:type_name -> nimbara.audit.v1.Task
 	1,  // 2: nimbara.audit.v1.AttemptTasksRequest.tasks:type_name -> nimbara.audit.v1.Task
 	9,  // 3: nimbara.audit.v1.ReportSuspectsRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	12, // 4: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
-	9,  // 5: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
-	28, // 6: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
-	28, // 7: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
-	9,  // 8: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
-	9,  // 9: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
-	9,  // 10: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
-	27, // 11: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
-	29, // 12: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
-	30, // 13: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
-	0,  // 14: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
-	3,  // 15: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
-	5,  // 16: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
-	10, // 17: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
-	7,  // 18: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
-	13, // 19: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
-	15, // 20: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
-	17, // 21: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
-	19, // 22: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
-	21, // 23: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
-	23, // 24: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
-	25, // 25: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
-	31, // 26: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
-	2,  // 27: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
-	4,  // 28: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
-	6,  // 29: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
-	11, // 30: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
-	8,  // 31: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
-	14, // 32: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
-	16, // 33: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
-	18, // 34: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
-	20, // 35: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
-	22, // 36: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
-	24, // 37: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
-	26, // 38: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
-	26, // 39: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
-	27, // [27:40] is the sub-list for method output_type
-	14, // [14:27] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	28, // 4: nimbara.audit.v1.ReportSuspectsRequest.lost_pieces:type_name -> nimbara.audit.v1.Stripe
+	12, // 5: nimbara.audit.v1.DrawStripesRequest.draws:type_name -> nimbara.audit.v1.Draw
+	9,  // 6: nimbara.audit.v1.DrawStripesRequest.directed:type_name -> nimbara.audit.v1.Piece
+	28, // 7: nimbara.audit.v1.DrawStripesResponse.stripes:type_name -> nimbara.audit.v1.Stripe
+	28, // 8: nimbara.audit.v1.CheckPiecesRequest.stripes:type_name -> nimbara.audit.v1.Stripe
+	9,  // 9: nimbara.audit.v1.MarkPiecesRequest.lost:type_name -> nimbara.audit.v1.Piece
+	9,  // 10: nimbara.audit.v1.MarkPiecesRequest.restored:type_name -> nimbara.audit.v1.Piece
+	9,  // 11: nimbara.audit.v1.ReportDamageRequest.pieces:type_name -> nimbara.audit.v1.Piece
+	27, // 12: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
+	29, // 13: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
+	30, // 14: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
+	0,  // 15: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
+	3,  // 16: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
+	5,  // 17: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
+	10, // 18: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
+	7,  // 19: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
+	13, // 20: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
+	15, // 21: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
+	17, // 22: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
+	19, // 23: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
+	21, // 24: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
+	23, // 25: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
+	25, // 26: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
+	31, // 27: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
+	2,  // 28: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
+	4,  // 29: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
+	6,  // 30: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
+	11, // 31: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
+	8,  // 32: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
+	14, // 33: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
+	16, // 34: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
+	18, // 35: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
+	20, // 36: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
+	22, // 37: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
+	24, // 38: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
+	26, // 39: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
+	26, // 40: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
+	28, // [28:41] is the sub-list for method output_type
+	15, // [15:28] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_services_proto_init() }

@@ -53,6 +53,7 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 	const honestIndex, wipedIndex, stallingIndex = 0, 1, 2
 	cluster := startAuditCluster(t, map[string]string{
 		"containment.overdue": "2s", "containment.deadline": "4s", "reputation.disqualify_delay": "2s", "audit.timeout": "2s", "repair.paused": "true",
+		"service.interval": "300ms",
 	})
 	restoreRoute := cluster.replaceWorker(honestIndex, wipedIndex, stallingIndex)
 	cluster.waitForNode(honestIndex, "a debt", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 })

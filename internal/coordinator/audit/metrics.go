@@ -14,6 +14,10 @@ var (
 	serviceReadsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "nimbara_audit_service_reads_total", Help: "First attempts at reads that gateways and workers reported.",
 	}, []string{"result"})
+	servedReadsTotal   = serviceReadsTotal.WithLabelValues("served")
+	unservedReadsTotal = serviceReadsTotal.WithLabelValues("unserved")
+	busyReadsTotal     = serviceReadsTotal.WithLabelValues("busy")
+
 	pieceChallengeBytesTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "nimbara_audit_piece_challenge_bytes_total", Help: "Verified bytes of piece challenges.",
 	})

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
@@ -149,4 +151,29 @@ func TestLowCoverageRaisesAnAlert(t *testing.T) {
 	h.runUntil("the alert", 15*time.Minute, func() bool { return h.hasAlert("coverage is low") })
 	h.setSetting("audit.bandwidth_limit", "10MB")
 	h.runUntil("no alert", time.Minute, func() bool { return len(h.getStatus().Alerts) == 0 })
+}
+
+func TestPiecesThatRepairFoundMissingCountAfterTheirReplacement(t *testing.T) {
+	h := newHarness(t, 100)
+	h.runFor(time.Minute)
+	h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
+		if challenge.Directed {
+			return reputation.OutcomeNotFound
+		}
+		return reputation.OutcomePassed
+	}
+	request := &auditpb.ReportSuspectsRequest{}
+	for _, alias := range []ids.NodeAlias{subject, subject + 1} {
+		_, held := h.listPieces(alias)
+		for _, piece := range held[:6] {
+			h.replaceSlot(piece)
+			lost := auditpb.NewStripe(alias, reputation.Challenge{Piece: piece, Directed: true})
+			request.LostPieces = append(request.LostPieces, lost)
+		}
+	}
+	_, err := h.service.ReportSuspects(peerauth.WithPeer(t.Context(), peerauth.Peer{Role: pki.RoleCoordinator}), request)
+	testcheck.RequireNoError(t, err)
+	h.requireEveryNodeEligible()
+	h.runUntil("suspended", time.Minute, func() bool { return h.getReputation().IsSuspended() })
+	h.requireNoPenalty(subject)
 }

@@ -97,9 +97,9 @@ func (current *term) recordServiceReport(
 			ServedCount: sums.ServedCount, UnservedCount: sums.UnservedCount + sums.BusyCount,
 			ServedBytes: sums.ServedBytes, UnservedBytes: sums.UnservedBytes,
 		}, now)
-		serviceReadsTotal.WithLabelValues("served").Add(float64(sums.ServedCount))
-		serviceReadsTotal.WithLabelValues("unserved").Add(float64(sums.UnservedCount))
-		serviceReadsTotal.WithLabelValues("busy").Add(float64(sums.BusyCount))
+		servedReadsTotal.Add(float64(sums.ServedCount))
+		unservedReadsTotal.Add(float64(sums.UnservedCount))
+		busyReadsTotal.Add(float64(sums.BusyCount))
 	}
 	for _, result := range request.ChallengeResults {
 		node := nodes.GetNode(ids.NodeAlias(result.Alias))

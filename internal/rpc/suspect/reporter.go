@@ -10,6 +10,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -30,7 +31,8 @@ type Reporter struct {
 
 	mutex sync.Mutex
 	// pending keeps one piece per node.
-	pending map[ids.NodeAlias]ids.PieceID
+	pending    map[ids.NodeAlias]ids.PieceID
+	lostPieces []*auditpb.Stripe
 }
 
 // NewReporter returns a reporter for a worker or a coordinator. It sends nothing
@@ -47,6 +49,16 @@ func (reporter *Reporter) ReportPiece(alias ids.NodeAlias, piece ids.PieceID) {
 	defer reporter.mutex.Unlock()
 	if len(reporter.pending) < MaxBatchSize {
 		reporter.pending[alias] = piece
+	}
+}
+
+// ReportLoss records that a repair has marked the slot of a listed piece lost, so that its
+// holder is challenged for it although it can no longer be drawn. It does not block.
+func (reporter *Reporter) ReportLoss(alias ids.NodeAlias, challenge reputation.Challenge) {
+	reporter.mutex.Lock()
+	defer reporter.mutex.Unlock()
+	if len(reporter.lostPieces) < MaxBatchSize {
+		reporter.lostPieces = append(reporter.lostPieces, auditpb.NewStripe(alias, challenge))
 	}
 }
 
@@ -67,8 +79,10 @@ func (reporter *Reporter) sendPending(ctx context.Context) error {
 		request.Pieces = append(request.Pieces, auditpb.NewPiece(alias, piece, 0))
 	}
 	clear(reporter.pending)
+	request.LostPieces = reporter.lostPieces
+	reporter.lostPieces = nil
 	reporter.mutex.Unlock()
-	if len(request.Pieces) == 0 {
+	if len(request.Pieces)+len(request.LostPieces) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
