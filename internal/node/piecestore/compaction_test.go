@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 // newStoreOnFullDisk returns a store whose disk has no free byte, in which all but one in
@@ -213,4 +214,57 @@ func TestOpenOverlapsSeeksAndReportsProgress(t *testing.T) {
 			t.Fatalf("Open took %s with %d progress reports, expected 20 seeks and a report", elapsed, reportCount)
 		}
 	})
+}
+
+// A restart revives the purged pieces whose records a truncation removed, unless the trash
+// file was saved. Their entries are current, and lie beyond every later truncation.
+func TestEntryBeyondASecondTruncationIsDamagedAndNotMoved(t *testing.T) {
+	root := newMemoryDirectory()
+	store, kept, _ := newStoreOnFullDisk(t, root, 300)
+	entries := store.listLogEntries(store.logs[1])
+	requiredSize := entries[0].getRange().end
+	testcheck.RequireNoError(t, store.truncateLog(t.Context(), store.logs[1], 2*requiredSize))
+
+	store = restartAfterPowerLoss(t, store)
+	log := store.logs[1]
+	entries = store.listLogEntries(log)
+	testcheck.RequireNoError(t, store.Purge([]ids.PieceID{entries[1].getID()}))
+	testcheck.RequireNoError(t, store.truncateLog(t.Context(), log, requiredSize))
+	// OpenPiece repeats its lookup for as long as this returns errRecordMoved.
+	if _, err := store.openRecord(&entries[2], log, true); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("read of a current entry beyond the truncation returned %v, expected %v", err, ErrCorrupt)
+	}
+	testcheck.RequireNoError(t, store.compactLog(t.Context(), log))
+	requireStored(t, store, kept...)
+}
+
+func TestRepeatedCrashesOnADiskThatStaysFullLoseNoPiece(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		root := newMemoryDirectory()
+		store, kept, purged := newStoreOnFullDisk(t, root, 2+random.IntN(3))
+		capacity := root.capacity
+		for range 6 {
+			remainingCount := random.IntN(150)
+			root.injectFault = func(string) error {
+				remainingCount--
+				if remainingCount < 0 {
+					return errPowerLoss
+				}
+				return nil
+			}
+			_ = store.Compact(t.Context())
+			root = root.cloneAfterPowerLoss(random)
+			root.capacity = root.getUsedBytes() // The other program has taken the freed space.
+			store = openTestStore(t, root, smallAllocation)
+			requireStored(t, store, kept...)
+			_ = store.Purge(listPieceIDs(purged[:random.IntN(len(purged))]...))
+		}
+		root.capacity = capacity
+		_ = store.Purge(listPieceIDs(purged...))
+		if err := store.Compact(t.Context()); err != nil {
+			t.Fatalf("seed %d: last compaction returned %v, expected no error", seed, err)
+		}
+		requireStored(t, restartAfterPowerLoss(t, store), kept...)
+	}
 }

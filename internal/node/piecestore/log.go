@@ -28,7 +28,8 @@ type logFile struct {
 	// isRetained is set if recovery could not read the log, or not parse much of it. The
 	// log is not appended to, indexed or compacted, and the next start reads it again.
 	isRetained bool
-	// truncatedSize is set before a truncation. No current record starts at or after it.
+	// truncatedSize is set before a truncation. No readable record starts at or after it, but
+	// the entry of a purged piece does if a restart has revived it after an earlier truncation.
 	truncatedSize atomic.Pointer[int64]
 
 	// These fields are guarded by Store.maintenanceMutex.
@@ -52,6 +53,11 @@ type logFile struct {
 
 func (log *logFile) getFileName(suffix string) string {
 	return fmt.Sprintf("%010d-%08x%s", log.number, log.salt, suffix)
+}
+
+func (log *logFile) isTruncatedAt(offset uint32) bool {
+	size := log.truncatedSize.Load()
+	return size != nil && int64(offset) >= *size
 }
 
 // parseLogName returns the log whose file with suffix has name, or nil.

@@ -74,7 +74,7 @@ func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Rea
 		return nil, err
 	}
 	// This check follows acquireFile, because a truncation waits for the earlier users.
-	if size := log.truncatedSize.Load(); size != nil && int64(stored.location.offset) >= *size {
+	if log.isTruncatedAt(stored.location.offset) && !store.isLocatedAt(stored.getID(), stored.location) {
 		store.files.releaseFile(log)
 		return nil, errRecordMoved
 	}
