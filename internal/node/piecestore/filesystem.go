@@ -47,7 +47,8 @@ const (
 	unknownFileSize = -1
 )
 
-// osDirectory holds an exclusive lock on its directory until Close.
+// osDirectory holds an exclusive lock on its directory until Close. It opens, renames and
+// removes files relative to handle, because after an unmount path names an empty mount point.
 type osDirectory struct {
 	path   string
 	handle *os.File
@@ -91,14 +92,36 @@ func (d *osDirectory) OpenFile(name string, create bool) (File, error) {
 	if create {
 		flags |= os.O_CREATE | os.O_TRUNC
 	}
-	handle, err := os.OpenFile(filepath.Join(d.path, name), flags, 0o600)
+	opened, err := d.openWithFlags(name, flags)
 	if err != nil && !create {
-		handle, err = os.Open(filepath.Join(d.path, name))
+		return d.openWithFlags(name, os.O_RDONLY)
 	}
+	return opened, err
+}
+
+func (d *osDirectory) openWithFlags(name string, flags int) (File, error) {
+	var descriptor int
+	err := d.runSystemCall("open", name, func(directoryDescriptor int) (err error) {
+		descriptor, err = unix.Openat(directoryDescriptor, name, flags|unix.O_CLOEXEC, 0o600)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return osFile{handle}, nil
+	return osFile{os.NewFile(uintptr(descriptor), filepath.Join(d.path, name))}, nil
+}
+
+// runSystemCall repeats call after EINTR, and adds the path of name to its error.
+func (d *osDirectory) runSystemCall(operation, name string, call func(directoryDescriptor int) error) error {
+	for {
+		err := call(int(d.handle.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: operation, Path: filepath.Join(d.path, name), Err: err}
+		}
+	}
 }
 
 func (d *osDirectory) ListFiles() (map[string]int64, error) {
@@ -123,7 +146,15 @@ func (d *osDirectory) ListFiles() (map[string]int64, error) {
 }
 
 func (d *osDirectory) Rename(oldName, newName string) error {
-	return os.Rename(filepath.Join(d.path, oldName), filepath.Join(d.path, newName))
+	return d.runSystemCall("rename", oldName, func(directoryDescriptor int) error {
+		return unix.Renameat(directoryDescriptor, oldName, directoryDescriptor, newName)
+	})
+}
+
+func (d *osDirectory) Remove(name string) error {
+	return d.runSystemCall("remove", name, func(directoryDescriptor int) error {
+		return unix.Unlinkat(directoryDescriptor, name, 0)
+	})
 }
 
 func (d *osDirectory) GetAvailableBytes() (int64, error) {
@@ -134,9 +165,8 @@ func (d *osDirectory) GetAvailableBytes() (int64, error) {
 	return computeAvailableBytes(&statistics), nil
 }
 
-func (d *osDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
-func (d *osDirectory) Sync() error              { return d.handle.Sync() }
-func (d *osDirectory) Close() error             { return d.handle.Close() }
+func (d *osDirectory) Sync() error  { return d.handle.Sync() }
+func (d *osDirectory) Close() error { return d.handle.Close() }
 
 // wrappedDirectory applies Options.WrapFile to every file that it opens.
 type wrappedDirectory struct {

@@ -14,7 +14,9 @@ import (
 func TestUnwritableFileIsOpenedForReading(t *testing.T) {
 	path, err := os.Executable()
 	testcheck.RequireNoError(t, err)
-	root := &osDirectory{path: filepath.Dir(path)}
+	root, err := lockDirectory(filepath.Dir(path))
+	testcheck.RequireNoError(t, err)
+	defer root.Close()
 	file, err := root.OpenFile(filepath.Base(path), false)
 	testcheck.RequireNoError(t, err)
 	defer file.Close()
