@@ -48,10 +48,6 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sy
 			// At most one batch of each loop waits for memory, so other workers can take the rest.
 			batch.startJobs(tasks)
 		}
-		if batch != nil && isCapped {
-			// The pacer does not see a batch that still dials, which later ones would then overtake.
-			_ = poll.SleepFor(batch.untilFirstTransfer, maxIdleDuration)
-		}
 		if err != nil && ctx.Err() == nil {
 			worker.Logger.Warn("cannot lease repair work", "error", err)
 			delay = errorDelay

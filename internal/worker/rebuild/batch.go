@@ -20,15 +20,11 @@ type batch struct {
 	jobs   []*job
 	// divisibleBytes is the planned size of the batch, or 0 if it has one segment.
 	divisibleBytes int64
-	// untilFirstTransfer ends with ctx, or when markTransferring is called.
-	untilFirstTransfer context.Context
-	markTransferring   context.CancelFunc
 }
 
 func newBatch(ctx context.Context, worker *Worker, assignments []*repairpb.LeaseSegmentsRequest) *batch {
 	batch := &batch{worker: worker, leases: make([]lease, len(assignments))}
 	batch.ctx, batch.cancel = context.WithCancel(ctx)
-	batch.untilFirstTransfer, batch.markTransferring = context.WithCancel(batch.ctx)
 	if len(assignments) > 1 || assignments[0].MaxSegments > 1 {
 		for _, assignment := range assignments {
 			batch.divisibleBytes += int64(assignment.MaxBytes)

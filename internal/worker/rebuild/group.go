@@ -67,7 +67,6 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 		Admit: func(ctx context.Context, byteCount int64) error {
 			err := worker.pacer.WaitForLease(ctx, byteCount, group.isUrgent)
 			group.backlog.recordTransfer(time.Now())
-			batch.markTransferring()
 			return err
 		},
 	})
