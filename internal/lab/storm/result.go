@@ -21,7 +21,10 @@ type Result struct {
 	GrossCPUMillisecondsPerSegment float64 `json:"gross_cpu_ms_per_segment"`
 
 	TrafficFigures
-	MeanPiecesAtAck float64 `json:"mean_pieces_at_ack"`
+	// RepairP99Milliseconds is from the detection to safety. It omits the requests that meet the
+	// frozen nodes before repair has started.
+	RepairP99Milliseconds float64 `json:"repair_p99_ms"`
+	MeanPiecesAtAck       float64 `json:"mean_pieces_at_ack"`
 
 	NodeFigures
 	// The figures of verification come from the pieces on the nodes.

@@ -194,6 +194,9 @@ func (storm *run) measure(ctx context.Context) error {
 
 	samples := traffic.GetSamples()
 	storm.result.TrafficFigures = SummarizeTraffic(samples, calm.start, calm.end, frozenAt, endedAt)
+	detectedAt := frozenAt.Add(time.Duration(storm.result.DetectionSeconds * float64(time.Second)))
+	safeAt := detectedAt.Add(time.Duration(storm.result.SecondsToSafe * float64(time.Second)))
+	storm.result.RepairP99Milliseconds = samples.SelectInterval(detectedAt, safeAt).GetQuantileMilliseconds(0.99)
 	storm.result.WrongObjects = int(traffic.WrongAnswerCount.Load())
 	if firstError := traffic.FirstError.Load(); firstError != nil {
 		storm.Logf("%d of %d requests failed, first: %v", samples.CountFailures(), len(samples), *firstError)

@@ -37,7 +37,7 @@ const (
 	// leases less when the nodes are slow, and up to its memory budget when they are fast.
 	backlogSpan = 4 * time.Second
 	// The initial size stands in for that measurement, and decays to minInitialFraction.
-	minInitialFraction = 1.0 / 16
+	minInitialFraction = 1.0 / 32
 	// Jobs that start no transfer for maxIdleDuration wait for stalled nodes, and must not block others.
 	maxIdleDuration = time.Second
 	// cappedBacklogSpan bounds the initial size under a bandwidth limit, as time at the limit.
@@ -45,13 +45,13 @@ const (
 	// minBacklogJobs lets one job read while another writes, whatever their size.
 	minBacklogJobs = 3
 	// maxBacklogJobs is under a second of work on kilobyte pieces.
-	maxBacklogJobs = 8192
+	maxBacklogJobs = 4096
 )
 
 // initialBacklogBytes is small for moves, because all of them may read from one node.
 var initialBacklogBytes = [workClassCount]float64{
-	classUrgent:     4 << 30,
-	classNormal:     4 << 30,
+	classUrgent:     8 << 30,
+	classNormal:     8 << 30,
 	classMove:       32 << 20,
 	classBackground: 256 << 20,
 }

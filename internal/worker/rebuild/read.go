@@ -173,9 +173,14 @@ func (job *job) rebuildRange(read *transfer.Read) error {
 		job.startRebuilder()
 	}
 	var inputs, outputs segment.Ranges
-	for _, input := range read.Ranges {
+	// The paths lie in 29 responses. Copying them first overlaps their cache misses.
+	var sourcePaths [ids.RequiredPieces][merkle.PathSize]byte
+	for index := range sourcePaths {
+		copy(sourcePaths[index][:], read.Ranges[index].Path)
+	}
+	for index, input := range read.Ranges[:len(sourcePaths)] {
 		inputs[input.Number] = input.Data
-		if err := job.rebuilder.AddSource(input.Number, input.PieceRoot, input.Path); err != nil {
+		if err := job.rebuilder.AddSource(input.Number, input.PieceRoot, sourcePaths[index][:]); err != nil {
 			return err
 		}
 	}
