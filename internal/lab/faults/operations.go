@@ -95,9 +95,9 @@ func (c customer) recordWrite(ctx context.Context, method, key string, size int,
 }
 
 // runPut stores the object of size, which comes from allocateSize.
-func (c customer) runPut(ctx context.Context, key string, size int, options client.PutOptions) error {
+func (c customer) runPut(ctx context.Context, key string, size int) error {
 	return c.recordWrite(ctx, "put", key, size, []int{size}, func(ctx context.Context) error {
-		return c.putObject(ctx, key, generateContent(size), options)
+		return c.putObject(ctx, key, generateContent(size))
 	})
 }
 

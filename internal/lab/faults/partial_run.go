@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
@@ -108,7 +107,7 @@ func (r *run) refillBacklog(ctx context.Context) error {
 		size := r.allocateSize(backlogSize)
 		puts.Go(func() error {
 			ctx := transfer.WithPieceCount(ctx, lowHealth)
-			return r.newGoCustomer("backlog").runPut(ctx, fmt.Sprintf("backlog/%d", size), size, client.PutOptions{})
+			return r.newGoCustomer("backlog").runPut(ctx, fmt.Sprintf("backlog/%d", size), size)
 		})
 	}
 	return puts.Wait()

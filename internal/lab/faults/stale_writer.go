@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
@@ -87,7 +86,7 @@ func commitTwice[Request, Response any](ctx context.Context, s *staleStore, key 
 	return err
 }
 
-func (s *staleStore) putObject(ctx context.Context, key string, content []byte, _ client.PutOptions) error {
+func (s *staleStore) putObject(ctx context.Context, key string, content []byte) error {
 	bucketID := uint64(s.bucket)
 	begin, err := callShard(ctx, s, key, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{BucketId: bucketID, Key: key, MaxSize: uint32(len(content))})
 	if err != nil {

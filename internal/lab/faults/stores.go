@@ -22,8 +22,7 @@ import (
 // store is the common part of the Go and the S3 API. A missing object has the size
 // history.Absent and is no error.
 type store interface {
-	// putObject ignores options that its API lacks.
-	putObject(ctx context.Context, key string, content []byte, options client.PutOptions) error
+	putObject(ctx context.Context, key string, content []byte) error
 	putParts(ctx context.Context, key string, parts [][]byte) error
 	// getObject returns the size of the object, and the bytes received even with an error.
 	getObject(ctx context.Context, key string, selected *client.Range) (size int, content []byte, err error)
@@ -46,8 +45,8 @@ func ignoreNotFound(err error) error {
 	return err
 }
 
-func (s goStore) putObject(ctx context.Context, key string, content []byte, options client.PutOptions) error {
-	_, err := s.Put(ctx, testbed.Bucket, key, bytes.NewReader(content), int64(len(content)), options)
+func (s goStore) putObject(ctx context.Context, key string, content []byte) error {
+	_, err := s.Put(ctx, testbed.Bucket, key, bytes.NewReader(content), int64(len(content)), client.PutOptions{})
 	return err
 }
 
@@ -109,7 +108,7 @@ func newS3Store(endpoint string, credentials client.Credentials) s3Store {
 	return s3Store{s3client.NewSDKClient(endpoint, credentials.AccessKey, credentials.SecretKey)}
 }
 
-func (s s3Store) putObject(ctx context.Context, key string, content []byte, _ client.PutOptions) error {
+func (s s3Store) putObject(ctx context.Context, key string, content []byte) error {
 	_, err := s.PutObject(ctx, &s3.PutObjectInput{Bucket: s3Bucket, Key: &key, Body: bytes.NewReader(content)})
 	return err
 }

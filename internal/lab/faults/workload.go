@@ -62,7 +62,7 @@ func (r *run) preloadSegments(ctx context.Context) error {
 		r.preloadedHealth[size] = health
 		group.Go(func() error {
 			ctx := transfer.WithPieceCount(ctx, health)
-			return r.newGoCustomer("preload").runPut(ctx, agedKeys.getKey(index), size, client.PutOptions{})
+			return r.newGoCustomer("preload").runPut(ctx, agedKeys.getKey(index), size)
 		})
 	}
 	return group.Wait()
@@ -119,7 +119,7 @@ func (c customer) runRandomWrite(ctx context.Context, random *rand.Rand) error {
 	if random.IntN(5) == 0 {
 		return c.runDelete(ctx, key)
 	}
-	return c.runPut(ctx, key, c.run.allocateSize(smallSize), client.PutOptions{})
+	return c.runPut(ctx, key, c.run.allocateSize(smallSize))
 }
 
 func (c customer) runRandomCall(ctx context.Context, random *rand.Rand) error {
@@ -131,7 +131,7 @@ func (c customer) runRandomCall(ctx context.Context, random *rand.Rand) error {
 			// Few pieces put the segment at the limit of the promise, and keep repair busy.
 			ctx = transfer.WithPieceCount(ctx, ids.MinimumCommitPieces+random.IntN(3)*random.IntN(20))
 		}
-		return c.runPut(ctx, key, c.run.allocateSize([]int{smallSize, smallSize, largeSize}[random.IntN(3)]), client.PutOptions{})
+		return c.runPut(ctx, key, c.run.allocateSize([]int{smallSize, smallSize, largeSize}[random.IntN(3)]))
 	case percentile < 30:
 		return c.runMultipart(ctx, key, isHot && random.IntN(20) == 0)
 	case percentile < 40:
@@ -175,7 +175,7 @@ func (r *run) checkAvailability(ctx context.Context) {
 		startCall(func() error {
 			// A new client, because the SDK signs with the clock offset that it saw last.
 			writer := customer{run: r, name: "final-s3", store: newS3Store(gateway, r.GetCredentials())}
-			return writer.runPut(ctx, hotKeys.getKey(0), r.allocateSize(smallSize), client.PutOptions{})
+			return writer.runPut(ctx, hotKeys.getKey(0), r.allocateSize(smallSize))
 		})
 	}
 	_ = calls.Wait() // Failures are violations.

@@ -25,8 +25,10 @@ const (
 	faultDuration = 60 * time.Second
 	// healingTimeout bounds the time from the last fault to a settled cluster.
 	healingTimeout = 40 * time.Second
-	// maxEventCount, about 40 times the mean of a run, ends a message storm.
-	maxEventCount = 2_000_000
+	// maxEventCount, about 40 times the mean of a run, ends a message storm. It applies to
+	// each eventLimitPeriod, which only the scenarios with a lasting fault exceed.
+	maxEventCount    = 2_000_000
+	eventLimitPeriod = 5 * time.Minute
 )
 
 // Workload supplies the state machines and their commands.
@@ -182,8 +184,9 @@ func (q *eventQueue) Pop() any {
 }
 
 func (s *simulation) schedule(delay time.Duration, action func()) {
-	if s.eventCount++; s.eventCount > maxEventCount {
-		failf("the run exceeded %d events", maxEventCount)
+	s.eventCount++
+	if limit := maxEventCount * int(1+s.now/eventLimitPeriod); s.eventCount > limit {
+		failf("the run exceeded %d events", limit)
 	}
 	heap.Push(&s.events, event{s.now + delay, s.eventCount, action})
 }
