@@ -10,6 +10,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -23,10 +24,25 @@ const (
 	RoleWorker      Role = "worker"
 	RoleGateway     Role = "gateway"
 	RoleAdmin       Role = "admin"
+	// RoleViewer may read the state of the cluster, but no keys or segment records.
+	RoleViewer Role = "viewer"
 )
 
 // Roles lists every role.
-var Roles = []Role{RoleCoordinator, RoleWorker, RoleGateway, RoleAdmin}
+var Roles = []Role{RoleCoordinator, RoleWorker, RoleGateway, RoleAdmin, RoleViewer}
+
+var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
+
+// CheckIdentity returns an error unless a certificate can have role and name.
+func CheckIdentity(role Role, name string) error {
+	if !slices.Contains(Roles, role) {
+		return fmt.Errorf("unknown role %.80q, expected one of %v", role, Roles)
+	}
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("name %.80q is invalid, expected 1 to 63 letters, digits, '.', '_' or '-'", name)
+	}
+	return nil
+}
 
 const (
 	// coordinatorServerName is in every coordinator certificate and in no other, so
@@ -67,8 +83,8 @@ func NewAuthority(now time.Time) (KeyPair, error) {
 
 // IssueCertificate creates a certificate for the process name in role.
 func IssueCertificate(authority KeyPair, role Role, name string, now time.Time) (KeyPair, error) {
-	if !slices.Contains(Roles, role) {
-		return KeyPair{}, fmt.Errorf("unknown role %q, expected one of %v", role, Roles)
+	if err := CheckIdentity(role, name); err != nil {
+		return KeyPair{}, err
 	}
 	issuer, err := authority.Parse()
 	if err != nil {

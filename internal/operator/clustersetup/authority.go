@@ -10,7 +10,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -29,8 +28,6 @@ const AuthorityFileName = "cluster-secrets.toml"
 
 // maxReplicaCount is the default number of voters per group in a large cluster.
 const maxReplicaCount = 5
-
-var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 
 // Authority holds everything from which credentials are issued.
 type Authority struct {
@@ -95,7 +92,7 @@ func (authority *Authority) Save(directory string) error {
 
 // SetMember records the address of the coordinator name for later bundles.
 func (authority *Authority) SetMember(name, address string) error {
-	if err := checkName(name); err != nil {
+	if err := pki.CheckIdentity(pki.RoleCoordinator, name); err != nil {
 		return err
 	}
 	if config.CheckAddress(name, address) != nil || strings.HasPrefix(address, ":") {
@@ -130,11 +127,4 @@ func CreateEmptyDirectory(directory string) error {
 		err = fmt.Errorf("directory %s contains %q, expected an empty or new directory", directory, entries[0].Name())
 	}
 	return err
-}
-
-func checkName(name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("name %q is invalid, expected 1 to 63 letters, digits, '.', '_' or '-'", name)
-	}
-	return nil
 }

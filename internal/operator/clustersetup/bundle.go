@@ -72,7 +72,7 @@ func (authority *Authority) WriteBundle(directory string, bundle Bundle) error {
 				atomicfile.Write(filepath.Join(directory, httpsKeyFileName), bundle.HTTPS.KeyPEM))
 		}
 		content = gateway
-	case pki.RoleAdmin:
+	case pki.RoleAdmin, pki.RoleViewer:
 		content = config.Client{Connection: service.Connection}
 	}
 	return errors.Join(err,
@@ -100,9 +100,6 @@ func (authority *Authority) WriteFounderBundle(directory string, bundle Bundle) 
 // IssueCertificate returns the content of a certificate file: a new certificate
 // followed by its private key.
 func (authority *Authority) IssueCertificate(role pki.Role, name string) ([]byte, error) {
-	if err := checkName(name); err != nil {
-		return nil, err
-	}
 	issuer := pki.KeyPair{CertificatePEM: []byte(authority.CertificatePEM), KeyPEM: []byte(authority.KeyPEM)}
 	pair, err := pki.IssueCertificate(issuer, role, name, time.Now())
 	return append(pair.CertificatePEM, pair.KeyPEM...), err
