@@ -17,11 +17,11 @@ Only the last was built; the others were rejected by reasoning.
 | Lease the exact bytes of calls that already wait | Chosen |
 
 A worker asks for at most 50 ms of the limit at a time, and must start those calls within 250 ms on
-its own monotonic clock. The control leader spaces the leases with a token bucket at 95% of the
+its own monotonic clock. The control leader spaces the leases with a token bucket at 96% of the
 limit, and confirms its leadership with a quorum after each. A new leader waits 400 ms.
 
-The bucket alone admits 0.95 x (10 + 0.25 + 0.1) s of the limit plus one lease in a window, which
-is 98.8%. That bound fails when one piece exceeds 50 ms of the limit. I first planned to pace inside
+The bucket alone admits 0.96 x (10 + 0.25 + 0.1) s of the limit plus one lease in a window, which
+is 99.9%. It was 95% until a storm of 64 MiB segments took 1.099 times bytes / limit, with no margin to its target. That bound fails when one piece exceeds 50 ms of the limit. I first planned to pace inside
 a piece, but a paused message would block the other large messages of its connection. So the leader
 also keeps a sliding window of its leases, and refuses one that would exceed it. A new leader does
 not inherit that window; docs/repair.md states the resulting limit.

@@ -23,9 +23,15 @@ Rejected by reading the code, not by measuring: one library encoder per pattern 
 ## Decision
 
 One operation, Lagrange interpolation, serves encoding, decoding, repair and the audit's consistency
-check. It uses a 60-line assembly kernel on processors with AVX-512 and GFNI, and the library's
+check. It uses a 60-line assembly kernel on processors with AVX-512 and GFNI, another with AVX2, and the library's
 single-row kernels elsewhere (`-tags purego` forces them). Coding is now under a tenth of the cost of
 an upload's encoding; SHA-256 is most of the rest.
+
+## Without GFNI
+
+On an EPYC without GFNI, the library's single-row kernels took 32% of a repair worker's CPU. They load and store an output once for
+each of the 29 inputs. The AVX2 kernel keeps 4 rows of 64 bytes in registers. For 4,096 B x 51 it takes 77 µs against 121 µs, and GFNI
+29 µs (one run on a shared, newer EPYC, `GODEBUG=cpu.avx512f=off`). On the first machine, coding fell to 21% of the worker's CPU.
 
 ## Error location
 

@@ -1,5 +1,7 @@
 # Batching repair by node
 
+Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
+
 ## Problem
 
 A 29 KiB segment has pieces of 1,088 bytes, and its repair takes 29 reads and about 30 to 50

@@ -1,5 +1,7 @@
 # Repair speed
 
+Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
+
 ## Problem
 
 The target is 10,000 repaired segments a second at 1.5 ms of CPU each, with customer p99 under 250 ms. The

@@ -206,6 +206,14 @@ groups:
           summary: "Audits do not reach every node that holds pieces."
           runbook: docs/runbooks.md#auditcoveragelow
 
+      - alert: WorkerSuspended
+        expr: nimbara_worker_work_share == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.worker }} cannot use the storage nodes, and takes no repair work."
+          runbook: docs/runbooks.md#workersuspended
+
       - alert: WorkersAbsent
         expr: max(nimbara_audit_workers_absent) == 1
         for: 5m
