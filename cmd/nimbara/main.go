@@ -17,12 +17,14 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/cli/ledgeradmin"
 	"github.com/nimbara/nimbara/internal/operator/cli/nodeadmin"
 	"github.com/nimbara/nimbara/internal/operator/cli/objects"
+	"github.com/nimbara/nimbara/internal/operator/cli/securityadmin"
 	"github.com/nimbara/nimbara/internal/operator/cli/servicecmd"
 )
 
 func main() {
 	admin := &cobra.Command{Use: "admin", Short: "Inspect and operate a running cluster"}
 	admin.AddCommand(admincmd.NewCommands()...)
+	admin.AddCommand(securityadmin.NewCommands()...)
 	admin.AddCommand(inspect.NewCommands()...)
 	admin.AddCommand(coordinatoradmin.NewCommand())
 	admin.AddCommand(nodeadmin.NewCommand())

@@ -9,7 +9,7 @@ var (
 
 func forRoles(roles ...pki.Role) audience { return audience{roles: roles} }
 
-// audiences says who may call each gRPC service of a coordinator.
+// audiences says who may call each gRPC service of a coordinator. adminMethods adds role viewer.
 var audiences = map[string]audience{
 	"nimbara.cluster.v1.Topology":  forAnyone,
 	"nimbara.control.v1.Buckets":   forAnyone,
@@ -42,6 +42,7 @@ var audiences = map[string]audience{
 	"nimbara.gc.v1.GarbageAdmin":              forRoles(pki.RoleAdmin),
 	"nimbara.ledger.v1.Ledger":                forRoles(pki.RoleAdmin),
 	"nimbara.restore.v1.Reconciliation":       forRoles(pki.RoleAdmin),
+	"nimbara.security.v1.Security":            forRoles(pki.RoleAdmin),
 	"nimbara.shard.v1.Inspection":             forRoles(pki.RoleAdmin),
 	"nimbara.shard.v1.LostObjects":            forRoles(pki.RoleAdmin),
 
@@ -52,5 +53,6 @@ var audiences = map[string]audience{
 	"nimbara.control.v1.ControlPeer":     forRoles(pki.RoleCoordinator),
 	"nimbara.replication.v1.Replication": forRoles(pki.RoleCoordinator),
 	"nimbara.gc.v1.FilterBuilder":        forRoles(pki.RoleCoordinator),
+	"nimbara.security.v1.ChangeLog":      forRoles(pki.RoleCoordinator),
 	"nimbara.shard.v1.Shards":            forRoles(pki.RoleCoordinator),
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditshard"
@@ -21,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/objectapi"
 	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
 	"github.com/nimbara/nimbara/internal/coordinator/repair"
+	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -51,12 +51,12 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
 	})
 	suspects := suspect.NewReporter(peers, logger)
+	keys := state.NewKeyring(with.masterKey)
 	objectServer := objectapi.NewServer(objectapi.Config{
 		Groups: host, Fleet: state, Authorizer: controlServer.GetAuthorizer(), MasterKey: with.masterKey, Logger: logger,
-		Catalog: state, GetIncarnation: state.GetIncarnation, ReportSuspect: suspects.ReportPiece,
+		Keys: keys, Catalog: state, GetIncarnation: state.GetIncarnation, ReportSuspect: suspects.ReportPiece,
 	})
 	auditShards := auditshard.NewServer(host)
-	keys := order.NewKeyring(order.DeriveRootKey(with.masterKey))
 	auditFallback := fallback.NewService(fallback.Config{
 		Fleet: state, Keys: keys, Router: peers, ListCoordinators: func() []string { return listReachableMembers(host) },
 	})
@@ -87,6 +87,10 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	reconciler := &reconciliation.Server{
 		Groups: host, Control: state, SynchronizeControl: controlServer.Synchronize, Logger: logger,
 	}
+	securityService := &security.Service{
+		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
+		ListVoters: func() [][]string { return listVoters(host) },
+	}
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
 
 	prometheus.MustRegister(&coordinatormetrics.Collector{
@@ -98,13 +102,14 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host, state: state, fence: with.fence})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
 		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,
-		with.fence,
+		with.fence, securityService,
 	} {
 		component.Register(registrar)
 	}
 	return []func(context.Context) error{
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
 		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run, reconciler.Run,
+		securityService.Run,
 	}
 }
 
@@ -129,6 +134,13 @@ func setNodeHooks(hooks *controlapi.NodeHooks, machines *stateMachines, auditSer
 			machines.ledger.FillNodeStatus(alias, status)
 			return nil
 		})
+}
+
+func listVoters(host *replication.Host) (votersByGroup [][]string) {
+	for _, group := range host.GetStatus().Groups {
+		votersByGroup = append(votersByGroup, group.Voters)
+	}
+	return votersByGroup
 }
 
 func listReachableMembers(host *replication.Host) (names []string) {

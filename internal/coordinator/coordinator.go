@@ -12,13 +12,18 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/auth/revocation"
 	"github.com/nimbara/nimbara/internal/base/monitoring"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
+	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
@@ -51,16 +56,14 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	if err != nil {
 		return err
 	}
-	routerConfig.DialOptions = append(routerConfig.DialOptions, incarnationFence.NewDialOption())
+	guard := revocation.NewGuard(machines.control)
+	guardOption := grpc.WithTransportCredentials(guard.WrapCredentials(credentials.NewTLS(routerConfig.TLS)))
+	routerConfig.DialOptions = append(routerConfig.DialOptions, incarnationFence.NewDialOption(), guardOption)
 	peers, err := router.New(routerConfig)
 	if err != nil {
 		return err
 	}
 	defer peers.Close()
-	grpcServer, err := newServer(settings, machines.control, incarnationFence)
-	if err != nil {
-		return err
-	}
 	listener, err := net.Listen("tcp", settings.Listen)
 	if err != nil {
 		return err
@@ -70,17 +73,25 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	host, err = replication.Open(replication.Config{
 		Directory: settings.DataDirectory, Name: settings.Name, Members: replication.ListMembers(settings.Members),
 		ShardCount: settings.ShardCount, TLS: routerConfig.TLS, NewStateMachine: machines.getStateMachine, Logger: logger,
-		FeatureVersion: feature.Latest,
+		FeatureVersion: feature.Latest, DialOptions: []grpc.DialOption{guardOption},
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
+	changeLog := security.NewChangeLog(host.GetGroup(ids.ControlGroup), peers, logger)
+	access := accessControl{state: machines.control, guard: guard, changeLog: changeLog}
+	grpcServer, err := newServer(settings, access, incarnationFence)
+	if err != nil {
+		return err
+	}
+	changeLog.Register(grpcServer)
 	loops := registerComponents(grpcServer, dependencies{
 		machines: machines, host: host, peers: peers, fence: incarnationFence, clusterID: clusterID,
 		masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
 	})
 
+	loops = append(loops, guard.Run, changeLog.Run)
 	loops = append(loops, incarnationFence.Run, addressResolver{host, routerConfig.TLS}.resolveConflicts)
 
 	// The loops outlive ctx, because draining needs replication and the server.

@@ -6,19 +6,16 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
-	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
 	"github.com/nimbara/nimbara/internal/model/config"
@@ -54,19 +51,19 @@ type server struct {
 	streamedCallInterceptor grpc.UnaryServerInterceptor
 }
 
-func newServer(settings *config.Coordinator, state *control.State, incarnationFence *fence.Fence) (server, error) {
+func newServer(settings *config.Coordinator, access accessControl, incarnationFence *fence.Fence) (server, error) {
 	credentials, err := peerauth.NewServerCredentials(settings.AuthorityPEM, *settings.Certificate)
 	if err != nil {
 		return server{}, err
 	}
 	gate := newGateInterceptor(permitsPerProcessor * runtime.GOMAXPROCS(0))
 	return server{streamedCallInterceptor: newStreamedCallInterceptor(incarnationFence, gate), Server: grpcserver.NewServer(grpcserver.Config{
-		Credentials: credentials,
+		Credentials: access.guard.WrapCredentials(credentials),
 		Limits:      grpcserver.NewDefaultLimits(processlimit.GetDescriptorLimit()),
-		HasJoined:   func(id ids.NodeID) bool { return state.FindNode(id) != nil },
-		Authorize:   authorizeRequest,
+		HasJoined:   func(id ids.NodeID) bool { return access.state.FindNode(id) != nil },
+		Authorize:   access.authorizeRequest,
 		Options: []grpc.ServerOption{
-			grpc.ChainUnaryInterceptor(interceptUnary, incarnationFence.InterceptUnary, gate),
+			grpc.ChainUnaryInterceptor(interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, gate),
 			grpc.ChainStreamInterceptor(interceptStream, incarnationFence.InterceptStream),
 		},
 	})}, nil
@@ -93,15 +90,6 @@ func (s server) RegisterService(description *grpc.ServiceDesc, implementation an
 	if description == &metadatapb.Metadata_ServiceDesc {
 		callpb.RegisterCallsServer(s, callstream.NewServer(description, implementation, s.streamedCallInterceptor))
 	}
-}
-
-// authorizeRequest runs on the request headers, before any of the body is read.
-func authorizeRequest(ctx context.Context, request *tap.Info) (context.Context, error) {
-	service, _, _ := strings.Cut(strings.TrimPrefix(request.FullMethodName, "/"), "/")
-	if client := peerauth.GetPeer(ctx); !audiences[service].admitsPeer(client) {
-		return ctx, rpcerror.ToStatus(fmt.Errorf("a client with role %q may not call %.200q: %w", client.Role, request.FullMethodName, rpcerror.ErrPermissionDenied))
-	}
-	return ctx, nil
 }
 
 func interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 
+	"google.golang.org/grpc"
+
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -76,6 +78,8 @@ type Config struct {
 	ShardCount int
 	// TLS is the client configuration for connections to other coordinators.
 	TLS *tls.Config
+	// DialOptions override the defaults of those connections.
+	DialOptions []grpc.DialOption
 	// NewStateMachine is called once per group by Open, also for groups without a
 	// local replica. Such a state machine is loaded from an empty store.
 	NewStateMachine func(ids.GroupID) StateMachine

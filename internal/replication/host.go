@@ -93,6 +93,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.transport = transport.New(transport.Config{
 		Name: config.Name, ShardCount: config.ShardCount, TLS: config.TLS, Handler: hostAdapter{h}, Logger: config.Logger,
+		DialOptions: config.DialOptions,
 	})
 	if err := h.loadNode(); err != nil {
 		return nil, errors.Join(err, disk.close())

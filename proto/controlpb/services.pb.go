@@ -621,10 +621,15 @@ type WatchFleetResponse struct {
 	// The nodes that changed after since_epoch.
 	Nodes []*NodeRecord `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// All overrides.
-	Settings      map[string]string `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	ControlTime   int64             `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
-	OrderRootKey  []byte            `protobuf:"bytes,5,opt,name=order_root_key,json=orderRootKey,proto3" json:"order_root_key,omitempty"`
-	Regions       []*Region         `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
+	Settings    map[string]string `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ControlTime int64             `protobuf:"varint,4,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
+	// The key of generation 0, for a caller of feature version 1.
+	OrderRootKey []byte    `protobuf:"bytes,5,opt,name=order_root_key,json=orderRootKey,proto3" json:"order_root_key,omitempty"`
+	Regions      []*Region `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The accepted root keys by order.Generation.
+	OrderRootKeys map[uint32][]byte `protobuf:"bytes,7,rep,name=order_root_keys,json=orderRootKeys,proto3" json:"order_root_keys,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The control index at which order_root_keys held.
+	AppliedIndex  uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +704,20 @@ func (x *WatchFleetResponse) GetRegions() []*Region {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *WatchFleetResponse) GetOrderRootKeys() map[uint32][]byte {
+	if x != nil {
+		return x.OrderRootKeys
+	}
+	return nil
+}
+
+func (x *WatchFleetResponse) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 type ExchangeProbeRequest struct {
@@ -1106,17 +1125,22 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x11WatchFleetRequest\x12\x1f\n" +
 	"\vsince_epoch\x18\x01 \x01(\x04R\n" +
 	"sinceEpoch\x12\x19\n" +
-	"\bmax_wait\x18\x02 \x01(\x03R\amaxWait\"\xee\x02\n" +
+	"\bmax_wait\x18\x02 \x01(\x03R\amaxWait\"\xb8\x04\n" +
 	"\x12WatchFleetResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1e.nimbara.control.v1.NodeRecordR\x05nodes\x12P\n" +
 	"\bsettings\x18\x03 \x03(\v24.nimbara.control.v1.WatchFleetResponse.SettingsEntryR\bsettings\x12!\n" +
 	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x12$\n" +
 	"\x0eorder_root_key\x18\x05 \x01(\fR\forderRootKey\x124\n" +
-	"\aregions\x18\x06 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x1a;\n" +
+	"\aregions\x18\x06 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12a\n" +
+	"\x0forder_root_keys\x18\a \x03(\v29.nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntryR\rorderRootKeys\x12#\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
+	"\x12OrderRootKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"^\n" +
 	"\x14ExchangeProbeRequest\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x06R\aroundId\x12+\n" +
 	"\x11reachable_aliases\x18\x02 \x03(\rR\x10reachableAliases\"f\n" +
@@ -1173,7 +1197,7 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
 	(*BeginBucketCreationRequest)(nil),  // 1: nimbara.control.v1.BeginBucketCreationRequest
@@ -1196,44 +1220,46 @@ var file_controlpb_services_proto_goTypes = []any{
 	(*ForwardHeartbeatsRequest)(nil),    // 18: nimbara.control.v1.ForwardHeartbeatsRequest
 	(*ForwardHeartbeatsResponse)(nil),   // 19: nimbara.control.v1.ForwardHeartbeatsResponse
 	nil,                                 // 20: nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	nil,                                 // 21: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	(*NodeRecord)(nil),                  // 22: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                      // 23: nimbara.control.v1.Region
-	(*Command)(nil),                     // 24: nimbara.control.v1.Command
+	nil,                                 // 21: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	nil,                                 // 22: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	(*NodeRecord)(nil),                  // 23: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 24: nimbara.control.v1.Region
+	(*Command)(nil),                     // 25: nimbara.control.v1.Command
 }
 var file_controlpb_services_proto_depIdxs = []int32{
 	0,  // 0: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	22, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	23, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
 	20, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	23, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
-	21, // 4: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	1,  // 5: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
-	3,  // 6: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
-	4,  // 7: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
-	6,  // 8: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
-	7,  // 9: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
-	9,  // 10: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
-	11, // 11: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
-	13, // 12: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	15, // 13: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	24, // 14: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	18, // 15: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	2,  // 16: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
-	0,  // 17: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	5,  // 18: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 19: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	8,  // 20: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	10, // 21: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	12, // 22: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	14, // 23: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	16, // 24: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	17, // 25: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	19, // 26: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	16, // [16:27] is the sub-list for method output_type
-	5,  // [5:16] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	24, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	21, // 4: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	22, // 5: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	1,  // 6: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
+	3,  // 7: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
+	4,  // 8: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
+	6,  // 9: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
+	7,  // 10: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
+	9,  // 11: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
+	11, // 12: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
+	13, // 13: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
+	15, // 14: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	25, // 15: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	18, // 16: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	2,  // 17: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 18: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	5,  // 19: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 20: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	8,  // 21: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	10, // 22: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	12, // 23: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	14, // 24: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	16, // 25: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	17, // 26: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	19, // 27: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	17, // [17:28] is the sub-list for method output_type
+	6,  // [6:17] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_services_proto_init() }
@@ -1249,7 +1275,7 @@ func file_controlpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"sync"
 
@@ -20,7 +21,10 @@ const (
 // workers hold it.
 type RootKey [32]byte
 
-// DeriveRootKey returns the order root key of the cluster with masterKey.
+// RootKeys is an immutable set of accepted root keys.
+type RootKeys map[Generation]RootKey
+
+// DeriveRootKey returns the first order root key of the cluster with masterKey.
 func DeriveRootKey(masterKey [32]byte) RootKey {
 	return masterkey.DeriveSubkey(masterKey, masterkey.OrderRootKey)
 }
@@ -28,23 +32,41 @@ func DeriveRootKey(masterKey [32]byte) RootKey {
 // Keyring signs orders for, and verifies receipts of, any node. It is safe for
 // concurrent use and does not allocate once a key is cached.
 type Keyring struct {
-	root       RootKey
-	partitions [cachePartitionCount]cachePartition
+	getRoots func() RootKeys
+	// unknownRoot is random. It replaces a generation that is not accepted, so no MAC matches.
+	unknownRoot RootKey
+	partitions  [cachePartitionCount]cachePartition
 }
 
 type cachePartition struct {
 	mutex sync.RWMutex
-	keys  map[keyName]Key
+	keys  map[keyName]cachedKey
+}
+
+// cachedKey includes its root, because a generation recurs with another one after a restore.
+type cachedKey struct {
+	root RootKey
+	key  Key
 }
 
 // keyName is a node ID followed by a big-endian key version.
 type keyName [len(ids.NodeID{}) + 2]byte
 
-// NewKeyring returns a keyring with an empty cache.
-func NewKeyring(root RootKey) *Keyring { return &Keyring{root: root} }
+// NewKeyring returns a keyring whose only generation, 0, has root.
+func NewKeyring(root RootKey) *Keyring {
+	roots := RootKeys{0: root}
+	return NewRotatingKeyring(func() RootKeys { return roots })
+}
 
-// GetRootKey returns the key that NewKeyring received.
-func (keyring *Keyring) GetRootKey() RootKey { return keyring.root }
+// NewRotatingKeyring returns a keyring that calls getRoots, concurrently, for each key.
+func NewRotatingKeyring(getRoots func() RootKeys) *Keyring {
+	keyring := &Keyring{getRoots: getRoots}
+	_, _ = rand.Read(keyring.unknownRoot[:]) // crypto/rand.Read never returns an error.
+	return keyring
+}
+
+// GetRootKeys returns the root keys that are accepted now.
+func (keyring *Keyring) GetRootKeys() RootKeys { return keyring.getRoots() }
 
 // GetKey returns the key of node at version.
 func (keyring *Keyring) GetKey(node ids.NodeID, version uint16) Key {
@@ -52,21 +74,25 @@ func (keyring *Keyring) GetKey(node ids.NodeID, version uint16) Key {
 	copy(name[:], node[:])
 	binary.BigEndian.PutUint16(name[len(node):], version)
 
+	root, isAccepted := keyring.getRoots()[GetGeneration(version)]
+	if !isAccepted {
+		root = keyring.unknownRoot
+	}
 	partition := &keyring.partitions[node[0]]
 	partition.mutex.RLock()
-	key, found := partition.keys[name]
+	cached, found := partition.keys[name]
 	partition.mutex.RUnlock()
-	if found {
-		return key
+	if found && cached.root == root {
+		return cached.key
 	}
 
-	key = (*Key)(&keyring.root).computeHMAC(name[:])
+	key := (*Key)(&root).computeHMAC(name[:])
 	partition.mutex.Lock()
 	defer partition.mutex.Unlock()
 	if partition.keys == nil || len(partition.keys) >= maxKeysPerPartition {
-		partition.keys = make(map[keyName]Key)
+		partition.keys = make(map[keyName]cachedKey)
 	}
-	partition.keys[name] = key
+	partition.keys[name] = cachedKey{root, key}
 	return key
 }
 

@@ -22,6 +22,8 @@ type Peer struct {
 	IsNode  bool
 	NodeID  ids.NodeID
 	Address netip.Addr
+	// IsRevoked replaces Role for a certificate that was revoked before the handshake.
+	IsRevoked bool
 }
 
 // AuthInfo is the result of a handshake. GetPeer also accepts a type that embeds it.

@@ -28,6 +28,7 @@ const (
 	TagAccounting  Tag = 'p'
 	TagIncarnation Tag = 'i'
 	TagGC          Tag = 'g'
+	TagSecurity    Tag = 's'
 )
 
 // Module is a deterministic part of the control state machine. Load and Apply are

@@ -7,8 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -32,9 +34,11 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		return 0, err
 	}
 	node := &controlpb.NodeRecord{
-		Alias: state.counters.LastAlias + 1, Id: id[:], Address: command.Address, AdvertisedAddress: command.AdvertisedAddress, AddressVersion: 1, KeyVersion: 1,
+		Alias: state.counters.LastAlias + 1, Id: id[:], Address: command.Address, AdvertisedAddress: command.AdvertisedAddress, AddressVersion: 1,
 		Facts: uint32(fleet.Unvetted), JoinedAt: int64(change.Time), TokenRegion: token.Region,
 	}
+	generation := order.Generation(state.GetOrderKeys().GetCurrent().GetGeneration())
+	node.KeyVersion = uint32(order.WithGeneration(1, generation))
 	setOwner(node, token.Owner)
 	if command.Full {
 		node.Facts |= uint32(fleet.Full)
@@ -82,7 +86,8 @@ func (change *Change) rotateNodeKey(command *controlpb.RotateNodeKey) error {
 	if node == nil {
 		return fmt.Errorf("node %x: %w", command.NodeId, controlerror.ErrNotFound)
 	}
-	if node.KeyVersion == math.MaxUint16 {
+	isLastOfGeneration := change.FeatureVersion >= feature.Version2 && uint8(node.KeyVersion) == math.MaxUint8
+	if node.KeyVersion == math.MaxUint16 || isLastOfGeneration {
 		return fmt.Errorf("node %x is at the last key version, %d: %w", node.Id, node.KeyVersion, rpcerror.ErrResourceExhausted)
 	}
 	node = proto.CloneOf(node)

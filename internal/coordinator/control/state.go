@@ -44,6 +44,7 @@ type State struct {
 	storeCounters recordTable[uint32, *controlpb.StoreCounter]
 
 	incarnation incarnationModule
+	security    *securityModule
 	wallClock   wallClock
 
 	view         broadcast[fleet.View]
@@ -52,7 +53,7 @@ type State struct {
 
 // NewState returns an empty state with the core module.
 func NewState() *State {
-	state := &State{counters: &controlpb.Counters{}}
+	state := &State{counters: &controlpb.Counters{}, security: newSecurityModule()}
 	state.nodes.keyType, state.nodes.getKey = 'n', (*controlpb.NodeRecord).GetAlias
 	state.nodes.getName = func(node *controlpb.NodeRecord) string { return string(node.Id) }
 	state.regions.keyType, state.regions.getKey = 'r', (*controlpb.Region).GetId
@@ -70,6 +71,8 @@ func NewState() *State {
 	state.storeCounters.getKey = (*controlpb.StoreCounter).GetAlias
 	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
 	state.appliedIndex.publish(0)
+	// The order keys load before the nodes whose key versions refer to them.
+	AddModule(state, TagSecurity, state.security)
 	AddModule(state, TagCore, &coreModule{state: state})
 	state.incarnation.unlistedNodes.keyType = 'u'
 	state.incarnation.unlistedNodes.getKey = (*wrapperspb.UInt32Value).GetValue

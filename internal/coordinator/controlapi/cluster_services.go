@@ -58,15 +58,14 @@ func (service fleetService) WatchFleet(ctx context.Context, request *controlpb.W
 		case <-waitContext.Done():
 		}
 	}
-	rootKey := service.keyring.GetRootKey()
 	response := &controlpb.WatchFleetResponse{
 		Epoch: uint64(view.Nodes.GetEpoch()), Settings: view.Settings.GetOverridesOf(feature.GetCallerVersion(ctx)),
-		ControlTime: int64(service.replica.group.GetTime()), OrderRootKey: rootKey[:], Regions: state.ListRegions(),
+		ControlTime: int64(service.replica.group.GetTime()), Regions: state.ListRegions(),
 	}
 	for _, node := range view.Nodes.ListChanges(since) {
 		response.Nodes = append(response.Nodes, controlpb.NewNodeRecord(&node))
 	}
-	return response, nil
+	return response, service.addRootKeys(ctx, response)
 }
 
 type peerService struct {

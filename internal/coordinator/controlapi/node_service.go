@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -31,10 +29,8 @@ var (
 )
 
 const (
-	// previousKeyLifetime exceeds the life of every order signed before a rotation.
-	previousKeyLifetime = 24 * time.Hour
-	maxDamagedPieces    = 1024
-	encodedPieceIDSize  = len(ids.SegmentID{}) + 1
+	maxDamagedPieces   = 1024
+	encodedPieceIDSize = len(ids.SegmentID{}) + 1
 )
 
 var (
@@ -175,14 +171,7 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 		HeartbeatIntervalNanos: int64(liveness.GetHeartbeatInterval(view.Settings)),
 		OfflineTimeoutNanos:    int64(settings.NodeOfflineTimeout.Get(view.Settings)),
 		Facts:                  node.Facts,
-	}
-	addKey := func(version uint32) {
-		key := service.keyring.GetKey(ids.NodeID(node.Id), uint16(version))
-		response.OrderKeys = append(response.OrderKeys, &nodepb.OrderKey{Version: version, Key: key[:]})
-	}
-	addKey(node.KeyVersion)
-	if node.KeyVersion > 1 && now.Sub(clustertime.Time(node.KeyRotatedAt)) < previousKeyLifetime {
-		addKey(node.KeyVersion - 1)
+		OrderKeys:              service.listOrderKeys(node, now),
 	}
 	if getAddresses := service.config.GetCoordinatorAddresses; getAddresses != nil {
 		response.CoordinatorAddresses = getAddresses()

@@ -99,7 +99,7 @@ func New(config Config) *Server {
 		config:     config,
 		replica:    local,
 		authorizer: newAuthorizer(local, config.MasterKey),
-		keyring:    order.NewKeyring(order.DeriveRootKey(config.MasterKey)),
+		keyring:    config.State.NewKeyring(config.MasterKey),
 		liveness:   leader,
 		forwarder:  newHeartbeatForwarder(local, leader, config.Logger),
 		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),

@@ -31,7 +31,8 @@ func VerifyReceipt(keys *order.Keyring, segment *record.Segment, node *fleet.Nod
 	expected := NewExpectedReceipt(segment, receipt.Piece.Number, node)
 	expected.CommitDeadline, expected.KeyVersion, expected.MAC = receipt.CommitDeadline, receipt.KeyVersion, receipt.MAC
 	// The next version is accepted because this process's fleet view may lag the issuer's.
-	versionDistance := int16(receipt.KeyVersion - node.KeyVersion)
+	// The distance omits the generation, which keys accepts or refuses.
+	versionDistance := int8(receipt.KeyVersion - node.KeyVersion)
 	switch {
 	case receipt.Piece.Number >= ids.TotalPieces || *receipt != expected:
 		return fmt.Errorf("receipt for piece %s differs from the record of segment %s or from node %s: %w", receipt.Piece, segment.ID, node.ID, ErrInvalidReceipt)

@@ -42,6 +42,7 @@ type Catalog interface {
 
 // Config holds the dependencies of a Server.
 type Config struct {
+	Keys *order.Keyring
 	// Groups has a metadata.StateMachine in each shard group.
 	Groups     replication.Groups
 	Fleet      fleet.Source
@@ -74,7 +75,7 @@ func NewServer(config Config) *Server {
 	return &Server{
 		config:       config,
 		maintainer:   metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger),
-		nodeKeys:     newNodeKeyCache(order.NewKeyring(order.DeriveRootKey(config.MasterKey))),
+		nodeKeys:     newNodeKeyCache(config.Keys),
 		keyWrapper:   segment.NewKeyWrapper(config.MasterKey),
 		tickets:      newTicketSigner(config.MasterKey, config.GetIncarnation),
 		selectors:    newSelectorCache(config.Fleet),

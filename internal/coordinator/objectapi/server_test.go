@@ -49,7 +49,7 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 	})
 	f.Server = NewServer(Config{Groups: f.groups, Fleet: f, Authorizer: f, Logger: slog.Default(), ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) {
 		f.suspects = append(f.suspects, alias)
-	}})
+	}, Keys: order.NewKeyring(order.RootKey{1})})
 	return f
 }
 

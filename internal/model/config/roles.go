@@ -44,13 +44,14 @@ func LoadClientFile(path string) (*Client, error) {
 	return client, load(path, client, client.loadFiles)
 }
 
-// LoadAdmin is LoadClient for a command that needs the admin role.
+// LoadAdmin is LoadClient for a command that needs the admin or the viewer role. The
+// coordinators decide what a viewer may call.
 func LoadAdmin() (*Client, error) {
 	client, err := LoadClient()
 	if err != nil {
 		return nil, err
 	}
-	if err := client.CheckRole(pki.RoleAdmin); err != nil {
+	if err := client.CheckRole(pki.RoleAdmin); err != nil && client.CheckRole(pki.RoleViewer) != nil {
 		return nil, fmt.Errorf("%s: %w", os.Getenv(ClientVariable), err)
 	}
 	return client, nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
@@ -19,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 const (
@@ -34,6 +36,7 @@ type Restorer struct {
 	bootstrap   replication.BootstrapConfig
 	aliasGap    uint32
 	incarnation *restorepb.Incarnation
+	revocations []*securitypb.Revocation
 }
 
 // RestoreOptions configures NewRestorer.
@@ -43,6 +46,8 @@ type RestoreOptions struct {
 	AliasGap uint32
 	// PreviousIncarnation is one that the new incarnation must exceed although the clock does not.
 	PreviousIncarnation ids.Incarnation
+	// Revocations are added to those in the backup.
+	Revocations []clustersetup.Revocation
 	// WallTime is the current time.
 	WallTime time.Time
 }
@@ -76,23 +81,46 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	if len(options.Members) > 0 {
 		members = options.Members
 	}
+	revocations := summary.revocations
+	for _, revocation := range options.Revocations {
+		revocations = append(revocations, &securitypb.Revocation{Role: string(revocation.Role), Name: revocation.Name})
+	}
 	authority.Members = map[string]string{}
 	for _, member := range replication.ListMembers(members) {
+		if isRevoked(revocations, pki.RoleCoordinator, member.Name) {
+			return nil, fmt.Errorf("coordinator %s is revoked: name the coordinators with --coordinator", member.Name)
+		}
 		if err := authority.SetMember(member.Name, member.Address); err != nil {
 			return nil, err
 		}
 	}
 	authority.ReplicaCount = int(summary.membership.GetReplicaCount())
 	return &Restorer{
-		directory: directory,
-		bootstrap: authority.GetBootstrapConfig(),
-		aliasGap:  options.AliasGap,
+		directory:   directory,
+		bootstrap:   authority.GetBootstrapConfig(),
+		aliasGap:    options.AliasGap,
+		revocations: revocations,
 		incarnation: &restorepb.Incarnation{
 			Number:            uint64(authority.Incarnation),
 			LostSince:         int64(slices.MinFunc(manifest.Dumps, compareDumpTimes).Time),
 			PreviousAddresses: slices.Compact(previousAddresses),
 		},
 	}, nil
+}
+
+func isRevoked(revocations []*securitypb.Revocation, role pki.Role, name string) bool {
+	return slices.ContainsFunc(revocations, func(revocation *securitypb.Revocation) bool {
+		return revocation.Role == string(role) && revocation.Name == name
+	})
+}
+
+// SelectAdminName returns a name for an admin certificate that the restored cluster accepts.
+func (restorer *Restorer) SelectAdminName() string {
+	name := string(pki.RoleAdmin)
+	if isRevoked(restorer.revocations, pki.RoleAdmin, name) {
+		return fmt.Sprintf("%s-%d", name, restorer.incarnation.Number)
+	}
+	return name
 }
 
 func compareDumpTimes(left, right replication.DumpInfo) int {
@@ -133,6 +161,9 @@ func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Tim
 	ledger := accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{
 		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation,
-		AmendModules: ledger.RestartLedger,
+		AmendModules: func(change *control.Change) {
+			ledger.RestartLedger(change)
+			change.RestoreRevocations(restorer.revocations)
+		},
 	})
 }

@@ -10,12 +10,14 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	"github.com/nimbara/nimbara/proto/replicationpb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 // controlSummary is what a restore needs from the control group's dump before it writes anything.
 type controlSummary struct {
 	membership  *replicationpb.Membership
 	incarnation ids.Incarnation
+	revocations []*securitypb.Revocation
 }
 
 func readControlSummary(directory string) (controlSummary, error) {
@@ -28,20 +30,24 @@ func readControlSummary(directory string) (controlSummary, error) {
 	if err != nil {
 		return controlSummary{}, err
 	}
-	incarnationRows := kv.NewMemory()
+	summaryRows := kv.NewMemory()
 	for dump.Next() {
-		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) {
-			incarnationRows.Set(bytes.Clone(dump.Key()), bytes.Clone(dump.Value()))
+		if bytes.HasPrefix(dump.Key(), []byte{byte(control.TagIncarnation)}) || control.IsRevocationKey(dump.Key()) {
+			summaryRows.Set(bytes.Clone(dump.Key()), bytes.Clone(dump.Value()))
 		}
 	}
 	if err := dump.GetError(); err != nil {
 		return controlSummary{}, err
 	}
 	state := control.NewState()
-	if err := state.Load(incarnationRows); err != nil {
+	if err := state.Load(summaryRows); err != nil {
 		return controlSummary{}, err
 	}
-	return controlSummary{membership: dump.Header.State.GetMembership(), incarnation: state.GetIncarnation()}, nil
+	return controlSummary{
+		membership:  dump.Header.State.GetMembership(),
+		incarnation: state.GetIncarnation(),
+		revocations: state.ListRevocations(),
+	}, nil
 }
 
 // listMembers returns the address of each coordinator that had not been removed at the time

@@ -37,8 +37,10 @@ type Config struct {
 	Name       string
 	ShardCount int
 	TLS        *tls.Config
-	Handler    Handler
-	Logger     *slog.Logger
+	// DialOptions override the defaults.
+	DialOptions []grpc.DialOption
+	Handler     Handler
+	Logger      *slog.Logger
 }
 
 // Transport is safe for concurrent use.
@@ -141,5 +143,5 @@ func (t *Transport) dial(member, address string, options ...grpc.DialOption) (*g
 	}
 	options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(t.config.TLS)),
 		grpc.WithContextDialer(dialTCP), grpc.WithNoProxy(), grpc.WithWriteBufferSize(256<<10), grpc.WithDisableRetry())
-	return grpc.NewClient("passthrough:///"+address, options...)
+	return grpc.NewClient("passthrough:///"+address, append(options, t.config.DialOptions...)...)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,15 +32,18 @@ const (
 
 // Watcher implements fleet.Source. It is safe for concurrent use.
 type Watcher struct {
-	router  *router.Router
-	logger  *slog.Logger
-	keyring *order.Keyring
+	router   *router.Router
+	logger   *slog.Logger
+	keyring  *order.Keyring
+	rootKeys atomic.Pointer[order.RootKeys]
 
 	mutex       sync.RWMutex
 	view        fleet.View
 	incarnation ids.Incarnation
 	changed     chan struct{}
 	regionNames map[fleet.RegionID]string
+	// rootKeyIndex is the control index of rootKeys.
+	rootKeyIndex uint64
 	// controlTime was received at receivedAt.
 	controlTime clustertime.Time
 	receivedAt  time.Time
@@ -52,15 +56,10 @@ func New(ctx context.Context, coordinators *router.Router, logger *slog.Logger) 
 		logger = slog.Default()
 	}
 	watcher := &Watcher{router: coordinators, logger: logger, view: fleet.View{Nodes: &fleet.Table{}}, changed: make(chan struct{})}
-	response, err := watcher.fetchChanges(ctx, 0)
-	if err != nil {
+	if err := watcher.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	var rootKey order.RootKey
-	if len(response.OrderRootKey) != len(rootKey) {
-		return nil, fmt.Errorf("order root key has %d bytes, expected %d", len(response.OrderRootKey), len(rootKey))
-	}
-	watcher.keyring = order.NewKeyring(order.RootKey(response.OrderRootKey))
+	watcher.keyring = order.NewRotatingKeyring(func() order.RootKeys { return *watcher.rootKeys.Load() })
 	return watcher, nil
 }
 
@@ -91,15 +90,13 @@ func (watcher *Watcher) GetRegionName(region fleet.RegionID) string {
 
 // Refresh returns once the view has every change that was acknowledged before the call.
 func (watcher *Watcher) Refresh(ctx context.Context) error {
-	_, err := watcher.fetchChanges(ctx, 0)
-	return err
+	return watcher.fetchChanges(ctx, 0)
 }
 
 // Run keeps the view current until ctx is canceled.
 func (watcher *Watcher) Run(ctx context.Context) error {
 	repeatCall(ctx, watcher.logger, "watch the fleet", func(ctx context.Context) error {
-		_, err := watcher.fetchChanges(ctx, pollWait)
-		return err
+		return watcher.fetchChanges(ctx, pollWait)
 	})
 	return nil
 }
@@ -117,7 +114,7 @@ func repeatCall(ctx context.Context, logger *slog.Logger, operation string, call
 	}
 }
 
-func (watcher *Watcher) fetchChanges(ctx context.Context, maxWait time.Duration) (*controlpb.WatchFleetResponse, error) {
+func (watcher *Watcher) fetchChanges(ctx context.Context, maxWait time.Duration) error {
 	incarnation := watcher.router.GetIncarnation()
 	watcher.mutex.RLock()
 	sinceEpoch := watcher.getBaseTable(incarnation).GetEpoch()
@@ -127,12 +124,12 @@ func (watcher *Watcher) fetchChanges(ctx context.Context, maxWait time.Duration)
 		return controlpb.NewFleetClient(connection).WatchFleet(ctx, request)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("fetch the fleet after epoch %d: %w", request.SinceEpoch, err)
+		return fmt.Errorf("fetch the fleet after epoch %d: %w", request.SinceEpoch, err)
 	}
 	if watcher.router.GetIncarnation() != incarnation {
 		return watcher.fetchChanges(ctx, 0)
 	}
-	return response, watcher.applyChanges(response, incarnation)
+	return watcher.applyChanges(response, incarnation)
 }
 
 // getBaseTable returns the table to which the changes of incarnation apply. A new one
@@ -144,6 +141,27 @@ func (watcher *Watcher) getBaseTable(incarnation ids.Incarnation) *fleet.Table {
 	return watcher.view.Nodes
 }
 
+// applyRootKeys ignores the keys of a lagging coordinator. It requires mutex.
+func (watcher *Watcher) applyRootKeys(response *controlpb.WatchFleetResponse) error {
+	if response.AppliedIndex < watcher.rootKeyIndex {
+		return nil
+	}
+	encodedKeys := response.OrderRootKeys
+	if len(encodedKeys) == 0 {
+		encodedKeys = map[uint32][]byte{0: response.OrderRootKey} // The coordinator has feature version 1.
+	}
+	roots := order.RootKeys{}
+	for generation, encoded := range encodedKeys {
+		if len(encoded) != len(order.RootKey{}) {
+			return fmt.Errorf("order root key has %d bytes, expected %d", len(encoded), len(order.RootKey{}))
+		}
+		roots[order.Generation(generation)] = order.RootKey(encoded)
+	}
+	watcher.rootKeyIndex = response.AppliedIndex
+	watcher.rootKeys.Store(&roots)
+	return nil
+}
+
 // applyChanges never moves the view back, so concurrent fetches and lagging
 // coordinators are harmless.
 func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, incarnation ids.Incarnation) error {
@@ -151,6 +169,9 @@ func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, inc
 	defer watcher.mutex.Unlock()
 	if incarnation < watcher.incarnation {
 		return nil
+	}
+	if err := watcher.applyRootKeys(response); err != nil {
+		return err
 	}
 	baseTable := watcher.getBaseTable(incarnation)
 	epoch, currentEpoch := fleet.Epoch(response.Epoch), baseTable.GetEpoch()

@@ -112,7 +112,7 @@ func newInitCommand(directory *string) *cobra.Command {
 }
 
 func addIdentityFlags(command *cobra.Command, role *pki.Role, name *string) {
-	command.Flags().StringVar((*string)(role), "role", "", "coordinator, worker, gateway or admin")
+	command.Flags().StringVar((*string)(role), "role", "", "coordinator, worker, gateway, admin or viewer")
 	command.Flags().StringVar(name, "name", "", "name of the process or operator")
 	var roleNames []string
 	for _, role := range pki.Roles {

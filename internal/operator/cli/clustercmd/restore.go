@@ -3,6 +3,8 @@ package clustercmd
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -22,6 +24,7 @@ const restoreInstructions = `Garbage collection, audits and accounting are pause
 
 type restoreOptions struct {
 	backupDirectory, outputDirectory string
+	revocationPaths                  []string
 	backup.RestoreOptions
 }
 
@@ -42,13 +45,51 @@ func newRestoreCommand(directory *string) *cobra.Command {
 	command.Flags().Uint32Var(&options.AliasGap, "alias-gap", backup.DefaultAliasGap, "node aliases to skip; at least the number of nodes that joined after the backup")
 	command.Flags().Uint64Var((*uint64)(&options.PreviousIncarnation), "after-incarnation", 0,
 		"cluster incarnation to supersede, if an earlier restore or override ran with a clock that was ahead")
+	command.Flags().StringArrayVar(&options.revocationPaths, "revocations", nil,
+		clustersetup.RevocationFileName+" of an admin bundle outside --dir (repeat)")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("backup"), command.MarkFlagRequired("output")))
 	return command
+}
+
+// loadRevocations reads the files of --revocations and of the bundles in directory.
+func (options *restoreOptions) loadRevocations(command *cobra.Command, directory string) error {
+	bundledNames, err := fs.Glob(os.DirFS(directory), "*/"+clustersetup.RevocationFileName)
+	if err != nil {
+		return err
+	}
+	paths := options.revocationPaths
+	for _, name := range bundledNames {
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	if len(paths) == 0 {
+		command.Println("A certificate that was revoked after the backup is valid again, unless you pass --revocations.")
+	}
+	for _, path := range paths {
+		revocations, err := clustersetup.LoadRevocations(path)
+		if err != nil {
+			return err
+		}
+		command.Printf("Keeping the %d revocations of %s.\n", len(revocations), path)
+		options.Revocations = append(options.Revocations, revocations...)
+	}
+	return nil
+}
+
+func (options *restoreOptions) writeAdminBundle(authority *clustersetup.Authority, name string) error {
+	directory := filepath.Join(options.outputDirectory, string(pki.RoleAdmin))
+	err := authority.WriteBundle(directory, newBundle(authority, pki.RoleAdmin, name))
+	if err != nil || len(options.Revocations) == 0 {
+		return err
+	}
+	return clustersetup.AddRevocations(filepath.Join(directory, clustersetup.RevocationFileName), options.Revocations)
 }
 
 func (options *restoreOptions) restoreCluster(command *cobra.Command, directory string) error {
 	authority, err := clustersetup.LoadAuthority(directory)
 	if err != nil {
+		return err
+	}
+	if err := options.loadRevocations(command, directory); err != nil {
 		return err
 	}
 	options.WallTime = time.Now()
@@ -59,8 +100,7 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	if err := clustersetup.CreateEmptyDirectory(options.outputDirectory); err != nil {
 		return err
 	}
-	adminName := string(pki.RoleAdmin)
-	if err := authority.WriteBundle(filepath.Join(options.outputDirectory, adminName), newBundle(authority, pki.RoleAdmin, adminName)); err != nil {
+	if err := options.writeAdminBundle(authority, restorer.SelectAdminName()); err != nil {
 		return err
 	}
 	for _, member := range replication.ListMembers(authority.Members) {

@@ -10,8 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/dashboard"
 )
 
@@ -27,7 +29,7 @@ func NewCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dashboard",
 		Short: "Serve the operator's read-only web dashboard",
-		Long:  "Serve the operator's read-only web dashboard.\n\n" + config.ClientVariable + " must name an admin bundle's configuration file.",
+		Long:  "Serve the operator's read-only web dashboard.\n\n" + config.ClientVariable + " must name a viewer bundle's configuration file.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return flags.serveDashboard(command) },
 	}
@@ -44,6 +46,9 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 	client, err := config.LoadAdmin()
 	if err != nil {
 		return err
+	}
+	if client.CheckRole(pki.RoleAdmin) == nil {
+		cli.NewLogger().Warn(`this bundle can change the cluster; use one from "nimbara cluster join --role viewer"`)
 	}
 	scheme := "http"
 	var certificate *tls.Certificate

@@ -1,0 +1,123 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/securitypb"
+)
+
+const (
+	maxRotationGrace = 24 * time.Hour
+	// distributionTimeoutCount is the number of offline timeouts between the creation and the
+	// first use of a key. Every online node has a heartbeat in one; the other covers a failover.
+	distributionTimeoutCount = 2
+)
+
+var orderKeysKey = []byte{byte(TagSecurity), 'k'}
+
+// GetOrderKeys returns the identifiers of the accepted order root keys.
+func (state *State) GetOrderKeys() *securitypb.OrderKeys {
+	keys, _ := state.security.orderKeys.get()
+	return keys
+}
+
+// NewKeyring returns a keyring that follows the order keys of state.
+func (state *State) NewKeyring(masterKey [32]byte) *order.Keyring {
+	type derivation struct {
+		keys  *securitypb.OrderKeys
+		roots order.RootKeys
+	}
+	var cache atomic.Pointer[derivation]
+	return order.NewRotatingKeyring(func() order.RootKeys {
+		keys := state.GetOrderKeys()
+		cached := cache.Load()
+		if cached == nil || cached.keys != keys {
+			cached = &derivation{keys, deriveRootKeys(masterKey, keys)}
+			cache.Store(cached)
+		}
+		return cached.roots
+	})
+}
+
+func deriveRootKeys(masterKey [32]byte, keys *securitypb.OrderKeys) order.RootKeys {
+	roots := order.RootKeys{}
+	for _, key := range []*securitypb.OrderKey{getCurrentKey(keys), keys.Next, keys.Previous} {
+		if key != nil {
+			createdAt := clustertime.Time(key.CreatedAt)
+			roots[order.Generation(key.Generation)] = order.DeriveRotatedRootKey(masterKey, createdAt)
+		}
+	}
+	return roots
+}
+
+func getCurrentKey(keys *securitypb.OrderKeys) *securitypb.OrderKey {
+	return cmp.Or(keys.Current, &securitypb.OrderKey{})
+}
+
+// newOrderKey cycles through the generations other than 0.
+func (change *Change) newOrderKey() *securitypb.OrderKey {
+	generation := change.state.GetOrderKeys().GetCurrent().GetGeneration()
+	return &securitypb.OrderKey{Generation: generation%math.MaxUint8 + 1, CreatedAt: int64(change.Time)}
+}
+
+func (change *Change) startRotation(command *securitypb.StartRotation) error {
+	keys := proto.CloneOf(change.state.GetOrderKeys())
+	switch grace := time.Duration(command.Grace); {
+	case grace < 0 || grace > maxRotationGrace:
+		return newInvalidArgument("grace is %s, expected 0s to %s", grace, maxRotationGrace)
+	case command.RequestId == "":
+		return newInvalidArgument("request_id is empty")
+	case command.RequestId == keys.GetRotation().GetRequestId():
+		return nil
+	case keys.Next != nil:
+		return fmt.Errorf("order key generation %d is still being distributed: %w",
+			keys.Next.Generation, controlerror.ErrConflict)
+	}
+	keys.Rotation = command
+	keys.Next = change.newOrderKey()
+	keys.Deadline = int64(change.Time.Add(distributionTimeoutCount * settings.NodeOfflineTimeout.Get(change.settings)))
+	change.putOrderKeys(keys)
+	return nil
+}
+
+func (change *Change) advanceRotation() {
+	keys := change.state.GetOrderKeys()
+	switch {
+	case keys.Deadline == 0 || int64(change.Time) < keys.Deadline:
+	case keys.Next == nil:
+		change.putOrderKeys(&securitypb.OrderKeys{Current: keys.Current, Rotation: keys.Rotation})
+	default:
+		change.activateOrderKeys(&securitypb.OrderKeys{
+			Current:  keys.Next,
+			Previous: getCurrentKey(keys),
+			Deadline: int64(change.Time) + keys.Rotation.Grace,
+			Rotation: keys.Rotation,
+		})
+	}
+}
+
+// activateOrderKeys stores keys and moves every node to the generation of keys.Current.
+func (change *Change) activateOrderKeys(keys *securitypb.OrderKeys) {
+	change.putOrderKeys(keys)
+	generation := order.Generation(keys.Current.Generation)
+	for _, node := range change.state.ListNodes() {
+		node = proto.CloneOf(node)
+		node.KeyVersion = uint32(order.WithGeneration(uint16(node.KeyVersion), generation))
+		change.putNode(node)
+	}
+}
+
+func (change *Change) putOrderKeys(keys *securitypb.OrderKeys) {
+	change.Store.Set(orderKeysKey, encodeRecord(keys))
+	change.state.security.orderKeys.publish(keys)
+}

@@ -1,0 +1,58 @@
+package controlapi
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
+)
+
+// previousKeyLifetime exceeds the life of every order signed before the rotation of a node's key.
+const previousKeyLifetime = 24 * time.Hour
+
+// listOrderKeys returns the keys that node must accept, the current one first.
+func (server *Server) listOrderKeys(node *controlpb.NodeRecord, now clustertime.Time) []*nodepb.OrderKey {
+	newKey := func(version uint16) *nodepb.OrderKey {
+		key := server.keyring.GetKey(ids.NodeID(node.Id), version)
+		return &nodepb.OrderKey{Version: uint32(version), Key: key[:]}
+	}
+	currentVersion := uint16(node.KeyVersion)
+	nodeVersions := []uint16{currentVersion}
+	if uint8(currentVersion) > 1 && now.Sub(clustertime.Time(node.KeyRotatedAt)) < previousKeyLifetime {
+		nodeVersions = append(nodeVersions, currentVersion-1)
+	}
+	keys := []*nodepb.OrderKey{newKey(currentVersion)}
+	for _, generation := range slices.Sorted(maps.Keys(server.keyring.GetRootKeys())) {
+		for _, nodeVersion := range nodeVersions {
+			if version := order.WithGeneration(nodeVersion, generation); version != currentVersion {
+				keys = append(keys, newKey(version))
+			}
+		}
+	}
+	return keys
+}
+
+// addRootKeys checks the caller after it has read the keys, because a replica may apply both a
+// revocation and a rotation during one long poll.
+func (server *Server) addRootKeys(ctx context.Context, response *controlpb.WatchFleetResponse) error {
+	response.AppliedIndex = server.replica.state.GetAppliedIndex()
+	roots := server.keyring.GetRootKeys()
+	if caller := peerauth.GetPeer(ctx); server.replica.state.IsRevoked(caller.Role, caller.Name) {
+		return fmt.Errorf("the certificate of %q is revoked: %w", caller.Name, rpcerror.ErrPermissionDenied)
+	}
+	response.OrderRootKeys = map[uint32][]byte{}
+	for generation, root := range roots {
+		response.OrderRootKeys[uint32(generation)] = root[:]
+	}
+	response.OrderRootKey = response.OrderRootKeys[0]
+	return nil
+}

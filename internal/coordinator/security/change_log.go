@@ -1,0 +1,138 @@
+package security
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/replicationpb"
+	pb "github.com/nimbara/nimbara/proto/securitypb"
+)
+
+const (
+	// maxLoggedTextSize holds a command for some 700 nodes.
+	maxLoggedTextSize = 4096
+	// outcomeTimeout is the time for which a reply waits for the record of its outcome.
+	outcomeTimeout = time.Second
+	// maxDeferredCount bounds the records that wait for a control leader. Further ones
+	// appear only in the process's log.
+	maxDeferredCount = 1024
+)
+
+// ChangeLog records the calls that change the cluster in the control group.
+type ChangeLog struct {
+	pb.UnimplementedChangeLogServer
+	group    replication.Group
+	peers    *router.Router
+	logger   *slog.Logger
+	deferred chan *pb.AdminChange
+}
+
+// NewChangeLog returns a log in group, the control group. It needs Register and Run.
+func NewChangeLog(group replication.Group, peers *router.Router, logger *slog.Logger) *ChangeLog {
+	deferred := make(chan *pb.AdminChange, maxDeferredCount)
+	return &ChangeLog{group: group, peers: peers, logger: logger, deferred: deferred}
+}
+
+// Register adds the ChangeLog service.
+func (log *ChangeLog) Register(registrar grpc.ServiceRegistrar) {
+	pb.RegisterChangeLogServer(registrar, log)
+}
+
+// InterceptChange replicates a record before it calls handler, so that no crash leaves a
+// change without one. It adds the outcome afterwards.
+func (log *ChangeLog) InterceptChange(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
+	change := newChange(peerauth.GetPeer(ctx), info.FullMethod, request.(proto.Message))
+	// An override runs without a quorum, so its record has to follow it.
+	if info.FullMethod != replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName {
+		if err := log.sendChange(ctx, change); err != nil {
+			return nil, fmt.Errorf("record the call in the admin log: %w", err)
+		}
+	}
+	response, err := handler(ctx, request)
+	change.Outcome = "ok"
+	if err != nil {
+		change.Outcome = truncateText(err.Error())
+	}
+	log.recordOutcome(ctx, change)
+	return response, err
+}
+
+func newChange(caller peerauth.Peer, fullMethod string, request proto.Message) *pb.AdminChange {
+	id := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+	return &pb.AdminChange{
+		Id:            binary.BigEndian.AppendUint64(id, rand.Uint64()),
+		CallerName:    caller.Name,
+		CallerAddress: caller.Address.String(),
+		Method:        fullMethod[strings.LastIndex(fullMethod, ".")+1:],
+		Request:       truncateText(protojson.MarshalOptions{UseProtoNames: true}.Format(request)),
+	}
+}
+
+func truncateText(text string) string {
+	if len(text) > maxLoggedTextSize {
+		text = text[:maxLoggedTextSize] + "..."
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+func (log *ChangeLog) recordOutcome(ctx context.Context, change *pb.AdminChange) {
+	log.logger.Info("admin change", "caller", change.CallerName, "address", change.CallerAddress,
+		"method", change.Method, "outcome", change.Outcome)
+	ctx, cancel := context.WithTimeout(ctx, outcomeTimeout)
+	defer cancel()
+	if log.sendChange(ctx, change) == nil {
+		return
+	}
+	select {
+	case log.deferred <- change:
+	default:
+		log.logger.Warn("too many outcomes wait for the admin log", "method", change.Method)
+	}
+}
+
+// Run sends the records that found no control leader, until ctx is canceled.
+func (log *ChangeLog) Run(ctx context.Context) error {
+	for {
+		select {
+		case change := <-log.deferred:
+			if err := log.sendChange(ctx, change); err != nil {
+				log.logger.Warn("an outcome is missing from the admin log", "method", change.Method, "error", err)
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (log *ChangeLog) sendChange(ctx context.Context, change *pb.AdminChange) error {
+	if log.group.GetFeatureVersion() < feature.Version2 && log.group.CheckCurrent() == nil {
+		return nil // The log starts once every coordinator is upgraded.
+	}
+	_, err := router.CallMethod(ctx, log.peers, ids.ControlGroup,
+		pb.NewChangeLogClient, pb.ChangeLogClient.RecordChange, change)
+	return err
+}
+
+// RecordChange implements securitypb.ChangeLogServer.
+func (log *ChangeLog) RecordChange(ctx context.Context, change *pb.AdminChange) (*pb.RecordChangeResponse, error) {
+	command := &pb.Command{Operation: &pb.Command_RecordChange{RecordChange: change}}
+	_, err := control.Propose(ctx, log.group, control.TagSecurity, command)
+	return &pb.RecordChangeResponse{}, err
+}

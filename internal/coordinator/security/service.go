@@ -1,0 +1,171 @@
+// Package security serves certificate revocation, the rotation of the order key and the
+// log of admin changes. Package control has their replicated state.
+package security
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	pb "github.com/nimbara/nimbara/proto/securitypb"
+)
+
+const (
+	rotationCheckInterval = 500 * time.Millisecond
+	// changePageSize keeps a page of the largest changes near 2 MiB.
+	changePageSize = 256
+)
+
+// Service implements securitypb.SecurityServer.
+type Service struct {
+	pb.UnimplementedSecurityServer
+	// State is the state machine of Group, the control group.
+	State *control.State
+	Group replication.Group
+	// ListVoters returns the names of the voters of each Raft group.
+	ListVoters func() [][]string
+	Logger     *slog.Logger
+
+	// revocationMutex orders each quorum check after the previous revocation.
+	revocationMutex sync.Mutex
+}
+
+// Register adds the Security service.
+func (service *Service) Register(registrar grpc.ServiceRegistrar) {
+	pb.RegisterSecurityServer(registrar, service)
+}
+
+// Run advances rotations while this coordinator leads, until ctx is canceled.
+func (service *Service) Run(ctx context.Context) error {
+	service.Group.RunWhileLeader(ctx, func(ctx context.Context) {
+		poll.RunAtEachTick(ctx, rotationCheckInterval, func() { service.advanceRotation(ctx) })
+	})
+	return nil
+}
+
+func (service *Service) advanceRotation(ctx context.Context) {
+	deadline := clustertime.Time(service.State.GetOrderKeys().Deadline)
+	if deadline == 0 || service.Group.GetTime() < deadline {
+		return
+	}
+	command := &pb.Command{Operation: &pb.Command_AdvanceRotation{AdvanceRotation: &pb.AdvanceRotation{}}}
+	if err := service.proposeCommand(ctx, command); err != nil {
+		service.Logger.Warn("the rotation of the order key did not advance", "error", err)
+	}
+}
+
+func (service *Service) proposeCommand(ctx context.Context, command *pb.Command) error {
+	_, err := control.Propose(ctx, service.Group, control.TagSecurity, command)
+	return err
+}
+
+func (service *Service) confirmLeadership(ctx context.Context) error {
+	return service.Group.Read(ctx, func(kv.Reader, clustertime.Time) error { return nil })
+}
+
+// RevokeCertificate implements securitypb.SecurityServer.
+func (service *Service) RevokeCertificate(ctx context.Context, request *pb.Revocation) (*pb.RevocationList, error) {
+	service.revocationMutex.Lock()
+	defer service.revocationMutex.Unlock()
+	if err := service.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	if err := service.checkRevocation(peerauth.GetPeer(ctx), pki.Role(request.Role), request.Name); err != nil {
+		return nil, fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
+	}
+	command := &pb.Command{Operation: &pb.Command_RevokeCertificate{RevokeCertificate: request}}
+	if err := service.proposeCommand(ctx, command); err != nil {
+		return nil, err
+	}
+	return service.newRevocationList(), nil
+}
+
+// checkRevocation refuses a revocation that would lock out its caller or end a quorum.
+func (service *Service) checkRevocation(caller peerauth.Peer, role pki.Role, name string) error {
+	if err := pki.CheckIdentity(role, name); err != nil {
+		return err
+	}
+	if caller.Role == role && caller.Name == name {
+		return errors.New(`a certificate cannot revoke itself; use another from "nimbara cluster join --role admin"`)
+	}
+	if role != pki.RoleCoordinator {
+		return nil
+	}
+	for _, voters := range service.ListVoters() {
+		remaining := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
+			return voter == name || service.State.IsRevoked(role, voter)
+		})
+		if slices.Contains(voters, name) && 2*len(remaining) <= len(voters) {
+			return fmt.Errorf("only %d of the voters %v would remain, expected a majority; "+
+				"remove or replace coordinator %s first", len(remaining), voters, name)
+		}
+	}
+	return nil
+}
+
+// ListRevocations implements securitypb.SecurityServer.
+func (service *Service) ListRevocations(ctx context.Context, _ *pb.ListRevocationsRequest) (*pb.RevocationList, error) {
+	if err := service.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return service.newRevocationList(), nil
+}
+
+func (service *Service) newRevocationList() *pb.RevocationList {
+	list := proto.CloneOf(&pb.RevocationList{Revocations: service.State.ListRevocations()})
+	for _, revocation := range list.Revocations {
+		revocation.RevokedAt = service.State.ToWallTime(revocation.RevokedAt)
+	}
+	return list
+}
+
+// RotateOrderKey implements securitypb.SecurityServer.
+func (service *Service) RotateOrderKey(ctx context.Context, request *pb.StartRotation) (*pb.OrderKeys, error) {
+	command := &pb.Command{Operation: &pb.Command_StartRotation{StartRotation: request}}
+	if err := service.proposeCommand(ctx, command); err != nil {
+		return nil, err
+	}
+	return service.GetOrderKeys(ctx, nil)
+}
+
+// GetOrderKeys implements securitypb.SecurityServer.
+func (service *Service) GetOrderKeys(ctx context.Context, _ *pb.GetOrderKeysRequest) (*pb.OrderKeys, error) {
+	if err := service.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	keys := proto.CloneOf(service.State.GetOrderKeys())
+	keys.Deadline = service.State.ToWallTime(keys.Deadline)
+	for _, key := range []*pb.OrderKey{keys.Previous, keys.Current, keys.Next} {
+		if key != nil {
+			key.CreatedAt = service.State.ToWallTime(key.CreatedAt)
+		}
+	}
+	return keys, nil
+}
+
+// ListChanges implements securitypb.SecurityServer.
+func (service *Service) ListChanges(
+	ctx context.Context, request *pb.ListChangesRequest,
+) (*pb.ListChangesResponse, error) {
+	response := &pb.ListChangesResponse{}
+	err := service.Group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		response.Changes, err = control.ReadAdminChanges(store, request.AfterId, changePageSize)
+		return err
+	})
+	return response, err
+}

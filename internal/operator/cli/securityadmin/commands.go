@@ -1,0 +1,151 @@
+// Package securityadmin defines "nimbara admin certificate", "order-key" and "log".
+package securityadmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/cli"
+	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+)
+
+// defaultRotationGrace is the lifetime of a get order.
+const defaultRotationGrace = time.Hour
+
+// NewCommands returns the commands to mount under "admin".
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{
+		cli.NewGroup("certificate", "Revoke role certificates", newRevokeCommand(), newListCommand()),
+		cli.NewGroup("order-key", "Rotate the key that authorizes access to pieces",
+			newRotateCommand(), newRotationStatusCommand()),
+		newLogCommand(),
+	}
+}
+
+func newRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke --role ROLE --name NAME",
+		Short: "Permanently refuse every certificate with this role and name, and close its connections",
+		Args:  cobra.NoArgs,
+	}
+	role := command.Flags().String("role", "", fmt.Sprintf("one of %v", pki.Roles))
+	name := command.Flags().String("name", "", "name of the process or operator")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name")))
+	return bindRevocationAction(command, func(ctx context.Context, client *admin.Client) ([]admin.Revocation, error) {
+		return client.RevokeCertificate(ctx, pki.Role(*role), *name)
+	})
+}
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the revoked certificates", Args: cobra.NoArgs}
+	return bindRevocationAction(command, func(ctx context.Context, client *admin.Client) ([]admin.Revocation, error) {
+		return client.ListRevocations(ctx)
+	})
+}
+
+// bindRevocationAction makes command print the result of action, and copy it to the admin bundle.
+func bindRevocationAction(
+	command *cobra.Command, action func(context.Context, *admin.Client) ([]admin.Revocation, error),
+) *cobra.Command {
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) ([]admin.Revocation, error) {
+		revocations, err := action(ctx, run.Client)
+		if err != nil {
+			return nil, err
+		}
+		if err := saveRevocations(revocations); err != nil {
+			command.PrintErrln("Warning: the revocations are in effect, but were not saved for a restore:", err)
+		}
+		return revocations, nil
+	}, func(output io.Writer, revocations []admin.Revocation) {
+		cli.WriteRow(output, "ROLE", "NAME", "REVOKED")
+		for _, revocation := range revocations {
+			cli.WriteRow(output, revocation.Role, revocation.Name, revocation.RevokedAt.Format(time.RFC3339))
+		}
+	})
+}
+
+func saveRevocations(revocations []admin.Revocation) error {
+	var entries []clustersetup.Revocation
+	for _, revocation := range revocations {
+		entries = append(entries, clustersetup.Revocation{Role: revocation.Role, Name: revocation.Name})
+	}
+	bundleDirectory := filepath.Dir(os.Getenv(config.ClientVariable))
+	return clustersetup.AddRevocations(filepath.Join(bundleDirectory, clustersetup.RevocationFileName), entries)
+}
+
+func newRotateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rotate", Short: "Replace the order key without downtime", Args: cobra.NoArgs}
+	grace := command.Flags().Duration("grace", defaultRotationGrace,
+		"time for which the old key is still accepted; a segment transfer that takes longer may fail")
+	rotateKey := func(ctx context.Context, run adminaction.Invocation) (admin.OrderKeyStatus, error) {
+		return run.Client.RotateOrderKey(ctx, *grace)
+	}
+	return adminaction.Bind(command, rotateKey, writeOrderKeyStatus)
+}
+
+func newRotationStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the progress of a rotation", Args: cobra.NoArgs}
+	getStatus := func(ctx context.Context, run adminaction.Invocation) (admin.OrderKeyStatus, error) {
+		return run.Client.GetOrderKeyStatus(ctx)
+	}
+	return adminaction.Bind(command, getStatus, writeOrderKeyStatus)
+}
+
+func writeOrderKeyStatus(output io.Writer, status admin.OrderKeyStatus) {
+	cli.WriteRow(output, fmt.Sprintf("Generation %d signs new orders.", status.Generation))
+	endTime := status.PhaseEndsAt.Format(time.RFC3339)
+	switch status.Phase {
+	case admin.RotationDistributing:
+		cli.WriteRow(output, "Nodes are receiving the next key, which takes over at "+endTime+".")
+	case admin.RotationInGrace:
+		cli.WriteRow(output, "The previous key is accepted until "+endTime+".")
+	case admin.RotationComplete:
+		cli.WriteRow(output, "No other key is accepted.")
+	}
+}
+
+func newLogCommand() *cobra.Command {
+	command := &cobra.Command{Use: "log", Short: "List the changes by admins, with their callers", Args: cobra.NoArgs}
+	since := command.Flags().String("since", "30d", "list only changes of at most this age, such as 12h or 365d")
+	caller := command.Flags().String("caller", "", "list only changes by the admin certificate with this name")
+	listChanges := func(ctx context.Context, run adminaction.Invocation) ([]admin.LoggedChange, error) {
+		maxAge, err := settings.ParseDuration(*since)
+		if err != nil || maxAge <= 0 {
+			return nil, fmt.Errorf("--since is %q, expected a positive duration such as 12h or 365d", *since)
+		}
+		changes, err := run.Client.ListLoggedChanges(ctx, time.Now().Add(-maxAge))
+		return slices.DeleteFunc(changes, func(change admin.LoggedChange) bool {
+			return *caller != "" && change.Caller != *caller
+		}), err
+	}
+	return adminaction.Bind(command, listChanges, func(output io.Writer, changes []admin.LoggedChange) {
+		cli.WriteRow(output, "TIME", "CALLER", "ADDRESS", "METHOD", "REQUEST AND OUTCOME")
+		for _, change := range changes {
+			details := strings.Map(replaceUnprintable, change.Request+" "+change.Outcome)
+			cli.WriteRow(output, change.Time.Format(time.RFC3339), change.Caller, change.Address, change.Method, details)
+		}
+	})
+}
+
+// replaceUnprintable keeps a caller's text from forging rows or controlling the terminal.
+func replaceUnprintable(character rune) rune {
+	if unicode.IsPrint(character) {
+		return character
+	}
+	return unicode.ReplacementChar
+}
