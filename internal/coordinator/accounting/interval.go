@@ -51,9 +51,11 @@ func (state *State) beginInterval(change *control.Change, wallTime int64, closes
 	}
 	now := change.Time.Milliseconds()
 	period := proto.CloneOf(cmp.Or(state.period, newPeriod(1, now, wallTime)))
-	if period.StartWallTime == 0 { // The period was opened by a restore or at feature version 1.
-		period.StartWallTime = wallTime - (now - period.StartTime)
+	if period.EndWallTime == 0 { // The period was opened by a restore or at feature version 1.
 		period.EndWallTime = wallTime - (now - period.EndTime)
+	}
+	if period.IntervalCount == 0 {
+		period.StartWallTime = period.EndWallTime
 	}
 	values := change.GetSettings()
 	period.Pending = &ledgerpb.PendingInterval{

@@ -2,6 +2,7 @@ package ledgeradmin
 
 import (
 	"encoding/csv"
+	"math/big"
 	"strings"
 	"testing"
 )
@@ -18,4 +19,20 @@ func TestCSVKeepsNamesAsText(t *testing.T) {
 			t.Errorf("name %q gave %q and %v, expected the cell %q", name, rows, err, expected)
 		}
 	}
+}
+
+func FuzzParseAmount(f *testing.F) {
+	for _, text := range []string{"12.50", "-0.000001", "-999999999999.999999", "--1", "-"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		microunits, err := parseAmount(text)
+		if err != nil {
+			return
+		}
+		expected, isNumber := new(big.Rat).SetString(text)
+		if !isNumber || big.NewRat(microunits, 1e6).Cmp(expected) != 0 {
+			t.Fatalf("parseAmount(%q) returned %d microunits, expected %v", text, microunits, expected)
+		}
+	})
 }
