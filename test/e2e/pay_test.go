@@ -164,7 +164,7 @@ func TestExitReleasesAndDisqualificationForfeitsHeldPay(t *testing.T) {
 	testcheck.RequireNoError(t, cluster.Kill(retired.Name))
 	cluster.waitForNodeCount(fleet.StateOffline, 1)
 	cluster.requireSuccess("node retire --yes --reason lost " + retired.NodeID)
-	waitForOwnerStatus(t, cluster.Cluster, exiting, "an exit with paid reads", func(status *storagenode.NetworkStatus) bool {
+	waitForOwnerStatus(t, cluster.Cluster, exiting, "a paid exit", func(status *storagenode.NetworkStatus) bool {
 		return isFinalStatus(status) && status.Earnings.PeriodServedBytes > 0
 	})
 	for range 2 {

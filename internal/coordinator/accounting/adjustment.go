@@ -58,7 +58,8 @@ func validateAdjustment(request *ledgerpb.AddAdjustmentRequest) error {
 }
 
 func validateText(name, text string) error {
-	if strings.TrimSpace(text) == "" || len(text) > maxAdjustmentTextSize || strings.ContainsFunc(text, unicode.IsControl) {
+	isBlank := strings.TrimSpace(text) == ""
+	if isBlank || len(text) > maxAdjustmentTextSize || strings.ContainsFunc(text, unicode.IsControl) {
 		return newArgumentError("%s is %.300q, expected 1 to %d bytes without control characters",
 			name, text, maxAdjustmentTextSize)
 	}

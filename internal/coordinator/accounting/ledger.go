@@ -19,7 +19,9 @@ import (
 const maxStatementPageBytes = 3 << 20
 
 // ListPeriods implements ledgerpb.LedgerServer.
-func (service *Service) ListPeriods(ctx context.Context, _ *ledgerpb.ListPeriodsRequest) (*ledgerpb.ListPeriodsResponse, error) {
+func (service *Service) ListPeriods(
+	ctx context.Context, _ *ledgerpb.ListPeriodsRequest,
+) (*ledgerpb.ListPeriodsResponse, error) {
 	response := &ledgerpb.ListPeriodsResponse{}
 	return response, service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
 		view, _ := service.config.State.core.GetView()
@@ -45,7 +47,9 @@ func readPeriod(store kv.Reader, number uint64) (*ledgerpb.Period, error) {
 }
 
 // GetStatement implements ledgerpb.LedgerServer.
-func (service *Service) GetStatement(ctx context.Context, request *ledgerpb.GetStatementRequest) (*ledgerpb.GetStatementResponse, error) {
+func (service *Service) GetStatement(
+	ctx context.Context, request *ledgerpb.GetStatementRequest,
+) (*ledgerpb.GetStatementResponse, error) {
 	response := &ledgerpb.GetStatementResponse{}
 	return response, service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
 		if response.Period, err = readPeriod(store, request.PeriodNumber); err != nil {
@@ -105,7 +109,9 @@ func (service *Service) getName(owner party) string {
 }
 
 // ClosePeriod implements ledgerpb.LedgerServer.
-func (service *Service) ClosePeriod(ctx context.Context, request *ledgerpb.ClosePeriodRequest) (*ledgerpb.Period, error) {
+func (service *Service) ClosePeriod(
+	ctx context.Context, request *ledgerpb.ClosePeriodRequest,
+) (*ledgerpb.Period, error) {
 	if err := service.sampleLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

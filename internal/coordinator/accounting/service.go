@@ -62,7 +62,8 @@ func (service *Service) Run(ctx context.Context) error {
 	service.group.RunWhileLeader(ctx, func(leaderContext context.Context) {
 		for {
 			delay := scheduleCheckInterval
-			if err := service.recordIntervalIfDue(leaderContext); err != nil && leaderContext.Err() == nil && !errors.Is(err, ErrPaused) {
+			err := service.recordIntervalIfDue(leaderContext)
+			if err != nil && leaderContext.Err() == nil && !errors.Is(err, ErrPaused) {
 				service.config.Logger.Warn("accounting interval was not recorded; the next one will cover it", "error", err)
 				delay = failureDelay
 			}

@@ -115,8 +115,11 @@ func readRow(store kv.Reader, key []byte, row proto.Message) (found bool, err er
 
 // scanRows calls visit, until it returns false, for the rows under prefix whose last
 // key value is at least firstID.
-func scanRows[Row proto.Message](store kv.Reader, prefix []byte, firstID uint64, visit func(id uint64, row Row) bool) error {
-	iterator, err := store.NewIterator(binary.BigEndian.AppendUint64(prefix[:len(prefix):len(prefix)], firstID), kv.PrefixEnd(prefix))
+func scanRows[Row proto.Message](
+	store kv.Reader, prefix []byte, firstID uint64, visit func(id uint64, row Row) bool,
+) error {
+	firstKey := binary.BigEndian.AppendUint64(prefix[:len(prefix):len(prefix)], firstID)
+	iterator, err := store.NewIterator(firstKey, kv.PrefixEnd(prefix))
 	if err != nil {
 		return err
 	}
@@ -159,7 +162,8 @@ func (state *State) Load(store kv.Reader) error {
 		state.period = periods[len(periods)-1]
 	}
 	for _, kind := range []ledgerpb.PartyKind{kindNode, kindAccount} {
-		err := scanRows(store, encodeKey(keyEntry, state.period.GetNumber(), uint64(kind)), 0, func(id uint64, entry *ledgerpb.Entry) bool {
+		prefix := encodeKey(keyEntry, state.period.GetNumber(), uint64(kind))
+		err := scanRows(store, prefix, 0, func(id uint64, entry *ledgerpb.Entry) bool {
 			state.entries[party{kind, id}] = entry
 			return true
 		})
@@ -196,7 +200,8 @@ func (state *State) FillNodeStatus(alias ids.NodeAlias, status *nodepb.GetStatus
 	if view.Nodes.GetFacts(alias).IsPaid() {
 		status.PaidPieceCount, status.PaidBytes = meter.GetPieceCount(), meter.GetPieceBytes()
 	}
-	byteHours, _ := new(big.Rat).SetFrac(DecodeInteger(entry.GetByteMilliseconds()), big.NewInt(MillisecondsPerHour)).Float64()
+	byteMilliseconds := DecodeInteger(entry.GetByteMilliseconds())
+	byteHours, _ := new(big.Rat).SetFrac(byteMilliseconds, big.NewInt(MillisecondsPerHour)).Float64()
 	status.Earnings = &nodepb.Earnings{
 		PeriodByteHours: byteHours, PeriodMicrounits: saturateInt64(GetMicrounits(entry)),
 		ClosedMicrounits:    saturateInt64(DecodeInteger(meter.GetClosedMicrounits())),

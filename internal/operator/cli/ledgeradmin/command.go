@@ -54,7 +54,8 @@ func (period Period) formatSummary() string {
 	if period.Closed {
 		state = "closed"
 	}
-	return fmt.Sprintf("Period %d (%s): %s to %s in %d intervals", period.Number, state, period.Start.Format(time.RFC3339), period.End.Format(time.RFC3339), period.Intervals)
+	return fmt.Sprintf("Period %d (%s): %s to %s in %d intervals",
+		period.Number, state, period.Start.Format(time.RFC3339), period.End.Format(time.RFC3339), period.Intervals)
 }
 
 // NewCommand returns the command to mount under "admin".

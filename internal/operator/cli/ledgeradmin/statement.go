@@ -135,7 +135,8 @@ func convertLine(message *ledgerpb.GetStatementResponse_Line) (line Line, amount
 	for _, adjustment := range entry.GetAdjustments() {
 		microunits := big.NewInt(adjustment.Microunits)
 		amount.Add(amount, microunits)
-		line.Adjustments = append(line.Adjustments, Adjustment{formatAmount(microunits), adjustment.Reason, adjustment.Author})
+		line.Adjustments = append(line.Adjustments,
+			Adjustment{formatAmount(microunits), adjustment.Reason, adjustment.Author})
 	}
 	line.Adjustment = formatAmount(amount)
 	amount.Add(amount, accounting.GetMicrounits(entry))
