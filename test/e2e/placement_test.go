@@ -53,8 +53,8 @@ func TestSegmentsSurviveTheTwoLargestRegionsAfterChangesOfTopology(t *testing.T)
 	nodes, err := cluster.ListProcesses(devcluster.RoleNode)
 	testcheck.RequireNoError(t, err)
 	// Each assignment takes a quarter of the nodes of the five smaller regions.
-	for offset, flag := range []string{"--owner=acme", "--region=region-0"} {
-		arguments := []string{"admin", "node", "assign", flag}
+	for offset, flag := range []string{"--set-owner=acme", "--set-region=region-0"} {
+		arguments := []string{"admin", "node", "assign", "--yes", flag}
 		for index := 46 + offset; index < len(nodes); index += 4 {
 			arguments = append(arguments, nodes[index].NodeID)
 		}

@@ -17,7 +17,7 @@ func TestMain(m *testing.M) { devtest.RunMain(m) }
 
 func TestCommandsMeasureAndCheckARegionLoss(t *testing.T) {
 	const segmentCount = 100
-	cluster := devtest.Start(t, devtest.NewShape(98), nil)
+	cluster := devtest.Start(t, devtest.NewShape(98), map[string]string{"repair.background_threshold": "0"})
 	endpoints, err := cluster.ListEndpoints()
 	testcheck.RequireNoError(t, err)
 	logPath := filepath.Join(t.TempDir(), "writes.log")

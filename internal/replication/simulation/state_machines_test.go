@@ -199,6 +199,10 @@ func (w *productionWorkload) fillMessage(message protoreflect.Message) {
 				message.Set(field, w.generateValue(field, message.NewField(field)))
 			}
 		case name == "stream_id" && message.Descriptor().Name() == "NewContent":
+		case field.IsMap() && name != "overrides":
+			entries := message.Mutable(field).Map()
+			key := w.generateValue(field.MapKey(), field.MapKey().Default())
+			entries.Set(key.MapKey(), w.generateValue(field.MapValue(), entries.NewValue()))
 		case field.IsMap():
 			message.Mutable(field).Map().Set(protoreflect.ValueOfString("repair.threshold").MapKey(), protoreflect.ValueOfString(choose(w.random, "50", "55")))
 		case field.IsList():
