@@ -1,0 +1,57 @@
+# Scoring service separately from possession
+
+## Decision
+
+Gateways and workers report first attempts and verified bytes per node. The control leader keeps a CUSUM score per node and role in
+memory, and replicates only the resulting fact, `Unserving`. Piece challenges fill the gaps between real reads. They are returned in
+the reply to a report, so gateways execute them too. [Audits](../docs/audits.md#service) has the rules.
+
+## The problem
+
+With 29 of 84 nodes refusing every get of more than one share and 26 stopped, no object was readable, while health was 53 with no alert.
+Three regions that ran for 8 s in every 28 were never offline and kept their health.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Unit of evidence | One observation per 10 s interval | Per request: a crash under traffic fails hundreds of reads in the 30 s before the node is offline, more than a cheater without traffic fails in a week |
+| Slow nodes | Unserved reads are excused while the total rate is at least 64 kB/s | A minimum rate per read punishes a shared link, and a node escapes it by serving only retries |
+| Measuring that rate | Reported bytes buy time at the minimum rate, up to 32 s | Bytes per interval: 30 readers of 128 KiB at 1 Mbit/s finish together, so most intervals would show none |
+| Who sends piece challenges | Both roles | Only workers: a node that serves workers and no gateway would be found only when customers read |
+| Where the score lives | The leader's memory | In the log: 20,000 changes per interval, to save a few minutes after a failover |
+| A witness is at fault above | 60% of the nodes | 50%: the case above has exactly half of the online nodes cheating |
+| Estimating that share | Known failing nodes, plus a sample of the others | The share of recent reads: follow-up challenges go to failing nodes, so 100 cheaters would make an idle gateway look cut off |
+
+These rejections are reasoned, not measured.
+
+## What failed
+
+Each row is the gain of that change alone.
+
+| Finding | Change | Result |
+|---|---|---|
+| Two gateways that lost a quarter of their reads, at random, made 81 of 84 honest nodes unserving in 2 simulated hours. With few reads they never failed on 60% of the nodes at once | Subtract the witness's own failure rate, from the 8 samples per region | 9 nodes |
+| Regions with unlucky samples left the numerator but not the denominator | Correct the denominator | 5 |
+| Excluding them at all biases the estimate | A moving average over 64 samples | 1 |
+| The larger of the fractions by count and by bytes exceeds the failure rate | Tolerate twice the average | 0 |
+| Eight served follow-ups cancel one unserved read, so a node that recognizes challenges could refuse all of repair's 300 reads a day | A second score for real reads alone, and a penalty that doubles | Healthy after 69 of 288 reads on the first day |
+| Workers sent challenges with the priority of repair. Nodes decline such reads when unreported clients fill their link, and the fault test counted them as repair out of order (24 violations) | Foreground priority, like other audits | None |
+
+The fault test has a node that serves only retries. One that served only audits was caught in one run and not in the next: most
+pieces there have one share, so it serves them whole.
+
+## Results
+
+| Run | Result |
+|---|---|
+| 84 node processes, local timers, no reads: 29 audit-only and 26 stopped | All 29 unserving after 89 s; health 26, with alerts; no honest node affected |
+| 84 node processes, production timers: 3 of 7 regions paused for 20 s in every 28 | The first unserving after 363 s, all 36 after 477 s; health 47 |
+| Uncapped storm on `slow` links: 98 nodes, 4 workers, 32 MiB segments | No node unserving; no online node contained or with a pending challenge in 8 samples |
+
+These are single runs on a shared machine. [Durability](../docs/durability.md#time-to-detection) has the simulated figures.
+
+## Open
+
+Direct clients report nothing, since a customer could excuse a node or frame it. Their load therefore excuses nothing. The bytes of
+the orders that coordinators issue to them would be an upper bound, but a node's owner could request orders and not use them.
