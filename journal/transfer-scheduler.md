@@ -43,7 +43,7 @@ Cells are the median (worst) of three runs.
 | No limit for the client's own link | 20.8 (21.3) | 21.1 (22.3) | 143 | 2.0 (2.1) | 89 |
 | No window per node | 21.5 (21.6) | 21.7 (23.4) | 143 | 0.4 (1.1) | 69 |
 
-Without the limit for the client's own link, puts also failed on uplinks below 5 Mbit/s. The window gains nothing in these columns,
+The *Drop* column varies because its duplicates about equal the budget. Without the limit for the client's own link, puts also failed on uplinks below 5 Mbit/s. The window gains nothing in these columns,
 because a process has only a few calls per node there. It is kept for long queues: a call that has been sent can be neither
 promoted nor moved for free. In the prototype, a fixed window made 8 workers on slow links 2.8 times as slow.
 
@@ -74,6 +74,10 @@ gives up early only on stragglers, and waits at least 20 s for other puts.
 
 **Audits should bypass the scheduler**, since a wait in our queue must not count against a node. The timeout now counts only the dial
 and the time after the request is sent, which removes the objection.
+
+**An unmeasured node is as fast as the typical one.** After its quorum, an upload waits for the puts that were predicted to be as fast.
+Among 80 targets there was usually one distant node without an estimate, so 32 MiB uploads spent the whole 100 ms: 460 ms through
+a gateway. Such a prediction now gets two more round trips.
 
 ## Memory
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -110,6 +111,10 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
+	// A local cluster vets its nodes within the run. While only some are vetted, they receive nearly all pieces.
+	clusterSettings := map[string]string{"reputation.vetting_period": "24h"}
+	maps.Copy(clusterSettings, options.Settings)
+	options.Settings = clusterSettings
 	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) (err error) {
 		result, err = measureCluster(ctx, bed, options, loop)
 		return err

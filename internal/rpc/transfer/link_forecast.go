@@ -24,7 +24,9 @@ type forecast struct {
 	bytesPerSecond float64
 	// queueDelay is the part of startDelay for which a call would wait in this process.
 	queueDelay time.Duration
-	isFailing  bool
+	// uncertainty is two round trips for a bulk call on a link whose rate is only assumed, and otherwise 0.
+	uncertainty time.Duration
+	isFailing   bool
 }
 
 func (forecast *forecast) predictCompletion(byteCount int) time.Duration {
@@ -94,6 +96,9 @@ func (link *link) getForecast(connection piecerpc.ConnectionStatus, kind laneKin
 		backlogSize := lane.activeSize + sumSizes(lane.queued[:lane.findPosition(rank)])
 		result.startDelay = max(roundTrip, result.predictCompletion(backlogSize))
 		result.queueDelay = max(0, result.startDelay-roundTrip-queueTarget)
+	}
+	if kind == laneBulk && !link.rate.hasSample() {
+		result.uncertainty = 2 * roundTrip
 	}
 	pause := max(0, lane.pause.endsAt.Sub(now))
 	result.queueDelay += pause

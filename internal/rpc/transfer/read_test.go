@@ -36,10 +36,11 @@ func TestReadsFollowChangingRates(t *testing.T) {
 		checkAtMost(t, "the first read", readSegment(), time.Second)
 		readSegment()
 		checkAtMost(t, "a read with estimates", readSegment(), 250*time.Millisecond)
-		for index := range 10 {
+		// The ranges of these nodes fit the duplicate budget. Without duplicates the read takes 3.2 s.
+		for index := range 4 {
 			cluster.links[2*index].setRate(1 * megabit)
 		}
-		checkAtMost(t, "the read after 10 fast nodes fell to 1 Mbit/s", readSegment(), 2500*time.Millisecond)
+		checkAtMost(t, "the read after 4 fast nodes fell to 1 Mbit/s", readSegment(), time.Second)
 		readSegment()
 		checkAtMost(t, "a later read", readSegment(), 300*time.Millisecond)
 		checkAtMost(t, "the received size", cluster.getReceivedSize(), 6*segmentSize*110/100)

@@ -55,7 +55,7 @@ func (session *Session) AddWrites(writes ...*Write) {
 		plan.lane = selectLane(write.Segment.Geometry.PieceLength + requestOverhead)
 		write.call = plan.addRequest(write.Node, request{write: write})
 		node := plan.getNode(write.Node)
-		write.predictedDuration = node.forecast.predictCompletion(node.plannedSize)
+		write.predictedDuration = node.forecast.predictCompletion(node.plannedSize) + node.forecast.uncertainty
 		if node.forecast.isFailing {
 			write.predictedDuration = unpredictable
 		}
