@@ -51,10 +51,8 @@ func (service *Service) ListNodeAudits(
 	response := &auditpb.ListNodeAuditsResponse{}
 	view, _ := service.config.Control.GetView()
 	for node := range view.Nodes.AllNodes() {
-		if nodeReputation := service.config.State.GetReputation(
-			node.Alias,
-		); nodeReputation.Passed+nodeReputation.Failed > 0 ||
-			len(nodeReputation.Pending) > 0 {
+		nodeReputation := service.config.State.GetReputation(node.Alias)
+		if nodeReputation.Passed+nodeReputation.Failed > 0 || len(nodeReputation.Pending) > 0 {
 			response.Nodes = append(response.Nodes, &auditpb.ListNodeAuditsResponse_Node{
 				Alias:      uint32(node.Alias),
 				Passed:     nodeReputation.Passed,

@@ -282,10 +282,9 @@ func TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit(t *testing.T) {
 				h.behaviors[alias] = answerAlways(reputation.OutcomeUnanswered)
 			}
 			h.runFor(20 * time.Minute)
-			if nodeReputation, facts := h.getReputation(), h.getFacts(
-				subject,
-			); nodeReputation.Failed != 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified) ||
-				facts.IsHealthy() {
+			nodeReputation := h.getReputation()
+			facts := h.getFacts(subject)
+			if nodeReputation.Failed != 0 || facts.HasAny(fleet.Suspended|fleet.Disqualified) || facts.IsHealthy() {
 				t.Fatalf("facts are %b after %d failures, expected no failure, no verdict and unhealthy pieces", facts,
 					nodeReputation.Failed)
 			}

@@ -104,7 +104,7 @@ func (current *term) recordFallback(attempts []fallbackAttempt, outcomes []reput
 }
 
 // countUnroutedNodes drops the results of closed challenges, and returns the number of
-// nodes that owe the workers a share that they have proven to a coordinator.
+// nodes that withhold from the workers a share that they have proven to a coordinator.
 func (service *Service) countUnroutedNodes(current *term, policy *reputation.Policy) int {
 	now := service.getTime(current)
 	current.mutex.Lock()

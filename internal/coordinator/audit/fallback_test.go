@@ -32,9 +32,9 @@ func TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails(t *testing.T) {
 		h.failOver()
 		for range 12 * time.Minute / stepDuration {
 			h.runFor(stepDuration)
-			if facts, nodeReputation := h.getFacts(
-				subject,
-			), h.getReputation(); nodeReputation.Failed > 0 || nodeReputation.Status != reputation.StatusGood ||
+			facts := h.getFacts(subject)
+			nodeReputation := h.getReputation()
+			if nodeReputation.Failed > 0 || nodeReputation.Status != reputation.StatusGood ||
 				!facts.HasAny(fleet.ContainmentOverdue) {
 				t.Fatalf("facts are %b and the reputation is %+v, expected an overdue pending challenge and no failure", facts,
 					nodeReputation)

@@ -205,9 +205,8 @@ func (h *harness) setOffline(isOffline bool) {
 }
 
 func (h *harness) writeRow(id ids.SegmentID, row []byte) {
-	if _, err := h.groups.GetGroup(
-		id.Shard().Group(),
-	).Propose(h.t.Context(), slices.Concat([]byte{recordCommand}, id[:], row)); err != nil {
+	group := h.groups.GetGroup(id.Shard().Group())
+	if _, err := group.Propose(h.t.Context(), slices.Concat([]byte{recordCommand}, id[:], row)); err != nil {
 		h.t.Error(err)
 	}
 }

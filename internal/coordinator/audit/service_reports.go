@@ -18,7 +18,7 @@ import (
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
-// sequenceRetention is the time for which the sequence number of a silent reporter is kept.
+// sequenceRetention is the time for which the sequence number of a stopped reporter is kept.
 const sequenceRetention = time.Hour
 
 // reporterID identifies one run of a gateway or a worker.

@@ -41,10 +41,8 @@ func newDamageCommand() *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return cli.WriteJSON(
-					command.OutOrStdout(),
-					map[string]int{"piece_count": result.PieceCount, "damaged_count": len(result.Damaged)},
-				)
+				return cli.WriteJSON(command.OutOrStdout(),
+					map[string]int{"piece_count": result.PieceCount, "damaged_count": len(result.Damaged)})
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d of %d pieces.\n", verb, len(result.Damaged), result.PieceCount)
 			return err
@@ -55,12 +53,8 @@ func newDamageCommand() *cobra.Command {
 	flags.Float64Var(&damage.Fraction, "drop", 0, "fraction of the pieces to remove, from 0 to 1")
 	flags.Float64Var(&damage.Fraction, "corrupt", 0, "fraction of the pieces in which to change every share, from 0 to 1")
 	flags.BoolVar(&onlyLastShare, "last-share", false, "with --corrupt, change only the last share of each piece")
-	flags.StringVar(
-		(*string)(&damage.Selection),
-		"select",
-		string(SelectRandom),
-		"pieces to damage: random, newest, oldest or largest",
-	)
+	flags.StringVar((*string)(&damage.Selection), "select", string(SelectRandom),
+		"pieces to damage: random, newest, oldest or largest")
 	flags.Uint64Var(&damage.Seed, "seed", 1, "seed of the random selection")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON document")
 	command.MarkFlagsOneRequired("drop", "corrupt")

@@ -99,17 +99,11 @@ func selectPieces(pieces []piecestore.Summary, damage Damage) ([]ids.PieceID, er
 	case SelectNewest:
 		slices.Reverse(pieces)
 	case SelectLargest:
-		slices.SortStableFunc(
-			pieces,
-			func(left, right piecestore.Summary) int { return cmp.Compare(right.RecordSize, left.RecordSize) },
-		)
+		slices.SortStableFunc(pieces,
+			func(left, right piecestore.Summary) int { return cmp.Compare(right.RecordSize, left.RecordSize) })
 	case SelectRandom, "":
-		rand.New(
-			rand.NewPCG(damage.Seed, 0),
-		).Shuffle(
-			len(pieces),
-			func(i, j int) { pieces[i], pieces[j] = pieces[j], pieces[i] },
-		)
+		random := rand.New(rand.NewPCG(damage.Seed, 0))
+		random.Shuffle(len(pieces), func(i, j int) { pieces[i], pieces[j] = pieces[j], pieces[i] })
 	default:
 		return nil, fmt.Errorf("selection is %q, expected random, newest, oldest or largest", damage.Selection)
 	}

@@ -30,11 +30,8 @@ func newStoppedNode(t *testing.T) (*nodetest.Node, []piecerpc.PutItem) {
 		if index == 4 {
 			size += 50_000
 		}
-		puts[index] = node.NewSegmentPut(
-			t,
-			ids.NewSegmentID(ids.ShardID(10-index), clustertime.Time(index)*clustertime.Time(time.Second)),
-			size,
-		)
+		puts[index] = node.NewSegmentPut(t,
+			ids.NewSegmentID(ids.ShardID(10-index), clustertime.Time(index)*clustertime.Time(time.Second)), size)
 	}
 	node.StorePieces(t, puts...)
 	return node, puts
@@ -91,20 +88,12 @@ func TestRandomSelectionDependsOnlyOnSeed(t *testing.T) {
 		node.Start(t, storagenode.Options{})
 		return listUnverifiable(t, node, puts, 0)
 	}
-	if first, repeated, other := listDamaged(
-		"1",
-	), listDamaged(
-		"1",
-	), listDamaged(
-		"2",
-	); len(first) != 5 || !slices.Equal(first, repeated) ||
-		slices.Equal(first, other) {
-		t.Fatalf(
-			"seeds 1, 1 and 2 dropped %v, %v and %v; expected 5 pieces, the same ones for the same seed",
-			first,
-			repeated,
-			other,
-		)
+	first := listDamaged("1")
+	repeated := listDamaged("1")
+	other := listDamaged("2")
+	if len(first) != 5 || !slices.Equal(first, repeated) || slices.Equal(first, other) {
+		t.Fatalf("seeds 1, 1 and 2 dropped %v, %v and %v; expected 5 pieces, the same ones for the same seed", first,
+			repeated, other)
 	}
 }
 

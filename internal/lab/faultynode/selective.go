@@ -70,7 +70,9 @@ func (handler *selectiveHandler) Get(
 	return handler.Handler.Get(ctx, priority, item, output)
 }
 
-func (handler *selectiveHandler) admitGet(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem) bool {
+func (handler *selectiveHandler) admitGet(
+	ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem,
+) bool {
 	byteCount := int64(item.Order.SizeLimit)
 	if item.StripeCount > 0 {
 		byteCount = min(byteCount, int64(item.StripeCount)*shareBytes)

@@ -38,7 +38,7 @@ const (
 	// OutcomePassed means that the share had a valid proof.
 	OutcomePassed
 	// OutcomeUnanswered covers timeouts, refused connections, rejected orders and
-	// every unclassified error. The node owes the challenge.
+	// every unclassified error. The challenge becomes pending.
 	OutcomeUnanswered
 	// OutcomeNotFound means that the node said it lacks the piece.
 	OutcomeNotFound
@@ -68,7 +68,7 @@ type Attempt struct {
 	Time    clustertime.Time
 	// NodeOnline is whether the node was sending heartbeats.
 	NodeOnline bool
-	// Attributable is whether silence is the node's fault: the worker reached
+	// Attributable is whether a timeout is the node's fault: the worker reached
 	// another node in the same round, and the circuit breaker is closed.
 	Attributable bool
 	// BreakerOpen is whether the circuit breaker is open. A failure then marks the slot lost but
@@ -82,7 +82,7 @@ func (attempt Attempt) leavesPending() bool {
 	return attempt.Outcome == OutcomeUnanswered || attempt.BreakerOpen && attempt.Outcome.IsFailure()
 }
 
-// PendingChallenge is a challenge that the node owes.
+// PendingChallenge is a challenge that the node has not answered.
 type PendingChallenge struct {
 	Challenge
 	OpenedAt      clustertime.Time

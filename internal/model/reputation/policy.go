@@ -28,7 +28,7 @@ const (
 )
 
 const (
-	// MaxOpenChallenges bounds a node's issued and owed challenges together. A node
+	// MaxOpenChallenges bounds a node's issued and pending challenges together. A node
 	// at the limit gets no new challenge.
 	MaxOpenChallenges = 32
 	// MaxFailures is the number of most recent failures kept as evidence.

@@ -145,7 +145,7 @@ func (record *Record) RecordRepeat(policy *Policy, id ChallengeID, attempt Attem
 	challenge, passedNothing := pending.Challenge, pending.SelectiveAttempts == 0
 	record.Pending = slices.DeleteFunc(record.Pending, func(other PendingChallenge) bool { return other.ID == id })
 	record.closeChallenge(policy, challenge, attempt)
-	// Exit and repair can remove a silent node's pieces before it owes enough
+	// Exit and repair can remove an unresponsive node's pieces before it owes enough
 	// challenges to violate another rule.
 	if attempt.Outcome == OutcomeDeadlineExceeded && passedNothing && record.Status == StatusGood {
 		record.setStatus(StatusSuspended, attempt.Time,

@@ -11,7 +11,7 @@ import (
 
 var _ control.LossObserver = (*State)(nil)
 
-// ObserveLoss implements control.LossObserver. A node may have answered an issued or owed
+// ObserveLoss implements control.LossObserver. A node may have answered an issued or pending
 // challenge, or passed its recheck, in the lost entries, and then collected the piece.
 // So every open challenge is dropped, and a suspension by verdict becomes one that
 // only the operator ends.

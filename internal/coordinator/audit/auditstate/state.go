@@ -1,7 +1,7 @@
 // Package auditstate is the control group's module for audits: the rounds of issued
 // challenges and the reputation of every node. Every coordinator keeps it in memory.
 //
-// A challenge is in exactly one state: issued (in a Round), owed (a PendingChallenge in the
+// A challenge is in exactly one state: issued (in a Round), pending (a PendingChallenge in the
 // node's reputation), or closed. Each transition is one log entry.
 package auditstate
 
@@ -150,7 +150,7 @@ func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 }
 
 // AllowsGarbageCollection reports whether alias may be sent a filter: no challenge
-// is issued or owed, and no recheck is pending. Call it after a linearizable read of
+// is issued or pending, and no recheck is pending. Call it after a linearizable read of
 // the control group that follows the filter's snapshot. Any later challenge then
 // finds a piece that the filter lacks to be unlisted, and is void.
 func (state *State) AllowsGarbageCollection(alias ids.NodeAlias) bool {

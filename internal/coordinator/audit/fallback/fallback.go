@@ -104,9 +104,8 @@ func mergeOutcomes(taskCount int, responses []*auditpb.AttemptTasksResponse) []r
 	merged := make([]reputation.Outcome, taskCount)
 	for _, response := range responses {
 		for index, encoded := range response.GetOutcomes()[:min(taskCount, len(response.GetOutcomes()))] {
-			if outcome := reputation.Outcome(
-				encoded,
-			); slices.Index(outcomePrecedence, outcome) > slices.Index(outcomePrecedence, merged[index]) {
+			outcome := reputation.Outcome(encoded)
+			if slices.Index(outcomePrecedence, outcome) > slices.Index(outcomePrecedence, merged[index]) {
 				merged[index] = outcome
 			}
 		}

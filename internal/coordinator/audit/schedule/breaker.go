@@ -13,11 +13,11 @@ const (
 	// no conclusion. Any stored segment has more holders.
 	minimumBreakerNodes = 20
 	// recentResultCount is the length of the window that reacts within a round to a
-	// sudden fault. With 15% of nodes down it engages with a probability below 1e-19.
+	// sudden fault. With 15% of nodes down it opens with a probability below 1e-19.
 	recentResultCount = 128
 )
 
-// BreakerState says whether silence and failures can be blamed on nodes.
+// BreakerState says whether timeouts and failures can be blamed on nodes.
 type BreakerState struct {
 	// ChallengedCount and FailingCount count nodes by their latest result.
 	ChallengedCount, FailingCount int
@@ -59,7 +59,7 @@ func (breaker *CircuitBreaker) InheritPass(alias ids.NodeAlias, now clustertime.
 }
 
 // RecordOutcome records an attempt. wasSuspect is whether the node had a pending challenge or a
-// score above zero before it, or its silence was expected.
+// score above zero before it, or its timeout was expected.
 func (breaker *CircuitBreaker) RecordOutcome(
 	alias ids.NodeAlias, outcome reputation.Outcome, wasSuspect bool, now clustertime.Time,
 ) {

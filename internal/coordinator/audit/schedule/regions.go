@@ -7,7 +7,7 @@ import (
 )
 
 // ListUnreachableRegions returns, in ascending order, the regions in which over half of the
-// online nodes owe an audit. That points to the workers' route to the region, which one
+// online nodes are contained. That points to the workers' route to the region, which one
 // region is too small to show in the CircuitBreaker. It uses only replicated facts, so the result
 // survives a failover.
 func ListUnreachableRegions(nodes *fleet.Table) (regions []fleet.RegionID) {

@@ -1,0 +1,76 @@
+package servicescore
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
+)
+
+// report is what a witness sees of the first node in every interval. The others serve it.
+type report struct {
+	witness        Witness
+	reads          Reads
+	bytesPerSecond uint64
+}
+
+// countIntervalsToUnserving returns 0 if the first node is still serving after 200 intervals.
+func countIntervalsToUnserving(reports []report) int {
+	policy := NewPolicy(settings.Values{})
+	nodes := make([]fleet.Node, 20)
+	for index := range nodes {
+		nodes[index].Alias = ids.NodeAlias(index + 1)
+	}
+	members := Fleet{Nodes: (&fleet.Table{}).WithChanges(1, nodes), GetPieceCount: func(ids.NodeAlias) int64 { return 1 }}
+	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
+	var now clustertime.Time
+	for count := 1; count <= 200; count++ {
+		now = now.Add(policy.Interval)
+		for _, report := range reports {
+			tracker.RecordReport(report.witness, now)
+			for index := 1; index < len(nodes); index++ {
+				tracker.RecordReads(policy, report.witness, &nodes[index], NewSingleRead(1, true), now)
+			}
+			byteCount := report.bytesPerSecond * uint64(policy.Interval.Seconds())
+			tracker.RecordLoad(policy, report.witness.Role, &nodes[0], byteCount, now)
+			tracker.RecordReads(policy, report.witness, &nodes[0], report.reads, now)
+		}
+		if slices.Contains(tracker.CloseInterval(policy, members, now).Unserving, nodes[0].Alias) {
+			return count
+		}
+	}
+	return 0
+}
+
+func TestIntervalsUntilANodeIsUnserving(t *testing.T) {
+	worker := Witness{RoleWorker, "first"}
+	gateway := Witness{RoleGateway, "first"}
+	otherGateway := Witness{RoleGateway, "second"}
+	served := NewSingleRead(1<<20, true)
+	refused := NewSingleRead(1<<20, false)
+	half := Reads{ServedCount: 1, UnservedCount: 1, ServedBytes: 1, UnservedBytes: 1}
+	few := Reads{ServedCount: 92, UnservedCount: 8, ServedBytes: 92, UnservedBytes: 8}
+	onlySmall := Reads{ServedCount: 99, UnservedCount: 1, ServedBytes: 99, UnservedBytes: 1 << 20}
+	for name, test := range map[string]struct {
+		reports  []report
+		expected int
+	}{
+		"serves nothing":            {[]report{{worker, refused, 0}}, 14},
+		"fails 8%":                  {[]report{{gateway, few, 0}}, 0},
+		"serves only small reads":   {[]report{{gateway, onlySmall, 0}}, 14},
+		"fails half while idle":     {[]report{{gateway, half, 10_000}}, 31},
+		"fails half while loaded":   {[]report{{gateway, half, 100_000}}, 0},
+		"is loaded by customers":    {[]report{{gateway, served, 100_000}, {worker, refused, 0}}, 0},
+		"serves only the workers":   {[]report{{worker, served, 100_000}, {gateway, refused, 0}}, 14},
+		"fails one of two gateways": {[]report{{gateway, refused, 0}, {otherGateway, served, 0}}, 0},
+		"fails both gateways":       {[]report{{gateway, refused, 0}, {otherGateway, refused, 0}}, 14},
+	} {
+		if actual := countIntervalsToUnserving(test.reports); actual != test.expected {
+			t.Errorf("a node that %s is unserving after %d intervals, expected %d", name, actual, test.expected)
+		}
+	}
+}
