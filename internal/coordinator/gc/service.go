@@ -96,11 +96,9 @@ func (service *Service) Run(ctx context.Context) error {
 			poll.RunAtEachTick(leaderContext, scheduleCheckInterval, func() { service.runCycleIfDue(leaderContext) })
 		})
 	})
-	poll.RunAtEachTick(ctx, scheduleCheckInterval, service.dropReplacedSpools)
+	poll.RunAtEachTick(ctx, scheduleCheckInterval, service.dropOutdatedSpools)
 	loops.Wait()
-	for shard := range service.spools {
-		service.spools[shard].Swap(nil).closeFile()
-	}
+	service.dropAllSpools()
 	return nil
 }
 

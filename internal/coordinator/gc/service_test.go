@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 const (
@@ -259,6 +260,42 @@ func TestFiltersAreWithheld(t *testing.T) {
 	if _, err := f.RunCycle(t.Context(), nil); !errors.Is(err, ErrPaused) {
 		t.Errorf("RunCycle returned %v, expected %v", err, ErrPaused)
 	}
+}
+
+func (f *fixture) proposeIncarnationCommand(command *restorepb.Command) {
+	f.requireNoError(control.Propose(f.t.Context(), f.getControlGroup(), control.TagIncarnation, command))
+}
+
+// Such a filter lacks the adopted pieces, and would purge those that are in the trash.
+func TestFilterFromBeforeAnAdoptionIsNeverSent(t *testing.T) {
+	const incarnation = 1000
+	f := newFixture(t)
+	f.requireNoError(f.RunCycle(t.Context(), nil))
+	f.proposeIncarnationCommand(&restorepb.Command{Operation: &restorepb.Command_StartIncarnation{
+		StartIncarnation: &restorepb.Incarnation{Number: incarnation},
+	}})
+	recordListedNode := func(alias uint32) {
+		f.proposeIncarnationCommand(&restorepb.Command{Operation: &restorepb.Command_RecordListedNodes{
+			RecordListedNodes: &restorepb.RecordListedNodes{Incarnation: incarnation, Aliases: []uint32{alias}},
+		}})
+	}
+	recordListedNode(1)
+	f.setSetting("gc.paused", "false")
+	f.requireFilterCount(1, nil, 0)
+
+	f.requireNoError(f.RunCycle(t.Context(), nil))
+	recordListedNode(2)
+	f.requireFilterCount(1, nil, 2)
+	f.requireFilterCount(2, nil, 0)
+
+	// During a pause, reconciliation also adopts the pieces of listed nodes.
+	f.setSetting("gc.paused", "true")
+	f.dropOutdatedSpools()
+	f.setSetting("gc.paused", "false")
+	f.requireFilterCount(1, nil, 0)
+
+	f.requireNoError(f.RunCycle(t.Context(), nil))
+	f.requireFilterCount(2, nil, 2)
 }
 
 func TestScheduleKeepsToTheCPUBudget(t *testing.T) {

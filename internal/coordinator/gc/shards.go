@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -39,6 +40,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	defer service.buildLock.Release(1)
 	shard := ids.ShardID(request.Shard)
 	incarnation := service.config.Control.GetIncarnation()
+	unlistedAliases := service.config.Control.ListUnlistedNodes()
 	snapshot, err := service.config.Groups.GetGroup(shard.Group()).OpenSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -60,6 +62,9 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 		return nil, err
 	}
 	built.incarnation = incarnation
+	// The second list adds the nodes whose join the local replica had not applied before.
+	built.unlistedAliases = slices.Concat(unlistedAliases, service.config.Control.ListUnlistedNodes())
+	slices.Sort(built.unlistedAliases)
 	pass, err := buildFilters(ctx, snapshot, buildPlan{
 		aliasLimit: max(view.Nodes.GetAliasLimit(), 1), seed: rand.Uint64(),
 		falsePositiveRate: settings.GCFalsePositiveRate.Get(view.Settings), memoryBudget: settings.GCMemoryBudget.Get(view.Settings),
@@ -108,6 +113,9 @@ func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream
 		if held == nil || !held.hasFilter(alias) || int64(held.shardTime) <= request.AppliedShardTimes[uint32(shard)] {
 			continue
 		}
+		if held.incarnation != service.config.Control.GetIncarnation() {
+			continue
+		}
 		// This check must follow the load of the spool, and so its control read.
 		view, _ := service.config.Control.GetView()
 		if settings.GCPaused.Get(view.Settings) || !service.config.AllowsCollection(alias) {
@@ -141,12 +149,22 @@ func (service *Service) sendFilter(stream grpc.ServerStreamingServer[nodepb.Filt
 	return stream.Send(filter)
 }
 
-// dropReplacedSpools frees the filters of shards for which another coordinator has
-// built newer ones.
-func (service *Service) dropReplacedSpools() {
+// dropOutdatedSpools frees the filters of shards for which another coordinator has
+// built newer ones. During a pause it frees all, because reconciliation may adopt pieces that they lack.
+func (service *Service) dropOutdatedSpools() {
+	if view, _ := service.config.Control.GetView(); settings.GCPaused.Get(view.Settings) {
+		service.dropAllSpools()
+		return
+	}
 	for shard, pass := range service.config.State.lastCycle.Load().GetPasses() {
 		if held := service.spools[shard].Load(); held != nil && int64(held.shardTime) < pass.ShardTime && service.spools[shard].CompareAndSwap(held, nil) {
 			held.closeFile()
 		}
+	}
+}
+
+func (service *Service) dropAllSpools() {
+	for shard := range service.spools {
+		service.spools[shard].Swap(nil).closeFile()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/coding/bloom"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -28,6 +29,8 @@ type spool struct {
 	file        *os.File
 	writer      *bufio.Writer
 	size        int64
+	// unlistedAliases has, in order, the nodes whose pieces may be adopted after the snapshot.
+	unlistedAliases []ids.NodeAlias
 	// filters is indexed by alias.
 	filters []spooledFilter
 }
@@ -66,8 +69,11 @@ func (s *spool) flushWrites() error {
 	return err
 }
 
-// hasFilter is false for a node that joined after the pass.
-func (s *spool) hasFilter(alias ids.NodeAlias) bool { return int(alias) < len(s.filters) }
+// hasFilter is false for a node that joined after the pass, or was unlisted during it.
+func (s *spool) hasFilter(alias ids.NodeAlias) bool {
+	_, wasUnlisted := slices.BinarySearch(s.unlistedAliases, alias)
+	return int(alias) < len(s.filters) && !wasUnlisted
+}
 
 // readFilter verifies the bits, because one cleared bit would trash live pieces.
 func (s *spool) readFilter(alias ids.NodeAlias) (*nodepb.Filter, error) {
