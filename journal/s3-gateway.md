@@ -58,6 +58,7 @@ the routing, XML and signature code that its integration suite covers. So each i
 | A body is parsed as a second request | Only our middleware closed the connection, and a panic or an unknown method skips it. | The outermost handler closes any connection whose body was not read to its end. |
 | Presigned `x-amz-` parameters are ignored | They are never turned into headers. So a presigned copy stored an empty object. | Verify the URL before routing, then set the headers. Setting them first fails, because they are not signed as headers. |
 | Such metadata is still dropped | versitygw reads metadata from the raw header bytes. By reading, version 2 URLs lost it too. | The backend also reads the parsed headers. |
+| With that change, the JavaScript SDK's default presigned PUT gets `BadDigest` | It signs the CRC32 of an empty body. Public reports disagree on whether S3 ignores it. | Ignore exactly that value, and only beside `x-amz-sdk-checksum-algorithm`, which SDK 3.1203.0 omits when its caller gave the checksum. |
 | A reader of 16 KiB/s is cut off after 4 MB | The kernel wakes a writer only when a third of its buffer is free, which took over 30 s. | Retry the write eight times per timeout, below TLS, which cannot resume a timed-out write. |
 | `100 Continue` fails after 30 s of idling | It was written under the previous response's deadline. | Each write sets its own deadline. |
 | A refused upload is first told to continue | fasthttp answers, and prefetches 8 KiB, before the handler. Its hook runs before authentication. | Hide the header from fasthttp, and answer at the first read. That costs such an upload one coordinator call without a quorum round, and a read if it is conditional. |

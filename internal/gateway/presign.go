@@ -79,6 +79,7 @@ func (request *request) verifyPresignedV4(ctx fiber.Ctx) (auth.Account, error) {
 // moveParametersToHeaders removes the x-amz- parameters, and sets the headers that they represent.
 func moveParametersToHeaders(request *fasthttp.Request) error {
 	query := request.URI().QueryArgs()
+	removePlaceholderChecksum(query)
 	var movedNames []string
 	for name, value := range query.All() {
 		lowerName := strings.ToLower(string(name))
@@ -101,6 +102,21 @@ func moveParametersToHeaders(request *fasthttp.Request) error {
 		query.Del(name)
 	}
 	return nil
+}
+
+// removePlaceholderChecksum removes the CRC32 of an empty body, which the JavaScript SDK signs by
+// default when it has no body. It omits algorithmParameter beside a checksum that its caller gave.
+func removePlaceholderChecksum(query *fasthttp.Args) {
+	const (
+		algorithmParameter = "x-amz-sdk-checksum-algorithm"
+		checksumParameter  = "x-amz-checksum-crc32"
+		emptyBodyChecksum  = "AAAAAA=="
+	)
+	isComputedBySDK := string(query.Peek(algorithmParameter)) == "CRC32"
+	if isComputedBySDK && string(query.Peek(checksumParameter)) == emptyBodyChecksum {
+		query.Del(algorithmParameter)
+		query.Del(checksumParameter)
+	}
 }
 
 // refuseHeaderParameters refuses a write, not presigned, whose x-amz- parameters would be ignored.

@@ -86,11 +86,18 @@ func testPresignedParametersActAsHeaders(t *testing.T, f *fixture) {
 	content := []byte("content")
 	for query, expectedStatus := range map[string]int{
 		"x-amz-checksum-crc32=AAAAAQ%3D%3D": http.StatusBadRequest,
+		"x-amz-checksum-crc32=AAAAAA%3D%3D": http.StatusBadRequest,
 		"x-amz-meta-color=a%0D%0Ab":         http.StatusBadRequest,
 		"x-amz-acl=public-read":             http.StatusNotImplemented,
 	} {
 		f.checkStatus(t, f.newPresignedPut(t, "/object?"+query, content), expectedStatus)
 	}
+	// The JavaScript SDK signs the checksum of the body that it was given, which is usually none.
+	const sdkPath = "/sdk?x-amz-sdk-checksum-algorithm=CRC32&x-amz-checksum-crc32="
+	f.checkStatus(t, f.newPresignedPut(t, sdkPath+"AAAAAQ%3D%3D", content), http.StatusBadRequest)
+	f.checkStatus(t, f.newPresignedPut(t, sdkPath+"AAAAAA%3D%3D", content), http.StatusOK)
+	f.checkContent(t, "sdk", s3.GetObjectInput{}, content)
+
 	path := "/object?x-amz-meta-color=red&x-amz-acl=private&x-amz-tagging=a%3Db"
 	withParameter := f.newPresignedPut(t, path, content)
 	withParameter.URL.RawQuery += "&x-amz-meta-unsigned=1"
