@@ -37,8 +37,11 @@ under two names.
 
 - The log has 281 entries of three groups, from real processes of a299222 with a patch that hashes the whole store after each
   entry. A hash per entry names the command that diverged. It covers joins, audits, a disqualification, an exit, repair,
-  multipart uploads, a bucket deletion and the ledger. It lacks multi-segment streams and a recovery override.
-- The same run left a cluster of 44 nodes and a backup, 0.7 MB in all. These two tests need no history.
+  multipart uploads, a bucket deletion and the ledger.
+- A second log has 798 entries of five groups, from the same patched coordinator beside two upgraded ones that led the control
+  group and some shards. The worker, the gateway and 98 nodes were of a299222. It adds multi-segment streams and their deletion, an
+  outage of three regions, and a recovery override. It was recorded from a `dev up` cluster, and has no script.
+- The first run left a cluster of 44 nodes and a backup, 0.7 MB in all. These two tests need no history.
 - The rolling upgrade builds a299222 from history. On a shared machine no request failed in two runs, of 1,605 and 1,336. The slowest took
   879 ms while coordinators restarted, and 288 ms while nodes did.
 

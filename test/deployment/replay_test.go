@@ -65,7 +65,13 @@ func (entry recordedEntry) decodeCommand(t *testing.T) proto.Message {
 
 // During an upgrade, replicas of both releases apply the same entries.
 func TestVersion1LogProducesTheRecordedStates(t *testing.T) {
-	file, err := os.Open("testdata/version1/log.jsonl.gz")
+	replayLog(t, "testdata/version1/log.jsonl.gz", 3)
+	// journal/feature-versions.md describes the run that recorded this log.
+	replayLog(t, "testdata/version1/mixed-cluster-log.jsonl.gz", 5)
+}
+
+func replayLog(t *testing.T, path string, groupCount int) {
+	file, err := os.Open(path)
 	testcheck.RequireNoError(t, err)
 	defer file.Close()
 	content, err := gzip.NewReader(file)
@@ -89,8 +95,8 @@ func TestVersion1LogProducesTheRecordedStates(t *testing.T) {
 				entry.Index, entry.Group, actual, entry.StateHash, entry.decodeCommand(t))
 		}
 	}
-	if len(machines) != 3 {
-		t.Errorf("the log has entries of %d groups, expected 3", len(machines))
+	if len(machines) != groupCount {
+		t.Errorf("%s has entries of %d groups, expected %d", path, len(machines), groupCount)
 	}
 }
 
