@@ -42,6 +42,13 @@ func TestRetriedWritesLeaveTheLaterWrite(t *testing.T) {
 	runFaults(t, 4, []schedule.Kind{schedule.KindLoseReplies}, "gateway/lose-replies", "worker/lose-replies")
 }
 
+func TestWritesAbandonedAtAPausedGatewayLeaveTheLaterWrite(t *testing.T) {
+	result := runFaults(t, 10, []schedule.Kind{schedule.KindPause}, "gateway/pause")
+	if result.Checked[faults.CheckAbandonedWrite] == 0 {
+		t.Errorf("the check %s examined no case", faults.CheckAbandonedWrite)
+	}
+}
+
 func TestFullDisksAndPowerLossLoseNoReceiptedPiece(t *testing.T) {
 	runFaults(t, 6, []schedule.Kind{schedule.KindFullDisk, schedule.KindKillAll},
 		"node/full-disk", "node/kill-all", "coordinator/full-disk", "coordinator/kill-all")

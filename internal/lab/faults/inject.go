@@ -91,6 +91,9 @@ func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
 		return runSteps(onTargets(r.checkRunning), onTargets(r.Terminate), start, wait)
 	case schedule.KindPause:
 		defer r.recordRelease(fault)
+		if fault.Role == devcluster.RoleGateway {
+			return r.pauseGatewayWithAbandonedWrites(ctx, fault)
+		}
 		return runSteps(onTargets(r.Pause), wait, onTargets(r.Resume))
 	case schedule.KindPartition, schedule.KindOneWay:
 		defer r.recordRelease(fault)

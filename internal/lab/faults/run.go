@@ -135,6 +135,7 @@ type run struct {
 	acknowledgements []acknowledgement
 	releases         []release
 	outcomes         []callOutcome
+	laterWrites      []laterWrite
 }
 
 // Run runs one seed. The error reports a failure of the harness; violations are in the
@@ -297,6 +298,7 @@ func (r *run) checkHealed(ctx context.Context) error {
 		func() error { return r.checkRunning(slices.Collect(maps.Keys(r.environment.processes))...) },
 		func() error { return r.setSetting(ctx, "repair.bandwidth_limit", "0") },
 		func() error { r.waitForHealth(ctx); r.checkAvailability(ctx); return r.checkPieces(ctx) },
+		func() error { return r.checkLaterWrites(ctx) },
 		func() error { return r.checkVerdicts(ctx) },
 	)
 }
