@@ -28,6 +28,7 @@ func listConfigFlags(config *storagenode.Config) []configFlag {
 		{"status-address", "loopback HOST:PORT of the status page (default: no page)", &config.StatusAddress},
 		{"send-limit", "bytes a second that the node may send, such as 5MB (default: 0, no limit)", &config.SendLimit},
 		{"payout-address", "where the network's operator sends the pay, such as an IBAN", &config.PayoutAddress},
+		{"contact", "how the network's operator reaches you, such as an e-mail address", &config.Contact},
 	}
 }
 
@@ -55,6 +56,12 @@ func applyConfigFlags(command *cobra.Command, config *storagenode.Config) (flagC
 	return flagCount, nil
 }
 
+func warnOfSmallAllocation(command *cobra.Command, config storagenode.Config) {
+	if notice := config.CheckAllocation(); notice != nil {
+		command.PrintErrf("Warning: %s by default. %s %s\n", notice.Reason, notice.Meaning, notice.Action)
+	}
+}
+
 func newInitCommand() *cobra.Command {
 	command := newNodeCommand("init", "Create the identity and the configuration of a new node", func(command *cobra.Command, dataDirectory string) error {
 		var config storagenode.Config
@@ -65,6 +72,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnOfSmallAllocation(command, config)
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Created node %s\nStart it with: nimbara-node run --data-dir %q\n", id, dataDirectory)
 		return err
 	})
@@ -92,6 +100,7 @@ func newConfigureCommand() *cobra.Command {
 		if err := storagenode.SaveConfig(dataDirectory, config); err != nil {
 			return err
 		}
+		warnOfSmallAllocation(command, config)
 		_, err = fmt.Fprintln(command.OutOrStdout(), "Saved. The change takes effect when the node next starts.")
 		return err
 	})

@@ -301,6 +301,14 @@ groups:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
           runbook: docs/runbooks.md#certificateexpiring
 
+      - alert: WebhookFailing
+        expr: min(nimbara_webhook_pending_events) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} node events wait for the webhook."
+          runbook: docs/runbooks.md#webhookfailing
+
       - alert: GatewayCannotServe
         expr: nimbara_gateway_can_serve == 0
         for: 30s

@@ -39,6 +39,7 @@ var audiences = map[string]audience{
 	"nimbara.audit.v1.AuditAdmin":             forRoles(pki.RoleAdmin),
 	"nimbara.replication.v1.CoordinatorAdmin": forRoles(pki.RoleAdmin),
 	"nimbara.control.v1.GatewayAdmin":         forRoles(pki.RoleAdmin),
+	"nimbara.event.v1.Webhooks":               forRoles(pki.RoleAdmin),
 	"nimbara.gc.v1.GarbageAdmin":              forRoles(pki.RoleAdmin),
 	"nimbara.ledger.v1.Ledger":                forRoles(pki.RoleAdmin),
 	"nimbara.restore.v1.Reconciliation":       forRoles(pki.RoleAdmin),

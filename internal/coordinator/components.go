@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/coordinatormetrics"
+	"github.com/nimbara/nimbara/internal/coordinator/events"
 	"github.com/nimbara/nimbara/internal/coordinator/exit"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/coordinator/gc"
@@ -91,6 +92,10 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
 		ListVoters: func() [][]string { return listVoters(host) },
 	}
+	webhooks := &events.Service{
+		State: with.machines.events, Group: host.GetGroup(ids.ControlGroup), MasterKey: with.masterKey, Logger: logger,
+	}
+	prometheus.MustRegister(webhooks.NewCollector())
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)
 
 	prometheus.MustRegister(&coordinatormetrics.Collector{
@@ -102,14 +107,14 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host, state: state, fence: with.fence})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
 		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,
-		with.fence, securityService,
+		with.fence, securityService, webhooks,
 	} {
 		component.Register(registrar)
 	}
 	return []func(context.Context) error{
 		controlServer.Run, suspects.Run, objectServer.Run, auditService.Run, auditFallback.Run,
 		segmentChecker.Run, repairService.Run, exits.Run, ledger.Run, collector.Run, reconciler.Run,
-		securityService.Run,
+		securityService.Run, webhooks.Run,
 	}
 }
 
@@ -132,6 +137,7 @@ func setNodeHooks(hooks *controlapi.NodeHooks, machines *stateMachines, auditSer
 		},
 		func(_ context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
 			machines.ledger.FillNodeStatus(alias, status)
+			machines.events.FillNodeStatus(alias, status)
 			return nil
 		})
 }

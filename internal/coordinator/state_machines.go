@@ -7,6 +7,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditstate"
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/coordinator/events"
 	"github.com/nimbara/nimbara/internal/coordinator/gc"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -20,13 +21,21 @@ type stateMachines struct {
 	audits  *auditstate.State
 	ledger  *accounting.State
 	garbage *gc.State
+	events  *events.State
 	// checker is nil until the components exist. Its first scan covers earlier changes.
 	checker atomic.Pointer[checker.Checker]
 }
 
 func newStateMachines() *stateMachines {
 	state := control.NewState()
-	return &stateMachines{control: state, audits: auditstate.Register(state), ledger: accounting.Register(state), garbage: gc.Register(state)}
+	audits := auditstate.Register(state)
+	return &stateMachines{
+		control: state,
+		audits:  audits,
+		ledger:  accounting.Register(state),
+		garbage: gc.Register(state),
+		events:  events.Register(state, audits),
+	}
 }
 
 func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.StateMachine {

@@ -7,6 +7,7 @@
 package auditpb
 
 import (
+	controlpb "github.com/nimbara/nimbara/proto/controlpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1492,12 +1493,13 @@ type NodeAudit struct {
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Region  string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// fleet.Facts.
-	Facts             uint32    `protobuf:"varint,5,opt,name=facts,proto3" json:"facts,omitempty"`
-	PieceCount        int64     `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
-	Counters          *Counters `protobuf:"bytes,7,opt,name=counters,proto3" json:"counters,omitempty"`
-	History           *History  `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
-	ServiceScore      float64   `protobuf:"fixed64,9,opt,name=service_score,json=serviceScore,proto3" json:"service_score,omitempty"`
-	ServiceScoreLimit float64   `protobuf:"fixed64,10,opt,name=service_score_limit,json=serviceScoreLimit,proto3" json:"service_score_limit,omitempty"`
+	Facts             uint32                `protobuf:"varint,5,opt,name=facts,proto3" json:"facts,omitempty"`
+	PieceCount        int64                 `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	Counters          *Counters             `protobuf:"bytes,7,opt,name=counters,proto3" json:"counters,omitempty"`
+	History           *History              `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
+	ServiceScore      float64               `protobuf:"fixed64,9,opt,name=service_score,json=serviceScore,proto3" json:"service_score,omitempty"`
+	ServiceScoreLimit float64               `protobuf:"fixed64,10,opt,name=service_score_limit,json=serviceScoreLimit,proto3" json:"service_score_limit,omitempty"`
+	Record            *controlpb.NodeRecord `protobuf:"bytes,60,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1602,6 +1604,13 @@ func (x *NodeAudit) GetServiceScoreLimit() float64 {
 	return 0
 }
 
+func (x *NodeAudit) GetRecord() *controlpb.NodeRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type ListNodeAuditsResponse_Node struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Alias  uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -1683,7 +1692,7 @@ var File_auditpb_services_proto protoreflect.FileDescriptor
 
 const file_auditpb_services_proto_rawDesc = "" +
 	"\n" +
-	"\x16auditpb/services.proto\x12\x10nimbara.audit.v1\x1a\x13auditpb/state.proto\"\x13\n" +
+	"\x16auditpb/services.proto\x12\x10nimbara.audit.v1\x1a\x13auditpb/state.proto\x1a\x17controlpb/records.proto\"\x13\n" +
 	"\x11LeaseRoundRequest\"\x94\x01\n" +
 	"\x04Task\x120\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x18.nimbara.audit.v1.StripeR\x06stripe\x12#\n" +
@@ -1784,7 +1793,7 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\flast_pass_at\x18\x05 \x01(\x03R\n" +
 	"lastPassAt\")\n" +
 	"\x13GetNodeAuditRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xe5\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x9d\x03\n" +
 	"\tNodeAudit\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\rR\x05alias\x12\x18\n" +
@@ -1797,7 +1806,8 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\ahistory\x18\b \x01(\v2\x19.nimbara.audit.v1.HistoryR\ahistory\x12#\n" +
 	"\rservice_score\x18\t \x01(\x01R\fserviceScore\x12.\n" +
 	"\x13service_score_limit\x18\n" +
-	" \x01(\x01R\x11serviceScoreLimit2\xc0\x01\n" +
+	" \x01(\x01R\x11serviceScoreLimit\x126\n" +
+	"\x06record\x18< \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record2\xc0\x01\n" +
 	"\tAuditWork\x12W\n" +
 	"\n" +
 	"LeaseRound\x12#.nimbara.audit.v1.LeaseRoundRequest\x1a$.nimbara.audit.v1.LeaseRoundResponse\x12Z\n" +
@@ -1868,7 +1878,8 @@ var file_auditpb_services_proto_goTypes = []any{
 	(*Stripe)(nil),                      // 28: nimbara.audit.v1.Stripe
 	(*Counters)(nil),                    // 29: nimbara.audit.v1.Counters
 	(*History)(nil),                     // 30: nimbara.audit.v1.History
-	(*ChangeSuspension)(nil),            // 31: nimbara.audit.v1.ChangeSuspension
+	(*controlpb.NodeRecord)(nil),        // 31: nimbara.control.v1.NodeRecord
+	(*ChangeSuspension)(nil),            // 32: nimbara.audit.v1.ChangeSuspension
 }
 var file_auditpb_services_proto_depIdxs = []int32{
 	28, // 0: nimbara.audit.v1.Task.stripe:type_name -> nimbara.audit.v1.Stripe
@@ -1886,37 +1897,38 @@ var file_auditpb_services_proto_depIdxs = []int32{
 	27, // 12: nimbara.audit.v1.ListNodeAuditsResponse.nodes:type_name -> nimbara.audit.v1.ListNodeAuditsResponse.Node
 	29, // 13: nimbara.audit.v1.NodeAudit.counters:type_name -> nimbara.audit.v1.Counters
 	30, // 14: nimbara.audit.v1.NodeAudit.history:type_name -> nimbara.audit.v1.History
-	0,  // 15: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
-	3,  // 16: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
-	5,  // 17: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
-	10, // 18: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
-	7,  // 19: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
-	13, // 20: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
-	15, // 21: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
-	17, // 22: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
-	19, // 23: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
-	21, // 24: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
-	23, // 25: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
-	25, // 26: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
-	31, // 27: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
-	2,  // 28: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
-	4,  // 29: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
-	6,  // 30: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
-	11, // 31: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
-	8,  // 32: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
-	14, // 33: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
-	16, // 34: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
-	18, // 35: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
-	20, // 36: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
-	22, // 37: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
-	24, // 38: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
-	26, // 39: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
-	26, // 40: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
-	28, // [28:41] is the sub-list for method output_type
-	15, // [15:28] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	31, // 15: nimbara.audit.v1.NodeAudit.record:type_name -> nimbara.control.v1.NodeRecord
+	0,  // 16: nimbara.audit.v1.AuditWork.LeaseRound:input_type -> nimbara.audit.v1.LeaseRoundRequest
+	3,  // 17: nimbara.audit.v1.AuditWork.ReportRound:input_type -> nimbara.audit.v1.ReportRoundRequest
+	5,  // 18: nimbara.audit.v1.AuditFallback.AttemptTasks:input_type -> nimbara.audit.v1.AttemptTasksRequest
+	10, // 19: nimbara.audit.v1.AuditSuspects.ReportSuspects:input_type -> nimbara.audit.v1.ReportSuspectsRequest
+	7,  // 20: nimbara.audit.v1.AuditSuspects.StartExitAudit:input_type -> nimbara.audit.v1.StartExitAuditRequest
+	13, // 21: nimbara.audit.v1.AuditShard.DrawStripes:input_type -> nimbara.audit.v1.DrawStripesRequest
+	15, // 22: nimbara.audit.v1.AuditShard.CheckPieces:input_type -> nimbara.audit.v1.CheckPiecesRequest
+	17, // 23: nimbara.audit.v1.AuditShard.MarkPieces:input_type -> nimbara.audit.v1.MarkPiecesRequest
+	19, // 24: nimbara.audit.v1.AuditScrub.ReportDamage:input_type -> nimbara.audit.v1.ReportDamageRequest
+	21, // 25: nimbara.audit.v1.AuditAdmin.GetAuditStatus:input_type -> nimbara.audit.v1.GetAuditStatusRequest
+	23, // 26: nimbara.audit.v1.AuditAdmin.ListNodeAudits:input_type -> nimbara.audit.v1.ListNodeAuditsRequest
+	25, // 27: nimbara.audit.v1.AuditAdmin.GetNodeAudit:input_type -> nimbara.audit.v1.GetNodeAuditRequest
+	32, // 28: nimbara.audit.v1.AuditAdmin.SetSuspension:input_type -> nimbara.audit.v1.ChangeSuspension
+	2,  // 29: nimbara.audit.v1.AuditWork.LeaseRound:output_type -> nimbara.audit.v1.LeaseRoundResponse
+	4,  // 30: nimbara.audit.v1.AuditWork.ReportRound:output_type -> nimbara.audit.v1.ReportRoundResponse
+	6,  // 31: nimbara.audit.v1.AuditFallback.AttemptTasks:output_type -> nimbara.audit.v1.AttemptTasksResponse
+	11, // 32: nimbara.audit.v1.AuditSuspects.ReportSuspects:output_type -> nimbara.audit.v1.ReportSuspectsResponse
+	8,  // 33: nimbara.audit.v1.AuditSuspects.StartExitAudit:output_type -> nimbara.audit.v1.StartExitAuditResponse
+	14, // 34: nimbara.audit.v1.AuditShard.DrawStripes:output_type -> nimbara.audit.v1.DrawStripesResponse
+	16, // 35: nimbara.audit.v1.AuditShard.CheckPieces:output_type -> nimbara.audit.v1.CheckPiecesResponse
+	18, // 36: nimbara.audit.v1.AuditShard.MarkPieces:output_type -> nimbara.audit.v1.MarkPiecesResponse
+	20, // 37: nimbara.audit.v1.AuditScrub.ReportDamage:output_type -> nimbara.audit.v1.ReportDamageResponse
+	22, // 38: nimbara.audit.v1.AuditAdmin.GetAuditStatus:output_type -> nimbara.audit.v1.AuditStatus
+	24, // 39: nimbara.audit.v1.AuditAdmin.ListNodeAudits:output_type -> nimbara.audit.v1.ListNodeAuditsResponse
+	26, // 40: nimbara.audit.v1.AuditAdmin.GetNodeAudit:output_type -> nimbara.audit.v1.NodeAudit
+	26, // 41: nimbara.audit.v1.AuditAdmin.SetSuspension:output_type -> nimbara.audit.v1.NodeAudit
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_services_proto_init() }

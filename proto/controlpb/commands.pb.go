@@ -1399,7 +1399,8 @@ type JoinNode struct {
 	ObservedIp  string                 `protobuf:"bytes,4,opt,name=observed_ip,json=observedIp,proto3" json:"observed_ip,omitempty"`
 	Full        bool                   `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
 	// As in NodeRecord.
-	AdvertisedAddress string `protobuf:"bytes,6,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	AdvertisedAddress string       `protobuf:"bytes,6,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	Profile           *NodeProfile `protobuf:"bytes,60,opt,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1474,6 +1475,13 @@ func (x *JoinNode) GetAdvertisedAddress() string {
 		return x.AdvertisedAddress
 	}
 	return ""
+}
+
+func (x *JoinNode) GetProfile() *NodeProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
 }
 
 type ChangeNodeAddress struct {
@@ -2191,7 +2199,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
 	"\x0eSetMaintenance\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1a\n" +
-	"\bduration\x18\x02 \x01(\x03R\bduration\"\xc4\x01\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"\xff\x01\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
@@ -2199,7 +2207,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\vobserved_ip\x18\x04 \x01(\tR\n" +
 	"observedIp\x12\x12\n" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12-\n" +
-	"\x12advertised_address\x18\x06 \x01(\tR\x11advertisedAddress\"\xbe\x01\n" +
+	"\x12advertised_address\x18\x06 \x01(\tR\x11advertisedAddress\x129\n" +
+	"\aprofile\x18< \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\"\xbe\x01\n" +
 	"\x11ChangeNodeAddress\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\rR\x0fexpectedVersion\x12\x18\n" +
@@ -2302,8 +2311,8 @@ var file_controlpb_commands_proto_goTypes = []any{
 	nil,                           // 28: nimbara.control.v1.SetSettings.OverridesEntry
 	nil,                           // 29: nimbara.control.v1.SetNodeProfiles.ProfilesEntry
 	(*RegionRule)(nil),            // 30: nimbara.control.v1.RegionRule
-	(*StoreCounter)(nil),          // 31: nimbara.control.v1.StoreCounter
-	(*NodeProfile)(nil),           // 32: nimbara.control.v1.NodeProfile
+	(*NodeProfile)(nil),           // 31: nimbara.control.v1.NodeProfile
+	(*StoreCounter)(nil),          // 32: nimbara.control.v1.StoreCounter
 }
 var file_controlpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.control.v1.Command.operator:type_name -> nimbara.control.v1.OperatorCommand
@@ -2333,16 +2342,17 @@ var file_controlpb_commands_proto_depIdxs = []int32{
 	16, // 24: nimbara.control.v1.OperatorCommand.set_maintenance:type_name -> nimbara.control.v1.SetMaintenance
 	6,  // 25: nimbara.control.v1.OperatorCommand.delete_account:type_name -> nimbara.control.v1.DeleteAccount
 	28, // 26: nimbara.control.v1.SetSettings.overrides:type_name -> nimbara.control.v1.SetSettings.OverridesEntry
-	20, // 27: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
-	31, // 28: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
-	29, // 29: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
-	0,  // 30: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
-	32, // 31: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	31, // 27: nimbara.control.v1.JoinNode.profile:type_name -> nimbara.control.v1.NodeProfile
+	20, // 28: nimbara.control.v1.UpdateLiveness.spaces:type_name -> nimbara.control.v1.NodeSpace
+	32, // 29: nimbara.control.v1.RaiseStoreCounters.counters:type_name -> nimbara.control.v1.StoreCounter
+	29, // 30: nimbara.control.v1.SetNodeProfiles.profiles:type_name -> nimbara.control.v1.SetNodeProfiles.ProfilesEntry
+	0,  // 31: nimbara.control.v1.AdvanceBucketDeletion.step:type_name -> nimbara.control.v1.DeletionStep
+	31, // 32: nimbara.control.v1.SetNodeProfiles.ProfilesEntry.value:type_name -> nimbara.control.v1.NodeProfile
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_commands_proto_init() }

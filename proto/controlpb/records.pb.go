@@ -167,8 +167,10 @@ type NodeRecord struct {
 	// Before this time no grace period of an outage ends. 0 if no maintenance was announced.
 	MaintenanceUntil int64        `protobuf:"varint,40,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
 	Profile          *NodeProfile `protobuf:"bytes,50,opt,name=profile,proto3" json:"profile,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The JoinToken.digest that admitted the node. Empty if it joined at feature version 1.
+	TokenDigest   string `protobuf:"bytes,60,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -362,10 +364,21 @@ func (x *NodeRecord) GetProfile() *NodeProfile {
 	return nil
 }
 
-// What a node states about itself in its heartbeats.
+func (x *NodeRecord) GetTokenDigest() string {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return ""
+}
+
+// What a node's heartbeats show about it.
 type NodeProfile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PayoutAddress string                 `protobuf:"bytes,1,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
+	Contact       string                 `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The node does not answer at its address.
+	Unreachable   bool `protobuf:"varint,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +418,27 @@ func (x *NodeProfile) GetPayoutAddress() string {
 		return x.PayoutAddress
 	}
 	return ""
+}
+
+func (x *NodeProfile) GetContact() string {
+	if x != nil {
+		return x.Contact
+	}
+	return ""
+}
+
+func (x *NodeProfile) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeProfile) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
 }
 
 // After the control time since until that of the next record, the wall clock is ahead by offset.
@@ -1220,7 +1254,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xf8\x05\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\x9b\x06\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -1252,9 +1286,13 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18! \x01(\x03R\tusedBytes\x12+\n" +
 	"\x11maintenance_until\x18( \x01(\x03R\x10maintenanceUntil\x129\n" +
-	"\aprofile\x182 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\"4\n" +
+	"\aprofile\x182 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12!\n" +
+	"\ftoken_digest\x18< \x01(\tR\vtokenDigest\"\x8a\x01\n" +
 	"\vNodeProfile\x12%\n" +
-	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\";\n" +
+	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\x12\x18\n" +
+	"\acontact\x18\x02 \x01(\tR\acontact\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\x12 \n" +
+	"\vunreachable\x18\x04 \x01(\bR\vunreachable\";\n" +
 	"\vClockOffset\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\":\n" +

@@ -160,6 +160,7 @@ type HeartbeatRequest struct {
 	// Absent if the node's program keeps no store counter.
 	StoreCounter  *StoreCounter `protobuf:"bytes,21,opt,name=store_counter,json=storeCounter,proto3" json:"store_counter,omitempty"`
 	PayoutAddress string        `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
+	Contact       string        `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +254,13 @@ func (x *HeartbeatRequest) GetStoreCounter() *StoreCounter {
 func (x *HeartbeatRequest) GetPayoutAddress() string {
 	if x != nil {
 		return x.PayoutAddress
+	}
+	return ""
+}
+
+func (x *HeartbeatRequest) GetContact() string {
+	if x != nil {
+		return x.Contact
 	}
 	return ""
 }
@@ -932,7 +940,10 @@ type GetStatusResponse struct {
 	// Absent unless the node has requested an exit.
 	Exit *ExitProgress `protobuf:"bytes,14,opt,name=exit,proto3" json:"exit,omitempty"`
 	// A store counter above the remembered one, with which the owner adopts a store.
-	NextStoreCounter int64 `protobuf:"varint,20,opt,name=next_store_counter,json=nextStoreCounter,proto3" json:"next_store_counter,omitempty"`
+	NextStoreCounter int64     `protobuf:"varint,20,opt,name=next_store_counter,json=nextStoreCounter,proto3" json:"next_store_counter,omitempty"`
+	Notices          []*Notice `protobuf:"bytes,60,rep,name=notices,proto3" json:"notices,omitempty"`
+	// The value of node.minimum_free_space.
+	MinimumFreeBytes int64 `protobuf:"varint,61,opt,name=minimum_free_bytes,json=minimumFreeBytes,proto3" json:"minimum_free_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1072,6 +1083,89 @@ func (x *GetStatusResponse) GetNextStoreCounter() int64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetNotices() []*Notice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMinimumFreeBytes() int64 {
+	if x != nil {
+		return x.MinimumFreeBytes
+	}
+	return 0
+}
+
+// A fleet.Notice, and its cause if one is recorded.
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Meaning       string                 `protobuf:"bytes,3,opt,name=meaning,proto3" json:"meaning,omitempty"`
+	Action        string                 `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_nodepb_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Notice) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Notice) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Notice) GetMeaning() string {
+	if x != nil {
+		return x.Meaning
+	}
+	return ""
+}
+
+func (x *Notice) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 type ReportDamagedPiecesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024 concatenated entries of 17 bytes: segment ID, piece number.
@@ -1082,7 +1176,7 @@ type ReportDamagedPiecesRequest struct {
 
 func (x *ReportDamagedPiecesRequest) Reset() {
 	*x = ReportDamagedPiecesRequest{}
-	mi := &file_nodepb_node_proto_msgTypes[14]
+	mi := &file_nodepb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1188,7 @@ func (x *ReportDamagedPiecesRequest) String() string {
 func (*ReportDamagedPiecesRequest) ProtoMessage() {}
 
 func (x *ReportDamagedPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[14]
+	mi := &file_nodepb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1201,7 @@ func (x *ReportDamagedPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedPiecesRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamagedPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{14}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportDamagedPiecesRequest) GetPieceIds() []byte {
@@ -1125,7 +1219,7 @@ type ReportDamagedPiecesResponse struct {
 
 func (x *ReportDamagedPiecesResponse) Reset() {
 	*x = ReportDamagedPiecesResponse{}
-	mi := &file_nodepb_node_proto_msgTypes[15]
+	mi := &file_nodepb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1231,7 @@ func (x *ReportDamagedPiecesResponse) String() string {
 func (*ReportDamagedPiecesResponse) ProtoMessage() {}
 
 func (x *ReportDamagedPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[15]
+	mi := &file_nodepb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1244,7 @@ func (x *ReportDamagedPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamagedPiecesResponse.ProtoReflect.Descriptor instead.
 func (*ReportDamagedPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{15}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{16}
 }
 
 var File_nodepb_node_proto protoreflect.FileDescriptor
@@ -1166,7 +1260,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xd2\x02\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xec\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1181,7 +1275,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\vtrash_bytes\x18\x14 \x01(\x04R\n" +
 	"trashBytes\x12B\n" +
 	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\x12%\n" +
-	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\"O\n" +
+	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\x12\x18\n" +
+	"\acontact\x18< \x01(\tR\acontact\"O\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x03R\x05value\x12)\n" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
@@ -1227,7 +1322,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\frequested_at\x18\x01 \x01(\x03R\vrequestedAt\x12.\n" +
 	"\x13initial_piece_count\x18\x02 \x01(\x04R\x11initialPieceCount\x122\n" +
 	"\x15remaining_piece_count\x18\x03 \x01(\x04R\x13remainingPieceCount\x12\x18\n" +
-	"\ablocker\x18\x04 \x01(\tR\ablocker\"\xef\x04\n" +
+	"\ablocker\x18\x04 \x01(\tR\ablocker\"\xd0\x05\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
 	"\x05facts\x18\x02 \x01(\rR\x05facts\x12\x16\n" +
@@ -1246,7 +1341,14 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"paid_bytes\x18\f \x01(\x04R\tpaidBytes\x125\n" +
 	"\bearnings\x18\r \x01(\v2\x19.nimbara.node.v1.EarningsR\bearnings\x121\n" +
 	"\x04exit\x18\x0e \x01(\v2\x1d.nimbara.node.v1.ExitProgressR\x04exit\x12,\n" +
-	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\"9\n" +
+	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\x121\n" +
+	"\anotices\x18< \x03(\v2\x17.nimbara.node.v1.NoticeR\anotices\x12,\n" +
+	"\x12minimum_free_bytes\x18= \x01(\x03R\x10minimumFreeBytes\"f\n" +
+	"\x06Notice\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
+	"\ameaning\x18\x03 \x01(\tR\ameaning\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\"9\n" +
 	"\x1aReportDamagedPiecesRequest\x12\x1b\n" +
 	"\tpiece_ids\x18\x01 \x01(\fR\bpieceIds\"\x1d\n" +
 	"\x1bReportDamagedPiecesResponse2\xc6\x03\n" +
@@ -1269,7 +1371,7 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_nodepb_node_proto_goTypes = []any{
 	(*JoinRequest)(nil),                 // 0: nimbara.node.v1.JoinRequest
 	(*JoinResponse)(nil),                // 1: nimbara.node.v1.JoinResponse
@@ -1285,8 +1387,9 @@ var file_nodepb_node_proto_goTypes = []any{
 	(*Earnings)(nil),                    // 11: nimbara.node.v1.Earnings
 	(*ExitProgress)(nil),                // 12: nimbara.node.v1.ExitProgress
 	(*GetStatusResponse)(nil),           // 13: nimbara.node.v1.GetStatusResponse
-	(*ReportDamagedPiecesRequest)(nil),  // 14: nimbara.node.v1.ReportDamagedPiecesRequest
-	(*ReportDamagedPiecesResponse)(nil), // 15: nimbara.node.v1.ReportDamagedPiecesResponse
+	(*Notice)(nil),                      // 14: nimbara.node.v1.Notice
+	(*ReportDamagedPiecesRequest)(nil),  // 15: nimbara.node.v1.ReportDamagedPiecesRequest
+	(*ReportDamagedPiecesResponse)(nil), // 16: nimbara.node.v1.ReportDamagedPiecesResponse
 }
 var file_nodepb_node_proto_depIdxs = []int32{
 	3,  // 0: nimbara.node.v1.HeartbeatRequest.store_counter:type_name -> nimbara.node.v1.StoreCounter
@@ -1296,21 +1399,22 @@ var file_nodepb_node_proto_depIdxs = []int32{
 	9,  // 4: nimbara.node.v1.GetStatusResponse.failed_audits:type_name -> nimbara.node.v1.AuditRecord
 	11, // 5: nimbara.node.v1.GetStatusResponse.earnings:type_name -> nimbara.node.v1.Earnings
 	12, // 6: nimbara.node.v1.GetStatusResponse.exit:type_name -> nimbara.node.v1.ExitProgress
-	0,  // 7: nimbara.node.v1.NodeService.Join:input_type -> nimbara.node.v1.JoinRequest
-	2,  // 8: nimbara.node.v1.NodeService.Heartbeat:input_type -> nimbara.node.v1.HeartbeatRequest
-	6,  // 9: nimbara.node.v1.NodeService.RequestExit:input_type -> nimbara.node.v1.RequestExitRequest
-	8,  // 10: nimbara.node.v1.NodeService.GetStatus:input_type -> nimbara.node.v1.GetStatusRequest
-	14, // 11: nimbara.node.v1.NodeService.ReportDamagedPieces:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
-	1,  // 12: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
-	5,  // 13: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
-	7,  // 14: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
-	13, // 15: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
-	15, // 16: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 7: nimbara.node.v1.GetStatusResponse.notices:type_name -> nimbara.node.v1.Notice
+	0,  // 8: nimbara.node.v1.NodeService.Join:input_type -> nimbara.node.v1.JoinRequest
+	2,  // 9: nimbara.node.v1.NodeService.Heartbeat:input_type -> nimbara.node.v1.HeartbeatRequest
+	6,  // 10: nimbara.node.v1.NodeService.RequestExit:input_type -> nimbara.node.v1.RequestExitRequest
+	8,  // 11: nimbara.node.v1.NodeService.GetStatus:input_type -> nimbara.node.v1.GetStatusRequest
+	15, // 12: nimbara.node.v1.NodeService.ReportDamagedPieces:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
+	1,  // 13: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
+	5,  // 14: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
+	7,  // 15: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
+	13, // 16: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
+	16, // 17: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_nodepb_node_proto_init() }
@@ -1324,7 +1428,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

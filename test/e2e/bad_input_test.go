@@ -157,7 +157,7 @@ var servicesByCaller = map[string][]string{
 	},
 	"admin": {
 		"Admin", "AuditAdmin", "CoordinatorAdmin", "Fleet", "GarbageAdmin", "GatewayAdmin",
-		"Inspection", "Ledger", "LostObjects", "Reconciliation", "ReportService", "Security", "WorkerService",
+		"Inspection", "Ledger", "LostObjects", "Reconciliation", "ReportService", "Security", "Webhooks", "WorkerService",
 	},
 }
 

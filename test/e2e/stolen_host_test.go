@@ -155,15 +155,15 @@ func TestAdminAccessIsLimitedLoggedAndRevocable(t *testing.T) {
 	cluster.requireRefusal("certificate revoke --role admin --name admin", "cannot revoke itself")
 	cluster.requireRefusal("certificate revoke --role node --name a", "unknown role")
 
-	status := cluster.WaitForStatus(t, "a control leader", func(admin.Status) bool { return true })
-	leaderIndex := slices.IndexFunc(status.Coordinators, func(member router.Coordinator) bool {
-		return member.LeadsControl
-	})
-	leader, follower := status.Coordinators[leaderIndex].Name, status.Coordinators[(leaderIndex+1)%3].Name
+	leader, follower := cluster.getControlLeader(), "coordinator-0"
+	if leader == follower {
+		follower = "coordinator-1"
+	}
 	cluster.requireSuccess("certificate revoke --role coordinator --name " + leader)
 	cluster.WaitForStatus(t, leader+" to lead nothing", func(status admin.Status) bool {
-		revoked := status.Coordinators[leaderIndex]
-		return !revoked.LeadsControl && revoked.ShardsLed == 0
+		return slices.ContainsFunc(status.Coordinators, func(member router.Coordinator) bool {
+			return member.Name == leader && !member.LeadsControl && member.ShardsLed == 0
+		})
 	})
 	cluster.requireRefusal("certificate revoke --role coordinator --name "+follower, "expected a majority")
 	cluster.requireRoundTrip(0)
@@ -189,7 +189,7 @@ func (cluster operatedCluster) checkViewerRole() {
 		}
 		return err
 	})
-	_, err := viewer.Admin.GetNodeAudit(ctx, fmt.Sprint(cluster.nodes[0].NodeID))
+	_, err := viewer.Admin.GetNodeAudit(ctx, cluster.nodes[0].NodeID)
 	testcheck.RequireNoError(t, err)
 	requirePermissionDenied(t, "SetSettings", viewer.Admin.SetSettings(ctx, map[string]string{"gc.paused": "true"}))
 	_, err = fleetwatch.New(ctx, viewer.Router, nil)
@@ -219,4 +219,12 @@ func (cluster operatedCluster) checkRevocationEndsCallStream() {
 	testcheck.RequireNoError(t, err)
 	_, err = stream.Recv()
 	requirePermissionDenied(t, "a new call stream", rpcerror.FromStatus(err))
+}
+
+func (cluster operatedCluster) getControlLeader() string {
+	leadsControl := func(member router.Coordinator) bool { return member.LeadsControl }
+	status := cluster.WaitForStatus(cluster.t, "a control leader", func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Coordinators, leadsControl)
+	})
+	return status.Coordinators[slices.IndexFunc(status.Coordinators, leadsControl)].Name
 }

@@ -18,6 +18,7 @@ const (
 	OrderRootKey       Purpose = "nimbara order root key v1"
 	SegmentKeyWrapping Purpose = "nimbara segment key wrapping v1"
 	Tickets            Purpose = "nimbara tickets v1"
+	WebhookSecrets     Purpose = "nimbara webhook secrets v1"
 )
 
 // DeriveSubkey returns the HKDF-SHA256 subkey of masterKey for purpose.

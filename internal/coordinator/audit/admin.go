@@ -133,6 +133,7 @@ func (service *Service) describeNode(current *term, node *fleet.Node) *auditpb.N
 	current.mutex.Unlock()
 	nodeReputation := service.config.State.GetReputation(node.Alias)
 	audit := &auditpb.NodeAudit{
+		Record:            service.config.Control.GetNode(node.Alias),
 		NodeId:            node.ID[:],
 		Alias:             uint32(node.Alias),
 		Address:           node.Address,

@@ -175,6 +175,11 @@ func (change *Change) setSettings(overrides map[string]string) error {
 		change.state.overrides.put(change.Store, &controlpb.SettingOverride{Name: name, Value: overrides[name]})
 	}
 	change.settings, change.settingsChanged = values, true
+	if _, found := overrides[settings.NodeMinimumVersion.GetName()]; found {
+		for _, node := range change.state.ListNodes() {
+			change.updateProfileFacts(node)
+		}
+	}
 	return nil
 }
 

@@ -28,6 +28,7 @@ const (
 	TagAccounting  Tag = 'p'
 	TagIncarnation Tag = 'i'
 	TagGC          Tag = 'g'
+	TagEvents      Tag = 'e'
 	TagSecurity    Tag = 's'
 )
 

@@ -40,6 +40,10 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 	generation := order.Generation(state.GetOrderKeys().GetCurrent().GetGeneration())
 	node.KeyVersion = uint32(order.WithGeneration(1, generation))
 	setOwner(node, token.Owner)
+	if change.FeatureVersion >= feature.Version2 {
+		node.TokenDigest = token.Digest
+		node.Profile = command.Profile
+	}
 	if command.Full {
 		node.Facts |= uint32(fleet.Full)
 	}
@@ -51,6 +55,7 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 	state.joinTokens.put(change.Store, token)
 	state.counters.LastAlias++
 	change.putNode(node)
+	change.updateProfileFacts(node)
 	return uint64(node.Alias), nil
 }
 

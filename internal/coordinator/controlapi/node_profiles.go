@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/release"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -41,11 +42,16 @@ func newNodeProfile(request *nodepb.HeartbeatRequest) *controlpb.NodeProfile {
 	if fleet.ValidatePayoutAddress(request.PayoutAddress) == nil {
 		profile.PayoutAddress = request.PayoutAddress
 	}
+	if fleet.ValidateContact(request.Contact) == nil {
+		profile.Contact = request.Contact
+	}
+	if release.IsWellFormed(request.Version) {
+		profile.Version = request.Version
+	}
 	return profile
 }
 
-func (recorder *profileRecorder) observeHeartbeat(node *controlpb.NodeRecord, request *nodepb.HeartbeatRequest) {
-	profile := newNodeProfile(request)
+func (recorder *profileRecorder) observeProfile(node *controlpb.NodeRecord, profile *controlpb.NodeProfile) {
 	isUnchanged := proto.Equal(profile, node.Profile) || node.Profile == nil && proto.Size(profile) == 0
 	if isUnchanged || recorder.replica.group.GetFeatureVersion() < feature.Version2 {
 		return

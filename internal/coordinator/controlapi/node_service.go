@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
@@ -110,8 +111,13 @@ func (service *nodeService) admitNode(ctx context.Context, caller peerauth.Peer,
 		return err
 	}
 	view, _ := service.replica.state.GetView()
+	var profile *controlpb.NodeProfile
+	if service.replica.group.GetFeatureVersion() >= feature.Version2 {
+		profile = newNodeProfile(&nodepb.HeartbeatRequest{Version: request.Version})
+	}
 	return service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-		NodeId: caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
+		Profile: profile,
+		NodeId:  caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
 		Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
 		Full: clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
 	}}})
@@ -141,7 +147,6 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 		// The leader must still see this instance, to admit it once the other stops.
 		return nil, cmp.Or(service.forwarder.enqueueHeartbeat(heartbeat), errDuplicateInstance)
 	}
-	service.profiles.observeHeartbeat(node, request)
 	response := service.newHeartbeatResponse(node)
 	response.NextStoreCounter = nextStoreCounter
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
@@ -154,6 +159,10 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 	if addressErr != nil {
 		response.AddressError = addressErr.Error()
 	}
+	profile := newNodeProfile(request)
+	hasDialFailed := addressErr != nil && !errors.Is(addressErr, errVerificationPending)
+	profile.Unreachable = !isReachable && (hasDialFailed || node.GetProfile().GetUnreachable())
+	service.profiles.observeProfile(node, profile)
 	// A node that clients cannot find at its recorded address becomes offline.
 	if isReachable {
 		if err := service.forwarder.enqueueHeartbeat(heartbeat); err != nil {
@@ -211,6 +220,8 @@ func (service *nodeService) GetStatus(ctx context.Context, _ *nodepb.GetStatusRe
 		Region:  service.replica.state.GetRegionName(fleet.RegionID(node.Region)),
 		Vetting: &nodepb.Vetting{Vetted: !facts.HasAny(fleet.Unvetted)},
 	}
+	view, _ := service.replica.state.GetView()
+	status.MinimumFreeBytes = settings.NodeMinimumFreeSpace.Get(view.Settings)
 	status.NextStoreCounter = service.counters.issueCounter(alias, 0)
 	if facts.HasAny(fleet.Exiting) {
 		status.Exit = &nodepb.ExitProgress{RequestedAt: node.ExitRequestedAt}

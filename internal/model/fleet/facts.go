@@ -29,6 +29,11 @@ const (
 	// Unserving holds while the node leaves too many reads unserved. It exists from
 	// feature.Version2 on.
 	Unserving
+	// Outdated holds while the node's version is below node.minimum_version.
+	Outdated
+	// Unreachable holds while the node's last heartbeat named an address at which it does not
+	// answer. It only explains Offline, which follows.
+	Unreachable
 )
 
 const (
@@ -47,7 +52,7 @@ func (facts Facts) IsFinal() bool { return facts.HasAny(finalFacts) }
 func (facts Facts) IsEligible() bool { return !facts.HasAny(unhealthyFacts | Contained) }
 
 // IsSelectable reports whether placement may choose the node.
-func (facts Facts) IsSelectable() bool { return facts.IsEligible() && !facts.HasAny(Full) }
+func (facts Facts) IsSelectable() bool { return facts.IsEligible() && !facts.HasAny(Full|Outdated) }
 
 // IsHealthy reports whether the node's pieces count toward segment health.
 func (facts Facts) IsHealthy() bool { return !facts.HasAny(unhealthyFacts) }

@@ -50,7 +50,7 @@ func MeasureSpaceWithout(view fleet.View, isLost func(*fleet.Node) bool) SpaceBu
 			continue
 		}
 		reserved = append(reserved, float64(reserve.GetReservedBytes(node.Space)))
-		if !node.Facts.HasAny(fleet.Full) {
+		if !node.Facts.HasAny(fleet.Full | fleet.Outdated) {
 			free = append(free, float64(reserve.GetRepairBytes(node.Space)))
 		}
 	}

@@ -1,6 +1,10 @@
 package settings
 
-import "time"
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/release"
+)
 
 // Settings of node membership and liveness.
 var (
@@ -18,6 +22,10 @@ var (
 		Name: "node.allow_private_addresses", Default: "false", Development: "true",
 		Help: "Accepts nodes that advertise private or loopback addresses.",
 	})
+	NodeMinimumVersion = define(Definition{
+		Name: "node.minimum_version", Default: "",
+		Help: "A node with an older release, such as one before v1.4.0, receives no new pieces. Empty admits all.",
+	}, func(text string) (string, error) { return text, release.CheckMinimum(text) })
 	NodeMinimumFreeSpace = defineBytes(Definition{
 		Name: "node.minimum_free_space", Default: "256MiB", Development: "4MiB",
 		Help: "A node that reports less free space receives no new pieces.",

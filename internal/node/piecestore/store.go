@@ -167,7 +167,7 @@ func openDirectory(root directory, options Options) (*Store, error) {
 		files:             fileCache{directory: root},
 		logger:            cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		allocation:        options.Allocation,
-		logSizeLimit:      min(max(options.Allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit),
+		logSizeLimit:      getLogSizeLimit(options.Allocation),
 		owner:             options.Owner,
 		maintenanceNeeded: make(chan struct{}, 1),
 		growthSignal:      make(chan struct{}, 1),
@@ -225,10 +225,21 @@ func (store *Store) recordGrowth(size int64) {
 	}
 }
 
+func getLogSizeLimit(allocation int64) int64 {
+	return min(max(allocation/logsPerAllocation, minLogSizeLimit), maxLogSizeLimit)
+}
+
+func getCompactionReserve(logSizeLimit int64) int64 { return logSizeLimit + logSizeLimit/2 }
+
+// GetUsableBytes returns the Usage.FreeBytes of an empty store on a disk larger than allocation.
+func GetUsableBytes(allocation int64) int64 {
+	return max(allocation-getCompactionReserve(getLogSizeLimit(allocation)), 0)
+}
+
 // getFreeBytes keeps room for the copy of one log, and for the derived files that
 // are not written yet. The caller holds mutex.
 func (store *Store) getFreeBytes() int64 {
-	reserve := store.logSizeLimit + store.logSizeLimit/2
+	reserve := getCompactionReserve(store.logSizeLimit)
 	return max(min(store.allocation-store.usage.DiskBytes, store.availableBytes)-reserve, 0)
 }
 

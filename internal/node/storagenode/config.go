@@ -51,6 +51,8 @@ type Config struct {
 	SendLimit string `toml:"send_limit,omitempty" comment:"Bytes a second that the node may send, such as 5MB."`
 	// PayoutAddress is empty, or valid for fleet.ValidatePayoutAddress.
 	PayoutAddress string `toml:"payout_address,omitempty" comment:"Where the network's operator sends the pay."`
+	// Contact is valid for fleet.ValidateContact.
+	Contact string `toml:"contact,omitempty" comment:"How the network's operator reaches the owner."`
 }
 
 // Validate returns an error that names the first invalid key.
@@ -83,6 +85,9 @@ func (config Config) Validate() error {
 		return err
 	}
 	if err := fleet.ValidatePayoutAddress(config.PayoutAddress); err != nil {
+		return err
+	}
+	if err := fleet.ValidateContact(config.Contact); err != nil {
 		return err
 	}
 	_, err = config.parseAllocation()

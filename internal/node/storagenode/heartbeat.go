@@ -103,7 +103,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		Address: n.config.Address, InstanceId: loop.instanceID, Version: n.options.Version,
 		FreeBytes: uint64(usage.FreeBytes), UsedBytes: uint64(usage.DiskBytes), PieceCount: uint64(usage.PieceCount),
 		TrashBytes: uint64(usage.TrashBytes), StoreCounter: n.counter.newReport(current.OfflineTimeout),
-		PayoutAddress: n.config.PayoutAddress,
+		PayoutAddress: n.config.PayoutAddress, Contact: n.config.Contact,
 	}
 	// One interval and two unresponsive coordinators stay within the offline timeout.
 	return loop.client.callAny(ctx, current, current.OfflineTimeout/4, func(ctx context.Context, service nodepb.NodeServiceClient) error {

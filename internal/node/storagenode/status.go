@@ -54,7 +54,8 @@ type NetworkStatus struct {
 	PaidBytes               uint64        `json:"paid_bytes"`
 	Earnings                Earnings      `json:"earnings"`
 	// Serving is false while the node leaves too many reads unserved.
-	Serving bool `json:"serving"`
+	Serving bool     `json:"serving"`
+	Notices []Notice `json:"notices"`
 	// Exit is nil unless the node has requested an exit.
 	Exit *ExitProgress `json:"exit"`
 }
@@ -133,6 +134,7 @@ func (m *member) buildStatus(ctx context.Context, current *session, local snapsh
 		reply, err := service.GetStatus(ctx, &nodepb.GetStatusRequest{})
 		if err == nil {
 			result.NetworkStatus = convertNetworkStatus(reply)
+			result.Notices = listNotices(reply, result.AllocationBytes)
 		}
 		return err
 	})

@@ -61,8 +61,8 @@ func (status Status) listRows() statusRows {
 
 func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 	rows.addRow("State", "%s", network.State)
-	if !network.Serving {
-		rows.addRow("Problem", "too many reads fail or are too slow, so the node is unpaid; check its link and its disk")
+	for _, notice := range network.Notices {
+		notice.addRows(rows)
 	}
 	rows.addRow("Region", "%s", network.Region)
 	rows.addRow("Paid", "%s in %d pieces", formatBytes(network.PaidBytes), network.PaidPieceCount)

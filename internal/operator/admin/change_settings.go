@@ -4,11 +4,15 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/release"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 // reactionTime is the time that an operator needs to notice a wrong deadline.
 const reactionTime = 24 * time.Hour
+
+// maxOutdatedPercent of the active nodes may fall below node.minimum_version without confirmation.
+const maxOutdatedPercent = 10
 
 // PlanSettings describes Client.SetSettings. Its Members are the nodes that a shortened
 // deadline can disqualify within reactionTime.
@@ -34,5 +38,17 @@ func (current *Fleet) PlanSettings(overrides map[string]string) (*Change, error)
 	if expiresSoon(settings.NodeOfflineDisqualifyAfter, 0) {
 		change.addHazard("every outage of %s would disqualify its nodes", settings.NodeOfflineDisqualifyAfter.Get(values))
 	}
+	change.addVersionHazard(settings.NodeMinimumVersion.Get(values))
 	return change, nil
+}
+
+func (change *Change) addVersionHazard(minimumVersion string) {
+	outdated := FilterMembers(listActiveWithout(change.fleet.Members, 0), func(member Member) bool {
+		return release.IsOlder(member.Version, minimumVersion)
+	})
+	activeCount := change.fleet.countActiveNodes()
+	if len(listActiveWithout(outdated, fleet.Outdated)) > 0 && len(outdated)*100 > activeCount*maxOutdatedPercent {
+		change.addHazard("%d of %d nodes are older than %s and would get no new pieces",
+			len(outdated), activeCount, minimumVersion)
+	}
 }

@@ -27,6 +27,7 @@ type NodeAudit struct {
 	AuditsPending int           `json:"audits_pending"`
 	Score         float64       `json:"score"`
 	ScoreLimit    float64       `json:"score_limit"`
+	Profile
 	// LastAuditPassedAt is nil if no pass is recorded.
 	LastAuditPassedAt *time.Time `json:"last_audit_passed_at"`
 	// Serving is false from ServiceScoreLimit until the node has recovered.
@@ -91,6 +92,7 @@ func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 	node.History.CopyTo(&record)
 	facts := fleet.Facts(node.Facts)
 	report := NodeAudit{
+		Profile:       convertProfile(node.Record),
 		NodeID:        id,
 		Alias:         ids.NodeAlias(node.Alias),
 		State:         facts.Summarize(),

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/auditpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -29,8 +30,9 @@ type Member struct {
 	Facts  fleet.Facts   `json:"-"`
 	Region string        `json:"region"`
 	Owner  string        `json:"owner"`
-	Vetted bool          `json:"vetted"`
-	Full   bool          `json:"full"`
+	Profile
+	Vetted bool `json:"vetted"`
+	Full   bool `json:"full"`
 	// Serving is false while the node leaves too many reads unserved.
 	Serving bool   `json:"serving"`
 	Address string `json:"address"`
@@ -47,6 +49,36 @@ type Member struct {
 	MaintenanceSeconds int64 `json:"maintenance_seconds"`
 
 	offlineSince clustertime.Time
+}
+
+// Profile identifies a node's owner and program. The node states Contact, PayoutAddress and Version itself.
+type Profile struct {
+	Contact       string `json:"contact"`
+	PayoutAddress string `json:"payout_address"`
+	// TokenID is the JoinToken.ID that admitted the node, if it is recorded.
+	TokenID string `json:"token_id"`
+	Version string `json:"version"`
+	// Outdated holds while Version is below node.minimum_version.
+	Outdated bool `json:"outdated"`
+}
+
+func convertProfile(record *controlpb.NodeRecord) Profile {
+	return Profile{
+		Contact:       record.GetProfile().GetContact(),
+		PayoutAddress: record.GetProfile().GetPayoutAddress(),
+		TokenID:       record.GetTokenDigest(),
+		Version:       record.GetProfile().GetVersion(),
+		Outdated:      fleet.Facts(record.GetFacts()).HasAny(fleet.Outdated),
+	}
+}
+
+// DescribeVersion returns Version and Outdated as text.
+func (profile Profile) DescribeVersion() string {
+	version := cmp.Or(profile.Version, "unknown")
+	if profile.Outdated {
+		return version + " (outdated)"
+	}
+	return version
 }
 
 // Heartbeat is a node's last report of itself.
@@ -98,6 +130,7 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 			Vetted: !node.Facts.HasAny(fleet.Unvetted), Full: node.Facts.HasAny(fleet.Full),
 			Serving: !node.Facts.HasAny(fleet.Unserving),
 			Owner:   status.Record.Owner, Address: node.Address,
+			Profile:            convertProfile(status.Record),
 			JoinedAt:           convertTime(cmp.Or(status.JoinedUnixNanos, status.Record.JoinedAt)),
 			Offline:            node.Facts.HasAny(fleet.Offline),
 			ObservedIP:         observedIP.Unmap(),

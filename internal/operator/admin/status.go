@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/eventpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -96,6 +97,7 @@ type statusSources struct {
 	gateways       *controlpb.GatewayList
 	workers        []*repairpb.WorkerReport
 	objectCount    *uint64
+	delivery       *eventpb.WebhookStatus
 	reconciliation *restorepb.Progress
 	// settings is nil if they could not be read.
 	settings *settings.Values
@@ -164,6 +166,7 @@ func (client *Client) fetchLeaderSources(ctx context.Context, maxAge time.Durati
 	})
 	calls.Go(func() { sources.gateways = client.fetchGateways(ctx) })
 	calls.Go(func() { sources.reconciliation = client.fetchReconciliation(ctx) })
+	calls.Go(func() { sources.delivery = client.fetchDelivery(ctx) })
 	calls.Go(func() { sources.workers = client.fetchWorkers(ctx) })
 	calls.Wait()
 	if sources.reportsErr == nil {
@@ -212,6 +215,7 @@ func composeStatus(sources statusSources) Status {
 	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
 	status.addGatewayAlerts(sources.gateways)
 	status.addWorkers(sources.workers)
+	status.addWebhookAlert(sources.delivery)
 	status.sortAlerts()
 	return status
 }

@@ -13,7 +13,7 @@ import (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newNodesCommand(), newSetCommand(), newSettingsCommand(),
-		newAccountCommand(), newKeyCommand(), newTokenCommand(), newRegionCommand(),
+		newAccountCommand(), newKeyCommand(), newTokenCommand(), newRegionCommand(), newWebhookCommand(),
 	}
 }
 

@@ -66,6 +66,8 @@ func writeNodes(output io.Writer, nodes []admin.Node) {
 		"FAILED",
 		"OWED",
 		"OWNER",
+		"VERSION",
+		"CONTACT",
 	)
 	for _, node := range nodes {
 		freeSpace := "unknown"
@@ -85,6 +87,8 @@ func writeNodes(output io.Writer, nodes []admin.Node) {
 			node.AuditsFailed,
 			node.AuditsPending,
 			cmp.Or(node.Owner, "-"),
+			node.DescribeVersion(),
+			cmp.Or(node.Contact, "-"),
 		)
 	}
 }

@@ -1,6 +1,7 @@
 package nodeadmin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -13,6 +14,10 @@ import (
 func writeReport(output io.Writer, report admin.NodeAudit) {
 	cli.WriteRow(output, "Node", report.NodeID)
 	cli.WriteRow(output, "Location", report.Address+" in "+report.Region)
+	cli.WriteRow(output, "Version", report.DescribeVersion())
+	cli.WriteRow(output, "Contact", cmp.Or(report.Contact, "none"))
+	cli.WriteRow(output, "Payout address", cmp.Or(report.PayoutAddress, "none"))
+	cli.WriteRow(output, "Join token", cmp.Or(report.TokenID, "unknown"))
 	cli.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)", report.State, report.Vetted, report.Paid))
 	if verdict := report.Verdict; verdict != nil {
 		// Quoting keeps control characters in an operator's text from reaching the terminal.

@@ -1,0 +1,105 @@
+package events
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"net/url"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	pb "github.com/nimbara/nimbara/proto/eventpb"
+)
+
+const maxURLLength = 2048
+
+// Service implements eventpb.WebhooksServer and delivers the queue.
+type Service struct {
+	pb.UnimplementedWebhooksServer
+	// State is a module of Group, the control group.
+	State     *State
+	Group     replication.Group
+	MasterKey [32]byte
+	Logger    *slog.Logger
+
+	// lastError is nil unless the last attempt failed.
+	lastError atomic.Pointer[string]
+}
+
+// Register adds the Webhooks service.
+func (service *Service) Register(registrar grpc.ServiceRegistrar) {
+	pb.RegisterWebhooksServer(registrar, service)
+}
+
+// NewCollector returns the metric of the queue's length.
+func (service *Service) NewCollector() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "nimbara_webhook_pending_events",
+		Help: "Node events that the webhook has not accepted yet.",
+	}, func() float64 { return float64(service.State.CountPendingEvents()) })
+}
+
+// SetWebhook implements eventpb.WebhooksServer.
+func (service *Service) SetWebhook(ctx context.Context, webhook *pb.Webhook) (*pb.WebhookStatus, error) {
+	if webhook.Url != "" && !isAcceptedURL(webhook.Url) {
+		return nil, fmt.Errorf("URL is %.80q, expected at most %d bytes with https, or http to a loopback address: %w",
+			webhook.Url, maxURLLength, rpcerror.ErrInvalidArgument)
+	}
+	command := &pb.Command{Operation: &pb.Command_SetWebhook{SetWebhook: webhook}}
+	if _, err := control.Propose(ctx, service.Group, control.TagEvents, command); err != nil {
+		return nil, err
+	}
+	service.lastError.Store(nil)
+	return service.GetWebhook(ctx, nil)
+}
+
+// isAcceptedURL keeps the owners' contacts from crossing a network in plaintext.
+func isAcceptedURL(text string) bool {
+	parsed, err := url.Parse(text)
+	if err != nil || len(text) > maxURLLength || parsed.Hostname() == "" {
+		return false
+	}
+	address, _ := netip.ParseAddr(parsed.Hostname()) // The zero address is not loopback.
+	isLoopback := address.IsLoopback() || parsed.Hostname() == "localhost"
+	return parsed.Scheme == "https" || (parsed.Scheme == "http" && isLoopback)
+}
+
+// GetWebhook implements eventpb.WebhooksServer.
+func (service *Service) GetWebhook(ctx context.Context, request *pb.GetWebhookRequest) (*pb.WebhookStatus, error) {
+	status, err := service.GetDelivery(ctx, request)
+	if webhook := service.State.outbox.Load().GetWebhook(); err == nil && webhook.GetUrl() != "" {
+		status.Url = webhook.Url
+		status.Secret = service.deriveSecret(webhook)
+	}
+	return status, err
+}
+
+// GetDelivery implements eventpb.WebhooksServer.
+func (service *Service) GetDelivery(ctx context.Context, _ *pb.GetWebhookRequest) (*pb.WebhookStatus, error) {
+	if err := service.Group.Read(ctx, func(kv.Reader, clustertime.Time) error { return nil }); err != nil {
+		return nil, err
+	}
+	status := &pb.WebhookStatus{
+		PendingCount: service.State.CountPendingEvents(),
+		DroppedCount: service.State.outbox.Load().GetDroppedCount(),
+	}
+	if lastError := service.lastError.Load(); lastError != nil {
+		status.LastError = *lastError
+	}
+	return status, nil
+}
+
+func (service *Service) deriveSecret(webhook *pb.Webhook) string {
+	secret := masterkey.DeriveSubkey(service.MasterKey, masterkey.WebhookSecrets+masterkey.Purpose(" "+webhook.Id))
+	return hex.EncodeToString(secret[:])
+}

@@ -1,0 +1,52 @@
+# Surviving a stolen host
+
+**Decision.** Revocations, order key generations and the admin log are one module of the control group. A revocation closes
+connections. The order key rotates in three timed phases. One interceptor logs every admin call that is not a listed read, before
+it runs, and the same list defines the viewer role. The rejected options below were judged by reasoning; none was built.
+
+## Problem
+
+A role certificate was valid for two years whatever happened. Every worker held the order root key, which was derived from the
+master key alone. The dashboard ran with an admin bundle. Nothing recorded who had changed what.
+
+## Revocation
+
+| Option | Verdict |
+|---|---|
+| Check at the TLS handshake | Misses open connections, which last for weeks |
+| Check at the start of each request | Misses a gateway's call stream and Raft's stream. Kept for its clear error |
+| Check each message of each stream | Each stream needs its own code, on the hottest paths |
+| Close the socket, in a wrapper of the transport credentials | Chosen: covers every stream, inbound and outbound, at no cost per message |
+
+Outbound matters: a leader would otherwise keep sending its log to a revoked coordinator. A revoked client's new connections
+complete the handshake with a customer's limits, because a refused handshake looks like an outage and the router retries it until the timeout.
+
+A revocation names a role and a name, not a serial number, which the operator would have to read from the stolen file. Revoking "all
+issued before now" would allow reuse of a name, but would depend on the wall clock of the offline machine that issues certificates.
+
+**Restore.** A backup lacks later revocations, and the order key in it is the stolen one. The command line therefore copies the list to the admin bundle,
+and `cluster restore` applies it before the first start. If it adds any, it also replaces the order key. Telling the operator to revoke again
+would leave a window in which a stolen admin can act.
+
+## Order key
+
+The existing per-node key version was no help: a worker derives every version from the root. Its high byte now selects the
+root. That changes neither the order format nor the node, which already accepts a list of keys. A root is derived from the master
+key and the control time of its creation. Deriving it from the generation alone would bring back a stolen key after a restore.
+
+Switching at once would make every node refuse orders for up to a heartbeat interval, hence the distribution phase. It is timed, not
+acknowledged: a node without a heartbeat in that time is offline anyway, and one acknowledgement per node would need a node upgrade.
+
+Measured once, on a shared machine with 42 nodes and a grace of 5 s: 622 sequential uploads and downloads of 200 kB during the
+rotation, none failed. The old key was accepted by 42 nodes before and by 0 after (`TestRevokedWorkerLosesAccessWithoutDowntime`).
+
+## Admin log
+
+A caller field in each command would be atomic with the change, but admin calls reach five control modules, the shards and
+Raft's membership, and each new one could forget it. The interceptor costs two more log entries per change and can leave an outcome
+unknown, but no change is unrecorded. An unlisted method counts as a change, so forgetting fails safe. The log has no size limit, because a
+limit would let a thief push out the evidence.
+
+## Not solved
+
+The master key and the authority cannot be rotated, so a stolen coordinator needs a new cluster. Nodes and gateways do not learn revocations.
