@@ -1401,8 +1401,10 @@ type JoinNode struct {
 	// As in NodeRecord.
 	AdvertisedAddress string       `protobuf:"bytes,6,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
 	Profile           *NodeProfile `protobuf:"bytes,60,opt,name=profile,proto3" json:"profile,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node has pieces that only lost entries listed. It gets no filter until it is reconciled.
+	NeedsListing  bool `protobuf:"varint,21,opt,name=needs_listing,json=needsListing,proto3" json:"needs_listing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinNode) Reset() {
@@ -1482,6 +1484,13 @@ func (x *JoinNode) GetProfile() *NodeProfile {
 		return x.Profile
 	}
 	return nil
+}
+
+func (x *JoinNode) GetNeedsListing() bool {
+	if x != nil {
+		return x.NeedsListing
+	}
+	return false
 }
 
 type ChangeNodeAddress struct {
@@ -2199,7 +2208,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
 	"\x0eSetMaintenance\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1a\n" +
-	"\bduration\x18\x02 \x01(\x03R\bduration\"\xff\x01\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"\xa4\x02\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
@@ -2208,7 +2217,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"observedIp\x12\x12\n" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12-\n" +
 	"\x12advertised_address\x18\x06 \x01(\tR\x11advertisedAddress\x129\n" +
-	"\aprofile\x18< \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\"\xbe\x01\n" +
+	"\aprofile\x18< \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12#\n" +
+	"\rneeds_listing\x18\x15 \x01(\bR\fneedsListing\"\xbe\x01\n" +
 	"\x11ChangeNodeAddress\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\rR\x0fexpectedVersion\x12\x18\n" +

@@ -26,9 +26,11 @@ type JoinRequest struct {
 	// The opaque secret of the join token.
 	TokenSecret []byte `protobuf:"bytes,1,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	// HOST:PORT at which clients reach the node.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	FreeBytes     uint64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Version       string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	Address   string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	FreeBytes uint64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Version   string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Set by a node whose record a restore or an override has lost.
+	HasPieces     bool `protobuf:"varint,21,opt,name=has_pieces,json=hasPieces,proto3" json:"has_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *JoinRequest) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *JoinRequest) GetHasPieces() bool {
+	if x != nil {
+		return x.HasPieces
+	}
+	return false
 }
 
 type JoinResponse struct {
@@ -944,6 +953,8 @@ type GetStatusResponse struct {
 	Notices          []*Notice `protobuf:"bytes,60,rep,name=notices,proto3" json:"notices,omitempty"`
 	// The value of node.minimum_free_space.
 	MinimumFreeBytes int64 `protobuf:"varint,61,opt,name=minimum_free_bytes,json=minimumFreeBytes,proto3" json:"minimum_free_bytes,omitempty"`
+	// Like paid_piece_count, but also while the node is not paid.
+	ListedPieceCount uint64 `protobuf:"varint,21,opt,name=listed_piece_count,json=listedPieceCount,proto3" json:"listed_piece_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1093,6 +1104,13 @@ func (x *GetStatusResponse) GetNotices() []*Notice {
 func (x *GetStatusResponse) GetMinimumFreeBytes() int64 {
 	if x != nil {
 		return x.MinimumFreeBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetListedPieceCount() uint64 {
+	if x != nil {
+		return x.ListedPieceCount
 	}
 	return 0
 }
@@ -1251,13 +1269,15 @@ var File_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x11nodepb/node.proto\x12\x0fnimbara.node.v1\"\x83\x01\n" +
+	"\x11nodepb/node.proto\x12\x0fnimbara.node.v1\"\xa2\x01\n" +
 	"\vJoinRequest\x12!\n" +
 	"\ftoken_secret\x18\x01 \x01(\fR\vtokenSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"<\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"has_pieces\x18\x15 \x01(\bR\thasPieces\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"\xec\x02\n" +
@@ -1322,7 +1342,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\frequested_at\x18\x01 \x01(\x03R\vrequestedAt\x12.\n" +
 	"\x13initial_piece_count\x18\x02 \x01(\x04R\x11initialPieceCount\x122\n" +
 	"\x15remaining_piece_count\x18\x03 \x01(\x04R\x13remainingPieceCount\x12\x18\n" +
-	"\ablocker\x18\x04 \x01(\tR\ablocker\"\xd0\x05\n" +
+	"\ablocker\x18\x04 \x01(\tR\ablocker\"\xfe\x05\n" +
 	"\x11GetStatusResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
 	"\x05facts\x18\x02 \x01(\rR\x05facts\x12\x16\n" +
@@ -1343,7 +1363,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x04exit\x18\x0e \x01(\v2\x1d.nimbara.node.v1.ExitProgressR\x04exit\x12,\n" +
 	"\x12next_store_counter\x18\x14 \x01(\x03R\x10nextStoreCounter\x121\n" +
 	"\anotices\x18< \x03(\v2\x17.nimbara.node.v1.NoticeR\anotices\x12,\n" +
-	"\x12minimum_free_bytes\x18= \x01(\x03R\x10minimumFreeBytes\"f\n" +
+	"\x12minimum_free_bytes\x18= \x01(\x03R\x10minimumFreeBytes\x12,\n" +
+	"\x12listed_piece_count\x18\x15 \x01(\x04R\x10listedPieceCount\"f\n" +
 	"\x06Notice\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -96,6 +97,14 @@ func TestCopyOfNodeIsOutdatedByLaterUploads(t *testing.T) {
 	cluster.requireNoPenalty()
 	testcheck.RequireNoError(t, cluster.Kill(original.Name))
 	requireRunRefusal(t, cluster.Cluster, copyDirectory, "outdated copy")
+
+	// The comparison must not depend on pay, which stops with the node.
+	cluster.waitForState(0, fleet.StateOffline)
+	cluster.Run(t, "nimbara", "admin", "ledger", "close")
+	output, _ := cluster.NewCommand(t, "nimbara-node", "adopt", "--data-dir", copyDirectory).Output()
+	if !regexp.MustCompile(`The network lists [1-9]`).Match(output) {
+		t.Errorf("adopt printed %q, expected the listed pieces of the offline node", output)
+	}
 
 	// Without its manifest the copy does not pass for a store from before manifests.
 	manifestPath := filepath.Join(storagenode.GetPieceDirectory(copyDirectory), piecestore.ManifestFileName)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/node/storagenode"
+	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/backup"
 	"github.com/nimbara/nimbara/internal/operator/cli/gcadmin"
@@ -68,6 +71,44 @@ func TestReconcileAdoptsPiecesRebuiltAfterTheBackup(t *testing.T) {
 		t.Errorf("reconcile returned %+v, expected %d unlisted nodes", result, offlineCount-1)
 	}
 	cluster.WaitForStatus(t, "no such alert", func(status admin.Status) bool { return !isReconciliationPending(status) })
+}
+
+func TestNodeThatTheBackupLacksIsReconciledWheneverItRejoins(t *testing.T) {
+	t.Parallel()
+	const objectCount = 10
+	cluster := startSmallCluster(t, nil)
+	newCheckedBucket(t, cluster.Cluster, "moved", 1000, objectCount)
+	backupDirectory := createBackup(t, cluster.Cluster)
+
+	config, err := storagenode.LoadConfig(cluster.nodes[0].DataDirectory)
+	testcheck.RequireNoError(t, err)
+	config.Address = nodetest.FindFreeAddress(t)
+	directory := filepath.Join(t.TempDir(), "node")
+	_, err = storagenode.Init(directory, config)
+	testcheck.RequireNoError(t, err)
+	startLateNode := func() (kill func()) {
+		command := cluster.NewCommand(t, "nimbara-node", "run", "--data-dir", directory)
+		testcheck.RequireNoError(t, command.Start())
+		return func() {
+			testcheck.RequireNoError(t, command.Process.Kill())
+			_ = command.Wait() // It reports the signal.
+		}
+	}
+	killLateNode := startLateNode()
+	cluster.Run(t, "nimbara-node", "exit", "--data-dir", cluster.nodes[0].DataDirectory)
+	cluster.waitForState(0, fleet.StateExited)
+	killLateNode()
+	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[0].Name))
+
+	restoreCoordinators(t, cluster.Cluster, backupDirectory)
+	first := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile", "--mark-unread")
+	resumeAfterRestore(t, cluster.Cluster)
+	defer startLateNode()()
+	cluster.WaitForStatus(t, "an alert for the rejoined node", isReconciliationPending)
+	second := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile")
+	if second.AdoptedPieces == 0 || second.AdoptedPieces < first.MarkedPieces {
+		t.Errorf("reconcile adopted %d pieces, expected the %d that the exit moved", second.AdoptedPieces, first.MarkedPieces)
+	}
 }
 
 func TestUnrecoverableUnfinishedUploadIsNamedAndAborted(t *testing.T) {

@@ -197,6 +197,7 @@ func (state *State) FillNodeStatus(alias ids.NodeAlias, status *nodepb.GetStatus
 	state.mutex.RLock()
 	meter, entry := state.meters[alias], state.entries[getNodeParty(alias)]
 	state.mutex.RUnlock()
+	status.ListedPieceCount = meter.GetPieceCount()
 	if view.Nodes.GetFacts(alias).IsPaid() {
 		status.PaidPieceCount, status.PaidBytes = meter.GetPieceCount(), meter.GetPieceBytes()
 	}

@@ -71,13 +71,18 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 }
 
 // ObserveFacts implements FactObserver. A node that the backup lacks joins again with its
-// pieces, so each node that joins before garbage collection resumes must be listed too.
+// pieces. One of feature.Version1 does not state that it has any, so each node that joins
+// before garbage collection resumes must be listed.
 func (module *incarnationModule) ObserveFacts(change *Change, alias ids.NodeAlias, _, _ fleet.Facts) error {
 	hasJustJoined := change.GetNode(alias).GetJoinedAt() == int64(change.Time)
 	if module.record.Load() != nil && hasJustJoined && settings.GCPaused.Get(change.settings) {
-		module.unlistedNodes.put(change.Store, wrapperspb.UInt32(uint32(alias)))
+		module.requireListing(change, alias)
 	}
 	return nil
+}
+
+func (module *incarnationModule) requireListing(change *Change, alias ids.NodeAlias) {
+	module.unlistedNodes.put(change.Store, wrapperspb.UInt32(uint32(alias)))
 }
 
 // replaceRecord stores record and requires a new listing from every node.
@@ -88,7 +93,7 @@ func (module *incarnationModule) replaceRecord(change *Change, record *restorepb
 		record.LostSince = min(record.LostSince, module.record.Load().GetLostSince())
 	}
 	for _, node := range change.state.ListNodes() {
-		module.unlistedNodes.put(change.Store, wrapperspb.UInt32(node.Alias))
+		module.requireListing(change, ids.NodeAlias(node.Alias))
 	}
 	change.Store.Set(incarnationKey, encodeRecord(record))
 	module.record.Store(record)

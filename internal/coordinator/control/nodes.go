@@ -56,6 +56,9 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 	state.counters.LastAlias++
 	change.putNode(node)
 	change.updateProfileFacts(node)
+	if command.NeedsListing {
+		state.incarnation.requireListing(change, ids.NodeAlias(node.Alias))
+	}
 	return uint64(node.Alias), nil
 }
 

@@ -119,7 +119,8 @@ func (service *nodeService) admitNode(ctx context.Context, caller peerauth.Peer,
 		Profile: profile,
 		NodeId:  caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
 		Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
-		Full: clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
+		Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
+		NeedsListing: request.HasPieces && service.replica.state.GetIncarnation() != 0,
 	}}})
 }
 

@@ -43,7 +43,7 @@ func AdoptStore(ctx context.Context, dataDirectory string, confirm func(Adoption
 	if err != nil && status.Code(err) != codes.NotFound {
 		return fmt.Errorf("read the network's record of node %s: %w", loaded.id, err)
 	}
-	adoption := Adoption{StoredPieceCount: store.GetUsage().PieceCount, ListedPieceCount: record.GetPaidPieceCount()}
+	adoption := Adoption{StoredPieceCount: store.GetUsage().PieceCount, ListedPieceCount: record.GetListedPieceCount()}
 	if err := confirm(adoption); err != nil {
 		return err
 	}

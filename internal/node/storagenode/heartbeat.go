@@ -136,6 +136,7 @@ func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
 		return err
 	}
 	request := &nodepb.JoinRequest{TokenSecret: n.token.Secret, Address: n.config.Address, FreeBytes: uint64(n.store.GetUsage().FreeBytes), Version: n.options.Version}
+	request.HasPieces = n.store.GetUsage().PieceCount > 0
 	err := loop.client.callAny(ctx, n.session.Load(), joinTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
 		reply, err := service.Join(ctx, request)
 		if err == nil {
