@@ -25,7 +25,8 @@ A revocation names a role and a name, not a serial number, which the operator wo
 issued before now" would allow reuse of a name, but would depend on the wall clock of the offline machine that issues certificates.
 
 **Restore.** A backup lacks later revocations, and the order key in it is the stolen one. The command line therefore copies the list to the admin bundle,
-and `cluster restore` applies it before the first start. If it adds any, it also replaces the order key. Telling the operator to revoke again
+and `cluster restore` applies it before the first start. If any certificate is revoked, it also replaces the order key. The first version did so
+only when it added a revocation, which missed a backup taken between a revocation and its rotation. Telling the operator to revoke again
 would leave a window in which a stolen admin can act.
 
 ## Order key

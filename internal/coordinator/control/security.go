@@ -75,28 +75,23 @@ func (module *securityModule) Apply(change *Change, command *securitypb.Command)
 	}
 }
 
-// revokeCertificate reports whether revocation is new.
-func (change *Change) revokeCertificate(revocation *securitypb.Revocation) bool {
+func (change *Change) revokeCertificate(revocation *securitypb.Revocation) {
 	if change.state.IsRevoked(pki.Role(revocation.Role), revocation.Name) {
-		return false
+		return
 	}
 	revocation = proto.CloneOf(revocation)
 	revocation.RevokedAt = int64(change.Time)
 	change.state.security.revocations.put(change.Store, revocation)
 	change.state.security.revocationChanges.publish(struct{}{})
-	return true
 }
 
-// RestoreRevocations adds revocations to a backup. The holder of a certificate that was revoked
-// after the backup may know the backup's order keys, so those are then replaced without a grace.
+// RestoreRevocations adds revocations to a backup. If any certificate is revoked, it replaces the
+// order keys without a grace, because the backup may precede the rotation that followed the theft.
 func (change *Change) RestoreRevocations(revocations []*securitypb.Revocation) {
-	addedCount := 0
 	for _, revocation := range revocations {
-		if change.revokeCertificate(revocation) {
-			addedCount++
-		}
+		change.revokeCertificate(revocation)
 	}
-	if addedCount > 0 {
+	if len(change.state.ListRevocations()) > 0 {
 		change.activateOrderKeys(&securitypb.OrderKeys{Current: change.newOrderKey()})
 	}
 }

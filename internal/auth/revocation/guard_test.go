@@ -1,0 +1,75 @@
+package revocation
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+// singleRevocation revokes the name "stolen" once it is closed.
+type singleRevocation chan struct{}
+
+func (list singleRevocation) IsRevoked(_ pki.Role, name string) bool {
+	return list.WatchRevocations() == nil && name == "stolen"
+}
+
+func (list singleRevocation) WatchRevocations() <-chan struct{} {
+	select {
+	case <-list:
+		return nil
+	default:
+		return list
+	}
+}
+
+func dialCoordinator(t *testing.T, guard *Guard, name string) (net.Conn, error) {
+	authority, err := pki.NewAuthority(time.Now())
+	testcheck.RequireNoError(t, err)
+	pair, err := pki.IssueCertificate(authority, pki.RoleCoordinator, name, time.Now())
+	testcheck.RequireNoError(t, err)
+	certificate, err := pair.Parse()
+	testcheck.RequireNoError(t, err)
+	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, nil)
+	testcheck.RequireNoError(t, err)
+
+	clientSocket, serverSocket := net.Pipe()
+	t.Cleanup(func() { _ = clientSocket.Close() })
+	serverTLS := pki.NewCoordinatorServerTLS(certificate)
+	serverTLS.NextProtos = []string{"h2"}
+	go func() { _, _ = io.Copy(io.Discard, tls.Server(serverSocket, serverTLS)) }()
+	guarded := guard.WrapCredentials(credentials.NewTLS(clientTLS))
+	plaintext, _, err := guarded.ClientHandshake(t.Context(), clientTLS.ServerName, clientSocket)
+	return plaintext, err
+}
+
+func TestNothingIsSentToARevokedCoordinator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		list := make(singleRevocation)
+		guard := NewGuard(list)
+		go func() { _ = guard.Run(t.Context()) }()
+		connections := map[string]net.Conn{}
+		for _, name := range []string{"stolen", "valid"} {
+			var err error
+			connections[name], err = dialCoordinator(t, guard, name)
+			testcheck.RequireNoError(t, err)
+		}
+
+		close(list)
+		synctest.Wait()
+		for name, plaintext := range connections {
+			_, writeErr := plaintext.Write([]byte("entry"))
+			_, dialErr := dialCoordinator(t, guard, name)
+			if isValid := name == "valid"; (writeErr == nil) != isValid || (dialErr == nil) != isValid {
+				t.Errorf("%s: write returned %v and dial %v, expected success=%t", name, writeErr, dialErr, isValid)
+			}
+		}
+	})
+}
