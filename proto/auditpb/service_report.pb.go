@@ -115,6 +115,9 @@ type NodeReads struct {
 	// Verified bytes of all attempts.
 	CustomerBytes uint64 `protobuf:"varint,7,opt,name=customer_bytes,json=customerBytes,proto3" json:"customer_bytes,omitempty"`
 	OtherBytes    uint64 `protobuf:"varint,8,opt,name=other_bytes,json=otherBytes,proto3" json:"other_bytes,omitempty"`
+	// The part of unserved_count and unserved_bytes that the node answered with an error or with wrong bytes.
+	RefusedCount  uint64 `protobuf:"varint,9,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	RefusedBytes  uint64 `protobuf:"varint,10,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +204,20 @@ func (x *NodeReads) GetCustomerBytes() uint64 {
 func (x *NodeReads) GetOtherBytes() uint64 {
 	if x != nil {
 		return x.OtherBytes
+	}
+	return 0
+}
+
+func (x *NodeReads) GetRefusedCount() uint64 {
+	if x != nil {
+		return x.RefusedCount
+	}
+	return 0
+}
+
+func (x *NodeReads) GetRefusedBytes() uint64 {
+	if x != nil {
+		return x.RefusedBytes
 	}
 	return 0
 }
@@ -434,6 +451,8 @@ type PieceChallengeResult struct {
 	// The challenge was served if this equals requested_bytes.
 	VerifiedBytes uint64 `protobuf:"varint,3,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
 	IsRouteCheck  bool   `protobuf:"varint,4,opt,name=is_route_check,json=isRouteCheck,proto3" json:"is_route_check,omitempty"`
+	// Set if the node answered with an error or with wrong bytes.
+	IsRefused     bool `protobuf:"varint,5,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +515,13 @@ func (x *PieceChallengeResult) GetIsRouteCheck() bool {
 	return false
 }
 
+func (x *PieceChallengeResult) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 var File_auditpb_service_report_proto protoreflect.FileDescriptor
 
 const file_auditpb_service_report_proto_rawDesc = "" +
@@ -506,7 +532,7 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x121\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1b.nimbara.audit.v1.NodeReadsR\x05nodes\x12S\n" +
 	"\x11challenge_results\x18\x04 \x03(\v2&.nimbara.audit.v1.PieceChallengeResultR\x10challengeResults\x12:\n" +
-	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\x9c\x02\n" +
+	"\tdownloads\x182 \x01(\v2\x1c.nimbara.ledger.v1.DownloadsR\tdownloads\"\xe6\x02\n" +
 	"\tNodeReads\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
 	"\fserved_count\x18\x02 \x01(\x04R\vservedCount\x12%\n" +
@@ -517,7 +543,10 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\x0eunserved_bytes\x18\x06 \x01(\x04R\runservedBytes\x12%\n" +
 	"\x0ecustomer_bytes\x18\a \x01(\x04R\rcustomerBytes\x12\x1f\n" +
 	"\vother_bytes\x18\b \x01(\x04R\n" +
-	"otherBytes\"\xa1\x01\n" +
+	"otherBytes\x12#\n" +
+	"\rrefused_count\x18\t \x01(\x04R\frefusedCount\x12#\n" +
+	"\rrefused_bytes\x18\n" +
+	" \x01(\x04R\frefusedBytes\"\xa1\x01\n" +
 	"\x15ReportServiceResponse\x12%\n" +
 	"\x0einterval_nanos\x18\x01 \x01(\x03R\rintervalNanos\x12@\n" +
 	"\n" +
@@ -545,12 +574,14 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\torder_mac\x18\f \x01(\fR\borderMac\x124\n" +
 	"\x16response_timeout_nanos\x18\r \x01(\x03R\x14responseTimeoutNanos\x127\n" +
 	"\x18minimum_bytes_per_second\x18\x0e \x01(\x03R\x15minimumBytesPerSecond\x12$\n" +
-	"\x0eis_route_check\x18\x0f \x01(\bR\fisRouteCheck\"\xa2\x01\n" +
+	"\x0eis_route_check\x18\x0f \x01(\bR\fisRouteCheck\"\xc1\x01\n" +
 	"\x14PieceChallengeResult\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12'\n" +
 	"\x0frequested_bytes\x18\x02 \x01(\x04R\x0erequestedBytes\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x01(\x04R\rverifiedBytes\x12$\n" +
-	"\x0eis_route_check\x18\x04 \x01(\bR\fisRouteCheck2r\n" +
+	"\x0eis_route_check\x18\x04 \x01(\bR\fisRouteCheck\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x05 \x01(\bR\tisRefused2r\n" +
 	"\x0eServiceReports\x12`\n" +
 	"\rReportService\x12&.nimbara.audit.v1.ReportServiceRequest\x1a'.nimbara.audit.v1.ReportServiceResponseB*Z(github.com/nimbara/nimbara/proto/auditpbb\x06proto3"
 

@@ -96,6 +96,7 @@ func (current *term) recordServiceReport(
 		current.scores.RecordReads(policy, witness, node, servicescore.Reads{
 			ServedCount: sums.ServedCount, UnservedCount: sums.UnservedCount + sums.BusyCount,
 			ServedBytes: sums.ServedBytes, UnservedBytes: sums.UnservedBytes,
+			RefusedCount: sums.RefusedCount, RefusedBytes: sums.RefusedBytes,
 		}, now)
 		servedReadsTotal.Add(float64(sums.ServedCount))
 		unservedReadsTotal.Add(float64(sums.UnservedCount))
@@ -110,6 +111,7 @@ func (current *term) recordServiceReport(
 			IsRouteCheck:   result.IsRouteCheck,
 			RequestedBytes: result.RequestedBytes,
 			VerifiedBytes:  result.VerifiedBytes,
+			IsRefused:      result.IsRefused,
 		}, now)
 		pieceChallengeBytesTotal.Add(float64(result.VerifiedBytes))
 	}

@@ -123,6 +123,8 @@ type answer struct {
 	data []byte
 	// nodeTime is set for a verified range.
 	nodeTime time.Duration
+	// isRefused is transfer.Failure.IsRefused.
+	isRefused bool
 }
 
 // getAnswer takes a read of one holder that has ended.
@@ -130,7 +132,8 @@ func getAnswer(read *transfer.Read) answer {
 	if read.IsComplete() {
 		return answer{outcome: transfer.OutcomeOK, data: read.Ranges[0].Data, nodeTime: read.Ranges[0].NodeTime}
 	}
-	return answer{outcome: read.Failures[0].Outcome, data: read.Failures[0].Data}
+	failure := &read.Failures[0]
+	return answer{outcome: failure.Outcome, data: failure.Data, isRefused: failure.IsRefused}
 }
 
 // judgeStripe takes the answers of the holders of stripe, in their order. Only the

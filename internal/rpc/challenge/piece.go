@@ -83,6 +83,7 @@ func (reader PieceReader) ReadPiece(
 			)
 		}
 		if answer.outcome != transfer.OutcomeOK {
+			result.IsRefused = answer.isRefused
 			break
 		}
 		remainingTime -= answer.nodeTime

@@ -40,11 +40,12 @@ func TestPieceChallengeCountsOnlyVerifiedBytesThatArriveInTime(t *testing.T) {
 		behavior      piecetest.Behavior
 		timeout       time.Duration
 		expectedBytes uint32
+		isRefused     bool
 	}{
-		{piecetest.Honest, time.Minute, challenge.PieceSize},
-		{piecetest.Corrupting, time.Minute, 0},
-		{piecetest.Missing, time.Minute, 0},
-		{piecetest.Frozen, time.Millisecond, 0},
+		{piecetest.Honest, time.Minute, challenge.PieceSize, false},
+		{piecetest.Corrupting, time.Minute, 0, true},
+		{piecetest.Missing, time.Minute, 0, true},
+		{piecetest.Frozen, time.Millisecond, 0, false},
 	} {
 		node.SetBehavior(test.behavior)
 		challenge.ResponseTimeoutNanos = int64(test.timeout)
@@ -52,6 +53,9 @@ func TestPieceChallengeCountsOnlyVerifiedBytesThatArriveInTime(t *testing.T) {
 		testcheck.RequireNoError(t, err)
 		if result.RequestedBytes != uint64(challenge.PieceSize) || result.VerifiedBytes != uint64(test.expectedBytes) {
 			t.Errorf("behavior %d gives %v, expected %d verified bytes", test.behavior, result, test.expectedBytes)
+		}
+		if result.IsRefused != test.isRefused {
+			t.Errorf("behavior %d gives %v, expected is_refused to be %t", test.behavior, result, test.isRefused)
 		}
 	}
 }

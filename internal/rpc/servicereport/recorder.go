@@ -16,8 +16,10 @@ type Result uint8
 const (
 	// Served means that every requested byte arrived and was verified.
 	Served Result = iota + 1
-	// Unserved covers a timeout, a failed connection, an error status and an invalid proof.
+	// Unserved covers a timeout, a failed connection and a node that is unavailable.
 	Unserved
+	// Refused means an error status or an invalid proof, which no load explains.
+	Refused
 	// Busy means that the node declined the read because of its load.
 	Busy
 	// Abandoned means that the read says nothing about the node: the reader canceled it
@@ -97,6 +99,11 @@ func addFirstAttempt(sums *auditpb.NodeReads, read Read) {
 	case Unserved:
 		sums.UnservedCount++
 		sums.UnservedBytes += uint64(read.RequestedBytes)
+	case Refused:
+		sums.UnservedCount++
+		sums.UnservedBytes += uint64(read.RequestedBytes)
+		sums.RefusedCount++
+		sums.RefusedBytes += uint64(read.RequestedBytes)
 	case Busy:
 		sums.BusyCount++
 		sums.UnservedBytes += uint64(read.RequestedBytes)

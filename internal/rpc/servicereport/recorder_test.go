@@ -13,6 +13,7 @@ func TestRecorderScoresOnlyFirstAttempts(t *testing.T) {
 	for _, read := range []Read{
 		{Result: Served, IsCustomer: true, RequestedBytes: 1, VerifiedBytes: 1},
 		{Result: Unserved, RequestedBytes: 10},
+		{Result: Refused, RequestedBytes: 5},
 		{Result: Busy, RequestedBytes: 100},
 		{Result: Served, IsRetry: true, RequestedBytes: 10, VerifiedBytes: 10},
 		{Result: Unserved, IsRetry: true, RequestedBytes: 100},
@@ -22,8 +23,8 @@ func TestRecorderScoresOnlyFirstAttempts(t *testing.T) {
 	}
 	recorder.RecordRead(8, Read{Result: Abandoned, RequestedBytes: 1})
 	expected := &auditpb.NodeReads{
-		Alias: 7, ServedCount: 1, UnservedCount: 1, BusyCount: 1,
-		ServedBytes: 1, UnservedBytes: 110, CustomerBytes: 1, OtherBytes: 1010,
+		Alias: 7, ServedCount: 1, UnservedCount: 2, BusyCount: 1, RefusedCount: 1, RefusedBytes: 5,
+		ServedBytes: 1, UnservedBytes: 115, CustomerBytes: 1, OtherBytes: 1010,
 	}
 	if actual := recorder.TakeSums(); len(actual) != 1 || !proto.Equal(actual[0], expected) {
 		t.Fatalf("sums are %v, expected %v", actual, expected)

@@ -36,7 +36,9 @@ type request struct {
 	isSuperseded bool
 
 	// These fields are set when the call ends.
-	outcome   Outcome
+	outcome Outcome
+	// isRefused is Failure.IsRefused.
+	isRefused bool
 	err       error
 	pieceRoot ids.Hash
 }

@@ -42,6 +42,8 @@ func (call *call) getServiceResult(index int) servicereport.Result {
 		return servicereport.Abandoned
 	case outcome == OutcomeCanceled && (!call.isStalled.Load() || call.getAge(call.endedAt) < minUnservedAge):
 		return servicereport.Abandoned
+	case call.requests[index].isRefused:
+		return servicereport.Refused
 	case outcome == OutcomeBusy:
 		return servicereport.Busy
 	default:

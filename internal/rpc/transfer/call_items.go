@@ -99,6 +99,7 @@ func (call *call) signOrders(getOrder func(index int) *order.Order) {
 // checkStatus sets the outcome of request, and reports whether its result is to be verified.
 func (call *call) checkStatus(request *request, status piecerpc.Status, number ids.PieceNumber) bool {
 	request.outcome = classifyStatus(status)
+	request.isRefused = status != piecerpc.StatusOK && status != piecerpc.StatusUnavailable
 	if request.outcome != OutcomeOK {
 		request.err = fmt.Errorf("node at %s answered %q for piece %d", call.node.Address, status, number)
 	}
@@ -108,6 +109,7 @@ func (call *call) checkStatus(request *request, status piecerpc.Status, number i
 func (request *request) setVerificationError(err error) {
 	if err != nil {
 		request.outcome = OutcomeCorrupt
+		request.isRefused = true
 		request.err = err
 	}
 }

@@ -80,6 +80,8 @@ type Failure struct {
 	Holder  Holder
 	Outcome Outcome
 	Err     error
+	// IsRefused is set for wrong bytes, and for an error status that no load of the node explains.
+	IsRefused bool
 	// Data holds the share that failed its proof, if the read has one stripe.
 	Data []byte
 }
@@ -249,7 +251,9 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 // addFailure lists the holder of a failed request in Failures, or makes it a candidate again.
 func (read *Read) addFailure(request *request, data []byte, retriesBusy bool) {
 	state := &read.holderStates[request.holderIndex]
-	failure := Failure{Holder: *request.getHolder(), Outcome: request.outcome, Err: request.err}
+	failure := Failure{
+		Holder: *request.getHolder(), Outcome: request.outcome, Err: request.err, IsRefused: request.isRefused,
+	}
 	switch request.outcome {
 	case OutcomeCanceled:
 		state.isTaken = false

@@ -15,6 +15,22 @@ const (
 	// nodes and regions are candidates for the next.
 	maxPieceChallenges = 256
 	maxRouteChecks     = 32
+	// excusedRetryDivisor divides Policy.ChallengeInterval to give the delay after a challenge that the
+	// node's load has excused. Immediate repeats would add to that load and use up the budget.
+	excusedRetryDivisor = 10
+)
+
+// challengeOrder decides which due challenges are sent if the budget does not cover all.
+type challengeOrder int
+
+const (
+	// orderSuspect is a node whose pieces count as healthy, although its last interval was failing.
+	orderSuspect challengeOrder = iota
+	// orderRoutine includes the nodes that are recovering.
+	orderRoutine
+	// orderUnserving is an unserving node that still fails. A few dozen can use the whole budget.
+	orderUnserving
+	challengeOrderCount
 )
 
 // Challenge asks a witness to read from a random piece of a node.
@@ -29,6 +45,8 @@ type Challenge struct {
 type ChallengeResult struct {
 	IsRouteCheck                  bool
 	RequestedBytes, VerifiedBytes uint64
+	// IsRefused is set if the node answered with an error or with wrong bytes.
+	IsRefused bool
 }
 
 // PlanChallenges returns the challenges that witness is to execute, and their expected traffic.
@@ -48,7 +66,7 @@ func (tracker *Tracker) PlanChallenges(
 			break
 		}
 		state := tracker.getNode(node)
-		if state.refusedChallenge {
+		if state.wasChallengeEmpty {
 			expectedBytes += schedule.ChallengeBytes
 		} else {
 			expectedBytes += tracker.meanPieceBytes
@@ -72,12 +90,12 @@ func (tracker *Tracker) accrueCredit(policy *Policy, now clustertime.Time) {
 	tracker.creditedAt = now
 }
 
-// listCandidates returns the nodes whose piece challenge is due: first those whose last
-// interval was failing, then the others, each in random order.
+// listCandidates returns the nodes whose piece challenge is due, by challengeOrder and
+// otherwise in random order.
 func (tracker *Tracker) listCandidates(
 	policy *Policy, witness *witnessState, members Fleet, now clustertime.Time,
 ) []*fleet.Node {
-	var failing, others []*fleet.Node
+	var candidates [challengeOrderCount][]*fleet.Node
 	for node := range members.Nodes.AllNodes() {
 		if !isComparable(node.Facts&^fleet.Unserving) || members.GetPieceCount(node.Alias) == 0 {
 			continue
@@ -89,17 +107,26 @@ func (tracker *Tracker) listCandidates(
 		}
 		isAllowed := now >= max(score.earliestChallengeAt, state.challengedUntil)
 		isDue := isAllowed && (score.needsFollowUp() || now >= score.routineChallengeAt)
-		switch {
-		case !isDue || !witness.hasRouteTo(node.Region) || tracker.awaitsSecondWitness(witness, node, score):
-		case score.needsFollowUp() && score.servedStreak == 0:
-			failing = append(failing, node)
-		default:
-			others = append(others, node)
+		if isDue && witness.hasRouteTo(node.Region) && !tracker.awaitsSecondWitness(witness, node, score) {
+			order := score.getChallengeOrder()
+			candidates[order] = append(candidates[order], node)
 		}
 	}
-	tracker.shuffleNodes(failing)
-	tracker.shuffleNodes(others)
-	return append(failing, others...)
+	for _, nodes := range candidates {
+		tracker.shuffleNodes(nodes)
+	}
+	return slices.Concat(candidates[:]...)
+}
+
+func (score *roleScore) getChallengeOrder() challengeOrder {
+	switch {
+	case score.servedStreak > 0 || !score.needsFollowUp():
+		return orderRoutine
+	case score.isUnserving:
+		return orderUnserving
+	default:
+		return orderSuspect
+	}
 }
 
 // awaitsSecondWitness reports whether witness is the node's only accuser, and another
@@ -151,19 +178,31 @@ func (tracker *Tracker) RecordChallenge(
 	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
 ) {
 	isServed := result.VerifiedBytes == result.RequestedBytes
-	score := tracker.addReads(policy, witness, node, NewSingleRead(result.RequestedBytes, isServed), sourceChallenge, now)
+	read := NewSingleRead(result.RequestedBytes, isServed)
+	if result.IsRefused {
+		read = read.MarkRefused()
+	}
+	score := tracker.addReads(policy, witness, node, read, sourceChallenge, now)
 	if result.IsRouteCheck {
 		return
 	}
-	if score != nil && isServed {
+	switch {
+	case score == nil:
+	case isServed:
 		tracker.recordLargeRead(policy, score, now)
+	default:
+		score.hasUnservedChallenge = true
 	}
 	const smoothingFactor = 0.25
 	pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
 	tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)
 	state := tracker.getNode(node)
 	state.challengedUntil = now
-	state.refusedChallenge = result.VerifiedBytes == 0
+	state.wasChallengeEmpty = result.VerifiedBytes == 0
 	// The next report gets the next challenge, whose result then falls into the next interval.
-	state.scores[witness.Role].earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
+	delay := policy.GetReportInterval() / 2
+	if !isServed && !result.IsRefused && state.isExcused(witness.Role, now) {
+		delay = max(delay, policy.ChallengeInterval/excusedRetryDivisor)
+	}
+	state.scores[witness.Role].earliestChallengeAt = now.Add(delay)
 }

@@ -26,6 +26,9 @@ const (
 type Reads struct {
 	ServedCount, UnservedCount uint64
 	ServedBytes, UnservedBytes uint64
+	// The refused reads are those of the unserved ones that the node answered with an error
+	// or with wrong bytes. Load explains neither.
+	RefusedCount, RefusedBytes uint64
 }
 
 // NewSingleRead returns the Reads of one request for byteCount bytes.
@@ -36,6 +39,14 @@ func NewSingleRead(byteCount uint64, isServed bool) Reads {
 	return Reads{UnservedCount: 1, UnservedBytes: byteCount}
 }
 
+// MarkRefused returns reads with all its unserved reads counted as refused.
+func (reads Reads) MarkRefused() Reads {
+	reads.RefusedCount = reads.UnservedCount
+	reads.RefusedBytes = reads.UnservedBytes
+	return reads
+}
+
+// addReads sums the fields that getUnservedFraction reads.
 func (reads *Reads) addReads(other Reads) {
 	reads.ServedCount += other.ServedCount
 	reads.UnservedCount += other.UnservedCount
@@ -87,9 +98,10 @@ type roleScore struct {
 	firstAccuser     string
 	hasSecondAccuser bool
 
-	// hasLargeRead and baseline describe the current interval. A large read is a served piece
+	// These flags and baseline describe the current interval. A large read is a served piece
 	// challenge, or served reads of largeReadBytes.
-	hasLargeRead bool
+	hasLargeRead         bool
+	hasUnservedChallenge bool
 	// baseline is the highest fraction that a witness of these reads fails to read from
 	// other nodes. It is not held against this one.
 	baseline float64
@@ -122,6 +134,10 @@ func (score *roleScore) needsFollowUp() bool {
 // the role's witnesses that can testify about the node. Of several, two must agree.
 func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool) {
 	switch {
+	case score.hasUnservedChallenge && !score.hasLargeRead:
+		// No number of small reads outweighs the only large one.
+		score.allReads.reads = Reads{UnservedCount: 1}
+		score.servedStreak = 0
 	case score.allReads.reads.isFailing() || score.realReads.reads.isFailing():
 		score.servedStreak = 0
 	case score.hasLargeRead:
@@ -135,6 +151,7 @@ func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool)
 	score.realReads.addInterval(tolerated)
 	score.baseline = 0
 	score.hasLargeRead = false
+	score.hasUnservedChallenge = false
 	score.updateVerdict(score.hasSecondAccuser || witnessCount == 1)
 }
 

@@ -29,8 +29,8 @@ type nodeState struct {
 	gatewayServedAt clustertime.Time
 	// challengedUntil keeps two piece challenges from competing for the node's link.
 	challengedUntil clustertime.Time
-	// refusedChallenge is set if the last piece challenge received no byte.
-	refusedChallenge bool
+	// wasChallengeEmpty is set if the last piece challenge received no byte.
+	wasChallengeEmpty bool
 }
 
 // Tracker holds the service scores and the state of the witnesses. Its state is soft: a
@@ -110,7 +110,7 @@ func (tracker *Tracker) IsLoaded(node *fleet.Node, now clustertime.Time) bool {
 	return now < tracker.getNode(node).loadedUntil
 }
 
-// isExcused reports whether the node's load explains a read of role that it left unserved.
+// isExcused reports whether the node's load explains a timeout or "busy" at a read of role.
 // No load explains that the gateways receive nothing.
 func (state *nodeState) isExcused(role Role, now clustertime.Time) bool {
 	servesGateways := state.gatewayServedAt != 0 && now.Sub(state.gatewayServedAt) <= maxLoadCredit
@@ -149,8 +149,8 @@ func (tracker *Tracker) addReads(
 	reporter := tracker.findWitness(witness)
 	state := tracker.getNode(node)
 	if state.isExcused(witness.Role, now) {
-		reads.UnservedCount = 0
-		reads.UnservedBytes = 0
+		reads.UnservedCount = reads.RefusedCount
+		reads.UnservedBytes = reads.RefusedBytes
 	}
 	if reporter == nil || reads == (Reads{}) || node.Facts.HasAny(fleet.Offline) {
 		return nil

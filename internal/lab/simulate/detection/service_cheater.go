@@ -39,13 +39,13 @@ func deliverSelectively(
 		}
 		return honest
 	case behavior == faultynode.BehaviorRetriesOnly:
-		return delivery{}
+		return delivery{isRefused: true}
 	case byteCount <= shareBytes, behavior == faultynode.BehaviorWorkersOnly && role == servicescore.RoleWorker:
 		return honest
 	case behavior == faultynode.BehaviorTrickle:
 		return delivery{bytesPerSecond: trickleBytesPerSecond}
 	default:
-		return delivery{}
+		return delivery{isRefused: true}
 	}
 }
 

@@ -24,10 +24,12 @@ const (
 	slowestBytesPerSecond = 125_000
 )
 
-// delivery is how a node answers one read. The zero value refuses it.
+// delivery is how a node answers one read. The zero value is a failed connection.
 type delivery struct {
 	delay          time.Duration
 	bytesPerSecond float64
+	// isRefused is set for an error status.
+	isRefused bool
 }
 
 // deliverFunc returns how the node alias answers a read of byteCount bytes by witness.
@@ -154,8 +156,12 @@ func (model *serviceFleet) sendShareChallenges(witness servicescore.Witness) {
 
 // readPiece records a first attempt at once. One of shareBytes is a challenge.
 func (model *serviceFleet) readPiece(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) {
-	verifiedBytes, _ := model.transferBytes(model.deliver(alias, witness, byteCount), byteCount)
+	answer := model.deliver(alias, witness, byteCount)
+	verifiedBytes, _ := model.transferBytes(answer, byteCount)
 	reads := servicescore.NewSingleRead(byteCount, verifiedBytes == byteCount)
+	if answer.isRefused {
+		reads = reads.MarkRefused()
+	}
 	recordRead := model.tracker.RecordReads
 	if byteCount == shareBytes {
 		recordRead = model.tracker.RecordShare
@@ -173,10 +179,12 @@ func (model *serviceFleet) startChallenge(
 		})
 		byteCount = uint64(population.SizeClasses[classIndex].SegmentBytes / ids.RequiredPieces)
 	}
-	verifiedBytes, duration := model.transferBytes(model.deliver(challenge.Alias, witness, byteCount), byteCount)
+	answer := model.deliver(challenge.Alias, witness, byteCount)
+	verifiedBytes, duration := model.transferBytes(answer, byteCount)
 	model.challengeBytes += verifiedBytes
 	result := servicescore.ChallengeResult{
 		IsRouteCheck: challenge.IsRouteCheck, RequestedBytes: byteCount, VerifiedBytes: verifiedBytes,
+		IsRefused: answer.isRefused,
 	}
 	return runningChallenge{alias: challenge.Alias, result: result, endsAt: model.now.Add(duration)}
 }
