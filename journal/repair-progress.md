@@ -19,7 +19,7 @@ their pieces were lost. With 45 of 100 nodes wiped and running, the unrecoverabl
 | Chosen: their own rank and share | Health 80 never needs repair, so its rank was free, and the protocol between coordinators is unchanged |
 
 The worker asks for the doubtful pieces first, so a hopeless attempt moves no piece. On real processes, with 500 segments and 45 of 100
-nodes wiped, all 371 recoverable segments were repaired with 16.8 MB read and 9.4 MB written, and status and `verify` agreed on the rest
+nodes wiped, 371 repairs made every recoverable segment safe with 16.8 MB read and 9.4 MB written, and status and `verify` agreed on the rest
 (one run, before the worker read in that order).
 
 The cost of the strict definition: status calls a segment unrecoverable if its holders are only suspended, although a read may succeed.

@@ -117,6 +117,7 @@ func (planner *Planner) takeRecoverable(limit ranking.Load, bounds RankBounds) (
 	isShared := hasRepairs && hasMoves && !planner.hasWork(0, bounds.UrgentEnd)
 	switch {
 	case !hasRepairs && !hasMoves:
+		limit.SegmentCount = min(limit.SegmentCount, SegmentsPerQuantum) // Small batches keep the pace even.
 		return planner.takeRanks(bounds.NormalEnd, bounds.BackgroundEnd-1, limit)
 	case !hasRepairs || (isShared && planner.moveCredit > 0):
 		assignments, byteCount := planner.takeRanks(ranking.RankMove, ranking.RankMove, limit)

@@ -51,8 +51,9 @@ type term struct {
 	allocator *bandwidth.Allocator
 	workers   workerRegistry
 
-	mutex   sync.Mutex
-	planner *Planner
+	mutex      sync.Mutex
+	planner    *Planner
+	background backgroundPacer
 	// reported is closed and replaced by each ReportQueue.
 	reported chan struct{}
 }
@@ -137,9 +138,10 @@ func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBat
 		view, viewChanged := service.fleet.GetView()
 		bounds := getRequestBounds(ctx, request, view.Settings)
 		var assignments []Assignment
+		var backgroundDelay time.Duration
 		current.mutex.Lock()
 		if !settings.RepairPaused.Get(view.Settings) {
-			assignments = current.planner.PlanBatch(limit, bounds, time.Now())
+			assignments, backgroundDelay = current.background.planBatch(current.planner, limit, bounds, time.Now())
 		}
 		reported := current.reported
 		current.mutex.Unlock()
@@ -152,7 +154,12 @@ func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBat
 		if len(assignments) > 0 {
 			return response, nil
 		}
+		var backgroundDue <-chan time.Time
+		if backgroundDelay > 0 {
+			backgroundDue = time.After(backgroundDelay)
+		}
 		select {
+		case <-backgroundDue:
 		case <-reported:
 		case <-viewChanged:
 		case <-timeout:
