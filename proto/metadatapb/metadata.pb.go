@@ -389,8 +389,10 @@ type BeginSegmentResponse struct {
 	// The time that remains until the ticket's deadline.
 	TimeoutNanos  int64 `protobuf:"varint,5,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
 	ApplyDeadline int64 `protobuf:"varint,6,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Any this many receipts of orders satisfy the placement rules.
+	SufficientReceiptCount uint32 `protobuf:"varint,7,opt,name=sufficient_receipt_count,json=sufficientReceiptCount,proto3" json:"sufficient_receipt_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *BeginSegmentResponse) Reset() {
@@ -461,6 +463,13 @@ func (x *BeginSegmentResponse) GetTimeoutNanos() int64 {
 func (x *BeginSegmentResponse) GetApplyDeadline() int64 {
 	if x != nil {
 		return x.ApplyDeadline
+	}
+	return 0
+}
+
+func (x *BeginSegmentResponse) GetSufficientReceiptCount() uint32 {
+	if x != nil {
+		return x.SufficientReceiptCount
 	}
 	return 0
 }
@@ -3399,7 +3408,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\bmax_size\x18\x03 \x01(\rR\amaxSize\x12)\n" +
 	"\x10connection_limit\x18\x04 \x01(\rR\x0fconnectionLimit\x12\x1f\n" +
 	"\vsubset_seed\x18\x05 \x01(\rR\n" +
-	"subsetSeed\"\xef\x01\n" +
+	"subsetSeed\"\xa9\x02\n" +
 	"\x14BeginSegmentResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
@@ -3408,7 +3417,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"segmentKey\x123\n" +
 	"\x06orders\x18\x04 \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\x12#\n" +
 	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\x12%\n" +
-	"\x0eapply_deadline\x18\x06 \x01(\x03R\rapplyDeadline\"\xd6\x01\n" +
+	"\x0eapply_deadline\x18\x06 \x01(\x03R\rapplyDeadline\x128\n" +
+	"\x18sufficient_receipt_count\x18\a \x01(\rR\x16sufficientReceiptCount\"\xd6\x01\n" +
 	"\x16SelectMoreNodesRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +

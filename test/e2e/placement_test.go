@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/lab/links"
 	"github.com/nimbara/nimbara/internal/lab/workload"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
@@ -91,5 +93,23 @@ func TestUploadsThatWouldNotSurviveARegionAreRefused(t *testing.T) {
 	_, err := cluster.Client.Put(t.Context(), "refused", "key", strings.NewReader("content"), 7, client.PutOptions{})
 	if !errors.Is(err, client.ErrTooFewNodes) {
 		t.Fatalf("Put with free space in only one region returned %v, expected %v", err, client.ErrTooFewNodes)
+	}
+}
+
+// The first 60 receipts include the 40 of the nearest region, and would not survive its loss.
+func TestUploadWaitsForEnoughPiecesOutsideItsNearestRegion(t *testing.T) {
+	t.Parallel()
+	const nearNodeCount = 42
+	shape := newRegionShape(nearNodeCount, 19, 19)
+	cluster := devtest.StartWithLinks(t, shape, nil, links.Config{Profile: links.Unlimited})
+	for index := range shape.NodeCount - nearNodeCount {
+		roundTrip := time.Duration(index+1) * 20 * time.Millisecond
+		cluster.Links.GetLink(nearNodeCount + index).SetSpec(links.NewSpec(100, 100, roundTrip))
+	}
+	_, err := cluster.Client.CreateBucket(t.Context(), "near")
+	testcheck.RequireNoError(t, err)
+	for range 5 {
+		_, err := cluster.Client.Put(t.Context(), "near", "key", strings.NewReader("content"), 7, client.PutOptions{})
+		testcheck.RequireNoError(t, err)
 	}
 }

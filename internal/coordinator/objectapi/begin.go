@@ -56,20 +56,21 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 		return nil, err
 	}
 	selector := server.selectors.getSelector(request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime())
-	nodes, err := selector.SelectForUpload(placement.SharedRandom)
+	upload, err := selector.SelectForUpload(placement.SharedRandom)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
 	}
-	writer.addOrders(allPieceNumbers[:], nodes)
+	writer.addOrders(allPieceNumbers[:], upload.Nodes)
 	key := segment.NewKey()
 	issued.WrappedKey = server.keyWrapper.Wrap(issued.ID, key)
 	return &metadatapb.BeginSegmentResponse{
-		Ticket:        server.tickets.signTicket(issued, scope),
-		SegmentId:     issued.ID[:],
-		SegmentKey:    key[:],
-		Orders:        writer.orders,
-		TimeoutNanos:  int64(timeout),
-		ApplyDeadline: newApplyDeadline(scope),
+		Ticket:                 server.tickets.signTicket(issued, scope),
+		SegmentId:              issued.ID[:],
+		SegmentKey:             key[:],
+		Orders:                 writer.orders,
+		SufficientReceiptCount: uint32(upload.SufficientCount),
+		TimeoutNanos:           int64(timeout),
+		ApplyDeadline:          newApplyDeadline(scope),
 	}, nil
 }
 

@@ -99,6 +99,18 @@ func (occupancy *Occupancy) CheckSurvival() error {
 	return nil
 }
 
+// countSufficientPieces returns the size from which every subset of the healthy slots passes CheckSurvival.
+func (occupancy *Occupancy) countSufficientPieces() int {
+	correlatedCount := 0
+	if occupancy.rules.MustSurviveRegion {
+		correlatedCount = occupancy.largestRegionCount
+	}
+	if occupancy.rules.MustSurviveUnvetted {
+		correlatedCount = max(correlatedCount, occupancy.unvettedCount)
+	}
+	return max(correlatedCount+ids.RequiredPieces, ids.MinimumCommitPieces)
+}
+
 // location holds the fields of a node that the rules read.
 type location struct {
 	subnet     fleet.SubnetID

@@ -157,17 +157,24 @@ func (selector *Selector) SelectNodes(request Request, random *rand.Rand) []*fle
 	return selection.nodes
 }
 
+// Upload is the placement of a new segment.
+type Upload struct {
+	Nodes []*fleet.Node
+	// A commit with the receipts of any SufficientCount of Nodes satisfies the rules.
+	SufficientCount int
+}
+
 // SelectForUpload returns the nodes of a new segment, or the reason why its commit would be
 // refused even if every put succeeded.
-func (selector *Selector) SelectForUpload(random *rand.Rand) ([]*fleet.Node, error) {
+func (selector *Selector) SelectForUpload(random *rand.Rand) (Upload, error) {
 	selection := selection{selector: selector, random: random, occupancy: Occupancy{rules: selector.rules}}
 	selection.selectNodes(Request{Count: ids.TotalPieces})
 	if len(selection.nodes) < ids.MinimumCommitPieces {
-		return nil, fmt.Errorf("%d nodes can take a piece, expected at least %d",
+		return Upload{}, fmt.Errorf("%d nodes can take a piece, expected at least %d",
 			len(selection.nodes), ids.MinimumCommitPieces)
 	}
 	if err := selection.occupancy.CheckSurvival(); err != nil {
-		return nil, err
+		return Upload{}, err
 	}
-	return selection.nodes, nil
+	return Upload{Nodes: selection.nodes, SufficientCount: selection.occupancy.countSufficientPieces()}, nil
 }

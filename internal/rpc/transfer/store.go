@@ -15,7 +15,8 @@ import (
 
 const (
 	// quorumPieces is the number of receipts at which the grace period starts. It is the threshold of
-	// background repair, and reachable without any one region.
+	// background repair, and reachable without any one region. The coordinator raises it if the fastest
+	// nodes could be too concentrated for the placement rules.
 	quorumPieces = 60
 	// The grace period is as long as the time to the quorum, between minGrace and longGrace. Beyond that it
 	// is a quarter of that time, up to maxGrace.
@@ -136,7 +137,8 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	if err != nil {
 		return nil, err
 	}
-	store.quorum = min(quorumPieces, len(targets))
+	sufficientCount := int(store.request.Begin.GetSufficientReceiptCount())
+	store.quorum = min(max(quorumPieces, sufficientCount), len(targets))
 	if pieceCount, _ := ctx.Value(pieceCountKey{}).(int); pieceCount > 0 {
 		rand.Shuffle(
 			len(targets),

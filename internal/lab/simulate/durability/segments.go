@@ -90,11 +90,11 @@ func (segments *segmentSample) addSegment(holders []*fleet.Node) {
 // uploadSegments returns the number of uploads before the first that placement refuses.
 func (segments *segmentSample) uploadSegments(count int) (acceptedCount int) {
 	for ; acceptedCount < count; acceptedCount++ {
-		holders, err := segments.getSelector().SelectForUpload(segments.random)
+		upload, err := segments.getSelector().SelectForUpload(segments.random)
 		if err != nil {
 			break
 		}
-		segments.addSegment(holders)
+		segments.addSegment(upload.Nodes)
 	}
 	return acceptedCount
 }
