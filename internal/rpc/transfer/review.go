@@ -37,6 +37,11 @@ const (
 	uncomparedStallSilence = 1500 * time.Millisecond
 	maxUnobservedTime      = 40 * time.Second
 
+	// A read that makes progress trickles after trickleLatencyFactor times the mean latency, and at least
+	// minTrickleAge.
+	trickleLatencyFactor = 8
+	minTrickleAge        = time.Second
+
 	// A write that makes progress straggles only if it needs minStragglerRemainder more than
 	// stragglerLatencyFactor times the mean latency. Slow nodes would otherwise lose their share of the pieces.
 	stragglerLatencyFactor = 4
@@ -209,7 +214,7 @@ func (session *Session) replaceSlowRead(call *call, remaining time.Duration, pla
 }
 
 // approveSubstitute charges the duplicate budget for a substitute that adds to the bytes on the links. That of
-// an unsent or a stalled call does not.
+// an unsent, a stalled or a trickling call does not.
 func (session *Session) approveSubstitute(call *call, remaining time.Duration, best candidate, now time.Time) bool {
 	phase, _ := call.getPhase()
 	switch {
@@ -221,9 +226,18 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 		return best.getCompletion()+minMoveGain < remaining*4/5
 	case best.getCompletion()*minHedgeSpeedup > remaining:
 		return false
+	case phase == phaseDialing, session.isTrickling(call, now):
+		return true
 	default:
-		return phase == phaseDialing || session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
+		return session.scheduler.directions[directionRead].duplicates.tryCharge(call, now)
 	}
+}
+
+// isTrickling reports whether call has taken so much longer than most calls of the session that it uses little
+// of any link. Nodes that send just enough to avoid a stall could otherwise exhaust the duplicate budget.
+func (session *Session) isTrickling(call *call, now time.Time) bool {
+	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
+	return isComparable && call.getAge(now) >= max(trickleLatencyFactor*meanLatency, minTrickleAge)
 }
 
 func (session *Session) reportSlowWrite(call *call, remaining time.Duration, now time.Time) {
