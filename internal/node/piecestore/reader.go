@@ -10,9 +10,17 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// maxPrefetchedRecord is the largest record that OpenPiece reads whole, with one
-// system call.
-const maxPrefetchedRecord = 16 << 10
+const (
+	// maxNonBlockingRecord is the largest record that TryOpenPiece reads.
+	maxNonBlockingRecord = 16 << 10
+	// maxPrefetchedRecord is the largest record that OpenPiece reads whole. A hard disk transfers it in a
+	// twentieth of the time of a second operation.
+	maxPrefetchedRecord = 64 << 10
+	// The prefix of a larger record has prefixMargin bytes for the header and the path, and one byte of leaf
+	// hashes for each dataBytesPerHashByte. A wrong estimate costs only another read.
+	prefixMargin         = 1 << 10
+	dataBytesPerHashByte = 128
+)
 
 // maxNonBlockingRead is the largest read that is first tried in the page cache, which
 // wakes no other thread. Its copy keeps the processor for about 0.1 ms.
@@ -61,14 +69,19 @@ func (store *Store) openPiece(id ids.PieceID, mayBlock bool) (*Reader, error) {
 	}
 }
 
-func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Reader, error) {
-	prefixSize := int(stored.getRecordSize())
-	if prefixSize > maxPrefetchedRecord {
-		if !mayBlock {
-			return nil, ErrWouldBlock
-		}
-		prefixSize = headerSize
+// getPrefixSize returns the size of the first read of a record.
+func getPrefixSize(recordSize int) int {
+	if recordSize <= maxPrefetchedRecord {
+		return recordSize
 	}
+	return prefixMargin + recordSize/dataBytesPerHashByte
+}
+
+func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Reader, error) {
+	if !mayBlock && stored.getRecordSize() > maxNonBlockingRecord {
+		return nil, ErrWouldBlock
+	}
+	prefixSize := getPrefixSize(int(stored.getRecordSize()))
 	handle, err := store.files.acquireFile(log, mayBlock)
 	if err != nil {
 		return nil, err

@@ -226,9 +226,17 @@ func TestConcurrentPutsShareOneSync(t *testing.T) {
 func TestRangeReadReadsOnlyTheRange(t *testing.T) {
 	root := newMemoryDirectory()
 	store, piece := openTestStore(t, root, largeAllocation), newPiece(1, 2<<20)
+	piece.LeafHashes = piece.Data[:len(piece.Data)/4096*len(ids.Hash{})]
 	putEachPiece(t, store, piece)
 	if _, err := store.TryOpenPiece(piece.ID); !errors.Is(err, ErrWouldBlock) {
 		t.Fatalf("TryOpenPiece of a large piece returned %v, expected %v", err, ErrWouldBlock)
+	}
+	readCount := 0
+	root.injectFault = func(operation string) error {
+		if operation == "read" {
+			readCount++
+		}
+		return nil
 	}
 	reader, err := store.OpenPiece(piece.ID)
 	testcheck.RequireNoError(t, err)
@@ -240,8 +248,8 @@ func TestRangeReadReadsOnlyTheRange(t *testing.T) {
 	if !bytes.Equal(path, piece.Path) || !bytes.Equal(leafHashes, piece.LeafHashes) || !bytes.Equal(share, piece.Data[1<<20:][:4096]) {
 		t.Fatal("the hashes or the share differ from the stored piece")
 	}
-	if expected := headerSize + len(path) + len(leafHashes) + len(share); root.readByteCount != expected {
-		t.Fatalf("read %d bytes, expected %d", root.readByteCount, expected)
+	if maxSize := prefixMargin*2 + len(leafHashes) + len(share); root.readByteCount > maxSize || readCount != 2 {
+		t.Fatalf("read %d bytes in %d operations, expected at most %d in 2", root.readByteCount, readCount, maxSize)
 	}
 	if err := reader.ReadData(share, len(piece.Data)-1); err == nil {
 		t.Fatal("ReadData beyond the end of the piece succeeded")
