@@ -14,6 +14,11 @@ import (
 // sender, where a small message can pass it and a cancellation can withdraw it.
 const unsentLowWatermark = 32 << 10
 
+// congestionControl does not take random loss for congestion, and does not repeat slow start after idling. With
+// 1% loss, the usual default, CUBIC, limits a connection to about 200 kB/s at a round trip of 80 ms
+// (journal/real-tcp.md).
+const congestionControl = "bbr"
+
 // maxRawReadCount bounds the consecutive raw reads of a socket that never becomes
 // empty. One ordinary read then wakes the monitor thread, without which a process with
 // one processor would neither preempt the reader nor poll its other sockets.
@@ -48,16 +53,20 @@ func (call *systemCall) invoke(number, descriptor uintptr) {
 	}
 }
 
+// setSocketOptions ignores errors: without the options, the socket has a longer queue and the system's
+// congestion control.
+func setSocketOptions(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLowWatermark)
+	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+}
+
 func (direct *directIO) initialize(connection net.Conn) {
 	direct.connection = connection
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		direct.raw, _ = tcp.SyscallConn()
 	}
 	if direct.raw != nil {
-		// Without the option, the socket only has a longer queue.
-		_ = direct.raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLowWatermark)
-		})
+		_ = direct.raw.Control(setSocketOptions)
 	}
 	direct.reading.callback = func(descriptor uintptr) bool {
 		direct.reading.invoke(syscall.SYS_READ, descriptor)
