@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nimbara/nimbara/internal/rpc/linkshare"
 )
 
@@ -13,6 +15,9 @@ const (
 	maxSmallTransferSize = 16 << 10
 	// maxShareSize gives the size of a response from the stripe count of its request.
 	maxShareSize = 4 << 10
+	// maxConnectionTransfers lets a connection read one response from the disk while it sends another. Further
+	// responses would only wait for that connection, with permits that other connections could use.
+	maxConnectionTransfers = 2
 )
 
 // maxEgressDelays are the waits for the node's link after which a response is refused as busy. Under the owner's
@@ -46,22 +51,38 @@ func estimateResponseSize(items []GetItem) (size int64) {
 	return size
 }
 
-// admitTransfer precedes the reading of a response of about size bytes. The permit is nil for a small one.
+// transferSlots has a semaphore of maxConnectionTransfers for each priority of one connection.
+type transferSlots [Background + 1]*semaphore.Weighted
+
+func newTransferSlots() (slots transferSlots) {
+	for priority := range slots {
+		slots[priority] = semaphore.NewWeighted(maxConnectionTransfers)
+	}
+	return slots
+}
+
+// admitTransfer precedes the reading of a response of about size bytes. The transfer is nil for a small one. The
+// wait for slots has no timeout, because it depends on the client's own earlier requests.
 func (egress *egress) admitTransfer(
-	ctx context.Context,
-	priority Priority,
-	size int64,
-) (_ *linkshare.Permit, isAdmitted bool) {
+	ctx context.Context, slots transferSlots, priority Priority, size int64,
+) (_ *egressTransfer, isAdmitted bool) {
 	if _, isAdmitted := egress.scheduleSend(priority, size, false); !isAdmitted {
 		return nil, false
 	}
 	if size <= maxFramePayload {
 		return nil, true
 	}
+	if slots[priority].Acquire(ctx, 1) != nil {
+		return nil, false
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxEgressDelays[priority])
 	defer cancel()
 	permit, err := egress.transfers.Acquire(ctx, priority == Foreground)
-	return permit, err == nil
+	if err != nil {
+		slots[priority].Release(1)
+		return nil, false
+	}
+	return &egressTransfer{slot: slots[priority], permit: permit}, true
 }
 
 // scheduleSend returns the time for which a response of size bytes must wait under the owner's limit. If it is
@@ -90,13 +111,24 @@ func (egress *egress) scheduleSend(priority Priority, size int64, isFinal bool) 
 	return delay, isAdmitted
 }
 
-// egressTransfer is a response that holds a permit until its bytes have left the socket.
+// egressTransfer is a response that holds a slot and a permit until its bytes have left the socket. Its owner
+// calls either complete or release, once.
 type egressTransfer struct {
+	slot      *semaphore.Weighted
 	permit    *linkshare.Permit
 	size      int
 	startedAt time.Duration
 }
 
-func (transfer egressTransfer) complete() {
+func (transfer *egressTransfer) complete() {
 	transfer.permit.Complete(transfer.size, getMonotonicTime()-transfer.startedAt)
+	transfer.slot.Release(1)
+}
+
+// release ends a transfer that says nothing about the link. A nil transfer is ignored.
+func (transfer *egressTransfer) release() {
+	if transfer != nil {
+		transfer.permit.Release()
+		transfer.slot.Release(1)
+	}
 }

@@ -25,8 +25,8 @@ type outgoingMessage struct {
 	// owner, if not nil, is notified once the sender no longer references parts,
 	// unless the message is withdrawn. The sender's mutex is held.
 	owner interface{ releaseMessage() }
-	// transfer, if it has a permit, passes to the sender with the last frame.
-	transfer egressTransfer
+	// transfer, if not nil, passes to the sender with the last frame.
+	transfer *egressTransfer
 
 	// The sender's mutex guards these fields.
 	isQueued   bool
@@ -93,7 +93,7 @@ type sender struct {
 	current    *outgoingMessage // the incomplete fragmented message
 	startCount int
 	// transfers are those of the messages that end in the batch being written.
-	transfers []egressTransfer
+	transfers []*egressTransfer
 }
 
 // start attaches the connection. Messages can be queued before it.
@@ -175,7 +175,7 @@ func (sender *sender) close() {
 	sender.isClosed, sender.current, sender.small, sender.control = true, nil, nil, nil
 	clear(sender.fragmented[:])
 	for _, transfer := range sender.transfers {
-		transfer.permit.Release()
+		transfer.release()
 	}
 	sender.transfers = nil
 }
@@ -303,9 +303,9 @@ func (sender *sender) appendFragment(batch []byte) ([]byte, bool) {
 	sender.queuedBytes -= sender.current.getNextPayloadSize()
 	batch, isLast := sender.current.appendFrame(batch)
 	if isLast {
-		if sender.current.transfer.permit != nil {
+		if sender.current.transfer != nil {
 			sender.transfers = append(sender.transfers, sender.current.transfer)
-			sender.current.transfer = egressTransfer{}
+			sender.current.transfer = nil
 		}
 		sender.current.finish()
 		sender.current = nil

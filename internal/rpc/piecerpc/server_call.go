@@ -146,7 +146,7 @@ func (call *serverCall) servePuts(ctx context.Context, priority Priority, items 
 
 func (call *serverCall) serveGets(ctx context.Context, priority Priority, items []GetItem) {
 	egress := &call.connection.server.egress
-	permit, isAdmitted := egress.admitTransfer(ctx, priority, estimateResponseSize(items))
+	transfer, isAdmitted := egress.admitTransfer(ctx, call.connection.transferSlots, priority, estimateResponseSize(items))
 	if !isAdmitted {
 		call.isBusy = true
 		return
@@ -163,7 +163,11 @@ func (call *serverCall) serveGets(ctx context.Context, priority Priority, items 
 		delay, isAdmitted := egress.scheduleSend(priority, int64(size), true)
 		call.isBusy = !isAdmitted || (delay > 0 && poll.SleepFor(ctx, delay) != nil)
 	}
-	call.response.transfer = egressTransfer{permit: permit, size: size, startedAt: getMonotonicTime()}
+	if transfer != nil {
+		transfer.size = size
+		transfer.startedAt = getMonotonicTime()
+		call.response.transfer = transfer
+	}
 }
 
 func (call *serverCall) tryServeInline(item *GetItem) bool {
@@ -276,7 +280,8 @@ func (call *serverCall) refuse() {
 }
 
 func (call *serverCall) releaseBuffers() {
-	call.response.transfer.permit.Release()
+	call.response.transfer.release()
+	call.response.transfer = nil
 	call.request.release()
 	for _, result := range call.results {
 		result.release()

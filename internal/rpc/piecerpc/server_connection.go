@@ -26,6 +26,8 @@ type serverConnection struct {
 	sender     sender
 	// responseBudgets keeps a client that stops reading from holding all memory.
 	responseBudgets budgets
+	// transferSlots keeps it from holding all permits of the link.
+	transferSlots transferSlots
 	// firstOrder is the start of the request that is being admitted.
 	firstOrder [order.OrderSize]byte
 	// lastFrame is a monotonic time.
@@ -44,6 +46,7 @@ func newServerConnection(ctx context.Context, server *Server, accepted net.Conn,
 	connection := &serverConnection{
 		server: server, goroutines: handlers.goroutines, handlers: handlers, socket: newSocket(accepted), calls: make(map[uint32]*serverCall),
 		responseBudgets: budgets{semaphore.NewWeighted(server.config.MemoryLimit / 4), server.responseBudget},
+		transferSlots:   newTransferSlots(),
 	}
 	connection.ctx, connection.cancel = context.WithCancel(ctx)
 	connection.sender.goroutines = handlers.goroutines

@@ -57,9 +57,12 @@ func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 	node, pool := startNode(t, ServerConfig{MemoryLimit: MinMemoryLimit}), newTestPool(t, PoolConfig{})
 	item := newPutItem(1, largestPieceSize)
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
+	// Responses of one frame need no permit, so only the memory budgets bound them.
+	smallItem := newPutItem(2, maxFramePayload-1<<10)
+	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, smallItem))
 	var wire []byte
-	for callID := range 100 {
-		wire = appendGetFrame(wire, callID, GetItem{Order: item.Order})
+	for callID := range MaxCallsPerConnection * 7 / 8 {
+		wire = appendGetFrame(wire, callID, GetItem{Order: smallItem.Order})
 	}
 	_, err := dialRaw(t, node.Node).Write(wire)
 	testcheck.RequireNoError(t, err)
@@ -72,6 +75,23 @@ func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 		return true
 	})
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
+}
+
+func TestOneConnectionCannotHoldEveryPermitOfTheLink(t *testing.T) {
+	node, pool := startNode(t, ServerConfig{}), newTestPool(t, PoolConfig{})
+	const callCount = 200
+	stalledPool := newTestPool(t, PoolConfig{})
+	done := make(chan *Call, callCount)
+	for range callCount {
+		stalledPool.Start(t.Context(), newBlockingGet(node.Node, largestPieceSize), done)
+	}
+	// The node reads the requests of a connection in order, so it has received all of them after this call.
+	testcheck.RequireNoError(t, stalledPool.Do(t.Context(), newMissingGet(node.Node)))
+	waitUntil(t, "a get holds a permit", func() bool { return node.blockedCount.Load() > 0 })
+
+	for _, priority := range []Priority{Background, Foreground} {
+		testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, priority, newPutItem(1, 128<<10)))
+	}
 }
 
 func TestRequestBeyondMemoryLimitIsRefusedAsBusy(t *testing.T) {
