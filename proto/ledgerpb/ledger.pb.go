@@ -521,7 +521,59 @@ func (x *Adjustment) GetAuthor() string {
 	return ""
 }
 
-// Settlement is the change of a node's held pay at the end of a period. Amounts are microunits.
+type SignedInteger struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Magnitude     []byte                 `protobuf:"bytes,1,opt,name=magnitude,proto3" json:"magnitude,omitempty"`
+	IsNegative    bool                   `protobuf:"varint,2,opt,name=is_negative,json=isNegative,proto3" json:"is_negative,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedInteger) Reset() {
+	*x = SignedInteger{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedInteger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedInteger) ProtoMessage() {}
+
+func (x *SignedInteger) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedInteger.ProtoReflect.Descriptor instead.
+func (*SignedInteger) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SignedInteger) GetMagnitude() []byte {
+	if x != nil {
+		return x.Magnitude
+	}
+	return nil
+}
+
+func (x *SignedInteger) GetIsNegative() bool {
+	if x != nil {
+		return x.IsNegative
+	}
+	return false
+}
+
+// Settlement is the change of a node's held pay and balance at the end of a period. Amounts are microunits.
 type Settlement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Withheld  []byte                 `protobuf:"bytes,1,opt,name=withheld,proto3" json:"withheld,omitempty"`
@@ -532,14 +584,17 @@ type Settlement struct {
 	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	PayoutAddress string `protobuf:"bytes,6,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
 	// fleet.State.
-	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	// NodeMeter.balance before and after the period.
+	OpeningBalance *SignedInteger `protobuf:"bytes,8,opt,name=opening_balance,json=openingBalance,proto3" json:"opening_balance,omitempty"`
+	ClosingBalance *SignedInteger `protobuf:"bytes,9,opt,name=closing_balance,json=closingBalance,proto3" json:"closing_balance,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +606,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +619,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settlement) GetWithheld() []byte {
@@ -616,6 +671,20 @@ func (x *Settlement) GetState() string {
 	return ""
 }
 
+func (x *Settlement) GetOpeningBalance() *SignedInteger {
+	if x != nil {
+		return x.OpeningBalance
+	}
+	return nil
+}
+
+func (x *Settlement) GetClosingBalance() *SignedInteger {
+	if x != nil {
+		return x.ClosingBalance
+	}
+	return nil
+}
+
 // NodeMeter is the state of one node across periods.
 type NodeMeter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -635,13 +704,16 @@ type NodeMeter struct {
 	ForfeitedMicrounits []byte `protobuf:"bytes,9,opt,name=forfeited_microunits,json=forfeitedMicrounits,proto3" json:"forfeited_microunits,omitempty"`
 	// The paid time in the pending interval, if the node's facts changed before its page was accrued.
 	PendingPaidMilliseconds *int64 `protobuf:"varint,10,opt,name=pending_paid_milliseconds,json=pendingPaidMilliseconds,proto3,oneof" json:"pending_paid_milliseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The microunits that were not paid out, because they are negative or the node had no payout
+	// address. Absent if 0.
+	Balance       *SignedInteger `protobuf:"bytes,11,opt,name=balance,proto3" json:"balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMeter) Reset() {
 	*x = NodeMeter{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +725,7 @@ func (x *NodeMeter) String() string {
 func (*NodeMeter) ProtoMessage() {}
 
 func (x *NodeMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +738,7 @@ func (x *NodeMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeter.ProtoReflect.Descriptor instead.
 func (*NodeMeter) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeMeter) GetPieceCount() uint64 {
@@ -739,6 +811,13 @@ func (x *NodeMeter) GetPendingPaidMilliseconds() int64 {
 	return 0
 }
 
+func (x *NodeMeter) GetBalance() *SignedInteger {
+	if x != nil {
+		return x.Balance
+	}
+	return nil
+}
+
 // Holdings has parallel lists. IDs are node aliases or account IDs. Absent parties hold nothing.
 type Holdings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -751,7 +830,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +842,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +855,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Holdings) GetIds() []uint64 {
@@ -824,7 +903,7 @@ type RecordInterval struct {
 
 func (x *RecordInterval) Reset() {
 	*x = RecordInterval{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +915,7 @@ func (x *RecordInterval) String() string {
 func (*RecordInterval) ProtoMessage() {}
 
 func (x *RecordInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +928,7 @@ func (x *RecordInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordInterval.ProtoReflect.Descriptor instead.
 func (*RecordInterval) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordInterval) GetPeriodNumber() uint64 {
@@ -984,7 +1063,7 @@ type BeginInterval struct {
 
 func (x *BeginInterval) Reset() {
 	*x = BeginInterval{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1075,7 @@ func (x *BeginInterval) String() string {
 func (*BeginInterval) ProtoMessage() {}
 
 func (x *BeginInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1088,7 @@ func (x *BeginInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginInterval.ProtoReflect.Descriptor instead.
 func (*BeginInterval) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BeginInterval) GetWallTime() int64 {
@@ -1032,7 +1111,7 @@ type AccruePage struct {
 
 func (x *AccruePage) Reset() {
 	*x = AccruePage{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1123,7 @@ func (x *AccruePage) String() string {
 func (*AccruePage) ProtoMessage() {}
 
 func (x *AccruePage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1136,7 @@ func (x *AccruePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccruePage.ProtoReflect.Descriptor instead.
 func (*AccruePage) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccruePage) GetPage() *PageID {
@@ -1090,7 +1169,7 @@ type FinishInterval struct {
 
 func (x *FinishInterval) Reset() {
 	*x = FinishInterval{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1181,7 @@ func (x *FinishInterval) String() string {
 func (*FinishInterval) ProtoMessage() {}
 
 func (x *FinishInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1194,7 @@ func (x *FinishInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishInterval.ProtoReflect.Descriptor instead.
 func (*FinishInterval) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 // ByteCounts has parallel lists.
@@ -1130,7 +1209,7 @@ type ByteCounts struct {
 
 func (x *ByteCounts) Reset() {
 	*x = ByteCounts{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1221,7 @@ func (x *ByteCounts) String() string {
 func (*ByteCounts) ProtoMessage() {}
 
 func (x *ByteCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1234,7 @@ func (x *ByteCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteCounts.ProtoReflect.Descriptor instead.
 func (*ByteCounts) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ByteCounts) GetIds() []uint64 {
@@ -1186,7 +1265,7 @@ type Downloads struct {
 
 func (x *Downloads) Reset() {
 	*x = Downloads{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1277,7 @@ func (x *Downloads) String() string {
 func (*Downloads) ProtoMessage() {}
 
 func (x *Downloads) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1290,7 @@ func (x *Downloads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downloads.ProtoReflect.Descriptor instead.
 func (*Downloads) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Downloads) GetServed() *ByteCounts {
@@ -1249,7 +1328,7 @@ type RecordTraffic struct {
 
 func (x *RecordTraffic) Reset() {
 	*x = RecordTraffic{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1340,7 @@ func (x *RecordTraffic) String() string {
 func (*RecordTraffic) ProtoMessage() {}
 
 func (x *RecordTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1353,7 @@ func (x *RecordTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordTraffic.ProtoReflect.Descriptor instead.
 func (*RecordTraffic) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordTraffic) GetReporterIncarnation() uint64 {
@@ -1319,7 +1398,7 @@ type AddAdjustmentRequest struct {
 
 func (x *AddAdjustmentRequest) Reset() {
 	*x = AddAdjustmentRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1410,7 @@ func (x *AddAdjustmentRequest) String() string {
 func (*AddAdjustmentRequest) ProtoMessage() {}
 
 func (x *AddAdjustmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1423,7 @@ func (x *AddAdjustmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddAdjustmentRequest.ProtoReflect.Descriptor instead.
 func (*AddAdjustmentRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddAdjustmentRequest) GetId() string {
@@ -1386,7 +1465,7 @@ type AdjustmentRecord struct {
 
 func (x *AdjustmentRecord) Reset() {
 	*x = AdjustmentRecord{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1477,7 @@ func (x *AdjustmentRecord) String() string {
 func (*AdjustmentRecord) ProtoMessage() {}
 
 func (x *AdjustmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1490,7 @@ func (x *AdjustmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdjustmentRecord.ProtoReflect.Descriptor instead.
 func (*AdjustmentRecord) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdjustmentRecord) GetRequest() *AddAdjustmentRequest {
@@ -1436,7 +1515,7 @@ type ListPeriodsRequest struct {
 
 func (x *ListPeriodsRequest) Reset() {
 	*x = ListPeriodsRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1527,7 @@ func (x *ListPeriodsRequest) String() string {
 func (*ListPeriodsRequest) ProtoMessage() {}
 
 func (x *ListPeriodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1540,7 @@ func (x *ListPeriodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeriodsRequest.ProtoReflect.Descriptor instead.
 func (*ListPeriodsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 type ListPeriodsResponse struct {
@@ -1475,7 +1554,7 @@ type ListPeriodsResponse struct {
 
 func (x *ListPeriodsResponse) Reset() {
 	*x = ListPeriodsResponse{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1566,7 @@ func (x *ListPeriodsResponse) String() string {
 func (*ListPeriodsResponse) ProtoMessage() {}
 
 func (x *ListPeriodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1579,7 @@ func (x *ListPeriodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPeriodsResponse.ProtoReflect.Descriptor instead.
 func (*ListPeriodsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListPeriodsResponse) GetPeriods() []*Period {
@@ -1529,7 +1608,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1620,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1633,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatementRequest) GetPeriodNumber() uint64 {
@@ -1590,7 +1669,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1681,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1694,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatementResponse) GetPeriod() *Period {
@@ -1648,7 +1727,7 @@ type ClosePeriodRequest struct {
 
 func (x *ClosePeriodRequest) Reset() {
 	*x = ClosePeriodRequest{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1739,7 @@ func (x *ClosePeriodRequest) String() string {
 func (*ClosePeriodRequest) ProtoMessage() {}
 
 func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1752,7 @@ func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
 func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClosePeriodRequest) GetPeriodNumber() uint64 {
@@ -1695,7 +1774,7 @@ type GetStatementResponse_Line struct {
 
 func (x *GetStatementResponse_Line) Reset() {
 	*x = GetStatementResponse_Line{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1786,7 @@ func (x *GetStatementResponse_Line) String() string {
 func (*GetStatementResponse_Line) ProtoMessage() {}
 
 func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1799,7 @@ func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse_Line.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse_Line) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21, 0}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *GetStatementResponse_Line) GetId() uint64 {
@@ -1787,7 +1866,11 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"microunits\x18\x01 \x01(\x12R\n" +
 	"microunits\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\tR\x06author\"\xc9\x01\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\"N\n" +
+	"\rSignedInteger\x12\x1c\n" +
+	"\tmagnitude\x18\x01 \x01(\fR\tmagnitude\x12\x1f\n" +
+	"\vis_negative\x18\x02 \x01(\bR\n" +
+	"isNegative\"\xdf\x02\n" +
 	"\n" +
 	"Settlement\x12\x1a\n" +
 	"\bwithheld\x18\x01 \x01(\fR\bwithheld\x12\x1a\n" +
@@ -1796,7 +1879,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\fR\x04held\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12%\n" +
 	"\x0epayout_address\x18\x06 \x01(\tR\rpayoutAddress\x12\x14\n" +
-	"\x05state\x18\a \x01(\tR\x05state\"\xd2\x03\n" +
+	"\x05state\x18\a \x01(\tR\x05state\x12I\n" +
+	"\x0fopening_balance\x18\b \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\x0eopeningBalance\x12I\n" +
+	"\x0fclosing_balance\x18\t \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\x0eclosingBalance\"\x8e\x04\n" +
 	"\tNodeMeter\x12\x1f\n" +
 	"\vpiece_count\x18\x01 \x01(\x04R\n" +
 	"pieceCount\x12\x1f\n" +
@@ -1811,7 +1896,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fheld_microunits\x18\b \x01(\fR\x0eheldMicrounits\x121\n" +
 	"\x14forfeited_microunits\x18\t \x01(\fR\x13forfeitedMicrounits\x12?\n" +
 	"\x19pending_paid_milliseconds\x18\n" +
-	" \x01(\x03H\x00R\x17pendingPaidMilliseconds\x88\x01\x01B\x1c\n" +
+	" \x01(\x03H\x00R\x17pendingPaidMilliseconds\x88\x01\x01\x12:\n" +
+	"\abalance\x18\v \x01(\v2 .nimbara.ledger.v1.SignedIntegerR\abalanceB\x1c\n" +
 	"\x1a_pending_paid_milliseconds\"^\n" +
 	"\bHoldings\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1f\n" +
@@ -1910,7 +1996,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(PartyKind)(0),                    // 0: nimbara.ledger.v1.PartyKind
 	(*Period)(nil),                    // 1: nimbara.ledger.v1.Period
@@ -1919,68 +2005,72 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*TrafficPage)(nil),               // 4: nimbara.ledger.v1.TrafficPage
 	(*Entry)(nil),                     // 5: nimbara.ledger.v1.Entry
 	(*Adjustment)(nil),                // 6: nimbara.ledger.v1.Adjustment
-	(*Settlement)(nil),                // 7: nimbara.ledger.v1.Settlement
-	(*NodeMeter)(nil),                 // 8: nimbara.ledger.v1.NodeMeter
-	(*Holdings)(nil),                  // 9: nimbara.ledger.v1.Holdings
-	(*RecordInterval)(nil),            // 10: nimbara.ledger.v1.RecordInterval
-	(*BeginInterval)(nil),             // 11: nimbara.ledger.v1.BeginInterval
-	(*AccruePage)(nil),                // 12: nimbara.ledger.v1.AccruePage
-	(*FinishInterval)(nil),            // 13: nimbara.ledger.v1.FinishInterval
-	(*ByteCounts)(nil),                // 14: nimbara.ledger.v1.ByteCounts
-	(*Downloads)(nil),                 // 15: nimbara.ledger.v1.Downloads
-	(*RecordTraffic)(nil),             // 16: nimbara.ledger.v1.RecordTraffic
-	(*AddAdjustmentRequest)(nil),      // 17: nimbara.ledger.v1.AddAdjustmentRequest
-	(*AdjustmentRecord)(nil),          // 18: nimbara.ledger.v1.AdjustmentRecord
-	(*ListPeriodsRequest)(nil),        // 19: nimbara.ledger.v1.ListPeriodsRequest
-	(*ListPeriodsResponse)(nil),       // 20: nimbara.ledger.v1.ListPeriodsResponse
-	(*GetStatementRequest)(nil),       // 21: nimbara.ledger.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 22: nimbara.ledger.v1.GetStatementResponse
-	(*ClosePeriodRequest)(nil),        // 23: nimbara.ledger.v1.ClosePeriodRequest
-	nil,                               // 24: nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	(*GetStatementResponse_Line)(nil), // 25: nimbara.ledger.v1.GetStatementResponse.Line
+	(*SignedInteger)(nil),             // 7: nimbara.ledger.v1.SignedInteger
+	(*Settlement)(nil),                // 8: nimbara.ledger.v1.Settlement
+	(*NodeMeter)(nil),                 // 9: nimbara.ledger.v1.NodeMeter
+	(*Holdings)(nil),                  // 10: nimbara.ledger.v1.Holdings
+	(*RecordInterval)(nil),            // 11: nimbara.ledger.v1.RecordInterval
+	(*BeginInterval)(nil),             // 12: nimbara.ledger.v1.BeginInterval
+	(*AccruePage)(nil),                // 13: nimbara.ledger.v1.AccruePage
+	(*FinishInterval)(nil),            // 14: nimbara.ledger.v1.FinishInterval
+	(*ByteCounts)(nil),                // 15: nimbara.ledger.v1.ByteCounts
+	(*Downloads)(nil),                 // 16: nimbara.ledger.v1.Downloads
+	(*RecordTraffic)(nil),             // 17: nimbara.ledger.v1.RecordTraffic
+	(*AddAdjustmentRequest)(nil),      // 18: nimbara.ledger.v1.AddAdjustmentRequest
+	(*AdjustmentRecord)(nil),          // 19: nimbara.ledger.v1.AdjustmentRecord
+	(*ListPeriodsRequest)(nil),        // 20: nimbara.ledger.v1.ListPeriodsRequest
+	(*ListPeriodsResponse)(nil),       // 21: nimbara.ledger.v1.ListPeriodsResponse
+	(*GetStatementRequest)(nil),       // 22: nimbara.ledger.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),      // 23: nimbara.ledger.v1.GetStatementResponse
+	(*ClosePeriodRequest)(nil),        // 24: nimbara.ledger.v1.ClosePeriodRequest
+	nil,                               // 25: nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	(*GetStatementResponse_Line)(nil), // 26: nimbara.ledger.v1.GetStatementResponse.Line
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: nimbara.ledger.v1.Period.pending:type_name -> nimbara.ledger.v1.PendingInterval
 	3,  // 1: nimbara.ledger.v1.PendingInterval.next_page:type_name -> nimbara.ledger.v1.PageID
 	0,  // 2: nimbara.ledger.v1.PageID.kind:type_name -> nimbara.ledger.v1.PartyKind
 	6,  // 3: nimbara.ledger.v1.Entry.adjustments:type_name -> nimbara.ledger.v1.Adjustment
-	7,  // 4: nimbara.ledger.v1.Entry.settlement:type_name -> nimbara.ledger.v1.Settlement
-	9,  // 5: nimbara.ledger.v1.RecordInterval.nodes:type_name -> nimbara.ledger.v1.Holdings
-	9,  // 6: nimbara.ledger.v1.RecordInterval.accounts:type_name -> nimbara.ledger.v1.Holdings
-	11, // 7: nimbara.ledger.v1.RecordInterval.begin_interval:type_name -> nimbara.ledger.v1.BeginInterval
-	12, // 8: nimbara.ledger.v1.RecordInterval.accrue_page:type_name -> nimbara.ledger.v1.AccruePage
-	13, // 9: nimbara.ledger.v1.RecordInterval.finish_interval:type_name -> nimbara.ledger.v1.FinishInterval
-	16, // 10: nimbara.ledger.v1.RecordInterval.record_traffic:type_name -> nimbara.ledger.v1.RecordTraffic
-	17, // 11: nimbara.ledger.v1.RecordInterval.add_adjustment:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
-	3,  // 12: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
-	9,  // 13: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
-	24, // 14: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	14, // 15: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
-	14, // 16: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
-	14, // 17: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
-	15, // 18: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
-	14, // 19: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
-	0,  // 20: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	6,  // 21: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
-	17, // 22: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
-	1,  // 23: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
-	0,  // 24: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	1,  // 25: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
-	25, // 26: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	5,  // 27: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	19, // 28: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	21, // 29: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	23, // 30: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	17, // 31: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
-	20, // 32: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	22, // 33: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 34: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	1,  // 35: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 4: nimbara.ledger.v1.Entry.settlement:type_name -> nimbara.ledger.v1.Settlement
+	7,  // 5: nimbara.ledger.v1.Settlement.opening_balance:type_name -> nimbara.ledger.v1.SignedInteger
+	7,  // 6: nimbara.ledger.v1.Settlement.closing_balance:type_name -> nimbara.ledger.v1.SignedInteger
+	7,  // 7: nimbara.ledger.v1.NodeMeter.balance:type_name -> nimbara.ledger.v1.SignedInteger
+	10, // 8: nimbara.ledger.v1.RecordInterval.nodes:type_name -> nimbara.ledger.v1.Holdings
+	10, // 9: nimbara.ledger.v1.RecordInterval.accounts:type_name -> nimbara.ledger.v1.Holdings
+	12, // 10: nimbara.ledger.v1.RecordInterval.begin_interval:type_name -> nimbara.ledger.v1.BeginInterval
+	13, // 11: nimbara.ledger.v1.RecordInterval.accrue_page:type_name -> nimbara.ledger.v1.AccruePage
+	14, // 12: nimbara.ledger.v1.RecordInterval.finish_interval:type_name -> nimbara.ledger.v1.FinishInterval
+	17, // 13: nimbara.ledger.v1.RecordInterval.record_traffic:type_name -> nimbara.ledger.v1.RecordTraffic
+	18, // 14: nimbara.ledger.v1.RecordInterval.add_adjustment:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	3,  // 15: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
+	10, // 16: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
+	25, // 17: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	15, // 18: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
+	15, // 19: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
+	15, // 20: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
+	16, // 21: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
+	15, // 22: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
+	0,  // 23: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	6,  // 24: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
+	18, // 25: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	1,  // 26: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
+	0,  // 27: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	1,  // 28: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
+	26, // 29: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
+	5,  // 30: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
+	20, // 31: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	22, // 32: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	24, // 33: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	18, // 34: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
+	21, // 35: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	23, // 36: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 37: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	1,  // 38: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
+	35, // [35:39] is the sub-list for method output_type
+	31, // [31:35] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1988,8 +2078,8 @@ func file_ledgerpb_ledger_proto_init() {
 	if File_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{}
-	file_ledgerpb_ledger_proto_msgTypes[9].OneofWrappers = []any{
+	file_ledgerpb_ledger_proto_msgTypes[8].OneofWrappers = []any{}
+	file_ledgerpb_ledger_proto_msgTypes[10].OneofWrappers = []any{
 		(*RecordInterval_BeginInterval)(nil),
 		(*RecordInterval_AccruePage)(nil),
 		(*RecordInterval_FinishInterval)(nil),
@@ -2002,7 +2092,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

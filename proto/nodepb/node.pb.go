@@ -767,8 +767,10 @@ type Earnings struct {
 	HeldMicrounits      int64  `protobuf:"varint,6,opt,name=held_microunits,json=heldMicrounits,proto3" json:"held_microunits,omitempty"`
 	ForfeitedMicrounits int64  `protobuf:"varint,7,opt,name=forfeited_microunits,json=forfeitedMicrounits,proto3" json:"forfeited_microunits,omitempty"`
 	PayoutAddress       string `protobuf:"bytes,8,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Carried forward to the next payout. It may be negative.
+	BalanceMicrounits int64 `protobuf:"varint,9,opt,name=balance_microunits,json=balanceMicrounits,proto3" json:"balance_microunits,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Earnings) Reset() {
@@ -855,6 +857,13 @@ func (x *Earnings) GetPayoutAddress() string {
 		return x.PayoutAddress
 	}
 	return ""
+}
+
+func (x *Earnings) GetBalanceMicrounits() int64 {
+	if x != nil {
+		return x.BalanceMicrounits
+	}
+	return 0
 }
 
 type ExitProgress struct {
@@ -1328,7 +1337,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\aVetting\x12\x16\n" +
 	"\x06vetted\x18\x01 \x01(\bR\x06vetted\x12'\n" +
 	"\x0frequired_passes\x18\x02 \x01(\x04R\x0erequiredPasses\x12'\n" +
-	"\x0fremaining_nanos\x18\x03 \x01(\x03R\x0eremainingNanos\"\xdf\x02\n" +
+	"\x0fremaining_nanos\x18\x03 \x01(\x03R\x0eremainingNanos\"\x8e\x03\n" +
 	"\bEarnings\x12*\n" +
 	"\x11period_byte_hours\x18\x01 \x01(\x01R\x0fperiodByteHours\x12+\n" +
 	"\x11period_microunits\x18\x02 \x01(\x03R\x10periodMicrounits\x12+\n" +
@@ -1337,7 +1346,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x13period_served_bytes\x18\x05 \x01(\x04R\x11periodServedBytes\x12'\n" +
 	"\x0fheld_microunits\x18\x06 \x01(\x03R\x0eheldMicrounits\x121\n" +
 	"\x14forfeited_microunits\x18\a \x01(\x03R\x13forfeitedMicrounits\x12%\n" +
-	"\x0epayout_address\x18\b \x01(\tR\rpayoutAddress\"\xaf\x01\n" +
+	"\x0epayout_address\x18\b \x01(\tR\rpayoutAddress\x12-\n" +
+	"\x12balance_microunits\x18\t \x01(\x03R\x11balanceMicrounits\"\xaf\x01\n" +
 	"\fExitProgress\x12!\n" +
 	"\frequested_at\x18\x01 \x01(\x03R\vrequestedAt\x12.\n" +
 	"\x13initial_piece_count\x18\x02 \x01(\x04R\x11initialPieceCount\x122\n" +

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/big"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -177,7 +178,9 @@ func TestExitReleasesAndDisqualificationForfeitsHeldPay(t *testing.T) {
 	if held := findNodeLine(t, first, exiting.NodeID).Held; line.Released != held || line.Held != zero {
 		t.Errorf("the exited node has %+v, expected the release of %s", line.Settlement, held)
 	}
-	isPayoutCorrect := line.Payout.String() == sumAmounts(line.Amount, line.Released) && line.Adjustment == "-1.250000"
+	dueAmount := sumAmounts(line.Amount, line.Released, line.OpeningBalance)
+	isPayoutCorrect := sumAmounts(line.Payout, line.ClosingBalance) == dueAmount &&
+		!strings.HasPrefix(line.Payout.String(), "-") && line.Adjustment == "-1.250000"
 	if !isPayoutCorrect || line.State != "exited" || line.PayoutAddress != payoutAddress {
 		t.Errorf("the exited node has %+v and %+v, expected one adjustment and its address", line, line.Settlement)
 	}

@@ -33,6 +33,22 @@ type prices struct{ perTerabyte, perMillionItems uint64 }
 // DecodeInteger converts a bytes field of package ledgerpb.
 func DecodeInteger(encoded []byte) *big.Int { return new(big.Int).SetBytes(encoded) }
 
+// DecodeSignedInteger returns 0 for nil.
+func DecodeSignedInteger(encoded *ledgerpb.SignedInteger) *big.Int {
+	value := DecodeInteger(encoded.GetMagnitude())
+	if encoded.GetIsNegative() {
+		value.Neg(value)
+	}
+	return value
+}
+
+func encodeSignedInteger(value *big.Int) *ledgerpb.SignedInteger {
+	if value.Sign() == 0 {
+		return nil
+	}
+	return &ledgerpb.SignedInteger{Magnitude: value.Bytes(), IsNegative: value.Sign() < 0}
+}
+
 // accumulator reuses its integers, because an interval has a sum for every node and account.
 type accumulator struct{ sum, factor, product, nextProduct big.Int }
 
@@ -87,10 +103,19 @@ func GetMicrounits(entry *ledgerpb.Entry) *big.Int {
 	return amount.Quo(amount, amountScale)
 }
 
-// saturateInt64 converts a value that is not negative, for display.
+// SumAdjustments returns the microunits of the adjustments of entry, which may be nil.
+func SumAdjustments(entry *ledgerpb.Entry) *big.Int {
+	sum := new(big.Int)
+	for _, adjustment := range entry.GetAdjustments() {
+		sum.Add(sum, big.NewInt(adjustment.Microunits))
+	}
+	return sum
+}
+
+// saturateInt64 converts value for display.
 func saturateInt64(value *big.Int) int64 {
 	if !value.IsInt64() {
-		return math.MaxInt64
+		return int64(value.Sign()) * math.MaxInt64
 	}
 	return value.Int64()
 }

@@ -82,6 +82,7 @@ func (f *fixture) closeAfter(duration time.Duration, expected settlementAmounts)
 // newEmptiedNode returns a ledger whose node has 3.00 of held pay, and no pieces.
 func newEmptiedNode(t *testing.T) *fixture {
 	f := newFixture(t, 1, 0)
+	f.setPayoutAddress()
 	f.closeAfter(month, settlementAmounts{withheld: 75, held: 75})
 	f.setSetting("accounting.node_pay_per_tb_month", "4")
 	f.closeAfter(month, settlementAmounts{withheld: 200, held: 275})
@@ -89,6 +90,39 @@ func newEmptiedNode(t *testing.T) *fixture {
 	f.report.Nodes.PieceCounts[1] = 0
 	f.closeAfter(month, settlementAmounts{held: 300})
 	return f
+}
+
+func (f *fixture) setPayoutAddress() {
+	profiles := &controlpb.SetNodeProfiles{Profiles: map[uint32]*controlpb.NodeProfile{1: {PayoutAddress: "address"}}}
+	f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_SetNodeProfiles{SetNodeProfiles: profiles}})
+}
+
+func TestPayoutThatIsNegativeOrHasNoAddressIsCarriedForward(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.setSetting("accounting.held_pay_percent", "0")
+	requirePayout := func(duration time.Duration, expectedPayout, expectedBalance int64) {
+		t.Helper()
+		f.recordAfter(duration)
+		period, err := f.ClosePeriod(t.Context(), &ledgerpb.ClosePeriodRequest{})
+		f.requireNoError(nil, err)
+		f.reloadState()
+		entry := f.getFirstEntry(period.Number, kindNode)
+		payout := ComputePayout(entry, entry.Settlement).Int64()
+		balance := DecodeSignedInteger(entry.Settlement.ClosingBalance).Int64()
+		if payout != expectedPayout || balance != expectedBalance {
+			t.Fatalf("payout is %d and balance is %d, expected %d and %d", payout, balance, expectedPayout, expectedBalance)
+		}
+	}
+	requirePayout(month, 0, 1_500_000)
+	requirePayout(0, 0, 1_500_000)
+	f.setPayoutAddress()
+	requirePayout(month, 3_000_000, 0)
+	f.requireNoError(f.AddAdjustment(t.Context(), &ledgerpb.AddAdjustmentRequest{
+		Id: "first", Kind: kindNode, Name: ids.NodeID{}.String(),
+		Adjustment: &ledgerpb.Adjustment{Microunits: -2_000_000, Reason: "overpaid"},
+	}))
+	requirePayout(month, 0, -500_000)
+	requirePayout(month, 1_000_000, 0)
 }
 
 func TestFinishedExitReleasesHeldPay(t *testing.T) {

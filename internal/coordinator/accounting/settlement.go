@@ -15,7 +15,7 @@ func getPeakBytes(meter *ledgerpb.NodeMeter) uint64 {
 	return max(meter.GetPeakBytes(), meter.GetPieceBytes())
 }
 
-// computeSettlement returns the change of the held pay of node, if the period closes with entry.
+// computeSettlement returns the change of the held pay and balance of node, if the period closes with entry.
 // The limit follows the peak holdings, because repair empties a failing node before its verdict.
 func computeSettlement(
 	node *controlpb.NodeRecord, meter *ledgerpb.NodeMeter, entry *ledgerpb.Entry, values settings.Values,
@@ -44,7 +44,22 @@ func computeSettlement(
 	} else {
 		settlement.Held = held.Bytes()
 	}
+	settlement.OpeningBalance = meter.GetBalance()
+	if payout := ComputePayout(entry, settlement); payout.Sign() < 0 || settlement.PayoutAddress == "" {
+		settlement.ClosingBalance = encodeSignedInteger(payout)
+	}
 	return settlement
+}
+
+// ComputePayout returns the microunits to send to the node of entry. settlement is nil for a
+// period that closed before feature.Version2.
+func ComputePayout(entry *ledgerpb.Entry, settlement *ledgerpb.Settlement) *big.Int {
+	payout := GetMicrounits(entry)
+	payout.Add(payout, SumAdjustments(entry))
+	payout.Sub(payout, DecodeInteger(settlement.GetWithheld()))
+	payout.Add(payout, DecodeInteger(settlement.GetReleased()))
+	payout.Add(payout, DecodeSignedInteger(settlement.GetOpeningBalance()))
+	return payout.Sub(payout, DecodeSignedInteger(settlement.GetClosingBalance()))
 }
 
 // settleNode stores the settlement of the open period, unless node has no entry or is settled.
@@ -60,6 +75,7 @@ func (state *State) settleNode(change *control.Change, node *controlpb.NodeRecor
 	state.updateMeter(change, alias, func(meter *ledgerpb.NodeMeter) {
 		meter.ClosedMicrounits = addInteger(meter.ClosedMicrounits, GetMicrounits(entry))
 		meter.HeldMicrounits = entry.Settlement.Held
+		meter.Balance = entry.Settlement.ClosingBalance
 		meter.ForfeitedMicrounits = addInteger(meter.ForfeitedMicrounits, DecodeInteger(entry.Settlement.Forfeited))
 	})
 }

@@ -210,6 +210,7 @@ func (state *State) FillNodeStatus(alias ids.NodeAlias, status *nodepb.GetStatus
 		PeriodServedBytes:   entry.GetBilledBytes(),
 		HeldMicrounits:      saturateInt64(DecodeInteger(meter.GetHeldMicrounits())),
 		ForfeitedMicrounits: saturateInt64(DecodeInteger(meter.GetForfeitedMicrounits())),
+		BalanceMicrounits:   saturateInt64(DecodeSignedInteger(meter.GetBalance())),
 		PayoutAddress:       state.core.GetNode(alias).GetProfile().GetPayoutAddress(),
 	}
 	if exit := status.Exit; exit != nil {

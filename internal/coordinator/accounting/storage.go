@@ -54,8 +54,9 @@ func (state *State) accrueNode(change *control.Change, node *controlpb.NodeRecor
 	state.accrueParty(change, getNodeParty(alias), held, paidMilliseconds, rate)
 
 	meter := state.meters[alias]
-	if len(meter.GetHeldMicrounits()) > 0 && state.entries[getNodeParty(alias)] == nil {
-		state.putEntry(change, getNodeParty(alias), &ledgerpb.Entry{}) // Held pay needs a line.
+	needsStatementLine := len(meter.GetHeldMicrounits()) > 0 || meter.GetBalance() != nil
+	if needsStatementLine && state.entries[getNodeParty(alias)] == nil {
+		state.putEntry(change, getNodeParty(alias), &ledgerpb.Entry{})
 	}
 	isSampleUnchanged := held == holding{meter.GetPieceCount(), meter.GetPieceBytes()}
 	if isSampleUnchanged && meter.GetUnpaidMilliseconds() == 0 && !hasPendingPaidTime(meter) {

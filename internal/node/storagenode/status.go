@@ -80,6 +80,8 @@ type Earnings struct {
 	// HeldMicrounits and ForfeitedMicrounits are parts of ClosedMicrounits.
 	HeldMicrounits      int64 `json:"held_microunits"`
 	ForfeitedMicrounits int64 `json:"forfeited_microunits"`
+	// BalanceMicrounits is carried forward to the next payout, and may be negative.
+	BalanceMicrounits int64 `json:"balance_microunits"`
 	// PayoutAddress is the one that the coordinators have recorded.
 	PayoutAddress string `json:"payout_address"`
 }
@@ -159,6 +161,7 @@ func convertNetworkStatus(reply *nodepb.GetStatusResponse) *NetworkStatus {
 			ClosedMicrounits: earnings.GetClosedMicrounits(), Currency: earnings.GetCurrency(),
 			PeriodServedBytes: earnings.GetPeriodServedBytes(), PayoutAddress: earnings.GetPayoutAddress(),
 			HeldMicrounits: earnings.GetHeldMicrounits(), ForfeitedMicrounits: earnings.GetForfeitedMicrounits(),
+			BalanceMicrounits: earnings.GetBalanceMicrounits(),
 		},
 	}
 	if exit := reply.GetExit(); exit != nil {

@@ -103,6 +103,9 @@ func (earnings Earnings) addRows(rows *statusRows) {
 	}
 	rows.addRow("Held pay", "%s, released by a finished exit and forfeited by disqualification",
 		earnings.formatAmount(earnings.HeldMicrounits))
+	if earnings.BalanceMicrounits != 0 {
+		rows.addRow("Balance", "%s, carried forward to the next payout", earnings.formatAmount(earnings.BalanceMicrounits))
+	}
 	if earnings.PayoutAddress == "" {
 		rows.addRow("Payout to", `no address; set one with "nimbara-node configure --payout-address"`)
 	} else {

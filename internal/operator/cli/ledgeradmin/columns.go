@@ -27,6 +27,8 @@ var (
 		column{"released", func(line Line) any { return line.Released }},
 		column{"forfeited", func(line Line) any { return line.Forfeited }},
 		column{"held", func(line Line) any { return line.Held }},
+		column{"opening_balance", func(line Line) any { return line.OpeningBalance }},
+		column{"closing_balance", func(line Line) any { return line.ClosingBalance }},
 		column{"payout", func(line Line) any { return line.Payout }},
 		column{"state", func(line Line) any { return line.State }},
 		column{"owner", func(line Line) any { return line.Owner }},

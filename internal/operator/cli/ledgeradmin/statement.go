@@ -47,16 +47,19 @@ type Adjustment struct {
 	Author string      `json:"author"`
 }
 
-// Settlement says what to pay a node, and where. Payout is Line.Amount minus Withheld plus Released.
+// Settlement says what to pay a node, and where.
+// Payout = Line.Amount - Withheld + Released + OpeningBalance - ClosingBalance.
 type Settlement struct {
-	Withheld      json.Number `json:"withheld"`
-	Released      json.Number `json:"released"`
-	Forfeited     json.Number `json:"forfeited"`
-	Held          json.Number `json:"held"`
-	Payout        json.Number `json:"payout"`
-	State         string      `json:"state"`
-	Owner         string      `json:"owner"`
-	PayoutAddress string      `json:"payout_address"`
+	Withheld       json.Number `json:"withheld"`
+	Released       json.Number `json:"released"`
+	Forfeited      json.Number `json:"forfeited"`
+	Held           json.Number `json:"held"`
+	OpeningBalance json.Number `json:"opening_balance"`
+	ClosingBalance json.Number `json:"closing_balance"`
+	Payout         json.Number `json:"payout"`
+	State          string      `json:"state"`
+	Owner          string      `json:"owner"`
+	PayoutAddress  string      `json:"payout_address"`
 }
 
 func formatQuotient(numerator *big.Int, denominator int64, fractionDigits int) json.Number {
@@ -106,8 +109,9 @@ func newStatement(
 		line, amount := convertLine(message)
 		totalAmount.Add(&totalAmount, amount)
 		if kind == ledgerpb.PartyKind_PARTY_KIND_NODE {
-			var payout *big.Int
-			line.Settlement, payout = convertSettlement(message.Entry.GetSettlement(), amount)
+			settlement := message.Entry.GetSettlement()
+			payout := accounting.ComputePayout(message.Entry, settlement)
+			line.Settlement = convertSettlement(settlement, payout)
 			totalPayout.Add(&totalPayout, payout)
 		}
 		statement.Lines = append(statement.Lines, line)
@@ -131,13 +135,12 @@ func convertLine(message *ledgerpb.GetStatementResponse_Line) (line Line, amount
 		DownloadBytes:    entry.GetDownloadBytes(),
 		BilledBytes:      entry.GetBilledBytes(),
 	}
-	amount = new(big.Int)
 	for _, adjustment := range entry.GetAdjustments() {
 		microunits := big.NewInt(adjustment.Microunits)
-		amount.Add(amount, microunits)
 		line.Adjustments = append(line.Adjustments,
 			Adjustment{formatAmount(microunits), adjustment.Reason, adjustment.Author})
 	}
+	amount = accounting.SumAdjustments(entry)
 	line.Adjustment = formatAmount(amount)
 	amount.Add(amount, accounting.GetMicrounits(entry))
 	line.Amount = formatAmount(amount)
@@ -145,19 +148,17 @@ func convertLine(message *ledgerpb.GetStatementResponse_Line) (line Line, amount
 }
 
 // convertSettlement accepts the nil message of a period that closed before feature version 2.
-func convertSettlement(message *ledgerpb.Settlement, amount *big.Int) (settlement *Settlement, payout *big.Int) {
-	withheld := accounting.DecodeInteger(message.GetWithheld())
-	released := accounting.DecodeInteger(message.GetReleased())
-	payout = new(big.Int).Sub(amount, withheld)
-	payout.Add(payout, released)
+func convertSettlement(message *ledgerpb.Settlement, payout *big.Int) *Settlement {
 	return &Settlement{
-		Withheld:      formatAmount(withheld),
-		Released:      formatAmount(released),
-		Forfeited:     formatAmount(accounting.DecodeInteger(message.GetForfeited())),
-		Held:          formatAmount(accounting.DecodeInteger(message.GetHeld())),
-		Payout:        formatAmount(payout),
-		State:         message.GetState(),
-		Owner:         message.GetOwner(),
-		PayoutAddress: message.GetPayoutAddress(),
-	}, payout
+		Withheld:       formatAmount(accounting.DecodeInteger(message.GetWithheld())),
+		Released:       formatAmount(accounting.DecodeInteger(message.GetReleased())),
+		Forfeited:      formatAmount(accounting.DecodeInteger(message.GetForfeited())),
+		Held:           formatAmount(accounting.DecodeInteger(message.GetHeld())),
+		OpeningBalance: formatAmount(accounting.DecodeSignedInteger(message.GetOpeningBalance())),
+		ClosingBalance: formatAmount(accounting.DecodeSignedInteger(message.GetClosingBalance())),
+		Payout:         formatAmount(payout),
+		State:          message.GetState(),
+		Owner:          message.GetOwner(),
+		PayoutAddress:  message.GetPayoutAddress(),
+	}
 }
