@@ -19,6 +19,7 @@ func TestReaderMetersEachDeliveredStripeOnce(t *testing.T) {
 	putContent(t, client, "key", makeContent(2*segmentSize))
 	cluster.setBehavior(0, corruptingCount, piecetest.Corrupting)
 	layout := requireValue(segment.NewLayout(segmentSize))
+	recipient := servicereport.Recipient{Account: 7, DeferUntilReceived: func(_ int, record func()) { record() }}
 	for consumedSize, bytesPerNode := range map[int]int{
 		1:                               layout.ShareSize,
 		segment.StripePlaintextSize:     layout.ShareSize,
@@ -26,7 +27,8 @@ func TestReaderMetersEachDeliveredStripeOnce(t *testing.T) {
 		segmentSize + 1:                 layout.PieceLength + layout.ShareSize,
 		2 * segmentSize:                 2 * layout.PieceLength,
 	} {
-		reader := requireValue(client.Get(servicereport.WithAccount(newTestContext(t), 7), testBucket, "key", GetOptions{}))
+		ctx := servicereport.WithRecipient(newTestContext(t), recipient)
+		reader := requireValue(client.Get(ctx, testBucket, "key", GetOptions{}))
 		requireValue(io.CopyN(io.Discard, reader, int64(consumedSize)))
 		testcheck.RequireNoError(t, reader.Close())
 

@@ -111,19 +111,21 @@ func (body *wireBody) discardRemainder() {
 // responseBody streams an object after the handler has returned. fasthttp closes
 // the connection after an error, so the client sees a short body, never wrong bytes.
 type responseBody struct {
-	reader  *client.Reader
-	request *request
+	reader     *client.Reader
+	request    *request
+	deliveries *deliveryTracker
 }
 
 func newResponseBody(reader *client.Reader, request *request) *responseBody {
 	request.addCleanup(func() { _ = reader.Close() }) // It never fails.
-	return &responseBody{reader: reader, request: request}
+	return &responseBody{reader: reader, request: request, deliveries: getClientConnection(request.http).deliveries}
 }
 
 func (body *responseBody) Read(destination []byte) (int, error) {
 	readCount, err := body.reader.Read(destination)
 	if err != nil && !errors.Is(err, io.EOF) {
 		abortedResponseCounter.Inc()
+		body.deliveries.markAborted()
 		body.request.filter.logFailure("response aborted", err)
 	}
 	return readCount, err

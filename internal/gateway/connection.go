@@ -35,7 +35,9 @@ func (listener clientListener) Accept() (net.Conn, error) {
 	}
 	socket := accepted.(*net.TCPConn)
 	limitUnsentBytes(socket)
-	return &clientConnection{Conn: socket, socket: socket, stallTimeout: listener.stallTimeout}, nil
+	return &clientConnection{
+		Conn: socket, socket: socket, stallTimeout: listener.stallTimeout, deliveries: &deliveryTracker{socket: socket},
+	}, nil
 }
 
 // clientConnection is the connection of an S3 client, below TLS.
@@ -44,6 +46,7 @@ type clientConnection struct {
 	net.Conn
 	socket       *net.TCPConn
 	stallTimeout time.Duration
+	deliveries   *deliveryTracker
 	// isStalled makes the writes after a timeout, such as the closing TLS alert, fail at once.
 	isStalled     atomic.Bool
 	hasUnreadBody atomic.Bool
@@ -57,9 +60,24 @@ func getClientConnection(exchange *fasthttp.RequestCtx) *clientConnection {
 	return connection.(*clientConnection)
 }
 
-// Write fails once the socket has accepted no byte for stallTimeout. A single deadline
+// Read marks the end of a response: fasthttp flushes each one before it waits for the next request.
+func (connection *clientConnection) Read(destination []byte) (int, error) {
+	connection.deliveries.markFlushed()
+	return connection.Conn.Read(destination)
+}
+
+func (connection *clientConnection) Write(data []byte) (int, error) {
+	writtenSize, err := connection.writeUntilStalled(data)
+	connection.deliveries.addWrittenBytes(writtenSize)
+	if err != nil {
+		connection.deliveries.markAborted()
+	}
+	return writtenSize, err
+}
+
+// writeUntilStalled fails once the socket has accepted no byte for stallTimeout. A single deadline
 // cannot measure that: the kernel wakes a writer only after much of its buffer has drained.
-func (connection *clientConnection) Write(data []byte) (writtenSize int, err error) {
+func (connection *clientConnection) writeUntilStalled(data []byte) (writtenSize int, err error) {
 	progressAt := time.Now()
 	for !connection.isStalled.Load() {
 		if err := connection.SetWriteDeadline(time.Now().Add(connection.stallTimeout / progressCheckCount)); err != nil {
@@ -80,6 +98,7 @@ func (connection *clientConnection) Write(data []byte) (writtenSize int, err err
 }
 
 func (connection *clientConnection) Close() error {
+	connection.deliveries.finishChunks()
 	if connection.hasUnreadBody.Load() && connection.socket.CloseWrite() == nil {
 		time.Sleep(lingerDuration)
 	}

@@ -140,7 +140,10 @@ var errRangeIgnored = errors.New("range does not apply")
 func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Reader, selected selection, err error) {
 	name := newObjectName(input.Bucket, input.Key)
 	conditions := readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince}
-	ctx := servicereport.WithAccount(request.ctx, ids.AccountID(request.account.UserID))
+	ctx := servicereport.WithRecipient(request.ctx, servicereport.Recipient{
+		Account:            ids.AccountID(request.account.UserID),
+		DeferUntilReceived: getClientConnection(request.http).deliveries.addChunk,
+	})
 	for _, rangeHeader := range []string{*input.Range, ""} {
 		byteRange := convertRange(rangeHeader)
 		reader, err = request.getClient().Get(ctx, name.bucket, name.key, client.GetOptions{

@@ -5,3 +5,6 @@ package gateway
 import "golang.org/x/sys/unix"
 
 const peerClosedEvent = unix.POLLHUP
+
+// getUnacknowledgedSize counts every written byte as acknowledged. Only Linux is a production platform.
+func getUnacknowledgedSize(uintptr) (int, error) { return 0, nil }

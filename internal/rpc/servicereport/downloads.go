@@ -10,11 +10,19 @@ import (
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
-type accountKey struct{}
+// Recipient is the customer of a download.
+type Recipient struct {
+	Account ids.AccountID
+	// DeferUntilReceived calls record once the customer has received the next byteCount bytes
+	// of the download, and never if they are lost.
+	DeferUntilReceived func(byteCount int, record func())
+}
 
-// WithAccount returns a context whose downloads are charged to account.
-func WithAccount(ctx context.Context, account ids.AccountID) context.Context {
-	return context.WithValue(ctx, accountKey{}, account)
+type recipientKey struct{}
+
+// WithRecipient returns a context whose downloads are charged to recipient.
+func WithRecipient(ctx context.Context, recipient Recipient) context.Context {
+	return context.WithValue(ctx, recipientKey{}, recipient)
 }
 
 // Delivery is plaintext that has been passed to a customer.
@@ -35,14 +43,20 @@ type downloadSums struct {
 	charged   map[uint64]uint64
 }
 
-// RecordDelivery charges the account of ctx for the bytes for which it pays the nodes.
-// Without an account it does neither. It performs no I/O.
+// RecordDelivery charges the recipient of ctx for the bytes for which it pays the nodes.
+// Without a recipient it does neither. It performs no I/O.
 func (recorder *Recorder) RecordDelivery(ctx context.Context, delivery Delivery) {
-	account, hasAccount := ctx.Value(accountKey{}).(ids.AccountID)
-	if recorder == nil || !hasAccount {
+	recipient, hasRecipient := ctx.Value(recipientKey{}).(Recipient)
+	if recorder == nil || !hasRecipient {
 		return
 	}
-	sums := &recorder.downloads
+	delivery.Nodes = slices.Clone(delivery.Nodes)
+	recipient.DeferUntilReceived(delivery.PlaintextBytes, func() {
+		recorder.downloads.addDelivery(recipient.Account, delivery)
+	})
+}
+
+func (sums *downloadSums) addDelivery(account ids.AccountID, delivery Delivery) {
 	sums.mutex.Lock()
 	defer sums.mutex.Unlock()
 	if sums.delivered == nil {

@@ -9,7 +9,7 @@ import (
 
 func BenchmarkRecordDelivery(b *testing.B) {
 	recorder := &Recorder{}
-	ctx := WithAccount(b.Context(), 1)
+	ctx := WithRecipient(b.Context(), Recipient{Account: 1, DeferUntilReceived: func(_ int, record func()) { record() }})
 	b.RunParallel(func(iterations *testing.PB) {
 		var nodes [ids.RequiredPieces]ids.NodeAlias
 		for iterations.Next() {
