@@ -52,8 +52,9 @@ func (service *Service) NewCollector() prometheus.Collector {
 // SetWebhook implements eventpb.WebhooksServer.
 func (service *Service) SetWebhook(ctx context.Context, webhook *pb.Webhook) (*pb.WebhookStatus, error) {
 	if webhook.Url != "" && !isAcceptedURL(webhook.Url) {
-		return nil, fmt.Errorf("URL is %.80q, expected at most %d bytes with https, or http to a loopback address: %w",
-			webhook.Url, maxURLLength, rpcerror.ErrInvalidArgument)
+		// The error is logged, and the URL may contain a credential.
+		return nil, fmt.Errorf("URL is refused, expected at most %d bytes with https, or http to a loopback address: %w",
+			maxURLLength, rpcerror.ErrInvalidArgument)
 	}
 	command := &pb.Command{Operation: &pb.Command_SetWebhook{SetWebhook: webhook}}
 	if _, err := control.Propose(ctx, service.Group, control.TagEvents, command); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/eventpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
@@ -81,8 +83,22 @@ func newChange(caller peerauth.Peer, fullMethod string, request proto.Message) *
 		CallerName:    caller.Name,
 		CallerAddress: caller.Address.String(),
 		Method:        fullMethod[strings.LastIndex(fullMethod, ".")+1:],
-		Request:       truncateText(protojson.MarshalOptions{UseProtoNames: true}.Format(request)),
+		Request:       truncateText(protojson.MarshalOptions{UseProtoNames: true}.Format(redactRequest(request))),
 	}
+}
+
+// redactRequest returns request without its secrets. Only the scheme and host of a webhook's URL
+// remain, because its user information, path and query may each be a credential.
+func redactRequest(request proto.Message) proto.Message {
+	webhook, isWebhook := request.(*eventpb.Webhook)
+	if !isWebhook || webhook.Url == "" {
+		return request
+	}
+	origin := ""
+	if parsed, err := url.Parse(webhook.Url); err == nil && parsed.Host != "" {
+		origin = parsed.Scheme + "://" + parsed.Host + "/"
+	}
+	return &eventpb.Webhook{Url: origin + "REDACTED"}
 }
 
 func truncateText(text string) string {
