@@ -36,6 +36,11 @@ func (service adminService) ExecuteCommand(ctx context.Context, request *adminpb
 	if err != nil {
 		return nil, err
 	}
+	keyID := cmp.Or(request.Command.GetCreateKey().GetId(), request.Command.GetRotateKey().GetNewId())
+	if keyID != "" {
+		// Otherwise the request ID of any earlier command would return the secret of an existing key.
+		requestID += "/" + keyID
+	}
 	accountID, err := control.ProposeCore(ctx, service.replica.group, &controlpb.Command{
 		RequestId: requestID, Operation: &controlpb.Command_Operator{Operator: request.Command},
 	})
@@ -43,7 +48,6 @@ func (service adminService) ExecuteCommand(ctx context.Context, request *adminpb
 		return nil, err
 	}
 	state := service.replica.state
-	keyID := cmp.Or(request.Command.GetCreateKey().GetId(), request.Command.GetRotateKey().GetNewId())
 	response := &adminpb.ExecuteCommandResponse{
 		Account:   service.convertAccountTimes(state.GetAccount(ids.AccountID(accountID))),
 		JoinToken: service.convertTokenTimes(state.GetJoinToken(request.Command.GetCreateJoinToken().GetDigest())),

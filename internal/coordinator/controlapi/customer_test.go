@@ -20,6 +20,8 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -228,4 +230,24 @@ func BenchmarkAuthorizeBucket(b *testing.B) {
 	for b.Loop() {
 		controltest.Must(authorizer.AuthorizeBucket(ctx, bucket, controlapi.AccessUpload))
 	}
+}
+
+func TestReusedRequestIDReturnsNoSecretOfAnotherKey(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	existingKey := f.createCustomer("first")
+	f.createCustomer("second")
+	coordinators := f.NewRouter(pki.RoleAdmin)
+	createKey := func(keyID string) error {
+		operation := &controlpb.OperatorCommand_CreateKey{CreateKey: &controlpb.CreateKey{Id: keyID, AccountName: "second"}}
+		request := &adminpb.ExecuteCommandRequest{
+			RequestId: make([]byte, 16), Command: &controlpb.OperatorCommand{Operation: operation},
+		}
+		_, err := router.CallMethod(t.Context(), coordinators, ids.ControlGroup,
+			adminpb.NewAdminClient, adminpb.AdminClient.ExecuteCommand, request)
+		return err
+	}
+	newKeyID := rand.Text()
+	expectError(t, "create_key", createKey(newKeyID), nil)
+	expectError(t, "a retry of create_key", createKey(newKeyID), nil)
+	expectError(t, "create_key with an existing ID", createKey(existingKey.AccessKey), controlerror.ErrAlreadyExists)
 }
