@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -90,4 +92,27 @@ func TestRevivedBucketKeepsNewObjectsAndCanBeSealedAgain(t *testing.T) {
 	shard.sweepAfter(ticketTTL)
 	shard.expectRowCount(tableObject, 2)
 	shard.expectRowCount(tableSeal, 1)
+}
+
+func TestDeletionIsPendingUntilTheLastSegmentRowIsDeleted(t *testing.T) {
+	shard := newTestShard(t)
+	expectPending := func(expected bool) {
+		t.Helper()
+		shard.expectError(shard.Read(t.Context(), func(store kv.Reader, now clustertime.Time) error {
+			isPending, err := HasPendingDeletion(store, now)
+			if isPending != expected {
+				t.Errorf("HasPendingDeletion returned %t, expected %t", isPending, expected)
+			}
+			return err
+		}), nil)
+	}
+	stream, _ := shard.createStream(2*inlineDeleteRows, 100)
+	shard.expectMutation(shard.newPut("key", stream), nil)
+	expectPending(false)
+	shard.expectSeal(1, shardpb.SetSeal_ACTION_REMOVE, nil)
+	shard.expectRowCount(tableObject, 0)
+	expectPending(true)
+	shard.sweepAfter(time.Second)
+	shard.expectRowCount(tableSegment, 0)
+	expectPending(false)
 }

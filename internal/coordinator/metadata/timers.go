@@ -3,6 +3,7 @@ package metadata
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -39,15 +40,20 @@ func (apply *applier) addTimeout(timeout time.Duration) clustertime.Time {
 	return max(apply.now, apply.now.Add(timeout))
 }
 
-// readDueTimers starts at a stored cursor, so that the store does not iterate over
-// the deletion markers of the timers that have already run.
-func readDueTimers(store kv.Reader, now clustertime.Time, limit int) (timers []rawRow, hasMore bool, err error) {
+// readTimerCursor returns a lower bound of the timers' keys, so that the store does not iterate
+// over the deletion markers of the timers that have already run.
+func readTimerCursor(store kv.Reader) ([]byte, error) {
 	cursor, found, err := store.Get(timerCursorKey)
+	if !found {
+		return makeTimerPrefix(0), err
+	}
+	return cursor, err
+}
+
+func readDueTimers(store kv.Reader, now clustertime.Time, limit int) (timers []rawRow, hasMore bool, err error) {
+	cursor, err := readTimerCursor(store)
 	if err != nil {
 		return nil, false, err
-	}
-	if !found {
-		cursor = makeTimerPrefix(0)
 	}
 	return readRange(store, cursor, makeTimerPrefix(now), limit)
 }
@@ -136,6 +142,27 @@ func (apply *applier) startDeletion(kind timerKind, id []byte) error {
 		apply.store.Set(makeTimerKey(apply.now, kind, id), nil)
 	}
 	return err
+}
+
+// deletionTimerKinds are the kinds that startDeletion leaves.
+var deletionTimerKinds = []timerKind{
+	timerDeleteStream, timerDeletePendingParts, timerDeleteCompletedParts, timerDeleteObjects, timerDeleteUploads,
+}
+
+// HasPendingDeletion reports whether store, at its time now, has rows that a sweep has yet to delete.
+func HasPendingDeletion(store kv.Reader, now clustertime.Time) (isPending bool, err error) {
+	cursor, err := readTimerCursor(store)
+	if err != nil {
+		return false, err
+	}
+	iterator, err := store.NewIterator(cursor, makeTimerPrefix(now+1))
+	if err != nil {
+		return false, err
+	}
+	for isValid := iterator.First(); isValid && !isPending; isValid = iterator.Next() {
+		isPending = slices.Contains(deletionTimerKinds, timerKind(iterator.Key()[timerPrefixSize]))
+	}
+	return isPending, iterator.Close()
 }
 
 func (apply *applier) continueDeletion(kind timerKind, id []byte) (isDone bool, err error) {

@@ -2,10 +2,17 @@ package objectapi
 
 import (
 	"context"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
+
+const deletionPollInterval = 250 * time.Millisecond
 
 // shardService implements shardpb.ShardsServer.
 type shardService struct {
@@ -19,5 +26,25 @@ func (service *shardService) SetBucketSeal(ctx context.Context, request *shardpb
 		return nil, err
 	}
 	_, err = metadata.Propose(ctx, group, &shardpb.Command{Command: &shardpb.Command_SetSeal{SetSeal: request.GetSeal()}})
+	if err == nil && request.GetSeal().GetAction() == shardpb.SetSeal_ACTION_REMOVE {
+		err = waitForDeletions(ctx, group)
+	}
 	return &shardpb.SetBucketSealResponse{}, err
+}
+
+// waitForDeletions returns nil once the sweeps of group have deleted the rows of every earlier command.
+func waitForDeletions(ctx context.Context, group replication.Group) error {
+	for {
+		var isPending bool
+		err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {
+			isPending, err = metadata.HasPendingDeletion(store, now)
+			return err
+		})
+		if err != nil || !isPending {
+			return err
+		}
+		if err := poll.SleepFor(ctx, deletionPollInterval); err != nil {
+			return err
+		}
+	}
 }

@@ -120,7 +120,7 @@ func (client *Client) UpdateAccount(ctx context.Context, name string, changes Ac
 // deletionPollInterval is the period at which DeleteAccount checks its progress.
 const deletionPollInterval = 250 * time.Millisecond
 
-// DeleteAccount returns once the account name and its buckets are gone. Without purge it refuses
+// DeleteAccount returns once the account, its buckets and their rows are gone. Without purge it refuses
 // an account that has a bucket. The coordinators complete a deletion whose caller has stopped,
 // and a repeated call waits for it again.
 func (client *Client) DeleteAccount(ctx context.Context, name string, purge bool) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -36,7 +37,7 @@ func newAccountDeleteCommand() *cobra.Command {
 	}
 	purge := command.Flags().Bool("purge", false, "also delete all buckets and objects of the account")
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
-	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		name := run.Arguments[0]
 		if *isConfirmed {
 			return fmt.Sprintf("Deleted account %s.", name), run.Client.DeleteAccount(ctx, name, *purge)
@@ -49,6 +50,8 @@ func newAccountDeleteCommand() *cobra.Command {
 			"the deletion of account %s, with %d keys, %d buckets and %s, cannot be undone",
 			name, len(account.Keys), len(account.Buckets), humanize.Bytes(uint64(account.UsedBytes))))
 	})
+	adminaction.SetDefaultTimeout(command, 10*time.Minute)
+	return command
 }
 
 // addLimitFlags returns a function that reads the limits whose flags were given.
