@@ -8,19 +8,20 @@ FUZZTIME = 10s
 FUZZ_PACKAGES = ./...
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+VERSION_FLAG = -X github.com/nimbara/nimbara/internal/operator/cli.version=$(VERSION)
 DIST_ARCHITECTURES = amd64 arm64
 
 .PHONY: build dist demo test test-race fuzz lint generate clean
 
 build:
-	go build -o bin/ ./cmd/...
+	go build -ldflags '$(VERSION_FLAG)' -o bin/ ./cmd/...
 
 dist:
 	rm -rf dist
 	set -e; for architecture in $(DIST_ARCHITECTURES); do \
 		name=nimbara-$(VERSION)-linux-$$architecture; \
 		GOOS=linux GOARCH=$$architecture go build -trimpath -o dist/$$name/bin/ \
-			-ldflags '-s -w -X github.com/nimbara/nimbara/internal/operator/cli.version=$(VERSION)' ./cmd/...; \
+			-ldflags '-s -w $(VERSION_FLAG)' ./cmd/...; \
 		cp -R CHANGELOG.md LICENSE README.md deploy docs journal dist/$$name/; \
 		tar -C dist --owner=0 --group=0 -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// version is set by the linker in release builds.
+// version is set by the linker in the builds of the Makefile.
 var version string
 
 // GetVersion returns the release version, or the module version of a source build.
