@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/revocation"
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditshard"
@@ -36,6 +37,7 @@ type dependencies struct {
 	machines      *stateMachines
 	host          *replication.Host
 	fence         *fence.Fence
+	guard         *revocation.Guard
 	peers         *router.Router
 	masterKey     [32]byte
 	clusterID     ids.ClusterID
@@ -90,7 +92,8 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
-		ListVoters: func() [][]string { return listVoters(host) },
+		ListVoters:         func() [][]string { return listVoters(host) },
+		ListConnectedNames: with.guard.ListConnectedNames,
 	}
 	webhooks := &events.Service{
 		State: with.machines.events, Group: host.GetGroup(ids.ControlGroup), MasterKey: with.masterKey, Logger: logger,

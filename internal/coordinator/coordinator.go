@@ -87,7 +87,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	}
 	changeLog.Register(grpcServer)
 	loops := registerComponents(grpcServer, dependencies{
-		machines: machines, host: host, peers: peers, fence: incarnationFence, clusterID: clusterID,
+		machines: machines, host: host, peers: peers, fence: incarnationFence, guard: guard, clusterID: clusterID,
 		masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
 	})
 

@@ -235,10 +235,13 @@ func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
 }
 
 type RevocationList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revocations []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Set by RevokeCertificate: the names with the request's role that have connected to the
+	// control leader since its process started, in order.
+	ConnectedNames []string `protobuf:"bytes,2,rep,name=connected_names,json=connectedNames,proto3" json:"connected_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -274,6 +277,13 @@ func (*RevocationList) Descriptor() ([]byte, []int) {
 func (x *RevocationList) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *RevocationList) GetConnectedNames() []string {
+	if x != nil {
+		return x.ConnectedNames
 	}
 	return nil
 }
@@ -770,9 +780,10 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"revoked_at\x18\x03 \x01(\x03R\trevokedAt\"\x18\n" +
-	"\x16ListRevocationsRequest\"S\n" +
+	"\x16ListRevocationsRequest\"|\n" +
 	"\x0eRevocationList\x12A\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x1f.nimbara.security.v1.RevocationR\vrevocations\"I\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x1f.nimbara.security.v1.RevocationR\vrevocations\x12'\n" +
+	"\x0fconnected_names\x18\x02 \x03(\tR\x0econnectedNames\"I\n" +
 	"\bOrderKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

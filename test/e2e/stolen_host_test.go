@@ -98,6 +98,7 @@ func TestRevokedWorkerLosesAccessWithoutDowntime(t *testing.T) {
 	watcher, err := fleetwatch.New(t.Context(), cluster.connectAs(pki.RoleWorker, "stolen").Router, nil)
 	testcheck.RequireNoError(t, err)
 
+	cluster.requireSuccess("certificate revoke --role worker --name worker0", "Warning", `"worker-0"`)
 	cluster.requireSuccess("certificate revoke --role worker --name stolen", "stolen")
 	cluster.requireSuccess("order-key rotate --grace 5s", "Generation 0")
 	cluster.requireRefusal("order-key rotate", "still being distributed")
@@ -112,6 +113,9 @@ func TestRevokedWorkerLosesAccessWithoutDowntime(t *testing.T) {
 	}
 	t.Logf("%d uploads and downloads succeeded during the rotation", roundTripCount)
 	requirePermissionDenied(t, "Refresh", watcher.Refresh(t.Context()))
+	watchContext, cancelWatch := context.WithTimeout(t.Context(), time.Minute)
+	defer cancelWatch()
+	requirePermissionDenied(t, "Run", watcher.Run(watchContext))
 	devtest.WaitUntil(t, func(context.Context) error {
 		if acceptingCount := countAcceptingNodes(t, watcher); acceptingCount > 0 {
 			return fmt.Errorf("%d nodes accept the old key, expected 0", acceptingCount)

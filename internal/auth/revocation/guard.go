@@ -29,11 +29,20 @@ type Guard struct {
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	// connectedNames has the name of each certificate that has had a connection, by role.
+	connectedNames map[pki.Role][]string
 }
 
 // NewGuard returns a guard, which needs Run.
 func NewGuard(list List) *Guard {
-	return &Guard{list: list, connections: map[*connection]struct{}{}}
+	return &Guard{list: list, connections: map[*connection]struct{}{}, connectedNames: map[pki.Role][]string{}}
+}
+
+// ListConnectedNames returns the sorted names with role that have had a connection since NewGuard.
+func (guard *Guard) ListConnectedNames(role pki.Role) []string {
+	guard.mutex.Lock()
+	defer guard.mutex.Unlock()
+	return slices.Sorted(slices.Values(guard.connectedNames[role]))
 }
 
 // Run closes connections after each revocation until ctx is canceled.
@@ -68,6 +77,9 @@ func (guard *Guard) trackConnection(plaintext, socket net.Conn, role pki.Role, n
 	tracked := &connection{Conn: plaintext, socket: socket, guard: guard, role: role, name: name}
 	guard.mutex.Lock()
 	guard.connections[tracked] = struct{}{}
+	if !slices.Contains(guard.connectedNames[role], name) {
+		guard.connectedNames[role] = append(guard.connectedNames[role], name)
+	}
 	guard.mutex.Unlock()
 	tracked.closeIfRevoked() // Run may have handled a revocation since the handshake's check.
 	return tracked

@@ -39,7 +39,9 @@ type Service struct {
 	Group replication.Group
 	// ListVoters returns the names of the voters of each Raft group.
 	ListVoters func() [][]string
-	Logger     *slog.Logger
+	// ListConnectedNames is revocation.Guard.ListConnectedNames.
+	ListConnectedNames func(pki.Role) []string
+	Logger             *slog.Logger
 
 	// revocationMutex orders each quorum check after the previous revocation.
 	revocationMutex sync.Mutex
@@ -92,7 +94,9 @@ func (service *Service) RevokeCertificate(ctx context.Context, request *pb.Revoc
 	if err := service.proposeCommand(ctx, command); err != nil {
 		return nil, err
 	}
-	return service.newRevocationList(), nil
+	list := service.newRevocationList()
+	list.ConnectedNames = service.ListConnectedNames(pki.Role(request.Role))
+	return list, nil
 }
 
 // checkRevocation refuses a revocation that would lock out its caller or end a quorum.

@@ -18,11 +18,14 @@ type Revocation struct {
 	RevokedAt time.Time `json:"revoked_at"`
 }
 
-// RevokeCertificate permanently revokes role and name, and returns all revocations.
-func (client *Client) RevokeCertificate(ctx context.Context, role pki.Role, name string) ([]Revocation, error) {
+// RevokeCertificate permanently revokes role and name. It returns all revocations, and the
+// names with role that have connected to the control leader since its process started.
+func (client *Client) RevokeCertificate(
+	ctx context.Context, role pki.Role, name string,
+) (revocations []Revocation, connectedNames []string, err error) {
 	request := &pb.Revocation{Role: string(role), Name: name}
 	list, err := callControl(ctx, client, pb.NewSecurityClient, pb.SecurityClient.RevokeCertificate, request)
-	return convertRevocations(list), err
+	return convertRevocations(list), list.GetConnectedNames(), err
 }
 
 // ListRevocations returns the revocations in order of role and name.

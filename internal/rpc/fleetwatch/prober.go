@@ -14,7 +14,7 @@ import (
 // canceled. Every worker runs it beside Run.
 func (watcher *Watcher) RunProbes(ctx context.Context) error {
 	report := &controlpb.ExchangeProbeRequest{}
-	repeatCall(ctx, watcher.logger, "exchange probe results", func(callContext context.Context) error {
+	return repeatCall(ctx, watcher.logger, "exchange probe results", func(callContext context.Context) error {
 		round, err := router.CallMethod(callContext, watcher.router, ids.ControlGroup, controlpb.NewProbesClient, controlpb.ProbesClient.ExchangeProbe, report)
 		if err != nil || round.RoundId == 0 {
 			return err
@@ -27,5 +27,4 @@ func (watcher *Watcher) RunProbes(ctx context.Context) error {
 		}
 		return nil
 	})
-	return nil
 }

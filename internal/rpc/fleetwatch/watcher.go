@@ -4,6 +4,7 @@ package fleetwatch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -93,25 +95,29 @@ func (watcher *Watcher) Refresh(ctx context.Context) error {
 	return watcher.fetchChanges(ctx, 0)
 }
 
-// Run keeps the view current until ctx is canceled.
+// Run keeps the view current until ctx is canceled. It fails once the certificate is revoked.
 func (watcher *Watcher) Run(ctx context.Context) error {
-	repeatCall(ctx, watcher.logger, "watch the fleet", func(ctx context.Context) error {
+	return repeatCall(ctx, watcher.logger, "watch the fleet", func(ctx context.Context) error {
 		return watcher.fetchChanges(ctx, pollWait)
 	})
-	return nil
 }
 
-// repeatCall runs call with callTimeout until ctx is canceled.
-func repeatCall(ctx context.Context, logger *slog.Logger, operation string, call func(context.Context) error) {
+// repeatCall runs call with callTimeout until ctx is canceled, or until call returns
+// rpcerror.ErrPermissionDenied, which is permanent.
+func repeatCall(ctx context.Context, logger *slog.Logger, operation string, call func(context.Context) error) error {
 	for ctx.Err() == nil {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		err := call(callContext)
 		cancel()
+		if errors.Is(err, rpcerror.ErrPermissionDenied) {
+			return fmt.Errorf("%s: %w", operation, err)
+		}
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("call to the coordinators failed", "operation", operation, "error", err)
 			_ = poll.SleepFor(ctx, retryInterval)
 		}
 	}
+	return nil
 }
 
 func (watcher *Watcher) fetchChanges(ctx context.Context, maxWait time.Duration) error {

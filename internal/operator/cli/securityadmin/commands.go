@@ -47,7 +47,12 @@ func newRevokeCommand() *cobra.Command {
 	name := command.Flags().String("name", "", "name of the process or operator")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name")))
 	return bindRevocationAction(command, func(ctx context.Context, client *admin.Client) ([]admin.Revocation, error) {
-		return client.RevokeCertificate(ctx, pki.Role(*role), *name)
+		revocations, connectedNames, err := client.RevokeCertificate(ctx, pki.Role(*role), *name)
+		if err == nil && !slices.Contains(connectedNames, *name) {
+			command.PrintErrf("Warning: %q is revoked, but no %s with that name has connected since the control leader "+
+				"started. Check --role and --name. The names that have connected are %q.\n", *name, *role, connectedNames)
+		}
+		return revocations, err
 	})
 }
 
