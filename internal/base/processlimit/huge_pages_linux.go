@@ -3,6 +3,8 @@ package processlimit
 import (
 	"fmt"
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,8 +23,17 @@ func RequestHugePages() error {
 	}
 	defer debug.FreeOSMemory()
 	size := min(availableSize/4, maxHugeHeapSize)
-	if err := unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE); err != nil {
+	if err := unix.Madvise(allocateUntouched(int(size)), unix.MADV_HUGEPAGE); err != nil {
 		return fmt.Errorf("request huge pages for %d bytes: %w", size, err)
 	}
 	return nil
+}
+
+// allocateUntouched returns size bytes of heap with undefined content. strings.Builder does not
+// clear its buffer. make writes every page if any part of the range has been in use.
+func allocateUntouched(size int) []byte {
+	var builder strings.Builder
+	builder.Grow(size)
+	builder.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(builder.String()), size)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -42,5 +43,28 @@ func TestLaterAllocationsAreEligibleForHugePages(t *testing.T) {
 	flags := readMappingFlags(t, reflect.ValueOf(&allocation[len(allocation)-1]).Pointer())
 	if !slices.Contains(flags, "hg") {
 		t.Errorf("a new allocation has the flags %v, expected hg among them", flags)
+	}
+}
+
+func countPageFaults(t *testing.T) int64 {
+	var usage unix.Rusage
+	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+		t.Fatal(err)
+	}
+	return int64(usage.Minflt) //nolint:unconvert // The field has 32 bits on some architectures.
+}
+
+// The later rounds reuse the address range of the first, which make would clear.
+func TestUntouchedAllocationCausesNoPageFaults(t *testing.T) {
+	const size, hugePageSize = 1 << 30, 2 << 20
+	var faultCounts []int64
+	for range 5 {
+		runtime.GC()
+		previousCount := countPageFaults(t)
+		runtime.KeepAlive(allocateUntouched(size))
+		faultCounts = append(faultCounts, countPageFaults(t)-previousCount)
+	}
+	if slices.Min(faultCounts[1:]) >= size/hugePageSize {
+		t.Errorf("allocations caused %v page faults, expected fewer than %d", faultCounts, size/hugePageSize)
 	}
 }
