@@ -38,6 +38,8 @@ var errTooManyPending = fmt.Errorf("%d operations are pending", maxPendingOperat
 type Rates struct {
 	// Uploads and Downloads are per second.
 	Uploads, Downloads float64
+	// Repairs is the number of queued segments that a simulated worker repairs per second.
+	Repairs float64
 	// ConnectionCount is the number of connections to each coordinator.
 	ConnectionCount int
 	// IsDirect makes the calls of customers with the Go client, instead of those of gateways.
@@ -62,6 +64,7 @@ type TrafficResult struct {
 	ErrorCount              int     `json:"errors"`
 	FirstError              string  `json:"first_error,omitempty"`
 	UploadsReadBack         int     `json:"uploads_read_back"`
+	RepairsPerSecond        float64 `json:"repairs_per_second,omitempty"`
 	ChallengesPerSecond     float64 `json:"challenges_per_second"`
 	// CoordinatorCores is the mean CPU use of all coordinators. It is omitted if one of
 	// them was down at the start or the end.
@@ -114,8 +117,9 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 	err := poll.SleepFor(ctx, warmUpDuration)
 	cpuAtStart, startErr := session.readCPUSeconds(ctx)
 	start := time.Now()
+	var repairCount uint64
 	if err == nil {
-		err = during(ctx)
+		repairCount, err = session.repairDuring(ctx, routers[routerCount], rates.Repairs, during)
 	}
 	end := time.Now()
 	cpuAtEnd, endErr := session.readCPUSeconds(ctx)
@@ -128,6 +132,7 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 
 	result := summarizeSamples(run.recorder.GetSamples().SelectInterval(start, end), start, end)
 	result.ChallengesPerSecond = float64(challengeCount) / (end.Sub(start) + warmUpDuration).Seconds()
+	result.RepairsPerSecond = float64(repairCount) / result.Seconds
 	if startErr == nil && endErr == nil {
 		result.CoordinatorCores = (cpuAtEnd - cpuAtStart) / result.Seconds
 	}
