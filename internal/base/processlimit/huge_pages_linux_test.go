@@ -46,25 +46,21 @@ func TestLaterAllocationsAreEligibleForHugePages(t *testing.T) {
 	}
 }
 
-func countPageFaults(t *testing.T) int64 {
+func getPeakResidentBytes(t *testing.T) int {
 	var usage unix.Rusage
-	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
-		t.Fatal(err)
-	}
-	return int64(usage.Minflt) //nolint:unconvert // The field has 32 bits on some architectures.
+	testcheck.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return int(usage.Maxrss) << 10
 }
 
 // The later rounds reuse the address range of the first, which make would clear.
-func TestUntouchedAllocationCausesNoPageFaults(t *testing.T) {
-	const size, hugePageSize = 1 << 30, 2 << 20
-	var faultCounts []int64
-	for range 5 {
-		runtime.GC()
-		previousCount := countPageFaults(t)
+func TestUntouchedAllocationIsNotResident(t *testing.T) {
+	const size = 1 << 30
+	previousBytes := getPeakResidentBytes(t)
+	for range 3 {
 		runtime.KeepAlive(allocateUntouched(size))
-		faultCounts = append(faultCounts, countPageFaults(t)-previousCount)
+		runtime.GC()
 	}
-	if slices.Min(faultCounts[1:]) >= size/hugePageSize {
-		t.Errorf("allocations caused %v page faults, expected fewer than %d", faultCounts, size/hugePageSize)
+	if growth := getPeakResidentBytes(t) - previousBytes; growth > size/4 {
+		t.Errorf("the peak resident size grew by %d bytes, expected at most %d", growth, size/4)
 	}
 }
