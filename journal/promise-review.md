@@ -199,3 +199,31 @@ depend on fixed delays or on old binaries, so they are not in the repository.
 nodes in one /24, that subnet received 78 times a single node's pieces at a subset size of 96, 69 times at the earlier 160, 10 times at 2,000
 and 1.1 times without a subset. It still holds at most one piece of a segment, and no more than 100 separate nodes would.
 Repair now [draws its subsets by subnet](placement.md#subsets-and-subnets).
+
+## A model's review of the store, upgrades, restores and abandoned writes
+
+A model that had not written this code read it and ran it on local clusters, on a loaded machine.
+
+| Found and fixed | Evidence |
+|---|---|
+| A node that the backup lacks, and that rejoined after garbage collection had resumed, got filters before any reconciliation. | No alert in 3 minutes. It now states at its join that it has pieces. |
+| A filter from before an adoption was sent after it. It trashes the adopted pieces, or purges them if their retention has passed. | A unit test. Filters now record who was unlisted, and a pause discards them. |
+| A store used its path, so after a lazy unmount it wrote logs and a manifest into the mount point. | 15 files in a directory that replaced the store's. Files are now opened relative to its descriptor. |
+| A restart on a full disk revives purged entries beyond a truncation. After a second truncation, reading one looped without end. | A unit test. 30 seeds of six power losses on a disk that stays full lose no piece. |
+| `adopt` said that the network lists 0 pieces for every offline node. | It used the paid count. |
+| The JavaScript SDK's default presigned PUT got `BadDigest`. | [The gateway's journal](s3-gateway.md) has the rule. |
+| `reconcile` failed while a coordinator of a299222 led the control group. | Seen after an override. The fix has no test. |
+| A coordinator sometimes cleared 8 GiB at its start, in its request for huge pages. | 35 of 95 foundings took 9 to 13 s. After the fix all 244 took at most 2 s. |
+
+**What held.** One coordinator of a299222 ran beside two new ones, through repair, an exit, a disqualification, ledger periods and an
+override. Its 798 entries replay with equal state hashes. On a full tmpfs, logs of 8,188 KiB shrank to 820 KiB after 90% of the objects were
+deleted. A node on a read-only mount served every piece. The new check `abandoned_write` passed its 9 cases, and failed 8 of 9 with the
+gateway's socket check removed.
+
+**Left.**
+
+- One founding did not finish in 3 minutes, before the fix for huge pages. Its logs were not kept, so that cause is a guess. 264 later ones finished.
+- A shard that reaches feature version 2 takes the new placement rules and the trash quota only at the next fleet epoch.
+- At version 1, the exit of a node with several recent audit failures waits for the upgrade.
+- A call stream sends no deadline and no user agent, and at 4,096 active calls it reads no cancellation. No handler needs the first two today.
+- A node with a pending challenge has its scrub report deferred, so an audit that meets a lost log first still counts against it.
