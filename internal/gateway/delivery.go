@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,7 +27,8 @@ type bodyChunk struct {
 // deliveryTracker meters the body chunks of one connection when the client's TCP acknowledges
 // them, so that the bytes that a broken connection loses are not charged.
 type deliveryTracker struct {
-	socket *net.TCPConn
+	socket    *net.TCPConn
+	isAborted atomic.Bool
 
 	// mutex guards the following fields.
 	mutex sync.Mutex
@@ -35,7 +37,6 @@ type deliveryTracker struct {
 	buffered, written []bodyChunk
 	// writtenSize counts the bytes of the TCP stream, with headers and TLS records.
 	writtenSize      int64
-	isAborted        bool
 	isCheckScheduled bool
 }
 
@@ -62,15 +63,11 @@ func (tracker *deliveryTracker) markFlushed() {
 }
 
 // markAborted states that the buffered chunks are lost.
-func (tracker *deliveryTracker) markAborted() {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	tracker.isAborted = true
-}
+func (tracker *deliveryTracker) markAborted() { tracker.isAborted.Store(true) }
 
 // markWritten moves the buffered chunks that precede the last bufferedSize bytes. It requires mutex.
 func (tracker *deliveryTracker) markWritten(bufferedSize int) {
-	if tracker.isAborted {
+	if tracker.isAborted.Load() {
 		return
 	}
 	chunkCount := len(tracker.buffered)
@@ -132,7 +129,7 @@ func (tracker *deliveryTracker) recordAcknowledgedChunks() (remainingCount int) 
 // would otherwise be free for a client that sends "Connection: close".
 func (tracker *deliveryTracker) finishChunks() {
 	tracker.markFlushed()
-	if tracker.recordAcknowledgedChunks() == 0 || tracker.socket.CloseWrite() != nil {
+	if tracker.recordAcknowledgedChunks() == 0 || tracker.isAborted.Load() || tracker.socket.CloseWrite() != nil {
 		return
 	}
 	tracker.addWrittenBytes(1) // The FIN has a sequence number.

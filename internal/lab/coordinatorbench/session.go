@@ -48,7 +48,7 @@ func (deployment *Deployment) Connect(ctx context.Context, logger *slog.Logger) 
 	}
 	session := &Session{Deployment: deployment, router: coordinators, admin: admin.New(coordinators), fleet: watcher}
 	ctx, session.stopWatching = context.WithCancel(ctx)
-	session.watching.Go(func() { _ = watcher.Run(ctx) }) // Run ends only with ctx.
+	session.watching.Go(func() { _ = watcher.Run(ctx) }) // Run fails only for a revoked certificate.
 	return session, nil
 }
 
