@@ -227,3 +227,31 @@ gateway's socket check removed.
 - At version 1, the exit of a node with several recent audit failures waits for the upgrade.
 - A call stream sends no deadline and no user agent, and at 4,096 active calls it reads no cancellation. No handler needs the first two today.
 - A node with a pending challenge has its scrub report deferred, so an audit that meets a lost log first still counts against it.
+
+## Pay, owners and stolen hosts (a model's review)
+
+A model that did not write these features read their code and followed their pages on local clusters of 45 and 63 nodes.
+
+| Found | Change |
+|---|---|
+| The admin log, and so every backup, had the webhook's whole URL with its password and path. | Only the host is recorded. |
+| `create_key` with a reused request ID returned the secret of any existing key that it named. | The key ID is part of the stored request ID. |
+| Abandoned downloads were charged 16% more than had reached the client. | [Metering follows TCP's acknowledgements](paying-for-service.md#when-a-byte-counts-as-delivered). |
+| A payout that was negative or had no address was dropped. | It is carried forward. |
+| `account delete --purge` returned before the rows were deleted. | It waits for them. |
+| A misspelled name was revoked without notice, and a revoked worker logged 18 lines a second. | The command warns, and the worker exits. |
+| `make build` in a linked worktree gave the version `(devel)`. | It stamps `git describe`. |
+
+These held: the events `disqualified`, `unserving` and `audit_overdue`; a minimum version in a fleet of two versions; the rotation of an
+access key; the viewer's refusals; markup and formulas in contacts and reasons on both kinds of pages and in the CSV; and the banners for
+lost regions, the only gateway, paused tasks, a failing webhook and a lost quorum. Other encodings and layouts of four configuration
+files were either read correctly or refused.
+
+Left, and stated in docs/accounting.md:
+
+- Repair reads are paid and not charged. By calculation, an owner with 6 of the 29 sources earns 0.41 per terabyte that they upload with too
+  few pieces and delete again. Closing that needs a charge for repairs that an upload causes, or a minimum storage time.
+- Nothing refuses a download price below the pay for serving.
+- A restored ledger can list pay that the lost cluster's statements already had.
+
+The close at the end of a calendar month and a restore within an interval were read, and are tested only in-process.

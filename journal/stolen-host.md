@@ -24,6 +24,10 @@ complete the handshake with a customer's limits, because a refused handshake loo
 A revocation names a role and a name, not a serial number, which the operator would have to read from the stolen file. Revoking "all
 issued before now" would allow reuse of a name, but would depend on the wall clock of the offline machine that issues certificates.
 
+**Misspelled names.** Certificates are issued offline, so the cluster has no list of them, and refusing an unknown name would protect a
+stolen bundle that was never used. The command revokes it and warns, with the names that have connected to the control leader. That list is
+only in memory: a restart can cause a needless warning, but never hides one.
+
 **Restore.** A backup lacks later revocations, and the order key in it is the stolen one. The command line therefore copies the list to the admin bundle,
 and `cluster restore` applies it before the first start. If any certificate is revoked, it also replaces the order key. The first version did so
 only when it added a revocation, which missed a backup taken between a revocation and its rotation. Telling the operator to revoke again
