@@ -56,6 +56,9 @@ subset falls back to the whole fleet region by region, so it cannot distort the 
 The first version had a pool per region, which gave a subnet that spans 7 regions 0.56% of the pieces instead of 0.1%. An existing test
 caught it. A draw of such a subnet is now accepted with probability 1 / its number of regions.
 
+A failed put is usually replaced from the same region, where few free nodes are left in a small fleet. With 20 faulty nodes among 120, the
+limit of 4 targets per piece left a segment at 79 in 3 of 30 runs. A limit of 8 did so in none of 30.
+
 On a machine at load average 75, two alternating runs of `BenchmarkSelectNodes` with 20,000 nodes gave 4.6 and 14.2 µs before, and 16.6
 and 20.1 µs after. Building a selector took 3.1 and 5.9 ms before, and 11.3 and 16.7 ms after, before its slices were sized in advance.
 Even 20 µs is 0.08 cores at 4,000 uploads a second.

@@ -65,6 +65,28 @@ back within months. With 4,000 nodes and a grace of 1 hour:
 
 The repair of an injured segment still keeps an offline region's slots without a limit, because there the time to safety counts.
 
+## Real processes
+
+`test/aging/age_fleet.py`, 140 nodes, 3,900 segments, 1 MB/s, new and old alternately on a shared machine:
+
+| Seed | Injured: a299222, new | Seconds until safe | Lowest health | Traffic while aging, MB |
+|---|---|---|---|---|
+| 1 | 1,501, 153 | 107.2, 8.7 | 39, 49 | 281, 403 |
+| 2 | 1,588, 244 | 113.2, 12.7 | 39, 49 | 274, 398 |
+| 3 | 1,384, 279 | 98.5, 15.0 | 39, 48 | 287, 412 |
+
+The gain is 8 times, against 30 in the simulator, and the traffic rises by 43%. This fleet has no outages, which in the simulator start
+repairs some pieces above either threshold.
+
+A first attempt gave 67 s against 36 s, for two reasons. All segments were uploaded at once, so they reached the threshold together and
+the result depended on the phase. And the local retention of 30 s spanned about four rounds, so repairs kept the slots of long dead nodes.
+
+`storm` with 3,000 segments at 5 MB/s took 0.884, 0.884 and 0.881 times `minimum_bytes` / limit, against 1.024, 1.021 and 1.027. All of
+that is kept slots, since background repair is off there.
+
+A cluster of a299222 with 6,000 segments lost 28 of 140 nodes and was restarted with the new programs. Its 128 segments below 60 were repaired
+in 1.3 s, and every object read back after two regions were killed. The latency of customers during that repair was not measured.
+
 ## The simulator
 
 - It starts with an unmeasured year. Its initial distribution of health was a guess that suited one grace, and a segment's cycle from one

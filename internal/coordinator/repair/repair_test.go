@@ -66,7 +66,7 @@ func TestUrgentSegmentDoesNotRaiseThePriorityOfItsBatch(t *testing.T) {
 	for _, node := range cluster.nodes[1:] {
 		foregroundCount += node.ForegroundPutCount.Load()
 	}
-	// On a loaded machine a piece can be sent to up to 4 targets.
+	// On a loaded machine a piece can be sent to several targets.
 	if expected := int64(ids.TotalPieces - urgentHealth); foregroundCount < expected || foregroundCount > 4*expected {
 		t.Errorf("%d pieces were put with foreground priority, expected the %d of the urgent segment", foregroundCount, expected)
 	}

@@ -9,8 +9,9 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 )
 
-// maxWritesPerPiece bounds the targets that one piece is sent to.
-const maxWritesPerPiece = 4
+// maxWritesPerPiece bounds the targets that one piece is sent to. They tend to be in one region,
+// whose last free nodes may all be faulty.
+const maxWritesPerPiece = 8
 
 // startWrites sends every unsent output of the group. Those for one node share calls.
 func (group *jobGroup) startWrites() {
