@@ -69,3 +69,63 @@ tests:
             exp_annotations:
               summary: b answers 25% of requests with a server error.
               runbook: docs/runbooks.md#gatewayerrors
+
+  - name: WitnessFaulty follows the control leader, after its delay
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_audit_faulty_witnesses{instance="a"}', values: 0+0x20}
+      - {series: 'nimbara_audit_faulty_witnesses{instance="b"}', values: 0 1+0x19}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WitnessFaulty, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WitnessFaulty
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A gateway or a worker fails to read from most nodes, or from a region that its peers reach.
+              runbook: docs/runbooks.md#witnessfaulty
+
+  - name: ManyNodesUnserving follows the control leader, after its delay
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_audit_mass_unserving{instance="a"}', values: 0+0x20}
+      - {series: 'nimbara_audit_mass_unserving{instance="b"}', values: 0 1+0x19}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: ManyNodesUnserving, exp_alerts: []}
+      - eval_time: 7m
+        alertname: ManyNodesUnserving
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Many online nodes leave reads unserved.
+              runbook: docs/runbooks.md#manynodesunserving
+
+  - name: MassVerdict follows the control leader, after its delay
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_audit_mass_verdict{instance="a"}', values: 0+0x20}
+      - {series: 'nimbara_audit_mass_verdict{instance="b"}', values: 0 1+0x19}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MassVerdict, exp_alerts: []}
+      - eval_time: 3m
+        alertname: MassVerdict
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Many nodes were suspended or disqualified in the last hour.
+              runbook: docs/runbooks.md#massverdict
+
+  - name: AuditCoverageLow follows the control leader, after its delay
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_audit_coverage_low{instance="a"}', values: 0+0x20}
+      - {series: 'nimbara_audit_coverage_low{instance="b"}', values: 0 1+0x19}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: AuditCoverageLow, exp_alerts: []}
+      - eval_time: 17m
+        alertname: AuditCoverageLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Audits do not reach every node that holds pieces.
+              runbook: docs/runbooks.md#auditcoveragelow

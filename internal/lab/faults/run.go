@@ -196,7 +196,7 @@ func (r *run) runInDirectory(ctx context.Context, directory string) error {
 	}
 	defer timeline.Close()
 	err = os.Mkdir(r.environment.directory, 0o700)
-	for index, cheat := range cheats {
+	for index, cheat := range r.listCheats() {
 		name := r.schedule.Cheaters[index]
 		r.environment.conditions[name] = host.Conditions{Cheat: cheat}
 		err = errors.Join(err, host.SaveConditions(r.environment.directory, name, r.environment.conditions[name]))

@@ -30,6 +30,9 @@ const (
 	// The preloaded segments alternate between two levels of health.
 	lowHealth, highHealth = 40, 60
 	agedSize              = 60 << 10
+	// multiShareSize makes half of the preloaded bytes belong to pieces of several shares. A node that
+	// serves only audits serves the other pieces whole.
+	multiShareSize = 400 << 10
 )
 
 // keyGroup is the keys that one listing covers.
@@ -41,8 +44,9 @@ type keyGroup struct {
 func (group keyGroup) getKey(index int) string { return fmt.Sprintf("%s%d", group.prefix, index) }
 
 var (
-	hotKeys  = keyGroup{prefix: "hot/", keyCount: 3}
-	agedKeys = keyGroup{prefix: "aged/", keyCount: 80}
+	hotKeys        = keyGroup{prefix: "hot/", keyCount: 3}
+	agedKeys       = keyGroup{prefix: "aged/", keyCount: 80}
+	multiShareKeys = keyGroup{prefix: "multi-share/", keyCount: 12}
 )
 
 func getColdGroup(index int) keyGroup {
@@ -63,6 +67,13 @@ func (r *run) preloadSegments(ctx context.Context) error {
 		group.Go(func() error {
 			ctx := transfer.WithPieceCount(ctx, health)
 			return r.newGoCustomer("preload").runPut(ctx, agedKeys.getKey(index), size)
+		})
+	}
+	for index := range multiShareKeys.keyCount {
+		size := r.allocateSize(multiShareSize)
+		group.Go(func() error {
+			ctx := transfer.WithPieceCount(ctx, ids.TotalPieces)
+			return r.newGoCustomer("preload").runPut(ctx, multiShareKeys.getKey(index), size)
 		})
 	}
 	return group.Wait()
@@ -151,7 +162,7 @@ func (c customer) runRandomCall(ctx context.Context, random *rand.Rand) error {
 
 // checkAvailability runs on the healed cluster, where every call must succeed.
 func (r *run) checkAvailability(ctx context.Context) {
-	groups := []keyGroup{hotKeys, agedKeys}
+	groups := []keyGroup{hotKeys, agedKeys, multiShareKeys}
 	for index := range coldGroupCount {
 		groups = append(groups, getColdGroup(index))
 	}

@@ -55,9 +55,10 @@ const (
 	CheatStall = Cheat(faultynode.BehaviorStallMissing)
 	// CheatCorrupt serves wrong bytes for every piece.
 	CheatCorrupt = Cheat(faultynode.BehaviorCorrupt)
-	// CheatRetriesOnly refuses every first attempt, and passes every audit at its retry. Most
-	// pieces of a run have one share, so a node that served only audits would serve them too.
+	// CheatRetriesOnly refuses every first attempt, and passes every audit at its retry.
 	CheatRetriesOnly = Cheat(faultynode.BehaviorRetriesOnly)
+	// CheatAuditOnly refuses every get of more than one share.
+	CheatAuditOnly = Cheat(faultynode.BehaviorAuditOnly)
 )
 
 func getConditionsPath(directory, name string) string {
