@@ -19,7 +19,11 @@ import (
 // objects are overwritten between sampling and verdict.
 func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	t.Parallel()
-	cluster := startAuditCluster(t, map[string]string{"audit.challenges_per_day": "43200", "containment.deadline": "25s"})
+	// The verdict on the node that stalls waits for about 20 consecutive timeouts.
+	cluster := startAuditCluster(t, map[string]string{
+		"audit.challenges_per_day": "43200", "audit.timeout": "2s", "containment.deadline": "25s",
+		"reputation.disqualify_delay": "2s",
+	})
 	cheaters := []struct {
 		name, behavior string
 		damage         []string

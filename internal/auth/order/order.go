@@ -59,11 +59,19 @@ type Order struct {
 	SizeLimit uint32
 	// Expiry is in the control group's time.
 	Expiry clustertime.Time
-	// CommitDeadline is in the time of the segment's shard. It is zero for the get of a piece.
+	// CommitDeadline is in the time of the segment's shard. For the get of a piece, it
+	// is zero or UnreportedRead.
 	CommitDeadline clustertime.Time
 	KeyVersion     uint16
 	MAC            MAC
 }
+
+// UnreportedRead marks a get whose bearer does not report how nodes serve it. It is a value of
+// Order.CommitDeadline, which the first release authenticates and ignores in a get.
+const UnreportedRead clustertime.Time = 1
+
+// IsUnreported reports whether a get order has UnreportedRead.
+func (order *Order) IsUnreported() bool { return order.CommitDeadline == UnreportedRead }
 
 // Append appends the OrderSize bytes that encode order to destination.
 func (order *Order) Append(destination []byte) []byte {

@@ -36,6 +36,7 @@ func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
 		f.expectError(key.CheckOrder(&order.Order{
 			Action: order.ActionGet, Piece: ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
 			SizeLimit: orders.GetSizeLimit(), Expiry: clustertime.Time(orders.GetExpiry()), KeyVersion: node.KeyVersion, MAC: order.MAC(orders.GetMacs()[index*order.MACSize:]),
+			CommitDeadline: order.UnreportedRead,
 		}, order.ActionGet, f.getControlTime()), nil)
 	}
 }

@@ -1,10 +1,13 @@
 package objectapi
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -86,7 +89,7 @@ func (server *Server) newPutOrderWriter(issued ticket, scope scope) (orderWriter
 }
 
 // describeSegment returns what a customer needs to download the segment.
-func (server *Server) describeSegment(view record.View) (*metadatapb.Segment, error) {
+func (server *Server) describeSegment(ctx context.Context, view record.View) (*metadatapb.Segment, error) {
 	id, root, wrappedKey := view.GetID(), view.GetRoot(), view.GetWrappedKey()
 	if len(wrappedKey) != segment.WrappedKeySize {
 		return nil, fmt.Errorf("segment %s has a wrapped key of %d bytes, expected %d", id, len(wrappedKey), segment.WrappedKeySize)
@@ -95,12 +98,16 @@ func (server *Server) describeSegment(view record.View) (*metadatapb.Segment, er
 	if err != nil {
 		return nil, fmt.Errorf("unwrap the key of segment %s: %w", id, err)
 	}
-	writer := server.newOrderWriter(order.Order{
+	template := order.Order{
 		Action:    order.ActionGet,
 		Piece:     ids.PieceID{Segment: id},
 		SizeLimit: view.GetPieceSize(),
 		Expiry:    server.getControlTime().Add(getOrderLifetime),
-	})
+	}
+	if peerauth.GetPeer(ctx).Role != pki.RoleGateway {
+		template.CommitDeadline = order.UnreportedRead
+	}
+	writer := server.newOrderWriter(template)
 	nodes := server.getView().Nodes
 	var holders [ids.TotalPieces]*fleet.Node
 	for number := range ids.PieceNumber(ids.TotalPieces) {

@@ -41,11 +41,13 @@ func (server *Server) GetObject(ctx context.Context, request *metadatapb.GetObje
 		return nil, err
 	}
 	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.GetObjectResponse, error) {
-		return server.readObject(store, scope.bucket, request)
+		return server.readObject(ctx, store, scope.bucket, request)
 	})
 }
 
-func (server *Server) readObject(store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest) (*metadatapb.GetObjectResponse, error) {
+func (server *Server) readObject(
+	ctx context.Context, store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest,
+) (*metadatapb.GetObjectResponse, error) {
 	object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
 	if err != nil {
 		return nil, err
@@ -66,7 +68,7 @@ func (server *Server) readObject(store kv.Reader, bucket ids.BucketID, request *
 	if view, response.SegmentOffset, err = object.FindSegment(response.GetPart().GetOffset() + offset); err != nil {
 		return nil, err
 	}
-	response.Segment, err = server.describeSegment(view)
+	response.Segment, err = server.describeSegment(ctx, view)
 	return response, err
 }
 
@@ -120,7 +122,7 @@ func (server *Server) GetSegment(ctx context.Context, request *metadatapb.GetSeg
 	if err != nil {
 		return nil, err
 	}
-	described, err := server.describeSegment(view)
+	described, err := server.describeSegment(ctx, view)
 	return &metadatapb.GetSegmentResponse{Segment: described}, err
 }
 

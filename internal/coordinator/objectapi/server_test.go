@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
@@ -137,7 +139,13 @@ func TestUploadIsReadBackWithLateReceipts(t *testing.T) {
 	f.expectError(key.CheckOrder(&order.Order{
 		Action: order.ActionGet, Piece: ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: 1},
 		SizeLimit: orders.GetSizeLimit(), Expiry: clustertime.Time(orders.GetExpiry()), MAC: order.MAC(orders.GetMacs()),
+		CommitDeadline: order.UnreportedRead,
 	}, order.ActionGet, f.getControlTime()), nil)
+	gatewayContext := peerauth.WithPeer(t.Context(), peerauth.Peer{Role: pki.RoleGateway})
+	reported, err := f.GetObject(gatewayContext, &metadatapb.GetObjectRequest{BucketId: 1, Key: "key"})
+	if mark := reported.GetSegment().GetOrders().GetCommitDeadline(); err != nil || mark != 0 {
+		t.Fatalf("a gateway's orders have commit deadline %d and error %v, expected 0", mark, err)
+	}
 
 	f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 43)))
 	_, err = f.GetObject(t.Context(), &metadatapb.GetObjectRequest{BucketId: 1, Key: "key", Version: response.GetObject().GetVersion()})

@@ -109,6 +109,7 @@ func VerifySegments(ctx context.Context, config Config, source PageSource) (Repo
 		Pool:           config.Pool,
 		Keys:           config.Cluster.GetKeyring(),
 		GetControlTime: config.Cluster.GetControlTime,
+		IsUnreported:   true,
 	})
 	run := &verifier{
 		scheduler:   scheduler,

@@ -1,12 +1,14 @@
 package piecerpc
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/rpc/linkshare"
 )
 
@@ -29,6 +31,7 @@ var maxEgressDelays = [...]time.Duration{Foreground: 1250 * time.Millisecond, Ba
 // of one frame at once, and others while each transfer keeps a useful rate, foreground first.
 type egress struct {
 	transfers linkshare.Limiter
+	witnesses witnessShare
 	// bytesPerSecond is the owner's limit, or 0.
 	bytesPerSecond int64
 
@@ -61,17 +64,60 @@ func newTransferSlots() (slots transferSlots) {
 	return slots
 }
 
-// admitTransfer precedes the reading of a response of about size bytes. The transfer is nil for a small one. The
-// wait for slots has no timeout, because it depends on the client's own earlier requests.
-func (egress *egress) admitTransfer(
-	ctx context.Context, slots transferSlots, priority Priority, size int64,
+// admission is a response between admitResponse and startResponse.
+type admission struct {
+	// transfer is nil for a response that holds nothing.
+	transfer     *egressTransfer
+	maxDelay     time.Duration
+	isUnreported bool
+}
+
+// admitResponse precedes the reading of the response to items.
+func (egress *egress) admitResponse(
+	ctx context.Context, slots transferSlots, priority Priority, items []GetItem,
+) (admitted admission, isAdmitted bool) {
+	size := estimateResponseSize(items)
+	needsPermit := size > maxFramePayload
+	admitted = admission{maxDelay: maxEgressDelays[priority], isUnreported: hasUnreportedRead(items)}
+	switch {
+	case admitted.isUnreported:
+		if !egress.admitUnreported(size) {
+			return admitted, false
+		}
+	case size > maxSmallTransferSize && egress.witnesses.hasRoom(getMonotonicTime()):
+		admitted.maxDelay = maxWitnessLag
+		needsPermit = false
+	}
+	_, isAdmitted = egress.scheduleSend(admitted.maxDelay, size, false)
+	if isAdmitted && needsPermit {
+		admitted.transfer, isAdmitted = egress.acquireTransfer(ctx, slots, priority)
+	}
+	return admitted, isAdmitted
+}
+
+func (egress *egress) admitUnreported(size int64) bool {
+	return egress.witnesses.admitUnreported(&egress.transfers, size, getMonotonicTime())
+}
+
+// startResponse waits until the owner's limit allows a response of size bytes that has been read.
+func (egress *egress) startResponse(ctx context.Context, admitted *admission, size int64) (isAdmitted bool) {
+	delay, isAdmitted := egress.scheduleSend(admitted.maxDelay, size, true)
+	if !isAdmitted {
+		return false
+	}
+	isTrackable := !admitted.isUnreported && size > maxSmallTransferSize
+	if isTrackable && egress.witnesses.startResponse(size, getMonotonicTime()) {
+		admitted.transfer = cmp.Or(admitted.transfer, &egressTransfer{})
+		admitted.transfer.witnesses = &egress.witnesses
+	}
+	return delay == 0 || poll.SleepFor(ctx, delay) == nil
+}
+
+// acquireTransfer waits for a slot and a permit. The wait for slots has no timeout, because it depends on the
+// client's own earlier requests.
+func (egress *egress) acquireTransfer(
+	ctx context.Context, slots transferSlots, priority Priority,
 ) (_ *egressTransfer, isAdmitted bool) {
-	if _, isAdmitted := egress.scheduleSend(priority, size, false); !isAdmitted {
-		return nil, false
-	}
-	if size <= maxFramePayload {
-		return nil, true
-	}
 	if slots[priority].Acquire(ctx, 1) != nil {
 		return nil, false
 	}
@@ -87,7 +133,9 @@ func (egress *egress) admitTransfer(
 
 // scheduleSend returns the time for which a response of size bytes must wait under the owner's limit. If it is
 // admitted and isFinal is set, the bytes are charged.
-func (egress *egress) scheduleSend(priority Priority, size int64, isFinal bool) (delay time.Duration, isAdmitted bool) {
+func (egress *egress) scheduleSend(
+	maxDelay time.Duration, size int64, isFinal bool,
+) (delay time.Duration, isAdmitted bool) {
 	if egress.bytesPerSecond == 0 {
 		return 0, true
 	}
@@ -99,7 +147,7 @@ func (egress *egress) scheduleSend(priority Priority, size int64, isFinal bool) 
 		isAdmitted = egress.smallIdleAt-now <= maxEgressDelays[Foreground]
 	} else {
 		delay = max(0, egress.idleAt-now)
-		isAdmitted = delay <= maxEgressDelays[priority]
+		isAdmitted = delay <= maxDelay
 	}
 	if isAdmitted && isFinal {
 		duration := time.Duration(size * int64(time.Second) / egress.bytesPerSecond)
@@ -111,24 +159,33 @@ func (egress *egress) scheduleSend(priority Priority, size int64, isFinal bool) 
 	return delay, isAdmitted
 }
 
-// egressTransfer is a response that holds a slot and a permit until its bytes have left the socket. Its owner
+// egressTransfer is what a response holds until its bytes have left the socket. Its owner
 // calls either complete or release, once.
 type egressTransfer struct {
+	// Each of these may be nil.
 	slot      *semaphore.Weighted
 	permit    *linkshare.Permit
+	witnesses *witnessShare
+
 	size      int
 	startedAt time.Duration
 }
 
 func (transfer *egressTransfer) complete() {
 	transfer.permit.Complete(transfer.size, getMonotonicTime()-transfer.startedAt)
-	transfer.slot.Release(1)
+	transfer.release()
 }
 
 // release ends a transfer that says nothing about the link. A nil transfer is ignored.
 func (transfer *egressTransfer) release() {
-	if transfer != nil {
-		transfer.permit.Release()
+	if transfer == nil {
+		return
+	}
+	transfer.permit.Release()
+	if transfer.slot != nil {
 		transfer.slot.Release(1)
+	}
+	if transfer.witnesses != nil {
+		transfer.witnesses.endResponse(int64(transfer.size), getMonotonicTime())
 	}
 }

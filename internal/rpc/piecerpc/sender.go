@@ -180,6 +180,13 @@ func (sender *sender) close() {
 	sender.transfers = nil
 }
 
+func (sender *sender) takeTransfer(message *outgoingMessage) {
+	if message.transfer != nil {
+		sender.transfers = append(sender.transfers, message.transfer)
+		message.transfer = nil
+	}
+}
+
 // completeTransfers is called with mutex held, once the kernel has sent the last batch.
 func (sender *sender) completeTransfers() {
 	for _, transfer := range sender.transfers {
@@ -272,6 +279,10 @@ func (sender *sender) appendFrames(batch []byte) []byte {
 		}
 		batch, _ = message.appendFrame(batch)
 		sender.queuedBytes -= message.header.size
+		// Any other transfer in one frame is a failed read, which says nothing about the link.
+		if message.transfer != nil && message.transfer.witnesses != nil {
+			sender.takeTransfer(message)
+		}
 		message.finish()
 		takenCount++
 	}
@@ -303,10 +314,7 @@ func (sender *sender) appendFragment(batch []byte) ([]byte, bool) {
 	sender.queuedBytes -= sender.current.getNextPayloadSize()
 	batch, isLast := sender.current.appendFrame(batch)
 	if isLast {
-		if sender.current.transfer != nil {
-			sender.transfers = append(sender.transfers, sender.current.transfer)
-			sender.current.transfer = nil
-		}
+		sender.takeTransfer(sender.current)
 		sender.current.finish()
 		sender.current = nil
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
-	"github.com/nimbara/nimbara/internal/base/poll"
 )
 
 // The results of one call that have at most maxSharedResultSize bytes share buffers of up
@@ -146,7 +145,7 @@ func (call *serverCall) servePuts(ctx context.Context, priority Priority, items 
 
 func (call *serverCall) serveGets(ctx context.Context, priority Priority, items []GetItem) {
 	egress := &call.connection.server.egress
-	transfer, isAdmitted := egress.admitTransfer(ctx, call.connection.transferSlots, priority, estimateResponseSize(items))
+	admitted, isAdmitted := egress.admitResponse(ctx, call.connection.transferSlots, priority, items)
 	if !isAdmitted {
 		call.isBusy = true
 		return
@@ -160,10 +159,9 @@ func (call *serverCall) serveGets(ctx context.Context, priority Priority, items 
 	size := call.response.header.size
 	if ctx.Err() == nil && len(call.results) > 0 {
 		// A response without data is free, so that a client without orders cannot use up the owner's limit.
-		delay, isAdmitted := egress.scheduleSend(priority, int64(size), true)
-		call.isBusy = !isAdmitted || (delay > 0 && poll.SleepFor(ctx, delay) != nil)
+		call.isBusy = !egress.startResponse(ctx, &admitted, int64(size))
 	}
-	if transfer != nil {
+	if transfer := admitted.transfer; transfer != nil {
 		transfer.size = size
 		transfer.startedAt = getMonotonicTime()
 		call.response.transfer = transfer
@@ -172,7 +170,11 @@ func (call *serverCall) serveGets(ctx context.Context, priority Priority, items 
 
 func (call *serverCall) tryServeInline(item *GetItem) bool {
 	handler := call.connection.server.inline
-	if handler == nil || !isSmallGet(item) || call.connection.server.egress.bytesPerSecond != 0 {
+	egress := &call.connection.server.egress
+	if handler == nil || !isSmallGet(item) || egress.bytesPerSecond != 0 {
+		return false
+	}
+	if item.Order.IsUnreported() && !egress.admitUnreported(maxShareSize) {
 		return false
 	}
 	call.item = item

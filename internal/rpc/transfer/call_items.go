@@ -44,6 +44,9 @@ func (call *call) buildGets() {
 			FirstStripe: uint32(read.Stripes.First),
 			StripeCount: uint32(read.Stripes.Count),
 		}
+		if holder.Order == nil && call.session.scheduler.config.IsUnreported {
+			items[index].Order.CommitDeadline = order.UnreportedRead
+		}
 	}
 	call.signOrders(func(index int) *order.Order { return &items[index].Order })
 	call.rpc.Gets = items

@@ -94,11 +94,15 @@ func (cluster *testFleet) getReceivedSize() int {
 
 // newScheduler returns the scheduler of another process. recorder may be nil.
 func (cluster *testFleet) newScheduler(recorder *servicereport.Recorder) *transfer.Scheduler {
+	return transfer.NewScheduler(cluster.newSchedulerConfig(recorder))
+}
+
+func (cluster *testFleet) newSchedulerConfig(recorder *servicereport.Recorder) transfer.SchedulerConfig {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{Dial: cluster.network.dialNode, StallTimeout: 10 * time.Second})
 	cluster.t.Cleanup(pool.Close)
-	return transfer.NewScheduler(transfer.SchedulerConfig{
+	return transfer.SchedulerConfig{
 		Pool: pool, Keys: cluster.keys, GetControlTime: func() clustertime.Time { return 0 }, Recorder: recorder,
-	})
+	}
 }
 
 // testSegment has the same pieces under any ID.

@@ -31,6 +31,8 @@ type SchedulerConfig struct {
 	GetControlTime func() clustertime.Time
 	// Recorder, which may be nil, receives the result of every read.
 	Recorder *servicereport.Recorder
+	// IsUnreported gives order.UnreportedRead to the get orders that Keys signs.
+	IsUnreported bool
 }
 
 // Scheduler holds the speed estimates and the queues of every node that the process has used. It is safe
