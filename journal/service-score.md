@@ -38,8 +38,8 @@ Each row is the gain of that change alone.
 | Eight served follow-ups cancel one unserved read, so a node that recognizes challenges could refuse all of repair's 300 reads a day | A second score for real reads alone, and a penalty that doubles | Healthy after 69 of 288 reads on the first day |
 | Workers sent challenges with the priority of repair. Nodes decline such reads when unreported clients fill their link, and the fault test counted them as repair out of order (24 violations) | Foreground priority, like other audits | None |
 
-The fault test has a node that serves only retries. One that served only audits was caught in one run and not in the next: most
-pieces there have one share, so it serves them whole.
+In the fault test, a node that served only audits was caught in one run and not in the next: most pieces there had one share, so it
+served them whole. The preload now has larger pieces too, and the seed selects that node or one that serves only retries.
 
 ## Results
 
@@ -51,7 +51,25 @@ pieces there have one share, so it serves them whole.
 
 These are single runs on a shared machine. [Durability](../docs/durability.md#time-to-detection) has the simulated figures.
 
+## Found by a review
+
+Each figure is from one run on a shared machine, with local timers.
+
+| Finding | Change | Result |
+|---|---|---|
+| 20 audit-only nodes of 45 online, under 115 reads of small objects a second. Those reads made them loaded. After 159 s health was 45, and all 10 large objects were unreadable | Load excuses no error, and small reads do not dilute a failed piece challenge | All 20 unserving within 99 s; health 25 |
+| Simulated: 150 unserving nodes that trickle took the whole challenge budget, so a node that served again stayed unserving | They are challenged last | It recovers within 30 minutes, and a new cheater is found |
+| 60 nodes on `slow` links, and 8 loops of `nimbara cp`. All 3 nodes with 1 Mbit/s were unserving within 3 minutes, in two runs | The node refuses unreported reads while a witness gets under 96 KiB/s | Not enough: scores of 4.9 to 7.4 after 160 s, and rising |
+| That passed on simulated links. On real sockets, the likely cause is the bytes that 8 connections had already buffered | A lag of 2 s also limits unreported reads to a quarter of the link for 5 minutes | The highest score was 0.8, and the clients' total stayed at 29 MB/s |
+
+Direct clients report nothing, since a customer could excuse a node or frame it. The bytes of the orders that coordinators issue to them
+would bound their load, but a node's owner could request orders and not use them. A share that the node enforces needs no such trust.
+Its price is that a node can tell these readers from witnesses by the order, as it already could by the source address.
+
 ## Open
 
-Direct clients report nothing, since a customer could excuse a node or frame it. Their load therefore excuses nothing. The bytes of
-the orders that coordinators issue to them would be an upper bound, but a node's owner could request orders and not use them.
+- A loaded node that answers "busy" to large reads, or to all workers, cannot be told from an honest one, and keeps its health while that load lasts.
+- With 55 of 89 serving nodes wiped and running, the circuit breaker stayed open and the gateway was blamed. After 2 minutes status showed 3
+  of 200 segments injured, while `admin verify` found all injured and 8 lost. Trusting "not found" from most nodes would make a fault of
+  the metadata or of garbage collection stop all pay and uploads, so the operator decides.
+- Nodes of the first release do not keep a rate for witnesses.
