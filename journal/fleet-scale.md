@@ -1,5 +1,9 @@
 # The fleet at its real size
 
+**Decision.** Gateways and workers open their node connections in advance, a saturated gateway [refuses requests](overload.md), and the
+verifier retries online nodes. The [transfer scheduler](transfer-scheduler.md) has since replaced the read and write paths measured here.
+The run with 1 million injured segments **failed its own verification**: 434 segments had fewer than 52 verified pieces, and the p99 was 10 s.
+
 ## Problem
 
 On one machine the storm runs with 400 nodes. At 20,000, a process has fewer descriptors than the fleet has nodes, every repair batch is
@@ -53,7 +57,7 @@ uniform over the fleet.
 
 ## 20,016 nodes on 870 machines
 
-The figures are in [the fleet benchmark](../docs/fleet-benchmark.md#the-full-size-with-an-earlier-version). All nodes joined in about 15 s, and 1.28 million segments were
+The figures are in [the table below](#the-full-size-with-an-earlier-version). All nodes joined in about 15 s, and 1.28 million segments were
 preloaded in 130 s without a retry. Uploads were acknowledged with 74.7 pieces on average, calm and storm together.
 
 **Workers.** With both fixes, and the other repair changes made since the smaller run, a profile during the repair showed 13% garbage
@@ -155,7 +159,7 @@ It had two faults, and the first fix did not find the second.
 
 ## 20,080 nodes on 84 machines, after these fixes
 
-The two runs on default settings are in [the fleet benchmark](../docs/fleet-benchmark.md#figures). Two more followed on the same cluster, each
+The two runs on default settings are in [the table below](#20000-nodes-at-40-of-the-load). Two more followed on the same cluster, each
 with one change to the workers. Their keys and pieces were not checked.
 
 | | First | Second | Half the batch memory | No connections in advance |
@@ -181,7 +185,83 @@ The second run's workers were the first's, so its peaks cover both.
 - The audit brake never engaged in the four runs, and no generator logged an unrequested response.
 - Balancing was not measured by itself. No gateway saturated or refused a request in the first two runs, and none failed one in the others.
 
-## Open
+## Figures of the runs up to a299222
+
+Each column is one run on virtual machines (AMD EPYC), whose speeds differ by up to a factor of 2 and whose network is tunnelled through
+their own cores. Objects have 29 KiB and were preloaded with 52 to 60 pieces. The lost region has about 15% of the nodes, and its packets are
+dropped. The targets of that time were for the full size: safe within 120 s of detection, and a p99 below 250 ms.
+
+### 20,000 nodes at 40% of the load
+
+These runs have the full number of nodes, but **38% of the full traffic and 40% of the injured segments**, on an eighth of the machines. Repair
+met its target in both, and the p99 in one. They used commit `577d16d`, 20,000 descriptors a process, and default settings apart from the three
+of the procedure (private addresses, shared subnets and no offline grace). The second run followed on the same cluster, and lost another region.
+
+| | First run | Second run |
+|---|---|---|
+| Node processes, on machines of 5 cores | 20,080 on 84 | the same |
+| Coordinators (3 replicas), gateways, workers | 6, 30, 8 | the same |
+| Machines and cores in all | 129, 622 | the same |
+| Writes and reads offered a second | 1,499 + 4,497 | 1,498 + 4,504 |
+| Injured segments | 407,964 | 401,962 |
+| Control leader killed at about a third | yes | yes |
+| Detection | 24.8 s | 24.6 s |
+| **Safe after detection** | **43.3 s** | **47.9 s** |
+| Segments a second | 9,412 | 8,393 |
+| Repair traffic, worst 10 s | 813 MB/s | 707 MB/s |
+| Storm p50, read and write | 33, 50 ms | 31, 50 ms |
+| Calm p99 | 88 ms | 92 ms |
+| **Storm p99, worst 10 s** | **280 ms** | **216 ms** |
+| Cold gateways at the full rate: p99 in each of the first three 5 s | 3,225, 280, 129 ms | 3,100, 337, 125 ms |
+| Failed or refused requests, wrong answers | 0, 0 | 0, 0 |
+| Keys lost or wrong afterwards | 0 of 568,618 | 0 of 513,463 |
+| Segments verified below 52 pieces | 0 of 560,480 | 0 of 505,046 |
+| Missing pieces on cheaters, on other nodes | 183, 0 | 0, 0 |
+| Cheaters suspended, honest nodes penalised | 4 of 4, 0 | none planted, 0 |
+| Largest gateway, worker and coordinator | 0.5, 1.5, 2.7 GiB | 0.5, 1.5, 3.0 GiB |
+
+- Each gateway received 200 requests a second and each worker 50,000 segments, as at full size. Each remaining node core served 17 requests
+  a second, against 22.
+- Each of 30 generators sent every request to the one of four gateways with the fewest outstanding. It never retried, and a refusal would
+  count as a failure. The gateways started about a minute before the loss, so their [cold start](../docs/deployment.md#node-connections) is not in the storm's p99.
+- The slowest 2 s of the storm are those of the leader's death, with a p99 of 539 and 697 ms. No other 2 s exceeded 260 ms.
+- **Workers miss their memory target of 1 GiB**, because 15,000 connections add to their batches.
+- Each run checked the keys and segments that it wrote.
+
+### The full size, with an earlier version
+
+These runs **predate the gateway's refusal of overload, the connections opened in advance, and the verifier's retries**, and each generator
+used one gateway. **The run with 1 million segments failed its own verification**, and its p99 missed the target. Only the repair time met it.
+
+| | Full size | A tenth | A tenth, cap of 100 MB/s, 80 ms to every node |
+|---|---|---|---|
+| Node processes, on machines of 1 core | 20,016 on 870 | 2,004 on 100 | 2,004 on 100 |
+| Coordinators (3 replicas), gateways, workers | 12, 80, 20 | 3, 10, 2 | 3, 10, 2 |
+| Machines and cores in all | 983, 1,370 | 116, 176 | 116, 176 |
+| Writes and reads offered a second | 3,998 + 11,987 | 399 + 1,194 | 403 + 1,207 |
+| Injured segments | 996,587 | 106,364 | 35,036 |
+| Control leader killed at about a third | yes | yes | no |
+| Detection | 30.7 s | 24.5 s | 24.8 s |
+| **Safe after detection** | **61.0 s** | 28.5 s | 24.6 s, 1.05 times the minimum |
+| Segments a second | 16,337 | 3,732 | 1,422 |
+| Repair traffic, worst 10 s | 1,588 MB/s | 297 MB/s | 97 MB/s |
+| Storm p50, read and write | 37, 52 ms | 28, 45 ms | 105, 161 ms |
+| Calm p99 | 2,599 ms | 62 ms | 207 ms |
+| **Storm p99, worst 10 s** | **9,961 ms** | 1,003 ms | 309 ms |
+| Failed requests, wrong answers | 0, 0 | 0, 0 | 0, 0 |
+| Keys lost or wrong afterwards | 0 of 1,840,811 | 0 of 129,755 | not read |
+| Segments verified below 52 pieces | 434 of 1,796,255; lowest 49 | 0 of 128,248 | not verified |
+| Cheaters suspended, honest nodes penalised | 4 of 4, 0 | 4 of 4 (planted earlier), 0 | none planted, 0 |
+
+- The full-size p99 comes from a few gateways that ran out of CPU. The median gateway's worst 5 s read p99 was 88 ms in the calm, 1.4 s
+  while the workers opened their connections, and 164 ms during the steady repair. In the second column, it is the leader's election.
+- The 434 segments fail the benchmark's own check. The [evidence](#the-verifications-shortfall) points to nodes that
+  the verifier skipped after two timeouts, and not to lost pieces.
+- The full-size gateways needed a higher memory limit and a ramp of their traffic. They peaked at 1.1 GiB, workers at 1.6 GiB and
+  coordinators at 2.9 GiB.
+- Traffic overwrites some injured segments before their repair: about 5% at full size.
+
+## Open at a299222
 
 1. **The full size has not been run with these fixes.**
 2. **The workers' memory.** Half the batch memory saved 330 MiB at no measurable cost in speed, since these workers are bound by their CPU.
