@@ -255,3 +255,20 @@ Left, and stated in docs/accounting.md:
 - A restored ledger can list pay that the lost cluster's statements already had.
 
 The close at the end of a calendar month and a restore within an interval were read, and are tested only in-process.
+
+## A model's review of health, repair policy and the operator's tools
+
+A model that had not written this code read it against the promises, and ran local clusters of 60 to 112 nodes, once per case.
+
+| Found | Now |
+|---|---|
+| Small reads concealed nodes that refuse large ones. Slow unserving nodes starved all other piece challenges. Direct downloads made honest slow nodes unserving | [Fixed](service-score.md#found-by-a-review) |
+| With regions of 42, 19 and 19 nodes, an upload from near the largest was refused: its first 60 receipts had only 20 outside it | The coordinator tells the client how many receipts suffice. A second commit was no option, because a ticket keeps its rejection |
+| `delete-lost` counted the lost slots of suspended nodes as gone, although a recheck can restore them | They count until the node's verdict or retirement |
+| The test of audit cheaters took 138 s, nearly all in consecutive timeouts of the node that stalls | 84 s with a timeout of 2 s and a shorter delay before the recheck |
+
+These held: unserving nodes stayed so through a control failover; an audit-only node and five honest ones exited together; 80 paused
+nodes returned without a repair; maintenance deferred repair until it expired; drain, retire and assign did what they announced.
+
+Left open are the cases at the end of [the service score](service-score.md#open). A failover also resets the scores below the limit, and the
+relapse penalty. While those 80 nodes went offline, repair read 38 MB and wrote nothing.

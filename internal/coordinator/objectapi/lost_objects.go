@@ -83,7 +83,9 @@ func (service *lostObjectService) checkObjectLost(ctx context.Context, target sc
 	}
 	minPieceCount := ids.TotalPieces
 	err = object.VisitSegments(func(segment record.View) error {
-		minPieceCount = min(minPieceCount, countRemainingPieces(segment, view.Nodes))
+		var holders record.Holders
+		segment.ReadHolders(&holders)
+		minPieceCount = min(minPieceCount, countRemainingPieces(&holders, view.Nodes))
 		return nil
 	})
 	if err == nil && minPieceCount >= ids.RequiredPieces {
@@ -93,9 +95,15 @@ func (service *lostObjectService) checkObjectLost(ctx context.Context, target sc
 	return err
 }
 
-func countRemainingPieces(segment record.View, nodes *fleet.Table) (pieceCount int) {
-	var holders record.Holders
-	segment.ReadHolders(&holders)
+// countRemainingPieces includes the lost slots of nodes whose fault may be temporary, because a
+// later proof clears the flag.
+func countRemainingPieces(holders *record.Holders, nodes *fleet.Table) (pieceCount int) {
+	for _, alias := range holders.GetLostAliases() {
+		facts := nodes.GetFacts(alias)
+		if !facts.IsFinal() && facts.HasAny(fleet.Contained|fleet.Offline|fleet.Suspended) {
+			pieceCount++
+		}
+	}
 	for _, alias := range holders.GetAliases() {
 		if !nodes.GetFacts(alias).IsFinal() {
 			pieceCount++
