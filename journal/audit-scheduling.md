@@ -1,5 +1,9 @@
 # Audit scheduling and verdicts
 
+**Decision.** Every node is challenged at a minimum rate, whatever its size, with pieces that the shards' scans sample. A sequential
+score and two rules on the failed fraction suspend it. The rate is [now 4,500 a day](audit-verdicts.md#the-rate-of-challenges), and
+[service is scored separately](service-score.md).
+
 ## Problem
 
 Suspend a node that dropped 100%, 10% or 1% of its pieces within 15 minutes, 3 hours or 24 hours (p99), whether it holds 1,000

@@ -1,5 +1,7 @@
 # The cluster-wide bandwidth cap
 
+**Decision.** The control leader leases the exact bytes of calls that are already waiting, from a token bucket at 96% of the limit.
+
 ## Problem
 
 Repair must stay below `repair.bandwidth_limit` in every 10 s window, over any number of workers and

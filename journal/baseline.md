@@ -1,6 +1,9 @@
 # Baseline
 
-The first whole system, before any speed work, is commit `35f7ef13f0b16a0ed03a613476089535e402c8e0`, tagged `baseline`.
+**Decision.** The speed work up to release a299222 was [compared with](speed-comparison.md) the commit below. Later work is compared
+with a299222.
+
+The first whole system, before any speed work, is commit `35f7ef13f0b16a0ed03a613476089535e402c8e0`.
 Speed claims compare a later commit with it alternately, with the same `nimbara-lab storm` and `load` flags.
 
 ## Figures

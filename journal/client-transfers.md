@@ -1,6 +1,6 @@
 # Client transfers: hedging, grace and memory
 
-**Replaced.** The [transfer scheduler](transfer-scheduler.md) has replaced the hedge delays, the latency classes and the early segments below.
+**Decision.** The [transfer scheduler](transfer-scheduler.md) has replaced the hedge delays, the latency classes and the early segments below.
 
 ## Problem
 

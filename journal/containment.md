@@ -1,5 +1,8 @@
 # Containment
 
+**Decision.** A challenge is replicated before it is sent, and stays pending until it passes or fails. A timeout fails it only after
+the coordinators have tried too. [Audit verdicts](audit-verdicts.md) supersedes the rules for which timeouts count.
+
 ## Problem
 
 Silence must not be a way out of a challenge, and must not cost an honest node anything that it cannot undo by answering.

@@ -1,5 +1,9 @@
 # The coordinator at 90 million segments
 
+**Decision.** Coordinators scale by spreading shards over more machines, and [refuse overload](overload.md).
+[The coordinator's cost](coordinator-cost.md) supersedes the request path and the figures below. [Fitness to lead](fitness-to-lead.md)
+supersedes the balancing by count.
+
 The question was what breaks only at the real size. docs/sizing.md has the results and the method. This entry has the
 bottlenecks, what each fix gained by itself, and what is still open.
 

@@ -1,5 +1,9 @@
 # Speed of uploads and downloads
 
+**Decision.** Nodes avoid thread wake-ups, requests share socket writes, and shares are hashed 16 at a time. The
+[transfer scheduler](transfer-scheduler.md) supersedes the choice of pieces and the upload's grace. The [preview](#the-preview) and the
+node's [sync thread](disk-faults.md#removing-the-sync-thread) were removed.
+
 ## Problem
 
 A 29 KiB download cost 4.4-7.4 ms of CPU against a budget of 3.2 ms (5,000 a second on 16 cores), and an

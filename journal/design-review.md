@@ -1,5 +1,9 @@
 # Design review
 
+**Decision.** Each piece of logic exists once, and `test/imports` checks the direction of the dependencies. Packages have since been
+[grouped by process](../docs/architecture.md#directories), and the collector's settings are now in `processlimit`. The names below are
+the old ones.
+
 The packages were written in parallel, so the question was what had been written twice and which dependencies point the wrong way.
 A line-based duplicate search found little outside generated code, because the copies had different names and shapes. Listing
 function names, timer uses and the import graph found the rest. `deadcode -test` found one function. No function outside tests

@@ -1,5 +1,8 @@
 # The coverage floor, judged by simulation
 
+**Decision.** Each node gets a minimum number of challenges a day, because uniform sampling of segments misses small nodes. This entry
+chose 1,500. [Audit verdicts](audit-verdicts.md#the-rate-of-challenges) supersedes that with 4,500.
+
 ## Problem
 
 The one-node test in `internal/coordinator/audit/schedule` draws pieces uniformly, and said that a floor of 1,000 challenges a day meets every

@@ -1,5 +1,8 @@
 # Erasure coding kernel
 
+**Decision.** Lagrange interpolation serves encoding, decoding and repair. It runs on this project's GFNI and AVX2 kernels, and on the
+library's elsewhere.
+
 ## Problem
 
 Every repaired segment and nearly every download has its own erasure pattern. klauspost/reedsolomon

@@ -1,5 +1,8 @@
 # Failover after a process dies
 
+**Decision.** When a leader's machine refuses connections, one chosen follower starts an election at once.
+[Fitness to lead](fitness-to-lead.md) covers a leader that is slow instead of dead.
+
 ## Problem
 
 A dead leader stalled its groups for the election timeout of 1 s. That alone put the p99 of `nimbara-lab tails --scenarios

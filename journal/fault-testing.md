@@ -1,5 +1,8 @@
 # Fault testing on real processes
 
+**Decision.** `nimbara-lab faults` runs the production processes on a wrapped network, disk and clock under a seeded schedule, and
+checks the recorded history. It needs neither root nor hooks in the product.
+
 The deterministic simulation covers replication and the state machines. It does not cover the assembled system:
 gateways, workers, nodes, garbage collection and their retries. `nimbara-lab faults` does; docs/fault-testing.md
 describes it. All figures here are from a shared 32-core machine with a load average of 100 to 430.

@@ -1,5 +1,8 @@
 # Building and delivering garbage collection filters
 
+**Decision.** The control leader runs one cycle over all shards. Each pass builds a Bloom filter for each node, with 3% false
+positives, and keeps it in a file until the node fetches it. A single false positive does not restore a trashed piece.
+
 ## Problem
 
 90 million segments have 7.2 billion slots on 20,000 nodes. Each node needs a filter per shard every day, nodes fetch

@@ -1,5 +1,8 @@
 # Limits on untrusted input
 
+**Decision.** A coordinator has one port, with separate gRPC servers and limits for customers, nodes and cluster processes. At a shared
+limit it closes connections of the source that uses the most.
+
 Figures are from one run each of `TestBadInputIsRefused` (1 coordinator, 42 nodes, loopback) on a shared machine with a load
 average near 200. Sizes are meaningful there; times are not.
 

@@ -1,5 +1,8 @@
 # Node liveness
 
+**Decision.** Any coordinator accepts heartbeats and forwards them in batches. The control leader replicates only changes of state, and
+probes a sample of the nodes before it marks many of them offline.
+
 ## Problem
 
 Repair starts when nodes are marked offline, so detection must be prompt. A false mark is expensive: each one advances the fleet

@@ -1,5 +1,9 @@
 # Metadata replication
 
+**Decision.** The protocol core does no I/O. All groups share one Pebble database for their logs, and one for their state.
+[The coordinator's cost](coordinator-cost.md) supersedes the cache size below, and [fitness to lead](fitness-to-lead.md) the balancing
+by count.
+
 Every figure here was taken on a shared 32-core machine whose load average was between 50 and 300. Compare CPU figures
 within one table; the rates and latencies are lower bounds on the code, not capacities. Recovery after a restart is in
 [replica-recovery.md](replica-recovery.md).

@@ -1,5 +1,8 @@
 # Metadata layout and idempotency
 
+**Decision.** A hash of the bucket and the key selects the shard, so no write spans groups. A ticket's result is stored until its
+deadline, which makes retries safe. [Abandoned writes](abandoned-writes.md) adds a shorter deadline. New clusters now have 128 shards.
+
 ## Problem
 
 Three coordinators must serve 4,000 uploads and 12,000 downloads a second over 90 million segments, and

@@ -1,5 +1,8 @@
 # Dashboard, metrics and deployment
 
+**Decision.** The dashboard is rendered on the server from one poller, and each leader exports the metrics of its own groups.
+[Operator safety](operator-safety.md) supersedes the full reload without script, and the estimate of the time to safe.
+
 All figures are from a shared 32-core machine with a load average between 30 and 500.
 
 ## Dashboard

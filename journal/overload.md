@@ -1,5 +1,8 @@
 # Refusing overload
 
+**Decision.** Gateways and coordinators share one queue, `internal/rpc/overload`. It lets a burst wait, refuses a lasting excess
+quickly, and counts a request for at most 1 s.
+
 ## Problem
 
 A saturated gateway queued requests for 10 s ([fleet-scale.md](fleet-scale.md)), and a saturated coordinator for 15 s

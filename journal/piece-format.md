@@ -1,5 +1,8 @@
 # Piece format and hash
 
+**Decision.** Shares have 4 KiB, and every hash is SHA-256.
+[Hashing 16 shares at a time](data-path-speed.md#hashing-16-shares-at-a-time) came later, without a change of the format.
+
 ## Problem
 
 The share size and the hash are in every stored piece and every segment root, so they cannot change

@@ -1,5 +1,8 @@
 # Piece protocol
 
+**Decision.** Pieces travel in small frames over one multiplexed TLS connection per node, because gRPC cost three to six times the CPU.
+The [transfer scheduler](transfer-scheduler.md) later added flow control, with the same wire format.
+
 ## Problem
 
 A 29 KiB upload makes 80 calls and a download 29, each with about 1.3 KB, to processes that are mostly asleep.

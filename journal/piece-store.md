@@ -1,6 +1,6 @@
 # The piece store
 
-Pieces are in append-only logs, with an index in memory. [disk-faults.md](disk-faults.md) and
+**Decision.** Pieces are in append-only logs, with an index in memory. [disk-faults.md](disk-faults.md) and
 [store-identity.md](store-identity.md) have the later decisions.
 
 ## Problem

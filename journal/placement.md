@@ -1,6 +1,6 @@
 # Node selection
 
-Selection takes the region that is furthest below its share, and then samples a node of it by rejection. The caps relax in even
+**Decision.** Selection takes the region that is furthest below its share, and then samples a node of it by rejection. The caps relax in even
 splits. [Readiness for a regional loss](regional-readiness.md) has what proportional shares gain.
 
 ## Problem

@@ -1,5 +1,8 @@
 # Power loss
 
+**Decision.** Real power cuts on separate machines test that acknowledged data is durable, and builds without an fsync show that the
+checks can fail. The runs below predate the [removal of the sync thread](disk-faults.md#removing-the-sync-thread).
+
 ## Problem
 
 Killing a process keeps the page cache, so no test on one machine shows that an acknowledgement follows an fsync. The promises at

@@ -1,5 +1,8 @@
 # Review of the guarantees
 
+**Decision.** A model that did not write the code reviews it against each guarantee. The reviews below are in order, and
+[Guarantees](../docs/guarantees.md) has the limits that remain.
+
 The components were written in parallel, so their interfaces were the likeliest source of bugs. A model that wrote
 none of the code read it against each guarantee, wrote a test for each suspicion, and then ran clients under faults.
 docs/guarantees.md holds the result. All runs were on a shared 32-core machine with a load average of 180 to 280.
@@ -77,7 +80,7 @@ membership changes. The second review read those.
 ## Second review
 
 A second model closed the gaps above, and then read snapshots, membership changes and every speed change since the
-tag `baseline`. The tests of items 1 to 5 failed before their fixes.
+[baseline](baseline.md). The tests of items 1 to 5 failed before their fixes.
 
 1. **An override of the control group issued identifiers twice.** A replica that continues without a quorum can lack
    entries that the shards have acted on. It then reused their aliases, account IDs, bucket IDs and fleet epochs. A reused

@@ -1,6 +1,6 @@
 # Batching repair by node
 
-Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
+**Decision.** Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
 
 ## Problem
 

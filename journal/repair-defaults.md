@@ -1,6 +1,6 @@
 # Repair defaults, judged by a simulated year
 
-The threshold of 52, the urgent threshold and the offline grace still hold. [Readiness for a regional loss](regional-readiness.md)
+**Decision.** The threshold of 52, the urgent threshold and the offline grace still hold. [Readiness for a regional loss](regional-readiness.md)
 replaced the region cap of 17, and added background repair. The figures below are those of a299222.
 
 ## Problem

@@ -1,6 +1,6 @@
 # Repair speed
 
-Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
+**Decision.** Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
 
 ## Problem
 
@@ -8,7 +8,7 @@ The target is 10,000 repaired segments a second at 1.5 ms of CPU each, with cust
 first whole system repaired under 4,000 a second beside customers, and nothing in the first 1.5 s after detection.
 
 The sections up to "Repairs counted twice" describe the first round of work. "The 100,000-segment storm" has the second, and the
-present figures.
+figures of release a299222.
 
 ## Method
 

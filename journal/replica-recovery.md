@@ -1,5 +1,8 @@
 # Replica recovery
 
+**Decision.** A restarted replica neither votes nor answers until a leader has committed an entry without it, or every other member has
+reported its log. An override now also starts a [cluster incarnation](cluster-incarnation.md).
+
 ## Problem
 
 Raft assumes that a disk never forgets. A replica restored from an old image has forgotten votes and acknowledged

@@ -1,5 +1,9 @@
 # S3 gateway on versitygw
 
+**Decision.** The gateway is a backend of versitygw. The coordinators authorize every call with the customer's key, and unsupported
+features are refused. [Abandoned writes](abandoned-writes.md), [fairness](gateway-fairness.md) and [readiness](gateway-readiness.md)
+have their own entries.
+
 ## Problem
 
 versitygw provides SigV4, aws-chunked decoding and XML, but it was written for a file system backend with its own users. The gateway

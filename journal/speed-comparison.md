@@ -1,6 +1,9 @@
 # Speed comparison with the baseline
 
-The tag `baseline` (`35f7ef13f0b16a0ed03a613476089535e402c8e0`) and a later commit ran alternately, baseline first, three times
+**Decision.** A claim about speed compares two commits in alternating runs. The comparisons below end at release a299222.
+[Performance](../docs/performance.md) has the current figures.
+
+The baseline (`35f7ef13f0b16a0ed03a613476089535e402c8e0`) and a later commit ran alternately, baseline first, three times
 each, without warm-up runs. Each was built with `make build` and measured by its own `nimbara-lab`. The machine was a 32-core AMD
 EPYC virtual machine with 125 GiB of memory and one virtual disk, and ran nothing else. Its host has other tenants, so the tables
 give each run's wait for the host's CPUs, summed over the virtual CPUs and over all commands of the run.

@@ -1,0 +1,66 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. It starts with the current
+decision, and links to any entry that supersedes it. The rest is history, so its figures, package names and defaults are those of its
+time. [The manual](../README.md#documentation) describes today's product.
+
+Older entries say *debt* for a pending challenge, *silence* for a timeout and *brake* for the circuit breaker.
+
+| Topic | Entry | Question |
+|---|---|---|
+| Durability | [Regional readiness](regional-readiness.md) | How does a segment survive two regions, and become safe within hours? |
+| | [Placement](placement.md) | How are nodes selected? |
+| | [Repair defaults](repair-defaults.md) | Why these thresholds and grace periods? |
+| | [Repair space](repair-space.md) | How does repair find room in a nearly full fleet? |
+| Repair | [Scan or reverse index](scan-versus-reverse-index.md) | How are injured segments found? |
+| | [Repair progress](repair-progress.md) | What counts as healthy, and what must not use up the bandwidth? |
+| | [Bandwidth cap](bandwidth-cap.md) | How do many workers keep one limit? |
+| | [Repair worker](repair-worker.md) | How does a worker repair large segments over slow links? |
+| | [Worker fitness](worker-fitness.md) | When does a worker stop taking work? |
+| | [Repair batching](repair-batching.md), [repair speed](repair-speed.md) | What makes the repair of small segments cheap? |
+| Audits | [Audit scheduling](audit-scheduling.md) | Which pieces are challenged, and when is a node suspended? |
+| | [Detection simulation](detection-simulation.md) | How many challenges does a node need? |
+| | [Containment](containment.md) | What happens to an unanswered challenge? |
+| | [Audit verdicts](audit-verdicts.md) | Whose fault is a timeout? |
+| | [Service score](service-score.md) | How is a node found that serves only audits? |
+| | [Liveness](liveness.md) | When is a node offline? |
+| Transfers | [Piece format](piece-format.md) | Which share size and hash? |
+| | [Erasure kernel](erasure-kernel.md) | How is the erasure code computed? |
+| | [Piece protocol](piece-protocol.md) | Why not gRPC for pieces? |
+| | [Transfer scheduler](transfer-scheduler.md) | How do transfers adapt to each node's link? |
+| | [Real TCP](real-tcp.md) | What did real links show that emulated ones did not? |
+| | [Data path speed](data-path-speed.md) | Where do uploads and downloads spend CPU time? |
+| | [Client transfers](client-transfers.md) | How did the client hedge before the scheduler? |
+| Storage node | [Piece store](piece-store.md) | How are pieces kept on disk? |
+| | [Store identity](store-identity.md) | How does a node recognize a wrong or outdated disk? |
+| | [Disk faults](disk-faults.md) | What happens on a full or failing disk? |
+| | [Garbage collection](garbage-collection.md) | How do nodes learn what to delete? |
+| Metadata | [Metadata sharding](metadata-sharding.md) | How is metadata laid out, and why are retries safe? |
+| | [Metadata replication](metadata-replication.md) | How are the Raft groups stored and run? |
+| | [Coordinator cost](coordinator-cost.md) | What does a request cost a coordinator? |
+| | [Coordinator scale](coordinator-scale.md) | What breaks at 90 million segments? |
+| | [Feature versions](feature-versions.md) | How do replicated commands change between releases? |
+| | [Dates](wall-clock-dates.md) | How is replicated time shown as a date? |
+| Coordinator failures | [Failover](failover.md) | How fast is a dead leader replaced? |
+| | [Fitness to lead](fitness-to-lead.md) | What happens to a slow or partly reachable leader? |
+| | [Replica recovery](replica-recovery.md) | When may a restarted replica vote? |
+| | [Storage faults](coordinator-storage-faults.md) | What happens on a full or corrupt disk? |
+| | [Restore](restore.md) | How is a backup reconciled with the nodes? |
+| | [Cluster incarnation](cluster-incarnation.md) | What stops the coordinators from before a restore? |
+| Gateway | [S3 gateway](s3-gateway.md) | What does versitygw provide, and what did it get wrong? |
+| | [Abandoned writes](abandoned-writes.md) | What keeps a delayed write from undoing a later one? |
+| | [Fairness](gateway-fairness.md) | How do accounts share a gateway? |
+| | [Readiness](gateway-readiness.md) | When does a gateway leave the load balancer? |
+| | [Overload](overload.md) | When is a request refused? |
+| Operations | [Operations](operations.md) | How are the dashboard and the metrics built? |
+| | [Operator safety](operator-safety.md) | Which commands need confirmation? |
+| | [Owner events](owner-events.md) | How do owners learn about their nodes? |
+| | [Accounting](accounting.md) | How is pay recorded exactly once? |
+| | [Paying for service](paying-for-service.md) | Which bytes are paid and charged? |
+| Security | [Input limits](input-limits.md) | How is untrusted input bounded? |
+| | [Stolen host](stolen-host.md) | How are credentials revoked? |
+| Verification | [Fault testing](fault-testing.md) | How are faults injected, and can the checks fail? |
+| | [Power loss](power-loss.md) | Does acknowledged data survive a real power cut? |
+| | [Fleet scale](fleet-scale.md) | What breaks at 20,000 nodes? |
+| | [Review of the guarantees](promise-review.md), [design review](design-review.md) | What did the reviews find? |
+| | [Baseline](baseline.md), [speed comparison](speed-comparison.md) | What did the speed work up to a299222 gain? |
