@@ -29,8 +29,11 @@ func AddFlags(command *cobra.Command, options *Options) {
 	flags.Uint64Var(&options.Links.Seed, "links-seed", 1, "seed of --links random")
 	flags.UintVar(&options.Links.ClientMegabitsPerSecond, "client-link", 0,
 		"Mbit/s of one link that all connections to nodes share (0 is unlimited)")
-	flags.StringVar(&options.BinaryDirectory, "binaries", options.BinaryDirectory,
-		"directory of the nimbara and nimbara-node to run (default: that of this program)")
+	flags.Func("binaries", "`directory` of the nimbara and nimbara-node of another build", func(directory string) error {
+		options.BinaryDirectory = directory
+		options.NegotiatesVersion = true
+		return nil
+	})
 	flags.Bool("json", false, "print the result as JSON")
 	options.Progress = command.ErrOrStderr()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
 	"github.com/nimbara/nimbara/internal/model/config"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
@@ -29,6 +30,9 @@ const (
 
 // Bundle describes the self-contained directory of one process or operator.
 type Bundle struct {
+	// NegotiatesVersion makes a founder start at feature.Version1, so that any release can run it.
+	NegotiatesVersion bool
+
 	Role pki.Role
 	Name string
 	// Listen is the service address of a coordinator or gateway.
@@ -91,7 +95,11 @@ func (authority *Authority) WriteFounderBundle(directory string, bundle Bundle) 
 	if err := os.Mkdir(dataDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := replication.Bootstrap(dataDirectory, bundle.Name, authority.GetBootstrapConfig()); err != nil {
+	bootstrapConfig := authority.GetBootstrapConfig()
+	if bundle.NegotiatesVersion {
+		bootstrapConfig.FeatureVersion = feature.Version1
+	}
+	if err := replication.Bootstrap(dataDirectory, bundle.Name, bootstrapConfig); err != nil {
 		return fmt.Errorf("bootstrap coordinator %s: %w", bundle.Name, err)
 	}
 	return nil

@@ -34,6 +34,7 @@ type Cluster struct {
 	state                state
 	binaryDirectory      string
 	isDetached           bool
+	negotiatesVersion    bool
 	getCustomCommandLine func(Process) []string
 	portLock             *os.File
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
@@ -24,7 +26,18 @@ func (cluster *Cluster) startCoordinators(ctx context.Context, clients *Clients,
 	if err := cluster.startAndWait(ctx, []Role{RoleCoordinator}, nil); err != nil || len(overrides) == 0 {
 		return err
 	}
-	return clients.Admin.SetSettings(ctx, overrides)
+	if !cluster.negotiatesVersion {
+		return clients.Admin.SetSettings(ctx, overrides)
+	}
+	// A cluster refuses newer settings until it has negotiated their version.
+	return poll.WaitUntil(ctx, readyPollInterval, func() error {
+		err := clients.Admin.SetSettings(ctx, overrides)
+		// The first release does not know them, and has no error code for that.
+		if err != nil && strings.Contains(err.Error(), "unknown setting") {
+			maps.DeleteFunc(overrides, func(name, _ string) bool { return feature.GetSettingVersion(name) > feature.Version1 })
+		}
+		return err
+	})
 }
 
 func (cluster *Cluster) startAll(ctx context.Context, overrides map[string]string) error {

@@ -37,6 +37,8 @@ type Shape struct {
 	ShardCount                                  int
 	// ReplicaCount is the number of voters per group, or 0 for the default.
 	ReplicaCount int
+	// NegotiatesVersion lets the programs be those of an earlier release.
+	NegotiatesVersion bool
 	// GetRegionIndex assigns a node to a region. By default nodes are assigned round-robin.
 	GetRegionIndex func(nodeIndex int) int
 }
@@ -96,6 +98,7 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.negotiatesVersion = shape.NegotiatesVersion
 	if err := cluster.writeBundles(shape); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
@@ -167,6 +170,7 @@ func (cluster *Cluster) writeBundles(shape Shape) error {
 		bundle := clustersetup.Bundle{Role: pki.Role(process.Role), Name: process.Name, Listen: process.Address, MetricsListen: process.MetricsAddress}
 		switch process.Role {
 		case RoleCoordinator:
+			bundle.NegotiatesVersion = shape.NegotiatesVersion
 			err = errors.Join(err, authority.WriteFounderBundle(process.DataDirectory, bundle))
 			processes[index].DataDirectory = filepath.Join(process.DataDirectory, clustersetup.DataDirectoryName)
 		case RoleWorker, RoleGateway:

@@ -1,0 +1,80 @@
+# The repair worker on real links
+
+## Decision
+
+The worker leaves flow control to the [transfer scheduler](transfer-scheduler.md), and keeps four policies:
+
+- It rebuilds each 128 KiB range as it arrives, and frees each output at its receipt.
+- It leases as much as it finished in the last 4 s, separately for urgent, normal, move and background work.
+- It exchanges a busy target for an idle peer, and reverses the exchange later.
+- It assesses running jobs again when the fleet changes.
+
+[Repair workers](../docs/workers.md) describes the behavior.
+
+## Problem
+
+a299222 was tuned for kilobyte pieces on loopback. With 32 MiB segments on `internet` links it repaired about 200 MB/s. It held inputs
+and outputs together within a fixed 448 MiB, and its put window mixed the latencies of links that differ tenfold. On `slow` links its
+timeouts measured duration, so it repeated transfers that were making progress.
+
+The floor is Little's law. 1,700 MB/s is 28 jobs a second. A job holds up to 34 MB, for 0.6 s of reads and about 1 s of writes, so it
+needs at most 1.5 GB. The slowest sixth of the links carries 357 MB/s, which allows about 4,600 MB/s at equal shares.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Memory | Outputs are pooled blocks that replace a range's inputs | Overwriting the input buffers has the same peak, but they belong to responses that other jobs share. Not built |
+| Targets | Placement draws, and a per-node surplus is a cost beside the queue delay | Random targets leave a tail on the unluckiest slow node (1,408 against 2,396 MB/s in the prototype). A cap of 1.1 times the mean ignores that subnets and regions have unequal shares. Not built |
+| Lease size | Follows finished work, after an initial allowance that decays | Always filling the budget: 32 workers would lease 64 GB from a fleet that sends 46 MB/s, and miss the 10-minute commit deadline. Not built |
+| Urgency | A lease loop, a memory reserve and a pacer class of its own | Canceling running jobs discards their reads, and after an outage those jobs are usually the urgent ones. Not built |
+
+## What each change gained
+
+`storm --nodes 1008 --segments 300 --size 32MiB --links internet`, 32 cores without GFNI, single runs. The host had other tenants,
+so each row gives the seconds for which the virtual CPUs waited during the whole run. Only rows with a similar wait are comparable.
+
+| Build | MB/s | Worker CPU-s/GB | Slowest sixth | CPU wait |
+|---|---|---|---|---|
+| Initial backlog of 1 GiB | 616 | 5.77 | 0.92 | 1,055 |
+| 4 GiB | 1,736 | 4.05 | 0.95 | 118 |
+| 4 GiB, 8 alternatives, surplus at twice the cost | 1,525 | 4.10 | 0.94 | 203 |
+| 4 GiB, with the [AVX2 kernel](erasure-kernel.md#without-gfni) | 1,953 | 3.28 | 0.82 | 2 |
+| The same with 40 customer requests a second | 1,970; 1,529 | 3.38; 4.17 | 1.00; 0.96 | 29; 1,622 |
+
+With 4 GiB, only one or two jobs started in the second second, so the allowance is now 8 GiB. The balancer was never measured
+switched off on real processes. The worker's profile is 27% SHA-256, 21% coding, 13% system calls, 11% AES-GCM and 7% copies.
+
+## Failures and wrong guesses
+
+- **Nodes that are about to be marked offline.** The first jobs of a storm read for over 2 s, and later ones for 0.6 s. An outage is
+  recorded node by node, and a stall takes four mean latencies to detect. Jobs now cancel their calls when the fleet changes.
+- **Hopeless jobs blocked everything.** With 48 wiped nodes, three unrecoverable segments waited 30 s for offline holders, their last
+  resort, and filled the backlog. Time to safe was 1.76 times useful bytes / limit. Offline holders are no longer asked, and a backlog that
+  starts no transfer for 1 s is written off. That gave 1.14, in a run without the first one's light customer traffic.
+- **Order under a limit.** `faults` reported healthier segments starting first. I blamed batches that were still dialing, and made the
+  lease loop wait for them. The transfers were piece challenges, which the check counted as repair. The wait was reverted.
+- **The emulator's bypass.** A connection that is opened during the preload measures no round trip, so `storm` resets all of them.
+- **Useful bytes.** A repair now leaves the slots of an offline region listed, so it writes fewer pieces than `minimum_bytes` assumes.
+  A rate from `minimum_bytes` would be 15% too high, so `useful_bytes` comes from the records before and after.
+
+## Kilobyte pieces became slower
+
+`storm --nodes 400 --segments 100000 --calm 5s` with traffic, alternately, in segments a second:
+
+| Round | a299222 | 39f30a9 | CPU wait |
+|---|---|---|---|
+| 1 | did not end within 140 s | 6,640 | 1,088; 316 |
+| 2 | 13,007 | 11,464 | 2; 2 |
+| 3 | 15,268 | 10,680 | 1; 3 |
+
+That is 22% less in the quiet rounds, where the target allows 10%. Two causes were measured:
+
+- The first 2 s repair 11,000 segments instead of 20,000. The first batches read for 0.6 to 1.5 s, and later ones for 0.3 s. The
+  likely reason is that the scheduler waits at least 250 ms for a frozen node, where the old worker waited 100 ms.
+- The worker takes 0.56 ms of CPU a segment instead of 0.45. A piece is now verified with the others from its node, and later
+  coded with the others of its segment, so it is loaded into the cache twice, and its path is hashed twice.
+
+`GOGC=100` halved the peak memory and saved no CPU. 3,000 jobs in progress beat 8,192 on a noisy host (5,865 against 4,120, and a
+customer p99 of 179 against 496 ms), hence the limit of 4,096; that was not repeated on a quiet one. The next step is to let the
+rebuilder verify pieces of one stripe, as a299222 did.

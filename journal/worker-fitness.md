@@ -1,0 +1,29 @@
+# A worker that cannot do its job
+
+## Decision
+
+Each worker measures itself, learns the best scores of its peers from the control leader, and suspends itself.
+[Repair workers](../docs/workers.md#when-a-worker-takes-no-work) has the rules.
+
+## Problem
+
+In a299222, a worker without a route to the nodes kept leasing segments and bytes. With two workers, repair fell from 80 to 45 segments a second.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The leader weights byte leases by each worker's commits | An idle worker has no commits, so it is ready until the storm in which it fails. A new leader forgets the backoff |
+| An absolute threshold on failed transfers | When half of the fleet freezes, every worker would stop, at the worst time |
+| Job results alone | A suspended worker has none, so it would need trial jobs, which delay real segments |
+| Probes and job results, compared with the best peer | Chosen. Workers are trusted, so the leader only relays scores |
+
+Reaching no node at all suspends even the only worker, because each of its failed jobs would double a segment's retry delay. It returns without
+a delay, since no other worker would do the work. Failed copies do not count, because one exiting node could otherwise suspend a worker.
+
+## Measurement
+
+`faults --partial --only cut-worker-nodes`, one run on a shared machine: the alert named the worker after 4.6 s, `/ready` gave the cause,
+repair kept 96% of its limit, and none of 1,996 requests failed.
