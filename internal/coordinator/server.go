@@ -23,6 +23,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
+	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/callpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -104,9 +105,11 @@ func interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServer
 	return convertError(handler(service, stream))
 }
 
-// convertError makes the router retry a request that met a leader change.
+// convertError makes the caller's router retry a request that met a leader change or the exit of this process.
 func convertError(err error) error {
-	if _, isNotLeader := errors.AsType[*replication.NotLeaderError](err); isNotLeader || errors.Is(err, replication.ErrOutcomeUnknown) {
+	_, isNotLeader := errors.AsType[*replication.NotLeaderError](err)
+	isExiting := errors.Is(err, replication.ErrStorageFailed) || errors.Is(err, router.ErrClosed)
+	if isNotLeader || isExiting || errors.Is(err, replication.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w: %w", rpcerror.ErrUnavailable, err)
 	}
 	return rpcerror.ToStatus(err)

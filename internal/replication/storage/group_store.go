@@ -150,7 +150,7 @@ func (r rowReader) Get(key []byte) ([]byte, bool, error) {
 	}
 	if err != nil {
 		r.failure.reportFailure(err)
-		return nil, false, fmt.Errorf("read key %x: %w", key, err)
+		return nil, false, fmt.Errorf("read key %x: %w", key, r.failure.GetFailure())
 	}
 	owned := append([]byte{}, value...)
 	return owned, true, closer.Close()
@@ -181,7 +181,9 @@ func (i *rowIterator) SeekGE(key []byte) bool { return i.Iterator.SeekGE(i.rows.
 func (i *rowIterator) Key() []byte            { return i.Iterator.Key()[prefixSize:] }
 
 func (i *rowIterator) Close() error {
-	err := i.Iterator.Close()
-	i.rows.failure.reportFailure(err)
-	return err
+	if err := i.Iterator.Close(); err != nil {
+		i.rows.failure.reportFailure(err)
+		return i.rows.failure.GetFailure()
+	}
+	return nil
 }
