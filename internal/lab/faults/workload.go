@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,19 +65,28 @@ func (r *run) preloadSegments(ctx context.Context) error {
 	for index := range agedKeys.keyCount {
 		size, health := r.allocateSize(agedSize), []int{lowHealth, highHealth}[index%2]
 		r.preloadedHealth[size] = health
-		group.Go(func() error {
-			ctx := transfer.WithPieceCount(ctx, health)
-			return r.newGoCustomer("preload").runPut(ctx, agedKeys.getKey(index), size)
-		})
+		group.Go(func() error { return r.preloadSegment(ctx, agedKeys.getKey(index), size, health) })
 	}
 	for index := range multiShareKeys.keyCount {
 		size := r.allocateSize(multiShareSize)
-		group.Go(func() error {
-			ctx := transfer.WithPieceCount(ctx, ids.TotalPieces)
-			return r.newGoCustomer("preload").runPut(ctx, multiShareKeys.getKey(index), size)
-		})
+		group.Go(func() error { return r.preloadSegment(ctx, multiShareKeys.getKey(index), size, ids.TotalPieces) })
 	}
 	return group.Wait()
+}
+
+// preloadSegment draws other holders if all pieceCount puts succeeded and a placement rule refused
+// the commit. About one in 2,000 random sets of lowHealth holders would not survive a region.
+func (r *run) preloadSegment(ctx context.Context, key string, size, pieceCount int) (err error) {
+	const maxAttemptCount = 3
+	ctx = transfer.WithPieceCount(ctx, pieceCount)
+	placementRefusal := fmt.Sprintf(" of %d pieces are ", pieceCount)
+	for range maxAttemptCount {
+		err = r.newGoCustomer("preload").runPut(ctx, key, size)
+		if err == nil || !strings.Contains(err.Error(), placementRefusal) {
+			break
+		}
+	}
+	return err
 }
 
 // runCustomers makes calls until ctx ends. Failed calls are part of the history.
