@@ -10,6 +10,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/backup"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
@@ -52,14 +53,48 @@ func (r *run) runRestore(ctx context.Context) error {
 	}
 	r.isRestored = true
 	r.report.countFault(fault)
+	return r.checkRestoredCluster(ctx)
+}
 
+func (r *run) checkRestoredCluster(ctx context.Context) error {
 	stopCustomers := startTasks(ctx, r.runCustomers)
 	defer stopCustomers()
-	return runSteps(
-		func() error { return r.reconcileAndResume(ctx) },
+	if err := r.reconcileSegments(ctx); err != nil {
+		return err
+	}
+	if err := r.resetObservers(ctx); err != nil {
+		return err
+	}
+	stopObservers := r.startObservers(ctx)
+	defer stopObservers()
+	err := runSteps(
+		func() error { return r.resumeFrozenTasks(ctx) },
 		func() error { return r.Start(r.schedule.Cheaters...) },
-		wait,
+		func() error { return poll.SleepFor(ctx, restoreStepDuration) },
 	)
+	if err != nil {
+		return err
+	}
+	stopCustomers()
+	return r.checkHealed(ctx)
+}
+
+// resetObservers makes the reconciled state the baseline of the stopped observers. A restore
+// voids the debts and reverts slots, and reconciliation marks the collected pieces as lost.
+func (r *run) resetObservers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+	defer cancel()
+	clear(r.audits.debtors)
+	for shard, observer := range r.shards {
+		err := poll.WaitUntil(ctx, pollInterval, func() (err error) {
+			observer.previous, err = r.scanShard(ctx, ids.ShardID(shard))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) restoreDataDirectories(ctx context.Context, backupDirectory string, coordinators []string) error {
@@ -81,7 +116,7 @@ func (r *run) restoreDataDirectories(ctx context.Context, backupDirectory string
 	return nil
 }
 
-func (r *run) reconcileAndResume(ctx context.Context) error {
+func (r *run) reconcileSegments(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 	defer cancel()
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
@@ -96,6 +131,10 @@ func (r *run) reconcileAndResume(ctx context.Context) error {
 	}
 	r.Logf("Restored and reconciled: %+v", result)
 	r.report.expect(CheckPiecesPresent, result.UnrecoverableSegments == 0, "reconciliation gave %+v", result)
+	return nil
+}
+
+func (r *run) resumeFrozenTasks(ctx context.Context) error {
 	for _, setting := range control.FrozenSettings {
 		if err := r.setSetting(ctx, setting.GetName(), "false"); err != nil {
 			return err

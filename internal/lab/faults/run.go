@@ -257,12 +257,18 @@ func (r *run) setSetting(ctx context.Context, name, value string) error {
 	return r.Admin.SetSettings(ctx, map[string]string{name: value})
 }
 
-func (r *run) runPhases(ctx context.Context) error {
+func (r *run) startObservers(ctx context.Context) (stop func()) {
 	observers := []func(context.Context){r.audits.observeDebts}
 	for shard := range ids.ShardID(len(r.shards)) {
 		observers = append(observers, func(ctx context.Context) { r.observeShard(ctx, shard) })
 	}
-	stopObservers := startTasks(ctx, observers...)
+	return startTasks(ctx, observers...)
+}
+
+func (r *run) runPhases(ctx context.Context) error {
+	stopServiceObserver := startTasks(ctx, r.observeService)
+	defer stopServiceObserver()
+	stopObservers := r.startObservers(ctx)
 	defer stopObservers()
 
 	r.Logf("Seed %d at %s (trace time %d): the cheaters are %v", r.options.Seed, time.Now().Format(time.RFC3339Nano), trace.GetTime(), r.schedule.Cheaters)
@@ -287,7 +293,7 @@ func (r *run) runPhases(ctx context.Context) error {
 	err = r.checkHealed(ctx)
 	if err == nil && r.schedule.Restore != nil {
 		stopObservers() // Their checks assume one history.
-		err = runSteps(func() error { return r.runRestore(ctx) }, func() error { return r.checkHealed(ctx) })
+		err = r.runRestore(ctx)
 	}
 	r.report.expect(CheckLiveness, err == nil, "an operator's call failed after healing: %v", err)
 	return ctx.Err()

@@ -130,6 +130,19 @@ func (schedule Schedule) ListDamagedNodes() []string {
 	return append(schedule.ListTargets(KindWipe, KindRollBack, KindUnreadableDisk), schedule.Cheaters...)
 }
 
+// CountNodeOutages returns, by node name, the number of faults that stop the node's process.
+func (schedule Schedule) CountNodeOutages() map[string]int {
+	names := schedule.ListTargets(KindKill, KindKillAll, KindRestart, KindPause, KindMissingMount)
+	if schedule.Restore != nil {
+		names = append(names, schedule.Restore.Targets...)
+	}
+	outageCounts := map[string]int{}
+	for _, name := range names {
+		outageCounts[name]++
+	}
+	return outageCounts
+}
+
 // Options configures Generate.
 type Options struct {
 	Seed     uint64
