@@ -34,7 +34,7 @@ func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
 	const limit, pieceBytes = 10_000, 1000
 	values, err := settings.Values{}.WithOverrides(map[string]string{
 		"repair.bandwidth_limit": "10000", "repair.offline_grace": "0s",
-		"repair.background_threshold": "0", "repair.background_grace": "0s", "node.minimum_free_space": "0",
+		"repair.background_threshold": "0", "repair.background_grace": "0s",
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -12,6 +12,9 @@ import (
 
 const never = 200 * population.Year
 
+// unlimitedCapacity is the capacity of an ideal node, in pieces.
+const unlimitedCapacity = 1 << 28
+
 // RegionShares has the fraction of the nodes in each region, largest first.
 type RegionShares []float64
 
@@ -121,7 +124,7 @@ func (model *modelFleet) addNode(region fleet.RegionID, now time.Duration) *mode
 	alias := len(model.nodes)
 	node := modelNode{
 		row:       fleet.Node{Alias: ids.NodeAlias(alias), Region: region, Subnet: fleet.SubnetID(alias)},
-		capacity:  2 * options.SampleCount,
+		capacity:  unlimitedCapacity,
 		ownOutage: outage{never, never},
 		vettedAt:  now + settings.ReputationVettingPeriod.Get(options.Settings),
 		departsAt: model.drawEventTime(now, options.MonthlyChurn),
