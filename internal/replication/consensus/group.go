@@ -79,6 +79,8 @@ type group struct {
 	requestRate load
 	// lastCreatedID is the newest replica that this process created from a snapshot.
 	lastCreatedID uint64
+	// admittedReplicaID is the newest replica whose snapshot the node has requested.
+	admittedReplicaID uint64
 	gossipState
 
 	view          View

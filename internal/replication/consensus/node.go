@@ -64,6 +64,8 @@ type Node struct {
 	majorityClock fitness.ClockOrigin
 	// acceptsLoadTick ends the pause of loadPauseTicks.
 	acceptsLoadTick int64
+	// nextSnapshotTick ends the pause of snapshotAdmissionTicks.
+	nextSnapshotTick int64
 }
 
 // NewNode returns a Node whose replicas are all passive.

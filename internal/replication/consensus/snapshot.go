@@ -50,6 +50,9 @@ func (g *group) requestSnapshot(member string, envelope Message) {
 	if !g.mayCreate(findReplica(g.announcement.report.GetConfiguration(), message.GetTo())) {
 		return
 	}
+	if !g.admitSnapshot(message.GetTo()) {
+		return
+	}
 	response := &raftpb.Message{From: message.To, To: message.From, Term: message.Term}
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:

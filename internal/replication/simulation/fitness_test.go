@@ -327,3 +327,15 @@ func TestRestartedMemberRegainsItsShareOfManyBusyGroups(t *testing.T) {
 		s.expectNoElectionFor(10 * time.Second)
 	})
 }
+
+func TestWipedMemberDoesNotRequestAllSnapshotsAtOnce(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		s.injectWipe(s.members[0], 0)
+		s.waitUntil("every snapshot is installed", healingTimeout, func() bool {
+			if count := s.report["snapshots_sent"] - s.report["snapshots_installed"]; count > fitnessGroupCount/2 {
+				failf("%d of %d snapshots are in transfer", count, fitnessGroupCount)
+			}
+			return s.report["snapshots_installed"] >= fitnessGroupCount
+		})
+	})
+}

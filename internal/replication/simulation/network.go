@@ -92,6 +92,7 @@ func (s *simulation) reportRefusals(observer, target *member, duration time.Dura
 func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
 	s := p.simulation
 	target := s.findMember(name)
+	s.report["snapshots_sent"]++
 	p.schedule(s.drawDelay(s.parameters.applyLatency), func() {
 		source := p.stores[header.Group].clone()
 		header.State = source.state

@@ -20,14 +20,14 @@ import (
 )
 
 const (
-	// snapshotChunkSize arrives within snapshotStallTimeout at 2 KB/s.
+	// snapshotChunkSize is small, because the receiver sees progress only in whole chunks.
 	snapshotChunkSize = 32 << 10
-	// snapshotStallTimeout ends a transfer without progress. It allows for the sync
-	// of one staged table on a slow disk.
-	snapshotStallTimeout = 20 * time.Second
+	// snapshotStallTimeout ends a transfer without progress. It allows for several of TCP's
+	// retransmission timeouts on a link whose queue the snapshots have filled.
+	snapshotStallTimeout = 90 * time.Second
 )
 
-var errSnapshotStalled = fmt.Errorf("snapshot made no progress for %s", snapshotStallTimeout)
+var errSnapshotStalled = errors.New("the snapshot has stalled")
 
 // StreamSnapshot passes what writeDump writes to the Handler of member. It uses its
 // own connection, so that the transfer does not delay heartbeats.
@@ -40,7 +40,7 @@ func (t *Transport) StreamSnapshot(ctx context.Context, member string, writeDump
 		return fmt.Errorf("coordinator %q has no known address", member)
 	}
 	// gRPC applies Timeout to unacknowledged packets. A ping would wait behind the buffered data.
-	packetTimeout := grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: snapshotStallTimeout})
+	packetTimeout := grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: t.stallTimeout})
 	connection, err := t.dial(member, target.address, packetTimeout)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (t *Transport) StreamSnapshot(ctx context.Context, member string, writeDump
 	defer cancel(nil)
 	watchdog.Go(func() {
 		previousCount := target.acknowledgementCount.Load()
-		poll.RunAtEachTick(ctx, snapshotStallTimeout, func() {
+		poll.RunAtEachTick(ctx, t.stallTimeout, func() {
 			count := target.acknowledgementCount.Load()
 			if count == previousCount {
 				cancel(errSnapshotStalled)
@@ -89,14 +89,14 @@ func (t *Transport) SendSnapshot(stream pb.Replication_SendSnapshotServer) error
 	// Returning from this function cancels the stream, which ends the goroutine.
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	watchdog := time.AfterFunc(snapshotStallTimeout, func() { writer.CloseWithError(errSnapshotStalled) })
+	watchdog := time.AfterFunc(t.stallTimeout, func() { writer.CloseWithError(errSnapshotStalled) })
 	defer watchdog.Stop()
 	defer context.AfterFunc(t.ctx, func() { writer.CloseWithError(errClosed) })()
 	go func() {
 		for {
 			chunk, err := stream.Recv()
 			if err == nil {
-				watchdog.Reset(snapshotStallTimeout)
+				watchdog.Reset(t.stallTimeout)
 				_, err = writer.Write(chunk.Data)
 			}
 			if err != nil {

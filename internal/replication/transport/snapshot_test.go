@@ -19,7 +19,10 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-const slowBytesPerSecond = 100 << 10
+const (
+	slowBytesPerSecond = 100 << 10
+	testStallTimeout   = 5 * time.Second
+)
 
 // slowReceiver reads a snapshot at slowBytesPerSecond.
 type slowReceiver struct{}
@@ -53,6 +56,7 @@ func connectToSlowReceiver(t *testing.T, windowSize int32) *Transport {
 	logger := slog.New(slog.DiscardHandler)
 	newTransport := func(name string) *Transport {
 		created := New(Config{Name: name, TLS: clientTLS, Handler: slowReceiver{}, Logger: logger})
+		created.stallTimeout = testStallTimeout
 		t.Cleanup(created.Close)
 		return created
 	}
@@ -75,7 +79,7 @@ func TestSlowSnapshotOutlastsTheStallTimeout(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for a timeout on real sockets")
 	}
-	const snapshotSize = slowBytesPerSecond * int32(snapshotStallTimeout/time.Second+2)
+	const snapshotSize = slowBytesPerSecond * int32(testStallTimeout/time.Second+2)
 	sender := connectToSlowReceiver(t, 2*snapshotSize)
 	go poll.RunAtEachTick(t.Context(), consensus.TickInterval, func() {
 		sender.Send("receiver", consensus.Message{Signal: &pb.Signal{}})

@@ -12,6 +12,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -47,6 +48,8 @@ type Config struct {
 type Transport struct {
 	pb.UnimplementedReplicationServer
 	config Config
+	// stallTimeout is snapshotStallTimeout outside tests.
+	stallTimeout time.Duration
 	// ctx is canceled by Close.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -60,7 +63,10 @@ type Transport struct {
 // New returns a Transport without peers.
 func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Transport{config: config, ctx: ctx, cancel: cancel, senders: map[string]*sender{}, inbounds: map[string]*inbound{}}
+	return &Transport{
+		config: config, stallTimeout: snapshotStallTimeout, ctx: ctx, cancel: cancel,
+		senders: map[string]*sender{}, inbounds: map[string]*inbound{},
+	}
 }
 
 // SetPeers sets the address of each member. It does not block.
