@@ -62,7 +62,38 @@ also raise `caller_link`, at about the same moment, and were not run with only o
 
 ## Separate machines
 
-@@TABLE
+Commits a299222 and c6f2534 ran side by side under the same faults, each on 17 virtual machines with 32 cores in all: 5 coordinators
+with 5 replicas and 16 shards, 2 gateways, 2 workers and 126 nodes. The network is tunnelled, with an MTU of 60,000. Traffic was 40
+writes and 120 reads of 29 KiB a second, while 56,000 injured segments were repaired under a cap of 2 MB/s. The p99 before each fault
+was 37 to 71 ms. Each figure is **one run**, from 10 s into the fault until its end.
+
+| Fault | Seconds | a299222: failed; p99 | Now: failed; p99 | Alert after | Leads nothing after |
+|---|---|---|---|---|---|
+| Link to the control leader cut | 70 | 7.7%; 15 s | 0; 49 ms | 8 s | 5 s |
+| Gateways cut from a coordinator | 55 | 12.4%; 15 s | 0; 46 ms | 9 s | 6 s |
+| 20% packet loss | 70 | 0; 2,550 ms | 0; 54 ms | 11 s | 5 s |
+| The same on the control leader | 55 | not run | 0; 43 ms | 10 s | 6 s |
+| 300 ms of delay | 50 | 0; 940 ms | 0; 60 ms | 11 s | 8 s |
+| Disk at 10 operations a second | 110 | 0; 1,544 ms | 0; 56 ms | 9 s | 6 s |
+| Wiped, rejoining over 4 Mbit/s | 180 | 4 requests; 2,761 ms | 0; 55 ms | 2 s, as down | throughout |
+| A worker cut from all nodes | 60 | 0; 50 ms, audit brake engaged | 0; 64 ms | 6 s | |
+| A worker cut from two regions | 65 | 0; 44 ms | 0; 51 ms | 55 s | |
+| A gateway cut from all nodes | 45 | always ready | not ready after 13 s | 13 s | |
+| A clock 35 days ahead | 26 | 49 objects misdated | 0 misdated | 7 s | |
+
+Repair kept 0.95 or 0.96 of its cap in every row, and 0.90 to 0.95 on a299222. So this low cap did not reproduce a299222's loss of half
+of its repair rate to a cut worker, nor were any nodes contained. Under the slow disk, a299222 gave that member 10 or 11 shards three times
+in 20 s. Now no demoted member led again during its fault. No fault was held for 10 minutes here.
+
+The first 10 s still cost something: with the gateways cut, requests waited up to 4.6 s, though none failed. The cut gateway stayed
+not ready for two minutes after its fault had ended, and failed its own requests during it.
+
+**The rejoin took three attempts.** a299222 had 9 of 17 snapshots after 180 s, and 42 failed transfers. With only the sender's timer
+removed, all 17 arrived in 173 s, but 9 transfers failed: eight connections built a queue of 9 s and starved each other. The member now
+requests another snapshot only once a second, and only while its probes are answered. That gave 4 and 3 failures, and 154 and 187 s for
+more data; the last snapshot of the second run arrived after the limit was lifted. Five of those seven failures were the receiver's
+timeout of 20 s, which is now 90 s. That last change was not run on these machines. Nor was the cost of the gradual start on a fast
+network measured: small shards now arrive one after another.
 
 ## One machine
 
