@@ -25,6 +25,21 @@ download. It had no orders, cancellation or small pieces, and its dispatcher cou
 | A new status for "busy" | Not needed. Old clients treat the existing refusal frame as busy. |
 | Reading the 29 data pieces, which need no decoding | Removed. A sixth of them are on the slowest links. |
 
+## Measurements
+
+[Performance](../docs/performance.md#transfers-on-emulated-links) has the current figures. Those of large GETs are from commit 3e89eab, and
+the others from e8971af. On 32 idle cores, alternating with the earlier data path:
+
+| Figure | Before, three runs | After, three runs |
+|---|---|---|
+| 32 MiB PUT on `internet`, p50 with content generation, ms (before: 5b202a3, with 1 s of warm-up) | 987, 973, 980 | 470, 468, 467 |
+| 32 MiB GET, the same, but not alternated | 988, 582, 937 | 197, 189, 201 |
+| 29 KiB downloads a second on tmpfs (before: a299222; after: 3e89eab) | 4,732, 4,993, 5,294 | 4,732, 5,387, 5,984 |
+| 29 KiB uploads a second, the same | 1,924, 2,194, 2,575 | 1,594 (host contention), 2,158, 2,563 |
+
+The first version made kilobyte uploads 13% slower, and cost their client 2.35 ms of CPU instead of 1.71. Half of its garbage was the
+state of calls. With that recycled, the client costs 0.3 ms more than before, and the coordinators' separate savings offset part of it.
+
 ## Each mechanism by itself
 
 These are the tests of the package: the real protocol with TLS on simulated links in virtual time, so they have no CPU noise.
@@ -77,7 +92,10 @@ and the time after the request is sent, which removes the objection.
 
 **An unmeasured node is as fast as the typical one.** After its quorum, an upload waits for the puts that were predicted to be as fast.
 Among 80 targets there was usually one distant node without an estimate, so 32 MiB uploads spent the whole 100 ms: 460 ms through
-a gateway. Such a prediction now gets two more round trips.
+a gateway. Giving such a prediction two more round trips changed nothing: 460 ms again. Using the upper quartile of the predictions
+gained nothing either, and made kilobyte uploads commit at 60 pieces. Distant nodes were predicted at 275 ms instead of 620. A likely cause
+is that a handshake through a proxy takes two round trips, so that a first short put seems to take no time; ignoring such samples
+showed no gain on a loaded machine. The grace period of large pieces is now simply a quarter as long.
 
 ## Memory
 

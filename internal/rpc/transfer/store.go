@@ -23,6 +23,9 @@ const (
 	minGrace  = 2 * time.Millisecond
 	longGrace = 100 * time.Millisecond
 	maxGrace  = 5 * time.Second
+	// A second log entry costs little beside large pieces, so their grace period is shorter.
+	largePieceLength       = 512 << 10
+	largePieceGraceDivisor = 4
 	// graceMargin covers the noise in the predictions of fast nodes.
 	graceMargin = 20 * time.Millisecond
 
@@ -220,6 +223,9 @@ func (store *Store) waitForQuorum(ctx context.Context) bool {
 func (store *Store) waitForGrace(ctx context.Context) {
 	quorumLatency := time.Since(store.startedAt)
 	grace := max(minGrace, min(quorumLatency, longGrace), min(quorumLatency/4, maxGrace))
+	if store.segment.Geometry.PieceLength >= largePieceLength {
+		grace /= largePieceGraceDivisor
+	}
 	timer := time.NewTimer(min(grace, time.Until(store.sendDeadline)))
 	defer timer.Stop()
 	maxPrediction := store.slowestPrediction*5/4 + graceMargin
