@@ -55,6 +55,12 @@ The first balance rule required a transfer to gain a tenth of the leader's reque
 were idle or few. But a leader of more than ten equally busy groups has none that large: a restarted member regained 0 of 36. A
 test with real requests found it by accident. The margin now applies to the gap that remains after the transfer.
 
+That margin stopped noise, but not a hot key that changes its shard. With 1,000 requests a second moving about every 20 s among 16
+shards, three members made 73 transfers in 5 simulated minutes, each of which restarts a shard's scan and repair queue. Transfers
+that even out the counts cannot form a cycle, so only the others now have a budget: four at once, then one in 5 minutes. The cost is
+that a lasting hot shard can wait minutes for a member of its own. The margin also applies only to those transfers. Before, it left
+a restarted member near the threshold, and noise caused one more transfer 10 s late in 3 of 20 fresh seeds.
+
 ## What each part gains
 
 Each row of the next table is decided by one symptom: `control_lag`, `caller_link`, `slow_network` and `slow_disk`. Loss and delay

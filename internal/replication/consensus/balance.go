@@ -48,9 +48,7 @@ func (n *Node) balanceLeaders() {
 	if isTransferring || n.tickCount%balanceTicks != 0 {
 		return
 	}
-	if g, successor := n.planLoadTransfer(); g != nil {
-		g.transferLeadership(successor)
-	}
+	n.transferLoad()
 }
 
 // mustHandOver reports whether even an unfit member would be a better leader.

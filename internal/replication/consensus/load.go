@@ -15,6 +15,11 @@ const (
 	requestRateTicks = 100
 	// loadMargin is the share of a member's request rate by which its successor must stay below its load.
 	loadMargin = 0.1
+	// rateTransferTicks is the mean interval between a node's transfers that do not even out the
+	// group counts. Without it, a hot key that changes its shard would keep moving the leaders.
+	rateTransferTicks = 3000
+	// rateTransferBurst is the number of such transfers that may follow each other at once.
+	rateTransferBurst = 4
 )
 
 // RecordRequests adds requestCount reads and writes to the load of a group that the node leads.
@@ -44,15 +49,15 @@ func (n *Node) getPeerLoads() memberLoads {
 }
 
 // planLoadTransfer returns the transfer that most reduces the higher of the two members' loads, or nil.
-// The successor's new load must be below the node's by a margin, so that noise does not undo the transfer.
+// The successor's new load must be below the node's. Transfers that even out the group counts cannot
+// form a cycle. Every other transfer needs a margin against noise, and a budget.
 // The control group stays, because its leader holds the most soft state.
 func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
-	var localLoad, bestGain load
-	margin := idleGroupLoad / 2
+	var localLoad, rateMargin, bestGain load
 	for _, g := range n.groups {
 		if g.leadership != nil {
 			localLoad += g.getLoad()
-			margin += loadMargin * g.requestRate
+			rateMargin += loadMargin * g.requestRate
 		}
 	}
 	peerLoads := n.getPeerLoads()
@@ -64,6 +69,13 @@ func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
 		if successor == nil {
 			continue
 		}
+		margin := idleGroupLoad / 2
+		if !n.evensOutGroupCounts(successor.Member) {
+			if !n.hasRateTransferBudget() {
+				continue
+			}
+			margin += rateMargin
+		}
 		groupLoad := g.getLoad()
 		headroom := localLoad - peerLoads[successor.Member] - groupLoad
 		if gain := min(groupLoad, headroom); headroom > margin && gain > bestGain {
@@ -73,6 +85,38 @@ func (n *Node) planLoadTransfer() (best *group, bestSuccessor *pb.Replica) {
 		}
 	}
 	return best, bestSuccessor
+}
+
+// transferLoad makes the transfer that planLoadTransfer selects, if any.
+func (n *Node) transferLoad() {
+	g, successor := n.planLoadTransfer()
+	if g == nil {
+		return
+	}
+	if !n.evensOutGroupCounts(successor.Member) {
+		n.rateBudgetFullTick = max(n.rateBudgetFullTick, n.tickCount) + rateTransferTicks
+	}
+	g.transferLeadership(successor)
+}
+
+func (n *Node) hasRateTransferBudget() bool {
+	return n.rateBudgetFullTick-n.tickCount <= (rateTransferBurst-1)*rateTransferTicks
+}
+
+// evensOutGroupCounts reports whether the node leads at least two groups more than member.
+func (n *Node) evensOutGroupCounts(member string) bool {
+	surplusCount := 0
+	for _, g := range n.groups {
+		if g.leadership != nil {
+			surplusCount++
+		}
+	}
+	for _, report := range n.getGossip(member).GetGroups() {
+		if report.State == pb.ReplicaState_REPLICA_STATE_LEADER {
+			surplusCount--
+		}
+	}
+	return surplusCount >= 2
 }
 
 // acceptsLoad reports whether member may receive a leadership for balance.

@@ -64,6 +64,8 @@ type Node struct {
 	majorityClock fitness.ClockOrigin
 	// acceptsLoadTick ends the pause of loadPauseTicks.
 	acceptsLoadTick int64
+	// rateBudgetFullTick is the tick from which the node may again make rateTransferBurst transfers.
+	rateBudgetFullTick int64
 	// nextSnapshotTick ends the pause of snapshotAdmissionTicks.
 	nextSnapshotTick int64
 }
