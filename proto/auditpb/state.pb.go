@@ -565,11 +565,14 @@ func (x *ChangeSuspension) GetReason() string {
 	return ""
 }
 
-// UpdateService sets and clears the fact Unserving.
+// UpdateService sets and clears the facts Unserving and PayProtected, and stores service scores.
 type UpdateService struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unserving     []uint32               `protobuf:"varint,1,rep,packed,name=unserving,proto3" json:"unserving,omitempty"`
-	Serving       []uint32               `protobuf:"varint,2,rep,packed,name=serving,proto3" json:"serving,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Unserving []uint32               `protobuf:"varint,1,rep,packed,name=unserving,proto3" json:"unserving,omitempty"`
+	Serving   []uint32               `protobuf:"varint,2,rep,packed,name=serving,proto3" json:"serving,omitempty"`
+	// These nodes are unserving, but paid.
+	PayProtected  []uint32           `protobuf:"varint,3,rep,packed,name=pay_protected,json=payProtected,proto3" json:"pay_protected,omitempty"`
+	Checkpoint    *ServiceCheckpoint `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +621,389 @@ func (x *UpdateService) GetServing() []uint32 {
 	return nil
 }
 
+func (x *UpdateService) GetPayProtected() []uint32 {
+	if x != nil {
+		return x.PayProtected
+	}
+	return nil
+}
+
+func (x *UpdateService) GetCheckpoint() *ServiceCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// ServiceCheckpoint is the state from which a new leader continues the service scores.
+type ServiceCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*NodeCheckpoint      `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// A command omits it if it has not changed.
+	Witnesses     *WitnessCheckpoints `protobuf:"bytes,2,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceCheckpoint) Reset() {
+	*x = ServiceCheckpoint{}
+	mi := &file_auditpb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceCheckpoint) ProtoMessage() {}
+
+func (x *ServiceCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceCheckpoint.ProtoReflect.Descriptor instead.
+func (*ServiceCheckpoint) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ServiceCheckpoint) GetNodes() []*NodeCheckpoint {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ServiceCheckpoint) GetWitnesses() *WitnessCheckpoints {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+type NodeCheckpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Alias uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	// Indexed by servicescore.Role.
+	Scores        []*ScoreCheckpoint `protobuf:"bytes,2,rep,name=scores,proto3" json:"scores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCheckpoint) Reset() {
+	*x = NodeCheckpoint{}
+	mi := &file_auditpb_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCheckpoint) ProtoMessage() {}
+
+func (x *NodeCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCheckpoint.ProtoReflect.Descriptor instead.
+func (*NodeCheckpoint) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeCheckpoint) GetAlias() uint32 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
+func (x *NodeCheckpoint) GetScores() []*ScoreCheckpoint {
+	if x != nil {
+		return x.Scores
+	}
+	return nil
+}
+
+// ScoreCheckpoint has the fields of servicescore's roleScore that outlast an interval.
+type ScoreCheckpoint struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	AllReads             float64                `protobuf:"fixed64,1,opt,name=all_reads,json=allReads,proto3" json:"all_reads,omitempty"`
+	RealReads            float64                `protobuf:"fixed64,2,opt,name=real_reads,json=realReads,proto3" json:"real_reads,omitempty"`
+	IsUnserving          bool                   `protobuf:"varint,3,opt,name=is_unserving,json=isUnserving,proto3" json:"is_unserving,omitempty"`
+	PenaltyIntervalCount uint32                 `protobuf:"varint,4,opt,name=penalty_interval_count,json=penaltyIntervalCount,proto3" json:"penalty_interval_count,omitempty"`
+	RelapseCount         uint32                 `protobuf:"varint,5,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
+	ServedStreak         uint32                 `protobuf:"varint,6,opt,name=served_streak,json=servedStreak,proto3" json:"served_streak,omitempty"`
+	RefusedStreak        uint32                 `protobuf:"varint,7,opt,name=refused_streak,json=refusedStreak,proto3" json:"refused_streak,omitempty"`
+	FirstAccuser         string                 `protobuf:"bytes,8,opt,name=first_accuser,json=firstAccuser,proto3" json:"first_accuser,omitempty"`
+	HasSecondAccuser     bool                   `protobuf:"varint,9,opt,name=has_second_accuser,json=hasSecondAccuser,proto3" json:"has_second_accuser,omitempty"`
+	HasExcusedRead       bool                   `protobuf:"varint,10,opt,name=has_excused_read,json=hasExcusedRead,proto3" json:"has_excused_read,omitempty"`
+	RoutineChallengeAt   int64                  `protobuf:"varint,11,opt,name=routine_challenge_at,json=routineChallengeAt,proto3" json:"routine_challenge_at,omitempty"`
+	IsolatedFailureCount uint32                 `protobuf:"varint,12,opt,name=isolated_failure_count,json=isolatedFailureCount,proto3" json:"isolated_failure_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ScoreCheckpoint) Reset() {
+	*x = ScoreCheckpoint{}
+	mi := &file_auditpb_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScoreCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScoreCheckpoint) ProtoMessage() {}
+
+func (x *ScoreCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScoreCheckpoint.ProtoReflect.Descriptor instead.
+func (*ScoreCheckpoint) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ScoreCheckpoint) GetAllReads() float64 {
+	if x != nil {
+		return x.AllReads
+	}
+	return 0
+}
+
+func (x *ScoreCheckpoint) GetRealReads() float64 {
+	if x != nil {
+		return x.RealReads
+	}
+	return 0
+}
+
+func (x *ScoreCheckpoint) GetIsUnserving() bool {
+	if x != nil {
+		return x.IsUnserving
+	}
+	return false
+}
+
+func (x *ScoreCheckpoint) GetPenaltyIntervalCount() uint32 {
+	if x != nil {
+		return x.PenaltyIntervalCount
+	}
+	return 0
+}
+
+func (x *ScoreCheckpoint) GetRelapseCount() uint32 {
+	if x != nil {
+		return x.RelapseCount
+	}
+	return 0
+}
+
+func (x *ScoreCheckpoint) GetServedStreak() uint32 {
+	if x != nil {
+		return x.ServedStreak
+	}
+	return 0
+}
+
+func (x *ScoreCheckpoint) GetRefusedStreak() uint32 {
+	if x != nil {
+		return x.RefusedStreak
+	}
+	return 0
+}
+
+func (x *ScoreCheckpoint) GetFirstAccuser() string {
+	if x != nil {
+		return x.FirstAccuser
+	}
+	return ""
+}
+
+func (x *ScoreCheckpoint) GetHasSecondAccuser() bool {
+	if x != nil {
+		return x.HasSecondAccuser
+	}
+	return false
+}
+
+func (x *ScoreCheckpoint) GetHasExcusedRead() bool {
+	if x != nil {
+		return x.HasExcusedRead
+	}
+	return false
+}
+
+func (x *ScoreCheckpoint) GetRoutineChallengeAt() int64 {
+	if x != nil {
+		return x.RoutineChallengeAt
+	}
+	return 0
+}
+
+func (x *ScoreCheckpoint) GetIsolatedFailureCount() uint32 {
+	if x != nil {
+		return x.IsolatedFailureCount
+	}
+	return 0
+}
+
+type WitnessCheckpoints struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*WitnessCheckpoint   `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessCheckpoints) Reset() {
+	*x = WitnessCheckpoints{}
+	mi := &file_auditpb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessCheckpoints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessCheckpoints) ProtoMessage() {}
+
+func (x *WitnessCheckpoints) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessCheckpoints.ProtoReflect.Descriptor instead.
+func (*WitnessCheckpoints) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WitnessCheckpoints) GetEntries() []*WitnessCheckpoint {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type WitnessCheckpoint struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Role            uint32                 `protobuf:"varint,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name            string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	BaselinePercent uint32                 `protobuf:"varint,3,opt,name=baseline_percent,json=baselinePercent,proto3" json:"baseline_percent,omitempty"`
+	// Keyed by region. Regions without a failure are omitted.
+	RouteSamples  map[uint32]uint32 `protobuf:"bytes,4,rep,name=route_samples,json=routeSamples,proto3" json:"route_samples,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	IsIsolated    bool              `protobuf:"varint,5,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	FaultyRegions []uint32          `protobuf:"varint,6,rep,packed,name=faulty_regions,json=faultyRegions,proto3" json:"faulty_regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessCheckpoint) Reset() {
+	*x = WitnessCheckpoint{}
+	mi := &file_auditpb_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessCheckpoint) ProtoMessage() {}
+
+func (x *WitnessCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_auditpb_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessCheckpoint.ProtoReflect.Descriptor instead.
+func (*WitnessCheckpoint) Descriptor() ([]byte, []int) {
+	return file_auditpb_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WitnessCheckpoint) GetRole() uint32 {
+	if x != nil {
+		return x.Role
+	}
+	return 0
+}
+
+func (x *WitnessCheckpoint) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WitnessCheckpoint) GetBaselinePercent() uint32 {
+	if x != nil {
+		return x.BaselinePercent
+	}
+	return 0
+}
+
+func (x *WitnessCheckpoint) GetRouteSamples() map[uint32]uint32 {
+	if x != nil {
+		return x.RouteSamples
+	}
+	return nil
+}
+
+func (x *WitnessCheckpoint) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
+}
+
+func (x *WitnessCheckpoint) GetFaultyRegions() []uint32 {
+	if x != nil {
+		return x.FaultyRegions
+	}
+	return nil
+}
+
 // JudgeExits suspends those of the exiting nodes whose failures need a verdict.
 type JudgeExits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +1014,7 @@ type JudgeExits struct {
 
 func (x *JudgeExits) Reset() {
 	*x = JudgeExits{}
-	mi := &file_auditpb_state_proto_msgTypes[7]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +1026,7 @@ func (x *JudgeExits) String() string {
 func (*JudgeExits) ProtoMessage() {}
 
 func (x *JudgeExits) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[7]
+	mi := &file_auditpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +1039,7 @@ func (x *JudgeExits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeExits.ProtoReflect.Descriptor instead.
 func (*JudgeExits) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{7}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JudgeExits) GetAliases() []uint32 {
@@ -674,7 +1060,7 @@ type OverturnDisqualification struct {
 
 func (x *OverturnDisqualification) Reset() {
 	*x = OverturnDisqualification{}
-	mi := &file_auditpb_state_proto_msgTypes[8]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +1072,7 @@ func (x *OverturnDisqualification) String() string {
 func (*OverturnDisqualification) ProtoMessage() {}
 
 func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[8]
+	mi := &file_auditpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +1085,7 @@ func (x *OverturnDisqualification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnDisqualification.ProtoReflect.Descriptor instead.
 func (*OverturnDisqualification) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{8}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OverturnDisqualification) GetAlias() uint32 {
@@ -731,7 +1117,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_auditpb_state_proto_msgTypes[9]
+	mi := &file_auditpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +1129,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[9]
+	mi := &file_auditpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +1142,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{9}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Counters) GetScore() int64 {
@@ -818,7 +1204,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1216,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[10]
+	mi := &file_auditpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1229,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{10}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *History) GetFailed() uint64 {
@@ -919,7 +1305,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_auditpb_state_proto_msgTypes[11]
+	mi := &file_auditpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1317,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[11]
+	mi := &file_auditpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1330,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{11}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Challenge) GetId() uint64 {
@@ -1029,7 +1415,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_auditpb_state_proto_msgTypes[12]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1427,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[12]
+	mi := &file_auditpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1440,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{12}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Debt) GetChallenge() *Challenge {
@@ -1141,7 +1527,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_auditpb_state_proto_msgTypes[13]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1539,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_auditpb_state_proto_msgTypes[13]
+	mi := &file_auditpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1552,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_auditpb_state_proto_rawDescGZIP(), []int{13}
+	return file_auditpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetChallenge() *Challenge {
@@ -1259,10 +1645,48 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x10ChangeSuspension\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x18\n" +
 	"\asuspend\x18\x02 \x01(\bR\asuspend\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"G\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb1\x01\n" +
 	"\rUpdateService\x12\x1c\n" +
 	"\tunserving\x18\x01 \x03(\rR\tunserving\x12\x18\n" +
-	"\aserving\x18\x02 \x03(\rR\aserving\"&\n" +
+	"\aserving\x18\x02 \x03(\rR\aserving\x12#\n" +
+	"\rpay_protected\x18\x03 \x03(\rR\fpayProtected\x12C\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2#.nimbara.audit.v1.ServiceCheckpointR\n" +
+	"checkpoint\"\x8f\x01\n" +
+	"\x11ServiceCheckpoint\x126\n" +
+	"\x05nodes\x18\x01 \x03(\v2 .nimbara.audit.v1.NodeCheckpointR\x05nodes\x12B\n" +
+	"\twitnesses\x18\x02 \x01(\v2$.nimbara.audit.v1.WitnessCheckpointsR\twitnesses\"a\n" +
+	"\x0eNodeCheckpoint\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\rR\x05alias\x129\n" +
+	"\x06scores\x18\x02 \x03(\v2!.nimbara.audit.v1.ScoreCheckpointR\x06scores\"\xfc\x03\n" +
+	"\x0fScoreCheckpoint\x12\x1b\n" +
+	"\tall_reads\x18\x01 \x01(\x01R\ballReads\x12\x1d\n" +
+	"\n" +
+	"real_reads\x18\x02 \x01(\x01R\trealReads\x12!\n" +
+	"\fis_unserving\x18\x03 \x01(\bR\visUnserving\x124\n" +
+	"\x16penalty_interval_count\x18\x04 \x01(\rR\x14penaltyIntervalCount\x12#\n" +
+	"\rrelapse_count\x18\x05 \x01(\rR\frelapseCount\x12#\n" +
+	"\rserved_streak\x18\x06 \x01(\rR\fservedStreak\x12%\n" +
+	"\x0erefused_streak\x18\a \x01(\rR\rrefusedStreak\x12#\n" +
+	"\rfirst_accuser\x18\b \x01(\tR\ffirstAccuser\x12,\n" +
+	"\x12has_second_accuser\x18\t \x01(\bR\x10hasSecondAccuser\x12(\n" +
+	"\x10has_excused_read\x18\n" +
+	" \x01(\bR\x0ehasExcusedRead\x120\n" +
+	"\x14routine_challenge_at\x18\v \x01(\x03R\x12routineChallengeAt\x124\n" +
+	"\x16isolated_failure_count\x18\f \x01(\rR\x14isolatedFailureCount\"S\n" +
+	"\x12WitnessCheckpoints\x12=\n" +
+	"\aentries\x18\x01 \x03(\v2#.nimbara.audit.v1.WitnessCheckpointR\aentries\"\xcb\x02\n" +
+	"\x11WitnessCheckpoint\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\rR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
+	"\x10baseline_percent\x18\x03 \x01(\rR\x0fbaselinePercent\x12Z\n" +
+	"\rroute_samples\x18\x04 \x03(\v25.nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntryR\frouteSamples\x12\x1f\n" +
+	"\vis_isolated\x18\x05 \x01(\bR\n" +
+	"isIsolated\x12%\n" +
+	"\x0efaulty_regions\x18\x06 \x03(\rR\rfaultyRegions\x1a?\n" +
+	"\x11RouteSamplesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"&\n" +
 	"\n" +
 	"JudgeExits\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\"H\n" +
@@ -1338,7 +1762,7 @@ func file_auditpb_state_proto_rawDescGZIP() []byte {
 	return file_auditpb_state_proto_rawDescData
 }
 
-var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_auditpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_auditpb_state_proto_goTypes = []any{
 	(*Stripe)(nil),                   // 0: nimbara.audit.v1.Stripe
 	(*Round)(nil),                    // 1: nimbara.audit.v1.Round
@@ -1347,13 +1771,19 @@ var file_auditpb_state_proto_goTypes = []any{
 	(*AcceptScrubReports)(nil),       // 4: nimbara.audit.v1.AcceptScrubReports
 	(*ChangeSuspension)(nil),         // 5: nimbara.audit.v1.ChangeSuspension
 	(*UpdateService)(nil),            // 6: nimbara.audit.v1.UpdateService
-	(*JudgeExits)(nil),               // 7: nimbara.audit.v1.JudgeExits
-	(*OverturnDisqualification)(nil), // 8: nimbara.audit.v1.OverturnDisqualification
-	(*Counters)(nil),                 // 9: nimbara.audit.v1.Counters
-	(*History)(nil),                  // 10: nimbara.audit.v1.History
-	(*Challenge)(nil),                // 11: nimbara.audit.v1.Challenge
-	(*Debt)(nil),                     // 12: nimbara.audit.v1.Debt
-	(*Failure)(nil),                  // 13: nimbara.audit.v1.Failure
+	(*ServiceCheckpoint)(nil),        // 7: nimbara.audit.v1.ServiceCheckpoint
+	(*NodeCheckpoint)(nil),           // 8: nimbara.audit.v1.NodeCheckpoint
+	(*ScoreCheckpoint)(nil),          // 9: nimbara.audit.v1.ScoreCheckpoint
+	(*WitnessCheckpoints)(nil),       // 10: nimbara.audit.v1.WitnessCheckpoints
+	(*WitnessCheckpoint)(nil),        // 11: nimbara.audit.v1.WitnessCheckpoint
+	(*JudgeExits)(nil),               // 12: nimbara.audit.v1.JudgeExits
+	(*OverturnDisqualification)(nil), // 13: nimbara.audit.v1.OverturnDisqualification
+	(*Counters)(nil),                 // 14: nimbara.audit.v1.Counters
+	(*History)(nil),                  // 15: nimbara.audit.v1.History
+	(*Challenge)(nil),                // 16: nimbara.audit.v1.Challenge
+	(*Debt)(nil),                     // 17: nimbara.audit.v1.Debt
+	(*Failure)(nil),                  // 18: nimbara.audit.v1.Failure
+	nil,                              // 19: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
 }
 var file_auditpb_state_proto_depIdxs = []int32{
 	0,  // 0: nimbara.audit.v1.Round.stripes:type_name -> nimbara.audit.v1.Stripe
@@ -1362,17 +1792,23 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	4,  // 3: nimbara.audit.v1.Command.accept_scrub_reports:type_name -> nimbara.audit.v1.AcceptScrubReports
 	5,  // 4: nimbara.audit.v1.Command.change_suspension:type_name -> nimbara.audit.v1.ChangeSuspension
 	6,  // 5: nimbara.audit.v1.Command.update_service:type_name -> nimbara.audit.v1.UpdateService
-	7,  // 6: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
-	8,  // 7: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
-	12, // 8: nimbara.audit.v1.History.debts:type_name -> nimbara.audit.v1.Debt
-	13, // 9: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	11, // 10: nimbara.audit.v1.Debt.challenge:type_name -> nimbara.audit.v1.Challenge
-	11, // 11: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 6: nimbara.audit.v1.Command.judge_exits:type_name -> nimbara.audit.v1.JudgeExits
+	13, // 7: nimbara.audit.v1.Command.overturn_disqualification:type_name -> nimbara.audit.v1.OverturnDisqualification
+	7,  // 8: nimbara.audit.v1.UpdateService.checkpoint:type_name -> nimbara.audit.v1.ServiceCheckpoint
+	8,  // 9: nimbara.audit.v1.ServiceCheckpoint.nodes:type_name -> nimbara.audit.v1.NodeCheckpoint
+	10, // 10: nimbara.audit.v1.ServiceCheckpoint.witnesses:type_name -> nimbara.audit.v1.WitnessCheckpoints
+	9,  // 11: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
+	11, // 12: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
+	19, // 13: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
+	17, // 14: nimbara.audit.v1.History.debts:type_name -> nimbara.audit.v1.Debt
+	18, // 15: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
+	16, // 16: nimbara.audit.v1.Debt.challenge:type_name -> nimbara.audit.v1.Challenge
+	16, // 17: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_auditpb_state_proto_init() }
@@ -1395,7 +1831,7 @@ func file_auditpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_auditpb_state_proto_rawDesc), len(file_auditpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,7 +26,8 @@ func listAlerts(status *auditpb.AuditStatus, sinceLastLease time.Duration) (aler
 	addAlert(status.WorkersAbsent, "no worker has asked for audits for %s", sinceLastLease.Round(time.Second))
 	addAlert(status.Paused, "audits are paused (audit.paused=true)")
 	addAlert(status.MassUnserving,
-		"%d online nodes leave too many reads unserved; they are unpaid and their pieces are not healthy",
+		"%d online nodes leave too many reads unserved; their pieces are not healthy, "+
+			"and they are unpaid unless most nodes are affected",
 		status.UnservingNodes)
 	addAlert(status.MassVerdict,
 		"%d nodes were suspended or disqualified in the last hour; look for a common cause", status.RecentVerdicts)

@@ -18,6 +18,8 @@ type testWorker struct {
 	// those that serve it only single shares.
 	isUnrouted    func(ids.NodeAlias) bool
 	refusesPieces func(ids.NodeAlias) bool
+	// hasErrorStatus is set if the nodes of refusesPieces answer with an error, and not "busy".
+	hasErrorStatus bool
 	// reads is part of every report.
 	reads []*auditpb.NodeReads
 
@@ -72,6 +74,7 @@ func (h *harness) runWorkerTurn(worker *testWorker) {
 		if worker.reachesNode(challenge.Alias) && !isRefused {
 			result.VerifiedBytes = result.RequestedBytes
 		}
+		result.IsRefused = isRefused && worker.hasErrorStatus
 		worker.results = append(worker.results, result)
 	}
 	testcheck.RequireNoError(h.t, h.service.closeInterval(ctx, h.service.term.Load()))

@@ -157,6 +157,8 @@ func (service *Service) Run(ctx context.Context) error {
 		now := service.group.GetTime()
 		current := newTerm(now)
 		service.inheritPasses(&current.breaker, now)
+		view, _ := service.config.Control.GetView()
+		current.scores.LoadCheckpoint(service.config.State.GetServiceCheckpoint(), view.Nodes, now)
 		service.term.Store(current)
 		defer service.term.Store(nil)
 		var loops sync.WaitGroup

@@ -2,15 +2,12 @@ package audit
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -115,52 +112,4 @@ func (current *term) recordServiceReport(
 		}, now)
 		pieceChallengeBytesTotal.Add(float64(result.VerifiedBytes))
 	}
-}
-
-// closeInterval updates the service scores and judges exits, if service.interval has passed.
-// The next interval derives a verdict again that was not replicated.
-func (service *Service) closeInterval(ctx context.Context, current *term) error {
-	view, _ := service.config.Control.GetView()
-	changes, isClosed := current.closeServiceInterval(view, service.getTime(current))
-	if !isClosed || service.group.GetFeatureVersion() < feature.Version2 {
-		return nil
-	}
-	return errors.Join(service.updateService(ctx, view, changes), service.judgeExits(ctx, current))
-}
-
-func (service *Service) updateService(ctx context.Context, view fleet.View, changes servicescore.Changes) error {
-	if !service.AllowsDisqualification() {
-		changes.Unserving = nil
-	}
-	if len(changes.Unserving)+len(changes.Serving) == 0 {
-		return nil
-	}
-	command := &auditpb.UpdateService{}
-	for _, alias := range changes.Unserving {
-		command.Unserving = append(command.Unserving, uint32(alias))
-		service.config.Logger.Warn("node leaves too many reads unserved", "node", view.Nodes.GetNode(alias).ID)
-	}
-	for _, alias := range changes.Serving {
-		command.Serving = append(command.Serving, uint32(alias))
-		service.config.Logger.Info("node serves reads again", "node", view.Nodes.GetNode(alias).ID)
-	}
-	return service.proposer.UpdateService(ctx, command)
-}
-
-func (current *term) closeServiceInterval(
-	view fleet.View, now clustertime.Time,
-) (changes servicescore.Changes, isClosed bool) {
-	policy := servicescore.NewPolicy(view.Settings)
-	usage := current.usage.Load()
-	current.mutex.Lock()
-	defer current.mutex.Unlock()
-	if len(usage.weights) == 0 || now.Sub(current.intervalStartedAt) < policy.Interval {
-		return servicescore.Changes{}, false
-	}
-	current.intervalStartedAt = now
-	maps.DeleteFunc(current.lastReports, func(_ reporterID, report lastReport) bool {
-		return now.Sub(report.receivedAt) > sequenceRetention
-	})
-	members := servicescore.Fleet{Nodes: view.Nodes, GetPieceCount: usage.getPieceCount}
-	return current.scores.CloseInterval(policy, members, now), true
 }

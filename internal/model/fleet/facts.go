@@ -34,6 +34,9 @@ const (
 	// Unreachable holds while the node's last heartbeat named an address at which it does not
 	// answer. It only explains Offline, which follows.
 	Unreachable
+	// PayProtected holds, with Unserving, if most nodes failed together. The cause may then
+	// be the cluster's, so the node loses health but not pay.
+	PayProtected
 )
 
 const (
@@ -67,7 +70,12 @@ func (facts Facts) IsWithinGrace() bool {
 func (facts Facts) IsReachable() bool { return !facts.HasAny(Offline) }
 
 // IsPaid reports whether the node earns for its pieces.
-func (facts Facts) IsPaid() bool { return !facts.HasAny(unhealthyFacts &^ Exiting) }
+func (facts Facts) IsPaid() bool {
+	if facts.HasAny(PayProtected) {
+		facts &^= Unserving
+	}
+	return !facts.HasAny(unhealthyFacts &^ Exiting)
+}
 
 // State is the one-word summary of Facts that operators see.
 type State string

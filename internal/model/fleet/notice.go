@@ -47,8 +47,9 @@ var notices = []Notice{
 	},
 	{
 		Fact: Unserving, Name: "unserving",
-		Meaning: "Too many reads fail or are too slow, so the node gets no new pieces and no pay.",
-		Action:  "Check the node's link, its send_limit and its disk. The state ends once reads succeed.",
+		Meaning: "Too many reads fail or are too slow, so the node gets no new pieces. " +
+			"It gets no pay either, unless most nodes are affected.",
+		Action: "Check the node's link, its send_limit and its disk. The state ends once reads succeed.",
 	},
 	{
 		Fact: ContainmentOverdue, Name: "audit_overdue",

@@ -74,6 +74,7 @@ type update struct {
 	// historyChanged has the nodes for which more than the counters may have changed.
 	historyChanged           map[ids.NodeAlias]bool
 	issuedRound, closedRound *Round
+	checkpoint               *auditpb.ServiceCheckpoint
 }
 
 func (state *State) newUpdate(change *control.Change) *update {
@@ -266,6 +267,14 @@ func (update *update) commit() (err error) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	maps.Copy(state.reputations, update.reputations)
+	for _, node := range update.checkpoint.GetNodes() {
+		putRow(keyServiceScores, uint64(node.GetAlias()), node)
+		state.serviceScores[ids.NodeAlias(node.GetAlias())] = node
+	}
+	if witnesses := update.checkpoint.GetWitnesses(); witnesses != nil {
+		putRow(keyWitnesses, 0, witnesses)
+		state.witnesses = witnesses
+	}
 	if round := update.issuedRound; round != nil {
 		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes})
 		state.addRound(round)

@@ -23,10 +23,12 @@ import (
 
 // A store key is the module's tag, one of these, and a big-endian uint64.
 const (
-	keyCounters = 'c'
-	keyHistory  = 'h'
-	keyRound    = 'r'
-	keySize     = 2 + 8
+	keyCounters      = 'c'
+	keyHistory       = 'h'
+	keyRound         = 'r'
+	keyServiceScores = 's'
+	keyWitnesses     = 'w'
+	keySize          = 2 + 8
 )
 
 // newReputation is the reputation of a node that has no stored one.
@@ -41,14 +43,18 @@ type State struct {
 	rounds      map[RoundID]*Round
 	// issuedCounts has the number of each node's challenges in rounds.
 	issuedCounts map[ids.NodeAlias]int
+	// serviceScores and witnesses are the parts of the service checkpoint.
+	serviceScores map[ids.NodeAlias]*auditpb.NodeCheckpoint
+	witnesses     *auditpb.WitnessCheckpoints
 }
 
 // Register adds the audit module to core, before core is loaded, and returns it.
 func Register(core *control.State) *State {
 	state := &State{
-		reputations:  map[ids.NodeAlias]*reputation.Record{},
-		rounds:       map[RoundID]*Round{},
-		issuedCounts: map[ids.NodeAlias]int{},
+		reputations:   map[ids.NodeAlias]*reputation.Record{},
+		rounds:        map[RoundID]*Round{},
+		issuedCounts:  map[ids.NodeAlias]int{},
+		serviceScores: map[ids.NodeAlias]*auditpb.NodeCheckpoint{},
 	}
 	control.AddModule(core, control.TagAudit, state)
 	return state
@@ -65,6 +71,8 @@ func (state *State) Load(store kv.Reader) error {
 	clear(state.reputations)
 	clear(state.rounds)
 	clear(state.issuedCounts)
+	clear(state.serviceScores)
+	state.witnesses = nil
 	return kv.ScanPrefix(store, []byte{byte(control.TagAudit)}, func(key, value []byte) error {
 		if err := state.loadRow(key, value); err != nil {
 			return fmt.Errorf("load audit row %x: %w", key, err)
@@ -87,6 +95,13 @@ func (state *State) loadRow(key, value []byte) error {
 		part = &auditpb.Counters{}
 	case keyHistory:
 		part = &auditpb.History{}
+	case keyServiceScores:
+		node := &auditpb.NodeCheckpoint{}
+		state.serviceScores[ids.NodeAlias(id)] = node
+		return proto.Unmarshal(value, node)
+	case keyWitnesses:
+		state.witnesses = &auditpb.WitnessCheckpoints{}
+		return proto.Unmarshal(value, state.witnesses)
 	case keyRound:
 		message := &auditpb.Round{}
 		if err := proto.Unmarshal(value, message); err != nil {
@@ -156,6 +171,13 @@ func (state *State) HasOpenChallenge(alias ids.NodeAlias) bool {
 func (state *State) AllowsGarbageCollection(alias ids.NodeAlias) bool {
 	record, issuedCount := state.GetNode(alias)
 	return issuedCount == 0 && len(record.Pending) == 0 && !record.IsSuspended()
+}
+
+// GetServiceCheckpoint returns the stored service scores, in no particular order.
+func (state *State) GetServiceCheckpoint() *auditpb.ServiceCheckpoint {
+	state.mutex.RLock()
+	defer state.mutex.RUnlock()
+	return &auditpb.ServiceCheckpoint{Nodes: slices.Collect(maps.Values(state.serviceScores)), Witnesses: state.witnesses}
 }
 
 // GetRound returns the issued round id, or nil once it is closed.

@@ -10,7 +10,7 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-// UpdateService sets and clears fleet.Unserving.
+// UpdateService sets and clears fleet.Unserving and fleet.PayProtected, and stores a checkpoint.
 func (proposer Proposer) UpdateService(ctx context.Context, command *auditpb.UpdateService) error {
 	operation := &auditpb.Command_UpdateService{UpdateService: command}
 	_, err := proposer.propose(ctx, &auditpb.Command{Operation: operation})
@@ -34,11 +34,15 @@ func (proposer Proposer) OverturnDisqualification(
 
 func (update *update) updateService(command *auditpb.UpdateService) {
 	for _, alias := range command.GetUnserving() {
-		update.change.UpdateFacts(ids.NodeAlias(alias), fleet.Unserving, 0)
+		update.change.UpdateFacts(ids.NodeAlias(alias), fleet.Unserving, fleet.PayProtected)
+	}
+	for _, alias := range command.GetPayProtected() {
+		update.change.UpdateFacts(ids.NodeAlias(alias), fleet.Unserving|fleet.PayProtected, 0)
 	}
 	for _, alias := range command.GetServing() {
-		update.change.UpdateFacts(ids.NodeAlias(alias), 0, fleet.Unserving)
+		update.change.UpdateFacts(ids.NodeAlias(alias), 0, fleet.Unserving|fleet.PayProtected)
 	}
+	update.checkpoint = command.GetCheckpoint()
 }
 
 func (update *update) judgeExits(command *auditpb.JudgeExits) {

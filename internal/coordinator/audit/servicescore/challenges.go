@@ -16,8 +16,11 @@ const (
 	maxPieceChallenges = 256
 	maxRouteChecks     = 32
 	// excusedRetryDivisor divides Policy.ChallengeInterval to give the delay after a challenge that the
-	// node's load has excused. Immediate repeats would add to that load and use up the budget.
+	// node's load has excused, while that load lasts. Immediate repeats would add to it and use up the budget.
 	excusedRetryDivisor = 10
+	// surveyNodeCount random nodes are challenged after a node's first refusal. If over a quarter
+	// refuse, this reaches nearly all before the first verdict, which depends on their number.
+	surveyNodeCount = 4
 )
 
 // challengeOrder decides which due challenges are sent if the budget does not cover all.
@@ -105,8 +108,7 @@ func (tracker *Tracker) listCandidates(
 		if score.routineChallengeAt == 0 {
 			score.routineChallengeAt = now.Add(time.Duration(tracker.random.Float64() * float64(policy.ChallengeInterval)))
 		}
-		isAllowed := now >= max(score.earliestChallengeAt, state.challengedUntil)
-		isDue := isAllowed && (score.needsFollowUp() || now >= score.routineChallengeAt)
+		isDue := state.isChallengeDue(witness.Role, now)
 		if isDue && witness.hasRouteTo(node.Region) && !tracker.awaitsSecondWitness(witness, node, score) {
 			order := score.getChallengeOrder()
 			candidates[order] = append(candidates[order], node)
@@ -116,6 +118,18 @@ func (tracker *Tracker) listCandidates(
 		tracker.shuffleNodes(nodes)
 	}
 	return slices.Concat(candidates[:]...)
+}
+
+func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
+	score := &state.scores[role]
+	switch {
+	case now < state.challengedUntil:
+		return false
+	case score.hasExcusedRead && !state.isExcused(role, now):
+		return true
+	default:
+		return now >= score.earliestChallengeAt && (score.needsFollowUp() || now >= score.routineChallengeAt)
+	}
 }
 
 func (score *roleScore) getChallengeOrder() challengeOrder {
@@ -192,17 +206,31 @@ func (tracker *Tracker) RecordChallenge(
 		tracker.recordLargeRead(policy, score, now)
 	default:
 		score.hasUnservedChallenge = true
+		if result.IsRefused {
+			tracker.recordRefusal(witness.Role, score, now)
+		}
 	}
 	const smoothingFactor = 0.25
 	pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
 	tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)
 	state := tracker.getNode(node)
 	state.challengedUntil = now
+	isExcused := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
+	state.scores[witness.Role].hasExcusedRead = isExcused
 	state.wasChallengeEmpty = result.VerifiedBytes == 0
 	// The next report gets the next challenge, whose result then falls into the next interval.
 	delay := policy.GetReportInterval() / 2
-	if !isServed && !result.IsRefused && state.isExcused(witness.Role, now) {
+	if isExcused {
 		delay = max(delay, policy.ChallengeInterval/excusedRetryDivisor)
 	}
 	state.scores[witness.Role].earliestChallengeAt = now.Add(delay)
+}
+
+func (tracker *Tracker) recordRefusal(role Role, score *roleScore, now clustertime.Time) {
+	if score.refusedStreak == 0 {
+		for range surveyNodeCount {
+			tracker.nodes[tracker.random.IntN(len(tracker.nodes))].scores[role].routineChallengeAt = now
+		}
+	}
+	score.refusedStreak = min(score.refusedStreak+1, refusalLimit)
 }

@@ -20,6 +20,11 @@ const (
 	maxDoublingCount = 7
 	// largeReadBytes is the mean size from which real reads replace a piece challenge.
 	largeReadBytes = 64 << 10
+	// refusalLimit consecutive refused piece challenges distinguish a node from the random
+	// errors of a witness. The score then needs about 12 more.
+	refusalLimit = 3
+	// isolatedFailureLimit failing intervals, as many as reach ScoreLimit, end fleet.PayProtected.
+	isolatedFailureLimit = 14
 )
 
 // Reads sums first attempts, and the bytes that they requested.
@@ -44,6 +49,16 @@ func (reads Reads) MarkRefused() Reads {
 	reads.RefusedCount = reads.UnservedCount
 	reads.RefusedBytes = reads.UnservedBytes
 	return reads
+}
+
+// markAnswered returns reads with the refused ones counted as served.
+func (reads Reads) markAnswered() Reads {
+	refusedCount := min(reads.RefusedCount, reads.UnservedCount)
+	refusedBytes := min(reads.RefusedBytes, reads.UnservedBytes)
+	return Reads{
+		ServedCount: reads.ServedCount + refusedCount, UnservedCount: reads.UnservedCount - refusedCount,
+		ServedBytes: reads.ServedBytes + refusedBytes, UnservedBytes: reads.UnservedBytes - refusedBytes,
+	}
 }
 
 // addReads sums the fields that getUnservedFraction reads.
@@ -92,6 +107,13 @@ type roleScore struct {
 	relapseCount int
 	// servedStreak counts the intervals with hasLargeRead since the last failing one.
 	servedStreak int
+	// refusedStreak counts the refused piece challenges since the last large read, up to refusalLimit.
+	refusedStreak int
+	// isolatedFailureCount counts the failing intervals of an unserving node since most nodes
+	// last failed, up to isolatedFailureLimit.
+	isolatedFailureCount int
+	// hasExcusedRead holds from a read that load has excused until a piece challenge counts.
+	hasExcusedRead bool
 
 	// firstAccuser is the first witness with failing reads since the score was 0, and
 	// hasSecondAccuser is set once another has had some.
@@ -132,19 +154,25 @@ func (score *roleScore) needsFollowUp() bool {
 
 // closeInterval adds the current interval to the score. witnessCount is the number of
 // the role's witnesses that can testify about the node. Of several, two must agree.
-func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool) {
+// It returns whether the interval was failing.
+func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool) (isFailing bool) {
 	switch {
 	case score.hasUnservedChallenge && !score.hasLargeRead:
 		// No number of small reads outweighs the only large one.
 		score.allReads.reads = Reads{UnservedCount: 1}
 		score.servedStreak = 0
+		isFailing = true
 	case score.allReads.reads.isFailing() || score.realReads.reads.isFailing():
 		score.servedStreak = 0
+		isFailing = true
 	case score.hasLargeRead:
 		score.servedStreak++
 	case isChallengeRunning:
 		// Small reads must not outweigh a piece challenge that takes long to fail.
 		score.allReads.reads = Reads{}
+	}
+	if score.refusesPieces() {
+		score.baseline = 0
 	}
 	tolerated := toleratedFraction + baselineFactor*score.baseline
 	score.allReads.addInterval(tolerated)
@@ -153,15 +181,21 @@ func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool)
 	score.hasLargeRead = false
 	score.hasUnservedChallenge = false
 	score.updateVerdict(score.hasSecondAccuser || witnessCount == 1)
+	return isFailing
 }
+
+func (score *roleScore) refusesPieces() bool { return score.refusedStreak >= refusalLimit }
+
+// isFailing reports whether no large read has followed the last failing interval.
+func (score *roleScore) isFailing() bool { return score.getValue() > 0 && score.servedStreak == 0 }
 
 func (score *roleScore) getValue() float64 { return max(score.allReads.value, score.realReads.value) }
 
 func (score *roleScore) updateVerdict(isCorroborated bool) {
 	switch {
 	case score.isUnserving:
-		score.penaltyIntervalCount--
-		if score.servedStreak >= recoveryCount && score.penaltyIntervalCount <= 0 {
+		score.penaltyIntervalCount = max(0, score.penaltyIntervalCount-1)
+		if score.servedStreak >= recoveryCount && score.penaltyIntervalCount == 0 {
 			score.isUnserving = false
 			// A node that relapses reaches the limit in half the time.
 			score.allReads.value = min(score.allReads.value, ScoreLimit/2)

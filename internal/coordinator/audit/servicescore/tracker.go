@@ -17,6 +17,12 @@ const maxLoadCredit = 32 * time.Second
 type Fleet struct {
 	Nodes         *fleet.Table
 	GetPieceCount func(ids.NodeAlias) int64
+	// IsBreakerOpen is set while the audit circuit breaker allows no verdict.
+	IsBreakerOpen bool
+	// IsPaused is audit.paused. After a restore, the metadata may list pieces that were rightly deleted.
+	IsPaused bool
+	// HasLostPieces has the nodes whose failed audits await a verdict. They are unserving at any score.
+	HasLostPieces map[ids.NodeAlias]bool
 }
 
 type nodeState struct {
@@ -33,9 +39,8 @@ type nodeState struct {
 	wasChallengeEmpty bool
 }
 
-// Tracker holds the service scores and the state of the witnesses. Its state is soft: a
-// new leader starts with a new Tracker, and knows only the fact fleet.Unserving. It is not
-// safe for concurrent use.
+// Tracker holds the service scores and the state of the witnesses. A new leader
+// continues from a checkpoint. It is not safe for concurrent use.
 type Tracker struct {
 	random *rand.Rand
 	// nodes is indexed by alias.
@@ -83,7 +88,10 @@ func (tracker *Tracker) RecordReport(witness Witness, now clustertime.Time) {
 	state := tracker.findWitness(witness)
 	if state == nil {
 		state = &witnessState{
-			Witness: witness, failedAt: map[ids.NodeAlias]clustertime.Time{}, routes: map[fleet.RegionID]*route{},
+			Witness:      witness,
+			failedAt:     map[ids.NodeAlias]clustertime.Time{},
+			unansweredAt: map[ids.NodeAlias]clustertime.Time{},
+			routes:       map[fleet.RegionID]*route{},
 		}
 		tracker.witnesses = append(tracker.witnesses, state)
 	}
@@ -149,13 +157,16 @@ func (tracker *Tracker) addReads(
 	reporter := tracker.findWitness(witness)
 	state := tracker.getNode(node)
 	if state.isExcused(witness.Role, now) {
+		if reads.isFailing() && reads.UnservedCount > reads.RefusedCount {
+			state.scores[witness.Role].hasExcusedRead = true
+		}
 		reads.UnservedCount = reads.RefusedCount
 		reads.UnservedBytes = reads.RefusedBytes
 	}
 	if reporter == nil || reads == (Reads{}) || node.Facts.HasAny(fleet.Offline) {
 		return nil
 	}
-	reporter.recordReads(node, reads, now)
+	reporter.recordReads(policy, node, reads, now)
 	if !reporter.canTestify(policy, node.Region, now) {
 		return nil
 	}
@@ -173,6 +184,7 @@ func (tracker *Tracker) addReads(
 
 func (tracker *Tracker) recordLargeRead(policy *Policy, score *roleScore, now clustertime.Time) {
 	score.hasLargeRead = true
+	score.refusedStreak = 0
 	// The jitter keeps a node from predicting its next challenge.
 	jitter := 0.8 + 0.2*tracker.random.Float64()
 	score.routineChallengeAt = now.Add(time.Duration(jitter * float64(policy.ChallengeInterval)))
@@ -182,56 +194,4 @@ func (tracker *Tracker) recordLargeRead(policy *Policy, score *roleScore, now cl
 func (tracker *Tracker) GetScore(node *fleet.Node) float64 {
 	scores := &tracker.getNode(node).scores
 	return max(scores[RoleWorker].getValue(), scores[RoleGateway].getValue())
-}
-
-// Changes lists the nodes whose fact fleet.Unserving differs from their scores.
-type Changes struct {
-	Unserving, Serving []ids.NodeAlias
-}
-
-// CloseInterval updates the scores and the faults of the witnesses. The caller calls it
-// once per Policy.Interval.
-func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now clustertime.Time) (changes Changes) {
-	nodeCounts := map[fleet.RegionID]int{}
-	for node := range members.Nodes.AllNodes() {
-		if isComparable(node.Facts) && members.GetPieceCount(node.Alias) > 0 {
-			nodeCounts[node.Region]++
-		}
-	}
-	tracker.compareWitnesses(policy, members.Nodes, nodeCounts, now)
-	for node := range members.Nodes.AllNodes() {
-		if node.Facts.IsFinal() {
-			continue
-		}
-		isUnserving := tracker.closeNodeInterval(node, members.GetPieceCount(node.Alias), now)
-		switch {
-		case isUnserving == node.Facts.HasAny(fleet.Unserving):
-		case isUnserving:
-			changes.Unserving = append(changes.Unserving, node.Alias)
-		default:
-			changes.Serving = append(changes.Serving, node.Alias)
-		}
-	}
-	return changes
-}
-
-func (tracker *Tracker) closeNodeInterval(node *fleet.Node, pieceCount int64, now clustertime.Time) (isUnserving bool) {
-	var runningCounts, routedCounts [roleCount]int
-	for _, witness := range tracker.witnesses {
-		runningCounts[witness.Role]++
-		if witness.hasRouteTo(node.Region) {
-			routedCounts[witness.Role]++
-		}
-	}
-	state := tracker.getNode(node)
-	for role := range roleCount {
-		score := &state.scores[role]
-		// A node without a piece to serve, or without a reader, cannot improve by itself.
-		if pieceCount == 0 || runningCounts[role] == 0 {
-			score.hasLargeRead = true
-		}
-		score.closeInterval(routedCounts[role], now < state.challengedUntil)
-		isUnserving = isUnserving || score.isUnserving
-	}
-	return isUnserving
 }

@@ -63,7 +63,9 @@ type witnessState struct {
 	reportedAt, servedAt clustertime.Time
 	// failedAt has the nodes with failing reads in the last failureIntervals.
 	failedAt map[ids.NodeAlias]clustertime.Time
-	routes   map[fleet.RegionID]*route
+	// unansweredAt has those of them whose failures may be the witness's fault.
+	unansweredAt map[ids.NodeAlias]clustertime.Time
+	routes       map[fleet.RegionID]*route
 	// isIsolated is set if over faultyFraction of all online nodes fail the witness.
 	isIsolated bool
 	// baseline is a moving average of the unserved fraction at nodes that were not failing already.
@@ -89,7 +91,7 @@ func isComparable(facts fleet.Facts) bool {
 	return !facts.IsFinal() && !facts.HasAny(fleet.Offline|fleet.Unserving|fleet.Suspended)
 }
 
-func (witness *witnessState) recordReads(node *fleet.Node, reads Reads, now clustertime.Time) {
+func (witness *witnessState) recordReads(policy *Policy, node *fleet.Node, reads Reads, now clustertime.Time) {
 	route := witness.getRoute(node.Region)
 	if reads.ServedCount > 0 {
 		witness.servedAt = now
@@ -98,14 +100,23 @@ func (witness *witnessState) recordReads(node *fleet.Node, reads Reads, now clus
 	if !isComparable(node.Facts) {
 		return
 	}
-	if _, wasFailing := witness.failedAt[node.Alias]; !wasFailing {
+	isUnanswered := reads.isFailing()
+	// A refusal proves the route, and a read that any node has served proves the witness's
+	// orders, clock and verification.
+	if policy.isRecent(witness.servedAt, now) {
+		isUnanswered = reads.markAnswered().isFailing()
+	}
+	if _, wasUnanswered := witness.unansweredAt[node.Alias]; !wasUnanswered {
 		route.samples <<= 1
-		if reads.isFailing() {
+		if isUnanswered {
 			route.samples |= 1
 		}
-		if !route.isFaulty {
-			witness.baseline += (reads.getUnservedFraction() - witness.baseline) / baselineSampleCount
-		}
+	}
+	if isUnanswered {
+		witness.unansweredAt[node.Alias] = now
+	}
+	if _, wasFailing := witness.failedAt[node.Alias]; !wasFailing && !route.isFaulty {
+		witness.baseline += (reads.getUnservedFraction() - witness.baseline) / baselineSampleCount
 	}
 	if reads.isFailing() {
 		witness.failedAt[node.Alias] = now
@@ -117,14 +128,15 @@ func (witness *witnessState) recordReads(node *fleet.Node, reads Reads, now clus
 func (witness *witnessState) estimateFailures(
 	policy *Policy, nodes *fleet.Table, nodeCounts map[fleet.RegionID]int, now clustertime.Time,
 ) {
-	knownCounts := map[fleet.RegionID]int{}
-	for alias, failedAt := range witness.failedAt {
+	isObsolete := func(alias ids.NodeAlias, failedAt clustertime.Time) bool {
 		node := nodes.GetNode(alias)
-		if node == nil || !isComparable(node.Facts) || now.Sub(failedAt) > failureIntervals*policy.Interval {
-			delete(witness.failedAt, alias)
-			continue
-		}
-		knownCounts[node.Region]++
+		return node == nil || !isComparable(node.Facts) || now.Sub(failedAt) > failureIntervals*policy.Interval
+	}
+	maps.DeleteFunc(witness.failedAt, isObsolete)
+	maps.DeleteFunc(witness.unansweredAt, isObsolete)
+	knownCounts := map[fleet.RegionID]int{}
+	for alias := range witness.unansweredAt {
+		knownCounts[nodes.GetNode(alias).Region]++
 	}
 	maps.DeleteFunc(witness.routes, func(region fleet.RegionID, _ *route) bool { return nodeCounts[region] == 0 })
 	var failingTotal, nodeTotal float64

@@ -133,12 +133,18 @@ func (model *serviceFleet) runStep() (expectedBytes float64) {
 func (model *serviceFleet) closeInterval() {
 	model.intervalEndsAt = model.now.Add(model.policy.Interval)
 	changes := model.tracker.CloseInterval(model.policy, model.members, model.now)
-	model.unservingCount += len(changes.Unserving)
+	model.unservingCount += len(changes.Unserving) + len(changes.PayProtected)
 	for _, alias := range changes.Unserving {
 		model.setFact(alias, fleet.Unserving, true)
+		model.setFact(alias, fleet.PayProtected, false)
+	}
+	for _, alias := range changes.PayProtected {
+		model.setFact(alias, fleet.Unserving, true)
+		model.setFact(alias, fleet.PayProtected, true)
 	}
 	for _, alias := range changes.Serving {
 		model.setFact(alias, fleet.Unserving, false)
+		model.setFact(alias, fleet.PayProtected, false)
 	}
 }
 

@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+const majorityCount = testNodeCount * 9 / 10
+
+func isInMajority(alias ids.NodeAlias) bool { return alias <= majorityCount }
+
+func (h *harness) setBehaviors(nodeCount ids.NodeAlias, outcome reputation.Outcome) {
+	for index := range nodeCount {
+		h.behaviors[index+1] = answerAlways(outcome)
+	}
+}
+
+func (h *harness) requireEveryNodePaid() {
+	h.t.Helper()
+	for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
+		if facts := h.getFacts(alias); !facts.IsPaid() {
+			h.t.Fatalf("node %d has facts %b, expected it to be paid", alias, facts)
+		}
+	}
+}
+
+func (h *harness) requireUnhealthy(isExpected func(ids.NodeAlias) bool) {
+	h.t.Helper()
+	for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
+		if isHealthy := h.getFacts(alias).IsHealthy(); isHealthy == isExpected(alias) {
+			h.t.Fatalf("healthy is %t for node %d, expected %t", isHealthy, alias, !isHealthy)
+		}
+	}
+}
+
+func (h *harness) countFailures() (failureCount uint64) {
+	for alias := ids.NodeAlias(1); alias <= testNodeCount; alias++ {
+		failureCount += h.state.GetReputation(alias).Failed
+	}
+	return failureCount
+}
+
+func TestMajorityThatFailsAuditsLosesOnlyHealth(t *testing.T) {
+	h := newHarness(t, 100)
+	worker := &testWorker{name: "only"}
+	h.setBehaviors(majorityCount, reputation.OutcomeNotFound)
+	// Failures count until the circuit breaker has enough results to open.
+	h.runUntil("an open circuit breaker", time.Minute, func() bool { return h.getStatus().BrakeEngaged })
+	expectedFailureCount := h.countFailures()
+	h.runWorkers(6*time.Minute, h.requireEveryNodePaid, worker)
+	h.requireUnhealthy(isInMajority)
+	h.failOver()
+	h.runWorkers(time.Minute, func() { h.requireUnhealthy(isInMajority) }, worker)
+	clear(h.behaviors)
+	h.runWorkers(3*time.Minute, h.requireEveryNodePaid, worker)
+	h.requireEveryNodeEligible()
+	if actual := h.countFailures(); actual != expectedFailureCount {
+		t.Fatalf("the nodes have %d failures, expected %d", actual, expectedFailureCount)
+	}
+}
+
+func TestWorkerThatRejectsEveryProofMakesNoNodeUnhealthy(t *testing.T) {
+	h := newHarness(t, 100)
+	worker := &testWorker{name: "only"}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker)
+	h.setBehaviors(testNodeCount, reputation.OutcomeInvalidProof)
+	h.runWorkers(6*time.Minute, func() {}, worker)
+	h.requireUnhealthy(func(ids.NodeAlias) bool { return false })
+}
+
+func TestMajorityThatRefusesPiecesLosesOnlyHealth(t *testing.T) {
+	h := newHarness(t, 50)
+	h.setSetting("service.challenge_interval", "5m")
+	worker := &testWorker{name: "only", refusesPieces: isInMajority, hasErrorStatus: true}
+	h.runWorkers(10*time.Minute, h.requireEveryNodePaid, worker)
+	h.requireUnhealthy(isInMajority)
+	if h.hasAlert("failed to read") {
+		t.Fatalf("alerts are %q, expected none about the worker", h.getStatus().Alerts)
+	}
+	worker.refusesPieces = isSubject
+	h.runWorkers(20*time.Minute, func() {}, worker)
+	h.requireUnhealthy(isSubject)
+	if facts := h.getFacts(subject); facts.IsPaid() {
+		t.Fatalf("facts are %b, expected the only node that still refuses pieces to be unpaid", facts)
+	}
+}
+
+// A restore pauses audits, and its metadata lists pieces that the nodes have deleted.
+func TestReadsThatFailWhileAuditsArePausedDoNotCountLater(t *testing.T) {
+	h := newHarness(t, 50)
+	worker := &testWorker{name: "only", reads: []*auditpb.NodeReads{
+		{Alias: uint32(subject), UnservedCount: 1, RefusedCount: 1},
+		{Alias: testNodeCount, ServedCount: 1},
+	}}
+	h.setSetting("audit.paused", "true")
+	h.runWorkers(4*time.Minute, h.requireEveryNodeEligible, worker)
+	worker.reads = nil
+	h.setSetting("audit.paused", "false")
+	h.runWorkers(2*time.Minute, h.requireEveryNodeEligible, worker)
+}

@@ -1,0 +1,47 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/proto/auditpb"
+)
+
+func TestLoadExcusesNothingAfterItHasEnded(t *testing.T) {
+	h := newHarness(t, 50)
+	worker := &testWorker{name: "only", refusesPieces: isSubject, reads: []*auditpb.NodeReads{{
+		Alias: uint32(subject), ServedCount: 5, BusyCount: 20,
+		ServedBytes: 600_000, UnservedBytes: 2_400_000, OtherBytes: 600_000,
+	}}}
+	h.runWorkers(2*time.Minute, h.requireEveryNodeEligible, worker)
+	worker.reads = nil
+	h.runWorkers(5*time.Minute, func() {}, worker)
+	h.requireUnhealthy(isSubject)
+}
+
+func TestRegularFailoversDoNotConcealACheater(t *testing.T) {
+	h := newHarness(t, 50)
+	h.setSetting("service.challenge_interval", "5m")
+	worker := &testWorker{name: "only", refusesPieces: isSubject}
+	for range 12 {
+		h.runWorkers(time.Minute, func() {}, worker)
+		h.failOver()
+	}
+	h.requireUnhealthy(isSubject)
+}
+
+func TestRegularFailoversDoNotConcealABrokenRoute(t *testing.T) {
+	h := newHarness(t, 50)
+	worker := &testWorker{name: "only", isUnrouted: isInMajority}
+	for range 24 {
+		h.failOver()
+		h.runWorkers(30*time.Second, func() {}, worker)
+	}
+	worker.isUnrouted = nil
+	h.runWorkers(3*time.Minute, func() {
+		if facts := h.getFacts(subject); facts.HasAny(fleet.Unserving) {
+			t.Fatalf("facts are %b, expected the node to be serving", facts)
+		}
+	}, worker)
+}

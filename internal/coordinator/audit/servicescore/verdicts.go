@@ -1,0 +1,120 @@
+package servicescore
+
+import (
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
+
+// verdictFacts are the facts that a Tracker decides.
+const verdictFacts = fleet.Unserving | fleet.PayProtected
+
+// Changes lists, by their new state, the nodes whose verdictFacts differ from their scores.
+type Changes struct {
+	Unserving, PayProtected, Serving []ids.NodeAlias
+}
+
+// CloseInterval updates the scores and the faults of the witnesses. The caller calls it
+// once per Policy.Interval.
+func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now clustertime.Time) (changes Changes) {
+	nodeCounts := map[fleet.RegionID]int{}
+	for node := range members.Nodes.AllNodes() {
+		if isComparable(node.Facts) && members.GetPieceCount(node.Alias) > 0 {
+			nodeCounts[node.Region]++
+		}
+	}
+	tracker.compareWitnesses(policy, members.Nodes, nodeCounts, now)
+	isMassFailure := members.IsBreakerOpen || tracker.isMajorityFailing(members)
+	for node := range members.Nodes.AllNodes() {
+		if node.Facts.IsFinal() {
+			continue
+		}
+		tracker.closeNodeInterval(node, members, isMassFailure, now)
+		switch tracker.getNode(node).decideFacts(node, members, isMassFailure) {
+		case node.Facts & verdictFacts:
+		case fleet.Unserving:
+			changes.Unserving = append(changes.Unserving, node.Alias)
+		case verdictFacts:
+			changes.PayProtected = append(changes.PayProtected, node.Alias)
+		default:
+			changes.Serving = append(changes.Serving, node.Alias)
+		}
+	}
+	return changes
+}
+
+// isMajorityFailing reports whether over faultyFraction of the online nodes with pieces are failing.
+func (tracker *Tracker) isMajorityFailing(members Fleet) bool {
+	var nodeCount, failingCount float64
+	for node := range members.Nodes.AllNodes() {
+		if !isComparable(node.Facts&^fleet.Unserving) || members.GetPieceCount(node.Alias) == 0 {
+			continue
+		}
+		nodeCount++
+		if tracker.getNode(node).hasScore((*roleScore).isFailing) {
+			failingCount++
+		}
+	}
+	return failingCount > faultyFraction*nodeCount
+}
+
+func (state *nodeState) hasScore(matches func(*roleScore) bool) bool {
+	return matches(&state.scores[RoleWorker]) || matches(&state.scores[RoleGateway])
+}
+
+// decideFacts returns those of verdictFacts that hold for node.
+func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isMassFailure bool) fleet.Facts {
+	previous := node.Facts & verdictFacts
+	hasLostPieces := members.HasLostPieces[node.Alias]
+	isUnserving := state.hasScore(func(score *roleScore) bool { return score.isUnserving })
+	failsAlone := state.hasScore(func(score *roleScore) bool { return score.isolatedFailureCount >= isolatedFailureLimit })
+	refusesPieces := state.hasScore((*roleScore).refusesPieces)
+	switch {
+	case !isUnserving && !hasLostPieces:
+		return 0
+	case failsAlone:
+		return fleet.Unserving
+	case isMassFailure && refusesPieces:
+		// This includes the nodes that were found before the others.
+		return verdictFacts
+	case previous != 0:
+		return previous
+	case hasLostPieces:
+		return verdictFacts
+	case members.IsBreakerOpen:
+		// The route may explain timeouts.
+		return 0
+	case isMassFailure:
+		return verdictFacts
+	default:
+		return fleet.Unserving
+	}
+}
+
+func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMassFailure bool, now clustertime.Time) {
+	var runningCounts, routedCounts [roleCount]int
+	for _, witness := range tracker.witnesses {
+		runningCounts[witness.Role]++
+		if witness.hasRouteTo(node.Region) {
+			routedCounts[witness.Role]++
+		}
+	}
+	state := tracker.getNode(node)
+	for role := range roleCount {
+		score := &state.scores[role]
+		if members.IsPaused && !score.isUnserving {
+			score.allReads.reads = Reads{}
+			score.realReads.reads = Reads{}
+		}
+		// A node without a piece to serve, or without a reader, cannot improve by itself.
+		if members.GetPieceCount(node.Alias) == 0 || runningCounts[role] == 0 {
+			score.hasLargeRead = true
+		}
+		isFailing := score.closeInterval(routedCounts[role], now < state.challengedUntil)
+		if isMassFailure || !score.isUnserving {
+			score.isolatedFailureCount = 0
+		} else if isFailing {
+			score.isolatedFailureCount = min(score.isolatedFailureCount+1, isolatedFailureLimit)
+		}
+	}
+}

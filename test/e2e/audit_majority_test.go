@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/lab/faultynode"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
+)
+
+func TestFailingMajorityLosesHealthAndIsRepaired(t *testing.T) {
+	t.Parallel()
+	const nodeCount, cheaterCount = 140, 88
+	for name, injectFault := range map[string]func(*auditCluster, int){
+		"wiped": func(cluster *auditCluster, index int) { cluster.restartNode(index, "", "--drop", "1") },
+		"audit-only": func(cluster *auditCluster, index int) {
+			cluster.restartNode(index, string(faultynode.BehaviorAuditOnly))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := fillAuditCluster(t, devtest.Start(t, devtest.NewShape(nodeCount), map[string]string{
+				"service.interval": "400ms", "service.challenge_interval": "30s", "repair.threshold": "45",
+			}))
+			cluster.Run(t, "nimbara", "admin", "set", "audit.paused=true", "repair.paused=true")
+			var cheaterIndexes []int
+			for index := range cheaterCount {
+				injectFault(cluster, index)
+				cheaterIndexes = append(cheaterIndexes, index)
+			}
+			cluster.Run(t, "nimbara", "admin", "set", "audit.paused=false")
+			cluster.WaitForStatus(t, "every segment injured and no faulty witness", func(status admin.Status) bool {
+				return status.IsComplete() && status.Segments.BelowThreshold == auditObjectCount &&
+					hasAlert(status, "reads unserved") && !hasAlert(status, "failed to read")
+			})
+			cluster.Run(t, "nimbara", "admin", "set", "repair.paused=false")
+			cluster.WaitForStatus(t, "a repaired segment", func(status admin.Status) bool {
+				return status.Repair.SegmentsRepaired > 0
+			})
+			cluster.requireNoPenalty(cheaterIndexes...)
+		})
+	}
+}
