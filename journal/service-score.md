@@ -3,7 +3,7 @@
 ## Decision
 
 Gateways and workers report first attempts and verified bytes per node. The control leader keeps a CUSUM score per node and role in
-memory, and replicates only the resulting fact, `Unserving`. Piece challenges fill the gaps between real reads. They are returned in
+memory, and replicates the resulting fact, `Unserving`, and a [checkpoint](mass-failure.md#failovers). Piece challenges fill the gaps between real reads. They are returned in
 the reply to a report, so gateways execute them too. [Audits](../docs/audits.md#service) has the rules.
 
 ## The problem
@@ -19,7 +19,7 @@ Three regions that ran for 8 s in every 28 were never offline and kept their hea
 | Slow nodes | Unserved reads are excused while the total rate is at least 64 kB/s | A minimum rate per read punishes a shared link, and a node escapes it by serving only retries |
 | Measuring that rate | Reported bytes buy time at the minimum rate, up to 32 s | Bytes per interval: 30 readers of 128 KiB at 1 Mbit/s finish together, so most intervals would show none |
 | Who sends piece challenges | Both roles | Only workers: a node that serves workers and no gateway would be found only when customers read |
-| Where the score lives | The leader's memory | In the log: 20,000 changes per interval, to save a few minutes after a failover |
+| Where the score lives | The leader's memory, later with checkpoints | Every score in the log: 20,000 changes per interval, to save a few minutes after a failover |
 | A witness is at fault above | 60% of the nodes | 50%: the case above has exactly half of the online nodes cheating |
 | Estimating that share | Known failing nodes, plus a sample of the others | The share of recent reads: follow-up challenges go to failing nodes, so 100 cheaters would make an idle gateway look cut off |
 
@@ -69,7 +69,5 @@ Its price is that a node can tell these readers from witnesses by the order, as 
 ## Open
 
 - A loaded node that answers "busy" to large reads, or to all workers, cannot be told from an honest one, and keeps its health while that load lasts.
-- With 55 of 89 serving nodes wiped and running, the circuit breaker stayed open and the gateway was blamed. After 2 minutes status showed 3
-  of 200 segments injured, while `admin verify` found all injured and 8 lost. Trusting "not found" from most nodes would make a fault of
-  the metadata or of garbage collection stop all pay and uploads, so the operator decides.
+- [Mass failure](mass-failure.md) has the case of most nodes failing, and what it leaves open.
 - Nodes of the first release do not keep a rate for witnesses.

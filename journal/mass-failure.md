@@ -1,0 +1,57 @@
+# Health when most nodes fail
+
+## Decision
+
+Health and penalties need different evidence. An explicit answer lowers health at any scale, provided that some node serves the same
+reader. If most nodes fail together they get the fact `PayProtected` with `Unserving`, and the operator decides about pay and verdicts.
+[Audits](../docs/audits.md#when-most-nodes-fail) has the rules.
+
+## The problem
+
+With 55 of 89 nodes wiped and running, status showed 3 of 200 segments injured after 2 minutes. `admin verify` found all injured and 8
+lost. Four rules combined. The circuit breaker kept failures pending. A node with 32 pending challenges got no more, so no more slots
+were marked lost. Refusals counted against the reader. And the open circuit breaker blocked `Unserving` too.
+
+## Options
+
+These rejections are reasoned, not measured.
+
+| Option | Why not |
+|---|---|
+| Count only timeouts in the circuit breaker | Wrong metadata would disqualify the fleet |
+| Keep challenging, and mark slots lost one by one | A node has 360,000 pieces, and gets one challenge a second |
+| Add failed shares to the service score | A wiped node that serves new uploads keeps a good score |
+| `Unserving` alone | Honest nodes would be unpaid for a fault of the cluster |
+
+## What else makes most honest nodes refuse
+
+| Cause | Protection |
+|---|---|
+| A restore lists deleted pieces | It pauses audits. Reads that fail meanwhile are discarded; they used to count when the pause ended |
+| A reader has a wrong order key or clock, or rejects every proof | No node serves it, so the fault is the reader's |
+| A reader corrupts a random part of its reads | Its baseline is tolerated, unless a node refuses 3 piece challenges in a row |
+| One of several workers rejects proofs | A failure must outlast 3 retry intervals. This one is not tested |
+| A wrong key for most nodes, but not all | Their pieces are unreadable, so health falls. They stay paid, and recover by themselves |
+
+The first nodes of a failing majority look like a minority, since routine piece challenges are spread over 10 hours. In a test of the
+old rules, one of 72 refusing nodes of 80 lost its pay for that reason. So a first refusal makes 4 random nodes due.
+
+## Load
+
+A piece challenge that load had excused was repeated after an hour even if the load had ended. An excused real read led to none, while
+the served ones postponed the routine challenge by 10 hours. Both now make a challenge due when the load ends. In process, a node that
+answered "busy" during 2 minutes of load is unserving within 5 minutes of its end. Before, it was still healthy.
+
+## Failovers
+
+With a failover every minute no score reached its limit, which takes 140 s. Each failover also drew the time of the routine challenge
+again. The leader now replicates the scores that have changed, for at most 2,000 nodes per interval. A node without failures changes
+about once in 5 hours. The witnesses' samples are replicated too: otherwise each new leader would trust a broken route for a few
+intervals, and the stored scores of honest nodes would add those up. In process, with a challenge interval of 5 minutes, the cheater is
+unserving after 12 such failovers. Before, it was healthy.
+
+## Open
+
+- If no node serves even one share, only the challenged slots are marked lost. Nothing could be repaired then.
+- If over 60% of the nodes time out or answer "busy", the readers are blamed.
+- A failing majority stays paid until the operator suspends it.
