@@ -20,7 +20,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-NODE_COUNT = 140
+FLEET_SIZE = 140
 # Segments that are uploaded together would also reach the threshold together.
 UPLOAD_ROUND_COUNT = 30
 SEGMENTS_PER_ROUND = 130
@@ -54,7 +54,7 @@ class Cluster:
 
     def start_processes(self, assignments: list[str]) -> None:
         flags = [f"--set={assignment}" for assignment in assignments]
-        self.run_dev("up", "--nodes", NODE_COUNT, "--shards", 4, "--detach", *flags)
+        self.run_dev("up", "--nodes", FLEET_SIZE, "--shards", 4, "--detach", *flags)
         for word in shlex.split((self.directory / "env").read_text(), comments=True):
             name, separator, value = word.partition("=")
             if separator:
@@ -95,7 +95,7 @@ def replace_nodes(cluster: Cluster, generator: random.Random, expected_absent_co
         flags = ["--data-dir", node["data_dir"], "--address", node["address"], "--allocation", "1GB"]
         cluster.run_program("nimbara-node", "init", "--token", token, *flags)
     cluster.run_dev("start", *names)
-    cluster.wait_for_status(lambda status: status["nodes"]["online"] == NODE_COUNT and not status["repair"]["queued"])
+    cluster.wait_for_status(lambda status: status["nodes"]["online"] == FLEET_SIZE and not status["repair"]["queued"])
 
 
 def measure_regional_loss(cluster: Cluster) -> dict[str, float]:
@@ -103,7 +103,7 @@ def measure_regional_loss(cluster: Cluster) -> dict[str, float]:
     before = cluster.wait_for_status(lambda status: not status["repair"]["queued"])
     cluster.run_program("nimbara", "admin", "set", f"repair.bandwidth_limit={BANDWIDTH_LIMIT}", "repair.paused=true")
     cluster.run_dev("kill", "--region", LOST_REGION)
-    expected_absent_count = count_absent_nodes(before) + NODE_COUNT // 7
+    expected_absent_count = count_absent_nodes(before) + FLEET_SIZE // 7
     cluster.wait_for_status(lambda status: count_absent_nodes(status) == expected_absent_count)
     injured = cluster.wait_for_status(lambda _: True)
     cluster.run_program("nimbara", "admin", "set", "repair.paused=false")

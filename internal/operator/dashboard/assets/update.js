@@ -1,8 +1,11 @@
 // Updates the page in place, so that the scroll positions and the focus are preserved.
-"use strict";
 
 const REQUEST_TIMEOUT_MS = 5000;
 
+/**
+ * @param {Element} target
+ * @param {Element} source
+ */
 function copyAttributes(target, source) {
   for (const name of target.getAttributeNames()) {
     if (!source.hasAttribute(name)) target.removeAttribute(name);
@@ -12,13 +15,17 @@ function copyAttributes(target, source) {
   }
 }
 
-// Makes target equal to source, and keeps each of its nodes whose position and type match.
+/**
+ * Makes target equal to source, and keeps each of its nodes whose position and type match.
+ * @param {ChildNode} target
+ * @param {ChildNode} source
+ */
 function patchNode(target, source) {
   if (target.nodeName !== source.nodeName) {
     target.replaceWith(source);
     return;
   }
-  if (target.nodeType !== Node.ELEMENT_NODE) {
+  if (!(target instanceof Element && source instanceof Element)) {
     if (target.nodeValue !== source.nodeValue) target.nodeValue = source.nodeValue;
     return;
   }
@@ -40,7 +47,7 @@ async function updatePage() {
     if (!response.ok) throw new Error(`status ${response.status}`);
     patchNode(document.body, new DOMParser().parseFromString(await response.text(), "text/html").body);
   } catch {
-    document.getElementById("connection-alert").hidden = false;
+    document.getElementById("connection-alert")?.removeAttribute("hidden");
     document.body.classList.add("outdated");
   }
   scheduleUpdate();
