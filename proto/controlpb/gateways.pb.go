@@ -189,6 +189,8 @@ type GatewayList struct {
 	Gateways []*GatewayStatus `protobuf:"bytes,1,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The coordinators' wall clock.
 	WallUnixNanos int64 `protobuf:"varint,2,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
+	// The leader is so new that a working gateway may not have reported to it yet.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *GatewayList) GetWallUnixNanos() int64 {
 	return 0
 }
 
+func (x *GatewayList) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 var File_controlpb_gateways_proto protoreflect.FileDescriptor
 
 const file_controlpb_gateways_proto_rawDesc = "" +
@@ -251,10 +260,11 @@ const file_controlpb_gateways_proto_rawDesc = "" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmetrics_address\x18\x02 \x01(\tR\x0emetricsAddress\x12\x18\n" +
-	"\aproblem\x18\x03 \x01(\tR\aproblem\"t\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\"\x99\x01\n" +
 	"\vGatewayList\x12=\n" +
 	"\bgateways\x18\x01 \x03(\v2!.nimbara.control.v1.GatewayStatusR\bgateways\x12&\n" +
-	"\x0fwall_unix_nanos\x18\x02 \x01(\x03R\rwallUnixNanos2h\n" +
+	"\x0fwall_unix_nanos\x18\x02 \x01(\x03R\rwallUnixNanos\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete2h\n" +
 	"\bGateways\x12\\\n" +
 	"\x0eReportSelfTest\x12).nimbara.control.v1.ReportSelfTestRequest\x1a\x1f.nimbara.control.v1.GatewayList2h\n" +
 	"\fGatewayAdmin\x12X\n" +

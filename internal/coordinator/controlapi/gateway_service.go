@@ -36,8 +36,9 @@ type gatewayService struct {
 	controlpb.UnimplementedGatewayAdminServer
 	replica *replica
 
-	mutex   sync.Mutex
-	reports map[gatewayIdentity]gatewayReport
+	mutex         sync.Mutex
+	reports       map[gatewayIdentity]gatewayReport
+	termStartedAt time.Time
 }
 
 func newGatewayService(replica *replica) *gatewayService {
@@ -84,6 +85,9 @@ func (service *gatewayService) ListGateways(context.Context, *controlpb.ListGate
 
 // forgetAfterTerm waits for ctx, the context of a leadership. Later reports go to another coordinator.
 func (service *gatewayService) forgetAfterTerm(ctx context.Context) {
+	service.mutex.Lock()
+	service.termStartedAt = time.Now()
+	service.mutex.Unlock()
 	<-ctx.Done()
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
@@ -93,6 +97,7 @@ func (service *gatewayService) forgetAfterTerm(ctx context.Context) {
 // listReports is called with mutex held. It also deletes the expired reports.
 func (service *gatewayService) listReports() *controlpb.GatewayList {
 	list := &controlpb.GatewayList{WallUnixNanos: service.replica.group.GetWallTime().UnixNano()}
+	list.IsIncomplete = time.Since(service.termStartedAt) < gatewayReportTimeout
 	for identity, report := range service.reports {
 		age := time.Since(report.receivedAt)
 		if age > gatewayRetention {

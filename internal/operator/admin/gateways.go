@@ -25,11 +25,11 @@ func (status *Status) addGatewayAlerts(list *controlpb.GatewayList) {
 			status.addAlert("gateway_cannot_serve", "gateway %s cannot serve: %s", gateway.Name, gateway.Problem)
 		}
 	}
-	if servingCount > 0 {
+	if servingCount > 0 || list.IsIncomplete {
 		return
 	}
 	severity := SeverityCritical
-	// A cluster may have no gateway, and a new control leader knows none for a few seconds.
+	// A cluster may have no gateway.
 	if len(list.Gateways) == 0 {
 		severity = SeverityWarning
 	}
