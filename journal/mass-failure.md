@@ -36,6 +36,11 @@ These rejections are reasoned, not measured.
 The first nodes of a failing majority look like a minority, since routine piece challenges are spread over 10 hours. In a test of the
 old rules, one of 72 refusing nodes of 80 lost its pay for that reason. So a first refusal makes 4 random nodes due.
 
+## Result
+
+With 88 of 140 node processes wiped, all 150 segments were injured 11 s after audits resumed, and repair started. This is one run on a
+shared machine, with local timers and a `service.interval` of 400 ms. The same test passes with 88 audit-only nodes.
+
 ## Load
 
 A piece challenge that load had excused was repeated after an hour even if the load had ended. An excused real read led to none, while
@@ -54,4 +59,6 @@ unserving after 12 such failovers. Before, it was healthy.
 
 - If no node serves even one share, only the challenged slots are marked lost. Nothing could be repaired then.
 - If over 60% of the nodes time out or answer "busy", the readers are blamed.
+- If audits resume after a restore without reconciliation, and over half of the listed pieces are gone, their challenges never pass.
+  Honest nodes would then stay unserving, though paid, and uploads would be refused. No command voids those challenges. Not tested.
 - A failing majority stays paid until the operator suspends it.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
 	"github.com/nimbara/nimbara/internal/operator/admin"
@@ -29,10 +30,12 @@ func TestFailingMajorityLosesHealthAndIsRepaired(t *testing.T) {
 				cheaterIndexes = append(cheaterIndexes, index)
 			}
 			cluster.Run(t, "nimbara", "admin", "set", "audit.paused=false")
+			startTime := time.Now()
 			cluster.WaitForStatus(t, "every segment injured and no faulty witness", func(status admin.Status) bool {
 				return status.IsComplete() && status.Segments.BelowThreshold == auditObjectCount &&
 					hasAlert(status, "reads unserved") && !hasAlert(status, "failed to read")
 			})
+			t.Logf("every segment was injured after %s", time.Since(startTime))
 			cluster.Run(t, "nimbara", "admin", "set", "repair.paused=false")
 			cluster.WaitForStatus(t, "a repaired segment", func(status admin.Status) bool {
 				return status.Repair.SegmentsRepaired > 0
