@@ -73,6 +73,7 @@ func (service *Service) GetNodeAudit(
 	if err != nil {
 		return nil, err
 	}
+	current.waitForUsage(ctx)
 	prefix := strings.ToLower(request.Node)
 	if len(prefix) < minNodePrefixLength || len(prefix) > 2*len(ids.NodeID{}) ||
 		strings.Trim(prefix, "0123456789abcdef") != "" {

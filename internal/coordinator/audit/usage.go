@@ -33,6 +33,18 @@ func (table *usageTable) getPieceCount(alias ids.NodeAlias) int64 {
 	return table.pieceCounts[alias]
 }
 
+// waitForUsage keeps a new leader from reporting that a node holds no piece. It gives up after
+// usageTimeout, so that a node's verdicts stay readable while a shard is unavailable.
+func (current *term) waitForUsage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	for len(current.usage.Load().weights) == 0 {
+		if poll.SleepFor(ctx, minUsageInterval/10) != nil {
+			return
+		}
+	}
+}
+
 // refreshUsage keeps the term's usage table current until ctx ends.
 func (service *Service) refreshUsage(ctx context.Context, current *term) {
 	var fetchedAt time.Time
