@@ -45,6 +45,19 @@ so each row gives the seconds for which the virtual CPUs waited during the whole
 With 4 GiB, only one or two jobs started in the second second, so the allowance is now 8 GiB. The balancer was never measured
 switched off on real processes. The worker's profile is 27% SHA-256, 21% coding, 13% system calls, 11% AES-GCM and 7% copies.
 
+## Against a299222
+
+The same storm, alternately. The runs of a299222 skipped the final verification; those of 464e4b6 passed it.
+
+| Round | a299222, MB/s | 464e4b6, MB/s | Peak MiB | CPU-s/GB | Slowest sixth | CPU wait |
+|---|---|---|---|---|---|---|
+| 1 | 190 | 1,976 | 2,268 | 3.54 | 0.87 | 44; 14 |
+| 2 | 172 | 1,835 | 2,424 | 4.27 | 0.91 | 4; 41 |
+| 3 | 176 | 1,869 | 2,349 | 3.98 | 0.92 | 6; 44 |
+
+The allowance of 8 GiB shows no gain over 4 GiB. The CPU cost is above the earlier 3.3, and this build was not profiled. It rises
+with the CPU wait, but a fuller budget also leaves the garbage collector less headroom, which is the next thing to test.
+
 ## Failures and wrong guesses
 
 - **Nodes that are about to be marked offline.** The first jobs of a storm read for over 2 s, and later ones for 0.6 s. An outage is
