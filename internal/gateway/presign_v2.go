@@ -71,6 +71,9 @@ func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, 
 		}
 		query.Del(name)
 	}
+	if err := checkSplitValues(parameters); err != nil {
+		return presignedV2{}, err
+	}
 	signedHeaders, err := formatSignedHeaders(&request.Header, expires)
 	if err != nil {
 		return presignedV2{}, err
@@ -92,6 +95,23 @@ func isAmbiguousParameter(name, value string) bool {
 		embeddedName, _, _ := strings.Cut(field, "=")
 		return slices.Contains(signedSubresources, embeddedName)
 	})
+}
+
+// checkSplitValues refuses a subresource that follows a text value in the string to sign,
+// because the signer may have signed it as a part of that value. partNumber is an integer.
+func checkSplitValues(parameters map[string]string) error {
+	textParameter := ""
+	for _, name := range signedSubresources {
+		value, found := parameters[name]
+		if found && textParameter != "" {
+			return newPresignError("Signature version 2 cannot distinguish the query parameter %q "+
+				"from a part of the value of %q. Use version 4.", name, textParameter)
+		}
+		if value != "" && name != "partNumber" {
+			textParameter = name
+		}
+	}
+	return nil
 }
 
 func newPresignError(format string, arguments ...any) s3err.APIError {

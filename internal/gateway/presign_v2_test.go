@@ -117,15 +117,6 @@ func TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign(t *testing.T) {
 			http.MethodPut, "", "/bucket/key?partNumber=1&uploadId=a",
 			request{object, "&partNumber=1&uploadId=a", nil}, request{object, "&partNumber=1%26uploadId%3Da", nil},
 		},
-		"content type merged into the disposition": {
-			http.MethodGet, "", "/bucket/key?response-content-disposition=inline; filename=a&b=c&response-content-type=text/plain",
-			request{object, "&response-content-disposition=inline%3B%20filename%3Da%26b%3Dc&response-content-type=text/plain", nil},
-			request{object, "&response-content-disposition=inline%3B%20filename%3Da%26b%3Dc%26response-content-type%3Dtext/plain", nil},
-		},
-		"tagging merged into a response header": {
-			http.MethodGet, "", "/bucket/key?response-expires=0&tagging",
-			request{object, "&response-expires=0&tagging", nil}, request{object, "&response-expires=0%26tagging", nil},
-		},
 		"copy source moved into a header name": {
 			http.MethodPut, "x-amz-copy-source:bucket/a:b\n", "/bucket/key",
 			request{object, "&x-amz-copy-source=bucket/a:b", nil}, request{object, "&x-amz-copy-source:bucket/a=b", nil},
@@ -144,6 +135,26 @@ func TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign(t *testing.T) {
 		}
 		if intendedCode, alteredCode := verify(test.intended), verify(test.altered); intendedCode != "" || alteredCode == "" {
 			t.Errorf("%s: the intended request returned code %q and the altered one %q, expected none and a refusal", name, intendedCode, alteredCode)
+		}
+	}
+}
+
+func TestPresignedV2RefusesBothFormsOfAnAmbiguousQuery(t *testing.T) {
+	const ambiguous = "AuthorizationQueryParametersError"
+	for query, expectedCode := range map[string]string{
+		"response-content-disposition=a&response-content-type=text/html":     ambiguous,
+		"response-content-disposition=a%26response-content-type%3Dtext/html": ambiguous,
+		"response-expires=0&tagging":                                         ambiguous,
+		"response-expires=0%26tagging":                                       ambiguous,
+		"uploadId=a&uploads":                                                 ambiguous,
+		"response-content-disposition=a%26b%3Dc":                             "",
+		"partNumber=1&uploadId=a":                                            "",
+		"tagging&versionId=null":                                             "",
+	} {
+		signedQuery := strings.NewReplacer("%26", "&", "%3D", "=").Replace(query)
+		target := "http://s3.test/bucket/key" + signExample(http.MethodGet, "", "/bucket/key?"+signedQuery) + "&" + query
+		if code := verifyExample(t, http.MethodGet, target, exampleExpires); code != expectedCode {
+			t.Errorf("the query %s returned code %q, expected %q", query, code, expectedCode)
 		}
 	}
 }
