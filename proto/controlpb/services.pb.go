@@ -915,6 +915,86 @@ func (x *GetReadIndexResponse) GetAppliedIndex() uint64 {
 	return 0
 }
 
+type WaitForIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForIndexRequest) Reset() {
+	*x = WaitForIndexRequest{}
+	mi := &file_controlpb_services_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForIndexRequest) ProtoMessage() {}
+
+func (x *WaitForIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForIndexRequest.ProtoReflect.Descriptor instead.
+func (*WaitForIndexRequest) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WaitForIndexRequest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+type WaitForIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForIndexResponse) Reset() {
+	*x = WaitForIndexResponse{}
+	mi := &file_controlpb_services_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForIndexResponse) ProtoMessage() {}
+
+func (x *WaitForIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForIndexResponse.ProtoReflect.Descriptor instead.
+func (*WaitForIndexResponse) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
+}
+
 type ForwardCommandResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An applied index that covers the command.
@@ -925,7 +1005,7 @@ type ForwardCommandResponse struct {
 
 func (x *ForwardCommandResponse) Reset() {
 	*x = ForwardCommandResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1017,7 @@ func (x *ForwardCommandResponse) String() string {
 func (*ForwardCommandResponse) ProtoMessage() {}
 
 func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[17]
+	mi := &file_controlpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1030,7 @@ func (x *ForwardCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardCommandResponse.ProtoReflect.Descriptor instead.
 func (*ForwardCommandResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{17}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForwardCommandResponse) GetAppliedIndex() uint64 {
@@ -975,7 +1055,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1067,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[18]
+	mi := &file_controlpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1080,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{18}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForwardHeartbeatsRequest) GetAliases() []uint32 {
@@ -1048,7 +1128,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1140,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[19]
+	mi := &file_controlpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1153,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{19}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDuplicateInstances() map[uint32]uint64 {
@@ -1150,7 +1230,10 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\"\x15\n" +
 	"\x13GetReadIndexRequest\";\n" +
 	"\x14GetReadIndexResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"=\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\":\n" +
+	"\x13WaitForIndexRequest\x12#\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x16\n" +
+	"\x14WaitForIndexResponse\"=\n" +
 	"\x16ForwardCommandResponse\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xb6\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
@@ -1179,9 +1262,10 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\n" +
 	"WatchFleet\x12%.nimbara.control.v1.WatchFleetRequest\x1a&.nimbara.control.v1.WatchFleetResponse2n\n" +
 	"\x06Probes\x12d\n" +
-	"\rExchangeProbe\x12(.nimbara.control.v1.ExchangeProbeRequest\x1a).nimbara.control.v1.ExchangeProbeResponse2\xbd\x02\n" +
+	"\rExchangeProbe\x12(.nimbara.control.v1.ExchangeProbeRequest\x1a).nimbara.control.v1.ExchangeProbeResponse2\xa0\x03\n" +
 	"\vControlPeer\x12a\n" +
-	"\fGetReadIndex\x12'.nimbara.control.v1.GetReadIndexRequest\x1a(.nimbara.control.v1.GetReadIndexResponse\x12Y\n" +
+	"\fGetReadIndex\x12'.nimbara.control.v1.GetReadIndexRequest\x1a(.nimbara.control.v1.GetReadIndexResponse\x12a\n" +
+	"\fWaitForIndex\x12'.nimbara.control.v1.WaitForIndexRequest\x1a(.nimbara.control.v1.WaitForIndexResponse\x12Y\n" +
 	"\x0eForwardCommand\x12\x1b.nimbara.control.v1.Command\x1a*.nimbara.control.v1.ForwardCommandResponse\x12p\n" +
 	"\x11ForwardHeartbeats\x12,.nimbara.control.v1.ForwardHeartbeatsRequest\x1a-.nimbara.control.v1.ForwardHeartbeatsResponseB,Z*github.com/nimbara/nimbara/proto/controlpbb\x06proto3"
 
@@ -1197,7 +1281,7 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
 	(*BeginBucketCreationRequest)(nil),  // 1: nimbara.control.v1.BeginBucketCreationRequest
@@ -1216,23 +1300,25 @@ var file_controlpb_services_proto_goTypes = []any{
 	(*ExchangeProbeResponse)(nil),       // 14: nimbara.control.v1.ExchangeProbeResponse
 	(*GetReadIndexRequest)(nil),         // 15: nimbara.control.v1.GetReadIndexRequest
 	(*GetReadIndexResponse)(nil),        // 16: nimbara.control.v1.GetReadIndexResponse
-	(*ForwardCommandResponse)(nil),      // 17: nimbara.control.v1.ForwardCommandResponse
-	(*ForwardHeartbeatsRequest)(nil),    // 18: nimbara.control.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil),   // 19: nimbara.control.v1.ForwardHeartbeatsResponse
-	nil,                                 // 20: nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	nil,                                 // 21: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	nil,                                 // 22: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	(*NodeRecord)(nil),                  // 23: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                      // 24: nimbara.control.v1.Region
-	(*Command)(nil),                     // 25: nimbara.control.v1.Command
+	(*WaitForIndexRequest)(nil),         // 17: nimbara.control.v1.WaitForIndexRequest
+	(*WaitForIndexResponse)(nil),        // 18: nimbara.control.v1.WaitForIndexResponse
+	(*ForwardCommandResponse)(nil),      // 19: nimbara.control.v1.ForwardCommandResponse
+	(*ForwardHeartbeatsRequest)(nil),    // 20: nimbara.control.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil),   // 21: nimbara.control.v1.ForwardHeartbeatsResponse
+	nil,                                 // 22: nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	nil,                                 // 23: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	nil,                                 // 24: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	(*NodeRecord)(nil),                  // 25: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 26: nimbara.control.v1.Region
+	(*Command)(nil),                     // 27: nimbara.control.v1.Command
 }
 var file_controlpb_services_proto_depIdxs = []int32{
 	0,  // 0: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	23, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
-	20, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	24, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
-	21, // 4: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	22, // 5: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	25, // 1: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	22, // 2: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	26, // 3: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	23, // 4: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	24, // 5: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
 	1,  // 6: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
 	3,  // 7: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
 	4,  // 8: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
@@ -1242,21 +1328,23 @@ var file_controlpb_services_proto_depIdxs = []int32{
 	11, // 12: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
 	13, // 13: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
 	15, // 14: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	25, // 15: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	18, // 16: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	2,  // 17: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
-	0,  // 18: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	5,  // 19: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 20: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	8,  // 21: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	10, // 22: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	12, // 23: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	14, // 24: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	16, // 25: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	17, // 26: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	19, // 27: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	17, // [17:28] is the sub-list for method output_type
-	6,  // [6:17] is the sub-list for method input_type
+	17, // 15: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
+	27, // 16: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	20, // 17: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	2,  // 18: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 19: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	5,  // 20: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 21: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	8,  // 22: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	10, // 23: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	12, // 24: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	14, // 25: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	16, // 26: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	18, // 27: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
+	19, // 28: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	21, // 29: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	18, // [18:30] is the sub-list for method output_type
+	6,  // [6:18] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1275,7 +1363,7 @@ func file_controlpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

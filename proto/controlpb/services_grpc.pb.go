@@ -608,6 +608,7 @@ var Probes_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	ControlPeer_GetReadIndex_FullMethodName      = "/nimbara.control.v1.ControlPeer/GetReadIndex"
+	ControlPeer_WaitForIndex_FullMethodName      = "/nimbara.control.v1.ControlPeer/WaitForIndex"
 	ControlPeer_ForwardCommand_FullMethodName    = "/nimbara.control.v1.ControlPeer/ForwardCommand"
 	ControlPeer_ForwardHeartbeats_FullMethodName = "/nimbara.control.v1.ControlPeer/ForwardHeartbeats"
 )
@@ -620,6 +621,8 @@ const (
 type ControlPeerClient interface {
 	// Returns an applied index that covers every acknowledged command.
 	GetReadIndex(ctx context.Context, in *GetReadIndexRequest, opts ...grpc.CallOption) (*GetReadIndexResponse, error)
+	// Answers once the called coordinator, leader or not, has applied the index.
+	WaitForIndex(ctx context.Context, in *WaitForIndexRequest, opts ...grpc.CallOption) (*WaitForIndexResponse, error)
 	// Replicates the command of a node's request that another coordinator received.
 	ForwardCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*ForwardCommandResponse, error)
 	ForwardHeartbeats(ctx context.Context, in *ForwardHeartbeatsRequest, opts ...grpc.CallOption) (*ForwardHeartbeatsResponse, error)
@@ -637,6 +640,16 @@ func (c *controlPeerClient) GetReadIndex(ctx context.Context, in *GetReadIndexRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetReadIndexResponse)
 	err := c.cc.Invoke(ctx, ControlPeer_GetReadIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlPeerClient) WaitForIndex(ctx context.Context, in *WaitForIndexRequest, opts ...grpc.CallOption) (*WaitForIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitForIndexResponse)
+	err := c.cc.Invoke(ctx, ControlPeer_WaitForIndex_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -671,6 +684,8 @@ func (c *controlPeerClient) ForwardHeartbeats(ctx context.Context, in *ForwardHe
 type ControlPeerServer interface {
 	// Returns an applied index that covers every acknowledged command.
 	GetReadIndex(context.Context, *GetReadIndexRequest) (*GetReadIndexResponse, error)
+	// Answers once the called coordinator, leader or not, has applied the index.
+	WaitForIndex(context.Context, *WaitForIndexRequest) (*WaitForIndexResponse, error)
 	// Replicates the command of a node's request that another coordinator received.
 	ForwardCommand(context.Context, *Command) (*ForwardCommandResponse, error)
 	ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error)
@@ -686,6 +701,9 @@ type UnimplementedControlPeerServer struct{}
 
 func (UnimplementedControlPeerServer) GetReadIndex(context.Context, *GetReadIndexRequest) (*GetReadIndexResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReadIndex not implemented")
+}
+func (UnimplementedControlPeerServer) WaitForIndex(context.Context, *WaitForIndexRequest) (*WaitForIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitForIndex not implemented")
 }
 func (UnimplementedControlPeerServer) ForwardCommand(context.Context, *Command) (*ForwardCommandResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForwardCommand not implemented")
@@ -728,6 +746,24 @@ func _ControlPeer_GetReadIndex_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlPeerServer).GetReadIndex(ctx, req.(*GetReadIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ControlPeer_WaitForIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitForIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlPeerServer).WaitForIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlPeer_WaitForIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlPeerServer).WaitForIndex(ctx, req.(*WaitForIndexRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -778,6 +814,10 @@ var ControlPeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReadIndex",
 			Handler:    _ControlPeer_GetReadIndex_Handler,
+		},
+		{
+			MethodName: "WaitForIndex",
+			Handler:    _ControlPeer_WaitForIndex_Handler,
 		},
 		{
 			MethodName: "ForwardCommand",

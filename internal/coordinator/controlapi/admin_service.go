@@ -47,6 +47,11 @@ func (service adminService) ExecuteCommand(ctx context.Context, request *adminpb
 	if err != nil {
 		return nil, err
 	}
+	if revokesAccess(request.Command) {
+		if err := service.replica.waitForAllCoordinators(ctx); err != nil {
+			return nil, err
+		}
+	}
 	state := service.replica.state
 	response := &adminpb.ExecuteCommandResponse{
 		Account:   service.convertAccountTimes(state.GetAccount(ids.AccountID(accountID))),

@@ -1,0 +1,62 @@
+package controlapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/proto/controlpb"
+)
+
+const (
+	// maxRevocationDelay is the time after a commit by which a coordinator that lacks it refuses
+	// every key. Its maxStaleness starts when replication.Group.CheckCurrent fails, up to 5 s after
+	// its last contact with a leader. The other 5 s cover a deposed leader and clock drift.
+	maxRevocationDelay = maxStaleness + 10*time.Second
+	// confirmationRetryInterval is the delay after a failed call of WaitForIndex.
+	confirmationRetryInterval = 250 * time.Millisecond
+)
+
+// revokesAccess reports whether a coordinator that lacks command could accept a key that others
+// refuse. That excludes join tokens, which are checked when a join is applied.
+func revokesAccess(command *controlpb.OperatorCommand) bool {
+	if rotation := command.GetRotateKey(); rotation != nil {
+		return time.Duration(rotation.Grace) < maxRevocationDelay
+	}
+	return command.GetRevokeKey() != nil || command.GetDeleteAccount() != nil ||
+		command.GetUpdateAccount().GetSuspended()
+}
+
+// waitForAllCoordinators returns nil once no coordinator authorizes
+// requests with a state that is older than the local one at the call.
+func (replica *replica) waitForAllCoordinators(ctx context.Context) error {
+	request := &controlpb.WaitForIndexRequest{AppliedIndex: replica.state.GetAppliedIndex()}
+	delayContext, cancel := context.WithTimeout(ctx, maxRevocationDelay)
+	defer cancel()
+	topology, err := replica.router.GetTopology(ctx)
+	if err != nil {
+		return err
+	}
+	var calls sync.WaitGroup
+	for _, member := range topology.Coordinators {
+		calls.Go(func() {
+			// A member that has not confirmed within maxRevocationDelay refuses every key.
+			_ = poll.WaitUntil(delayContext, confirmationRetryInterval, func() error {
+				connection, err := replica.router.GetConnection(delayContext, member.Name)
+				if err == nil {
+					_, err = controlpb.NewControlPeerClient(connection).WaitForIndex(delayContext, request)
+				}
+				return err
+			})
+		})
+	}
+	calls.Wait()
+	return ctx.Err()
+}
+
+func (service peerService) WaitForIndex(
+	ctx context.Context, request *controlpb.WaitForIndexRequest,
+) (*controlpb.WaitForIndexResponse, error) {
+	return &controlpb.WaitForIndexResponse{}, service.replica.state.WaitForIndex(ctx, request.AppliedIndex)
+}

@@ -1,0 +1,38 @@
+package controlapi_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
+	"github.com/nimbara/nimbara/internal/operator/admin"
+)
+
+func TestRevocationIsNotAcknowledgedWhileACoordinatorAcceptsTheKey(t *testing.T) {
+	for name, revokeAccess := range map[string]func(context.Context, *admin.Client, string) error{
+		"revocation": func(ctx context.Context, operator *admin.Client, accessKey string) error {
+			return operator.RevokeKey(ctx, accessKey)
+		},
+		"suspension": func(ctx context.Context, operator *admin.Client, _ string) error {
+			_, err := operator.UpdateAccount(ctx, "acme", admin.AccountChanges{Suspended: new(true)})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, controltest.Options{})
+			key := f.createCustomer("acme")
+			f.SetFollowerPaused(true)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if err := revokeAccess(ctx, f.operator, key.AccessKey); err == nil {
+				t.Fatal("the command succeeded before the follower applied it, expected a timeout")
+			}
+			f.SetFollowerPaused(false)
+			expectError(t, "the repeated command", revokeAccess(t.Context(), f.operator, key.AccessKey), nil)
+			if _, err := f.Follower.Server.GetAuthorizer().Authenticate(f.newContext(key)); err == nil {
+				t.Error("the follower accepted the key, expected a refusal")
+			}
+		})
+	}
+}
