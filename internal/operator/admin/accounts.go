@@ -117,17 +117,19 @@ func (client *Client) UpdateAccount(ctx context.Context, name string, changes Ac
 	return convertAccount(response.GetAccount()), err
 }
 
-// deletionPollInterval is the period at which DeleteAccount checks its progress.
+// deletionPollInterval is the period at which WaitForAccountDeletion checks its progress.
 const deletionPollInterval = 250 * time.Millisecond
 
-// DeleteAccount returns once the account, its buckets and their rows are gone. Without purge it refuses
-// an account that has a bucket. The coordinators complete a deletion whose caller has stopped,
-// and a repeated call waits for it again.
-func (client *Client) DeleteAccount(ctx context.Context, name string, purge bool) error {
+// StartAccountDeletion revokes the keys of the account name, and makes the coordinators delete it.
+// Without purge it refuses an account that has a bucket. It may be repeated.
+func (client *Client) StartAccountDeletion(ctx context.Context, name string, purge bool) (Account, error) {
 	deletion := &controlpb.OperatorCommand_DeleteAccount{DeleteAccount: &controlpb.DeleteAccount{Name: name, Purge: purge}}
-	if _, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion}); err != nil {
-		return err
-	}
+	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion})
+	return convertAccount(response.GetAccount()), err
+}
+
+// WaitForAccountDeletion returns once the account name, its buckets and their rows are gone.
+func (client *Client) WaitForAccountDeletion(ctx context.Context, name string) error {
 	for {
 		account, err := client.GetAccount(ctx, name)
 		// An account that is not being deleted is a new one with the same name.

@@ -36,7 +36,10 @@ type Restorer struct {
 	bootstrap   replication.BootstrapConfig
 	aliasGap    uint32
 	incarnation *restorepb.Incarnation
-	revocations []*securitypb.Revocation
+	// revocations holds the revoked certificates of the backup and of savedRevocations.
+	revocations      []*securitypb.Revocation
+	savedRevocations clustersetup.Revocations
+	wallTime         time.Time
 }
 
 // RestoreOptions configures NewRestorer.
@@ -47,7 +50,7 @@ type RestoreOptions struct {
 	// PreviousIncarnation is one that the new incarnation must exceed although the clock does not.
 	PreviousIncarnation ids.Incarnation
 	// Revocations are added to those in the backup.
-	Revocations []clustersetup.Revocation
+	Revocations clustersetup.Revocations
 	// WallTime is the current time.
 	WallTime time.Time
 }
@@ -82,7 +85,7 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		members = options.Members
 	}
 	revocations := summary.revocations
-	for _, revocation := range options.Revocations {
+	for _, revocation := range options.Revocations.Certificates {
 		revocations = append(revocations, &securitypb.Revocation{Role: string(revocation.Role), Name: revocation.Name})
 	}
 	authority.Members = map[string]string{}
@@ -96,10 +99,12 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	}
 	authority.ReplicaCount = int(summary.membership.GetReplicaCount())
 	return &Restorer{
-		directory:   directory,
-		bootstrap:   authority.GetBootstrapConfig(),
-		aliasGap:    options.AliasGap,
-		revocations: revocations,
+		directory:        directory,
+		bootstrap:        authority.GetBootstrapConfig(),
+		aliasGap:         options.AliasGap,
+		revocations:      revocations,
+		savedRevocations: options.Revocations,
+		wallTime:         options.WallTime,
 		incarnation: &restorepb.Incarnation{
 			Number:            uint64(authority.Incarnation),
 			LostSince:         int64(slices.MinFunc(manifest.Dumps, compareDumpTimes).Time),
@@ -164,6 +169,7 @@ func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Tim
 		AmendModules: func(change *control.Change) {
 			ledger.RestartLedger(change)
 			change.RestoreRevocations(restorer.revocations)
+			restoreAccessRevocations(change, restorer.savedRevocations, restorer.wallTime)
 		},
 	})
 }

@@ -23,6 +23,8 @@ type Invocation struct {
 	Router       *router.Router
 	AuthorityPEM []byte
 	Arguments    []string
+
+	command *cobra.Command
 }
 
 // Bind adds --json and --timeout to command, and makes it print the result of action,
@@ -53,7 +55,10 @@ func BindWithoutTimeout[Result any](command *cobra.Command, action func(context.
 			return err
 		}
 		defer coordinators.Close()
-		invocation := Invocation{Client: admin.New(coordinators), Router: coordinators, AuthorityPEM: configuration.AuthorityPEM, Arguments: arguments}
+		invocation := Invocation{
+			Client: admin.New(coordinators), Router: coordinators, AuthorityPEM: configuration.AuthorityPEM,
+			Arguments: arguments, command: command,
+		}
 		result, err := action(command.Context(), invocation)
 		if err != nil {
 			return err

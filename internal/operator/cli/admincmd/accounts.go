@@ -11,11 +11,17 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 )
+
+// revocationTimeout exceeds twice the 40 s for which a revocation waits for an
+// unreachable coordinator, because a failover restarts that wait.
+const revocationTimeout = 2 * time.Minute
 
 func newAccountCommand() *cobra.Command {
 	list := adminaction.Bind(&cobra.Command{Use: "list", Short: "List the accounts", Args: cobra.NoArgs},
@@ -40,7 +46,12 @@ func newAccountDeleteCommand() *cobra.Command {
 	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		name := run.Arguments[0]
 		if *isConfirmed {
-			return fmt.Sprintf("Deleted account %s.", name), run.Client.DeleteAccount(ctx, name, *purge)
+			account, err := run.Client.StartAccountDeletion(ctx, name, *purge)
+			if err != nil {
+				return "", err
+			}
+			run.SaveRevocations(clustersetup.Revocations{DeletedAccounts: []ids.AccountID{ids.AccountID(account.ID)}})
+			return fmt.Sprintf("Deleted account %s.", name), run.Client.WaitForAccountDeletion(ctx, name)
 		}
 		account, err := run.Client.GetAccount(ctx, name)
 		if err != nil {
@@ -99,10 +110,19 @@ func newAccountLimitCommand() *cobra.Command {
 }
 
 func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
-	return adminaction.Bind(&cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
-			return run.Client.UpdateAccount(ctx, run.Arguments[0], admin.AccountChanges{Suspended: &isSuspended})
-		}, writeAccount)
+	command := &cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)}
+	adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
+		account, err := run.Client.UpdateAccount(ctx, run.Arguments[0], admin.AccountChanges{Suspended: &isSuspended})
+		if err != nil {
+			return admin.Account{}, err
+		}
+		run.SaveRevocations(clustersetup.Revocations{Suspensions: []clustersetup.Suspension{
+			{Account: ids.AccountID(account.ID), IsSuspended: account.Suspended, ChangedAt: time.Now().UTC()},
+		}})
+		return account, nil
+	}, writeAccount)
+	adminaction.SetDefaultTimeout(command, revocationTimeout)
+	return command
 }
 
 func writeAccount(output io.Writer, account admin.Account) {
@@ -145,13 +165,24 @@ func newKeyCommand() *cobra.Command {
 		if err != nil {
 			return admin.Key{}, err
 		}
-		return run.Client.RotateKey(ctx, run.Arguments[0], duration)
+		rotated := clustersetup.RotatedKey{AccessKey: run.Arguments[0], ExpiresAt: time.Now().Add(duration).UTC()}
+		newKey, err := run.Client.RotateKey(ctx, rotated.AccessKey, duration)
+		if err == nil {
+			run.SaveRevocations(clustersetup.Revocations{RotatedKeys: []clustersetup.RotatedKey{rotated}})
+		}
+		return newKey, err
 	}, writeNewKey)
 
 	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) (string, error) {
-			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
+			if err := run.Client.RevokeKey(ctx, run.Arguments[0]); err != nil {
+				return "", err
+			}
+			run.SaveRevocations(clustersetup.Revocations{AccessKeys: run.Arguments})
+			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), nil
 		})
+	adminaction.SetDefaultTimeout(rotate, revocationTimeout)
+	adminaction.SetDefaultTimeout(revoke, revocationTimeout)
 	list := adminaction.Bind(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.Key, error) {
 			details, err := run.Client.GetAccount(ctx, run.Arguments[0])

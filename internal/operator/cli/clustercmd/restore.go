@@ -62,15 +62,15 @@ func (options *restoreOptions) loadRevocations(command *cobra.Command, directory
 		paths = append(paths, filepath.Join(directory, name))
 	}
 	if len(paths) == 0 {
-		command.Println("A certificate that was revoked after the backup is valid again, unless you pass --revocations.")
+		command.Println("Revocations and suspensions after the backup are undone, unless you pass --revocations.")
 	}
 	for _, path := range paths {
 		revocations, err := clustersetup.LoadRevocations(path)
 		if err != nil {
 			return err
 		}
-		command.Printf("Keeping the %d revocations of %s.\n", len(revocations), path)
-		options.Revocations = append(options.Revocations, revocations...)
+		command.Printf("Keeping the revocations of %s.\n", path)
+		options.Revocations.MergeEntries(revocations)
 	}
 	return nil
 }
@@ -78,10 +78,10 @@ func (options *restoreOptions) loadRevocations(command *cobra.Command, directory
 func (options *restoreOptions) writeAdminBundle(authority *clustersetup.Authority, name string) error {
 	directory := filepath.Join(options.outputDirectory, string(pki.RoleAdmin))
 	err := authority.WriteBundle(directory, newBundle(authority, pki.RoleAdmin, name))
-	if err != nil || len(options.Revocations) == 0 {
+	if err != nil {
 		return err
 	}
-	return clustersetup.AddRevocations(filepath.Join(directory, clustersetup.RevocationFileName), options.Revocations)
+	return clustersetup.AddRevocations(directory, options.Revocations)
 }
 
 func (options *restoreOptions) restoreCluster(command *cobra.Command, directory string) error {

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
-	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
@@ -72,9 +69,11 @@ func bindRevocationAction(
 		if err != nil {
 			return nil, err
 		}
-		if err := saveRevocations(revocations); err != nil {
-			command.PrintErrln("Warning: the revocations are in effect, but were not saved for a restore:", err)
+		var certificates []clustersetup.RevokedCertificate
+		for _, entry := range revocations {
+			certificates = append(certificates, clustersetup.RevokedCertificate{Role: entry.Role, Name: entry.Name})
 		}
+		run.SaveRevocations(clustersetup.Revocations{Certificates: certificates})
 		return revocations, nil
 	}, func(output io.Writer, revocations []admin.Revocation) {
 		cli.WriteRow(output, "ROLE", "NAME", "REVOKED")
@@ -82,15 +81,6 @@ func bindRevocationAction(
 			cli.WriteRow(output, revocation.Role, revocation.Name, revocation.RevokedAt.Format(time.RFC3339))
 		}
 	})
-}
-
-func saveRevocations(revocations []admin.Revocation) error {
-	var entries []clustersetup.Revocation
-	for _, revocation := range revocations {
-		entries = append(entries, clustersetup.Revocation{Role: revocation.Role, Name: revocation.Name})
-	}
-	bundleDirectory := filepath.Dir(os.Getenv(config.ClientVariable))
-	return clustersetup.AddRevocations(filepath.Join(bundleDirectory, clustersetup.RevocationFileName), entries)
 }
 
 func newRotateCommand() *cobra.Command {
