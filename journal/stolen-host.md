@@ -33,6 +33,22 @@ and `cluster restore` applies it before the first start. If any certificate is r
 only when it added a revocation, which missed a backup taken between a revocation and its rotation. Telling the operator to revoke again
 would leave a window in which a stolen admin can act.
 
+## Access keys, join tokens and accounts
+
+**Restore.** The restore revived these, and served requests before the operator could repeat a command. They now share
+`revocations.toml` with the certificates.
+
+- Accounts are recorded by ID, because a deleted account's name can be reused.
+- A suspension can end, and two admins can have separate files, so the entry with the latest wall time wins. A resumption only
+  cancels an entry: the file never grants access that the backup denies.
+- Repeating a deletion was rejected, because a restore is the only way to undo a mistaken purge. The account is disabled instead.
+- Not solved: a caller of the provisioning API has to write the file itself.
+
+**Partitions.** A coordinator without a control leader authorizes from its last state for 35 s: 5 s in `CheckCurrent`, and then
+`maxStaleness`. The manual said 30 s. A shorter bound would fail requests sooner under a broken link, so the revocation waits instead:
+until every member confirms the applied index, or for 40 s. The wait is in the leader and not in the command line, so that it covers
+the provisioning API. A stopped member cannot be told from a partitioned one, and costs the full wait.
+
 ## Order key
 
 The existing per-node key version was no help: a worker derives every version from the root. Its high byte now selects the
