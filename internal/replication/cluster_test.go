@@ -208,14 +208,16 @@ func (c *testCluster) listRunning() []*testMember {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			for _, member := range c.listRunning() {
-				c.t.Logf("%+v", member.host.GetStatus())
-			}
-			c.t.Fatalf("timeout after %s waiting until %s", testTimeout, description)
+	testcheck.WaitForSuccess(c.t, testTimeout, 10*time.Millisecond, func(context.Context) error {
+		if condition() {
+			return nil
 		}
-	}
+		var statuses []any
+		for _, member := range c.listRunning() {
+			statuses = append(statuses, member.host.GetStatus())
+		}
+		return fmt.Errorf("wait until %s: the statuses are %+v", description, statuses)
+	})
 }
 
 // waitUntilRecovered waits until every group has a leader and all of its voters,

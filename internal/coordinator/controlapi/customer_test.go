@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
@@ -125,7 +126,7 @@ func TestKeyAndAccountLifeCycle(t *testing.T) {
 	f.expectAccess(newKey, bucket, controlapi.AccessRead, controlerror.ErrAccountSuspended)
 	controltest.Must(f.operator.UpdateAccount(ctx, "acme", admin.AccountChanges{Suspended: new(false), RequestsPerSecond: new(uint32(1))}))
 	f.expectAccess(newKey, bucket, controlapi.AccessRead, nil)
-	controltest.WaitUntil(t, "requests are rate limited", func() bool {
+	testcheck.WaitUntil(t, "requests are rate limited", func() bool {
 		_, err := f.Follower.Server.GetAuthorizer().Authenticate(f.newContext(newKey))
 		return errors.Is(err, controlerror.ErrRateLimited)
 	})
@@ -213,7 +214,7 @@ func TestBucketDeletionIsUndoneOrResumed(t *testing.T) {
 	f.Group.SetLeader(false)
 	shards.setConditions(false, false)
 	f.Group.SetLeader(true)
-	controltest.WaitUntil(t, "the next term completes the deletion", func() bool { return f.Leader.State.FindBucket("photos") == nil })
+	testcheck.WaitUntil(t, "the next term completes the deletion", func() bool { return f.Leader.State.FindBucket("photos") == nil })
 	shards.expectAction(t, shardpb.SetSeal_ACTION_PURGE)
 
 	newID := f.createBucket(key, "photos", nil)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/dialback"
@@ -72,13 +73,13 @@ func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
 	}
 
 	network.setAddresses("127.0.0.1", "127.0.0.1")
-	controltest.WaitUntil(t, "the node is told of the refusal", func() bool { return strings.Contains(sendHeartbeat(), "private or loopback") })
+	testcheck.WaitUntil(t, "the node is told of the refusal", func() bool { return strings.Contains(sendHeartbeat(), "private or loopback") })
 	if address := getPublishedAddress(); address != "203.0.113.1:7777" {
 		t.Fatalf("address after a loopback DNS record is %s, expected 203.0.113.1:7777", address)
 	}
 
 	network.setAddresses("203.0.113.2", "203.0.113.2")
-	controltest.WaitUntil(t, "the new DNS record is published", func() bool {
+	testcheck.WaitUntil(t, "the new DNS record is published", func() bool {
 		return sendHeartbeat() == "" && getPublishedAddress() == "203.0.113.2:7777"
 	})
 	if record := f.Leader.State.GetNode(1); record.AddressVersion != 2 || record.AdvertisedAddress != advertised {

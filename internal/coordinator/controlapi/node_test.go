@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/jointoken"
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -126,7 +127,7 @@ func TestJoinNeedsTokenAndDialBack(t *testing.T) {
 			t.Fatalf("Join returned %v, expected alias 1 in region north", response)
 		}
 	}
-	controltest.WaitUntil(t, "failed joins are rate limited", func() bool {
+	testcheck.WaitUntil(t, "failed joins are rate limited", func() bool {
 		_, err := otherNode.Join(t.Context(), &nodepb.JoinRequest{})
 		return status.Code(err) == codes.ResourceExhausted
 	})
@@ -153,8 +154,8 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 	}
 
 	_ = listener.Close()
-	controltest.WaitUntil(t, "the node is offline", func() bool { return getFacts() == fleet.Offline|fleet.OfflineBeyondGrace })
-	controltest.WaitUntil(t, "the node is online", func() bool {
+	testcheck.WaitUntil(t, "the node is offline", func() bool { return getFacts() == fleet.Offline|fleet.OfflineBeyondGrace })
+	testcheck.WaitUntil(t, "the node is online", func() bool {
 		_, _ = node.sendHeartbeat(t, listener, 1)
 		return getFacts() == 0
 	})
@@ -162,7 +163,7 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 	f.allowLoopbackNodes("1h")
 	expectError(t, "RotateNodeKey", f.operator.RotateNodeKey(t.Context(), node.id), nil)
 	var keys []*nodepb.OrderKey
-	controltest.WaitUntil(t, "a heartbeat is accepted", func() bool {
+	testcheck.WaitUntil(t, "a heartbeat is accepted", func() bool {
 		response, err := node.sendHeartbeat(t, listener, 1)
 		keys = response.GetOrderKeys()
 		return err == nil
@@ -183,12 +184,12 @@ func TestAddressChangeIsDialedBack(t *testing.T) {
 	f.allowLoopbackNodes("5s")
 	node, oldListener := f.joinNode()
 	foreignListener, newListener := f.startListener(f.newNode()), f.startListener(node)
-	controltest.WaitUntil(t, "the address of another node is refused", func() bool {
+	testcheck.WaitUntil(t, "the address of another node is refused", func() bool {
 		response, _ := node.sendHeartbeat(t, foreignListener, 1)
 		return strings.Contains(response.GetAddressError(), "another node identity")
 	})
 	_ = oldListener.Close()
-	controltest.WaitUntil(t, "the new address is accepted", func() bool {
+	testcheck.WaitUntil(t, "the new address is accepted", func() bool {
 		response, err := node.sendHeartbeat(t, newListener, 2)
 		return err == nil && response.AddressError == ""
 	})
@@ -202,7 +203,7 @@ func TestSecondCopyIsRefusedAndKeepsAddressUnchanged(t *testing.T) {
 	f.allowLoopbackNodes("20s")
 	node, listener := f.joinNode()
 	copyListener := f.startListener(node)
-	controltest.WaitUntil(t, "the copy is refused", func() bool {
+	testcheck.WaitUntil(t, "the copy is refused", func() bool {
 		controltest.Must(node.sendHeartbeat(t, listener, 1))
 		_, err := node.sendHeartbeat(t, copyListener, 2)
 		return status.Code(err) == codes.AlreadyExists
@@ -219,7 +220,7 @@ func TestCoordinatorWithoutLeaderRefusesHeartbeats(t *testing.T) {
 	node, listener := f.joinNode()
 	for _, expected := range []codes.Code{codes.Unavailable, codes.OK} {
 		f.Group.SetLeader(expected == codes.OK)
-		controltest.WaitUntil(t, "heartbeats return "+expected.String(), func() bool {
+		testcheck.WaitUntil(t, "heartbeats return "+expected.String(), func() bool {
 			_, err := node.sendHeartbeat(t, listener, 1)
 			return status.Code(err) == expected
 		})
@@ -240,7 +241,7 @@ func TestWorkerProbeOverridesLeaderThatReachesNobody(t *testing.T) {
 	isLeaderIsolated.Store(true)
 	f.allowLoopbackNodes("4s")
 	// The only node is the whole fleet. The third round starts after its timeout.
-	controltest.WaitUntil(t, "the worker has probed three times", func() bool { return listener.handshakeCount.Load() >= 3 })
+	testcheck.WaitUntil(t, "the worker has probed three times", func() bool { return listener.handshakeCount.Load() >= 3 })
 	if member := f.getMember(); member.State != fleet.StateOnline {
 		t.Fatalf("state of a silent node that a worker reaches is %s, expected online", member.State)
 	}

@@ -289,15 +289,15 @@ func (cluster *testCluster) getTotals() (sum totals, err error) {
 
 func (cluster *testCluster) waitUntil(description string, condition func(totals) bool) totals {
 	cluster.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(20 * time.Millisecond) {
-		sum, err := cluster.getTotals()
-		if err == nil && condition(sum) {
-			return sum
+	var sum totals
+	testcheck.WaitForSuccess(cluster.t, waitTimeout, 20*time.Millisecond, func(context.Context) (err error) {
+		sum, err = cluster.getTotals()
+		if err == nil && !condition(sum) {
+			return fmt.Errorf("wait until %s: totals are %+v", description, sum)
 		}
-		if time.Now().After(deadline) {
-			cluster.t.Fatalf("timed out waiting until %s: totals are %+v, error is %v", description, sum, err)
-		}
-	}
+		return err
+	})
+	return sum
 }
 
 func (cluster *testCluster) waitUntilRepaired() totals {

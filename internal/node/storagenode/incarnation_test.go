@@ -3,6 +3,7 @@ package storagenode_test
 import (
 	"testing"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
@@ -26,6 +27,6 @@ func TestRestartedNodeRefusesASupersededCoordinator(t *testing.T) {
 	heartbeatCount := &network.Coordinators[0].HeartbeatCount
 	expectedCount := heartbeatCount.Load() + 3
 	node.Start(t, storagenode.Options{})
-	nodetest.WaitUntil(t, "three heartbeats", func() bool { return heartbeatCount.Load() >= expectedCount })
+	testcheck.WaitUntil(t, "three heartbeats", func() bool { return heartbeatCount.Load() >= expectedCount })
 	node.WaitForStatus(t, node.NewGet(put), piecerpc.StatusOK)
 }

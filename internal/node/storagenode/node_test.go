@@ -29,7 +29,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func waitForOwnerStatus(t *testing.T, node *nodetest.Node, description string, isSatisfied func(storagenode.Status) bool) {
 	t.Helper()
-	nodetest.WaitUntil(t, description, func() bool {
+	testcheck.WaitUntil(t, description, func() bool {
 		actual, err := storagenode.GetStatus(t.Context(), node.DataDirectory)
 		testcheck.RequireNoError(t, err)
 		return actual.Space != nil && isSatisfied(actual)
@@ -58,7 +58,7 @@ func TestHeartbeatsMoveToAnotherCoordinator(t *testing.T) {
 	node, stop := startJoinedNode(t, 2)
 	first, second := node.Network.Coordinators[0], node.Network.Coordinators[1]
 	first.IsFrozen.Store(true)
-	nodetest.WaitUntil(t, "a heartbeat at the second coordinator", func() bool { return second.HeartbeatCount.Load() > 0 })
+	testcheck.WaitUntil(t, "a heartbeat at the second coordinator", func() bool { return second.HeartbeatCount.Load() > 0 })
 	stop()
 
 	// The token names only the first coordinator, so the node must have saved the second.

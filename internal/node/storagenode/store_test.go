@@ -20,7 +20,7 @@ import (
 
 func waitForBinding(t *testing.T, node *nodetest.Node) {
 	t.Helper()
-	nodetest.WaitUntil(t, "the store is bound", func() bool {
+	testcheck.WaitUntil(t, "the store is bound", func() bool {
 		_, err := os.Stat(filepath.Join(node.DataDirectory, "cluster.id"))
 		return err == nil
 	})

@@ -113,7 +113,7 @@ func TestCancelStopsHandlerAndKeepsConnection(t *testing.T) {
 			node, pool := startNode(t, ServerConfig{}), newTestPool(t, PoolConfig{})
 			call, done := newBlockingGet(node.Node, sizeLimit), make(chan *Call, 2)
 			pool.Start(t.Context(), call, done)
-			waitUntil(t, "the handler blocks", func() bool { return node.blockedCount.Load() == 1 })
+			testcheck.WaitUntil(t, "the handler blocks", func() bool { return node.blockedCount.Load() == 1 })
 			testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 
 			call.Cancel()
@@ -122,7 +122,7 @@ func TestCancelStopsHandlerAndKeepsConnection(t *testing.T) {
 			if sizeLimit <= maxFramePayload {
 				testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 			}
-			waitUntil(t, "the handler returns", func() bool { return node.blockedCount.Load() == 0 })
+			testcheck.WaitUntil(t, "the handler returns", func() bool { return node.blockedCount.Load() == 0 })
 			if len(done) != 0 || pool.GetConnectionStatus(node.ID).State != Connected {
 				t.Errorf("%d further completions and connection state %d, expected 0 and %d", len(done), pool.GetConnectionStatus(node.ID).State, Connected)
 			}
@@ -156,7 +156,7 @@ func TestConcurrentCallsSurviveRandomCancellation(t *testing.T) {
 	workers.Wait()
 
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
-	waitUntil(t, "every request is answered", func() bool { return !pool.listConnections()[0].isStalledFor(0) })
+	testcheck.WaitUntil(t, "every request is answered", func() bool { return !pool.listConnections()[0].isStalledFor(0) })
 	node.pieces.Range(func(_, value any) bool {
 		if data := value.(PutItem).Data; len(data) >= 16 && bytes.HasSuffix(data, make([]byte, 16)) {
 			t.Errorf("a piece of %d bytes was sent from a buffer after its call completed", len(data))

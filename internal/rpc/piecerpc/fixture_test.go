@@ -206,12 +206,3 @@ func requireError(t testing.TB, actual, expected error) {
 		t.Fatalf("error is %v, expected %v", actual, expected)
 	}
 }
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}

@@ -29,7 +29,7 @@ func TestEveryRequestToBackloggedConnectionsIsAnswered(t *testing.T) {
 			t.Fatalf("status is %v, expected %v", status, StatusNotFound)
 		}
 	}
-	waitUntil(t, "the flushers exit", func() bool {
+	testcheck.WaitUntil(t, "the flushers exit", func() bool {
 		pool.flushes.mutex.Lock()
 		defer pool.flushes.mutex.Unlock()
 		return pool.flushes.flusherCount == 0

@@ -48,7 +48,7 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	if actual != [...]ConnectionState{Connected, Disconnected, Connected} {
 		t.Fatalf("the connection states are %v, expected only the second node to be disconnected", actual)
 	}
-	waitUntil(t, "the evicted connection closes", func() bool { return second.server.GetConnectionCount() == 0 })
+	testcheck.WaitUntil(t, "the evicted connection closes", func() bool { return second.server.GetConnectionCount() == 0 })
 
 	done := make(chan *Call, 2)
 	blocked := newBlockingGet(third.Node, 1)
@@ -79,7 +79,7 @@ func TestConnectionWithoutAnIdleReaderServesCallsAndDetectsAClose(t *testing.T) 
 	}
 	callers.Wait()
 	connection := pool.findConnection(node.Node)
-	waitUntil(t, "the reader has paused", func() bool {
+	testcheck.WaitUntil(t, "the reader has paused", func() bool {
 		connection.mutex.Lock()
 		defer connection.mutex.Unlock()
 		return connection.isReaderPaused
@@ -133,7 +133,7 @@ func TestFrozenNodesDoNotExhaustDialLimit(t *testing.T) {
 		_, frozen, _ := listenAsNode(t)
 		pool.Start(t.Context(), newMissingGet(frozen), done)
 	}
-	waitUntil(t, "a dial permit is in use", func() bool { return len(pool.dialer.permits) > 0 })
+	testcheck.WaitUntil(t, "a dial permit is in use", func() bool { return len(pool.dialer.permits) > 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	testcheck.RequireNoError(t, pool.Do(ctx, newMissingGet(node.Node)))

@@ -66,7 +66,7 @@ func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 	}
 	_, err := dialRaw(t, node.Node).Write(wire)
 	testcheck.RequireNoError(t, err)
-	waitUntil(t, "responses hold memory", func() bool {
+	testcheck.WaitUntil(t, "responses hold memory", func() bool {
 		const probeSize = MinMemoryLimit * 3 / 8
 		if node.server.responseBudget.TryAcquire(probeSize) {
 			node.server.responseBudget.Release(probeSize)
@@ -87,7 +87,7 @@ func TestOneConnectionCannotHoldEveryPermitOfTheLink(t *testing.T) {
 	}
 	// The node reads the requests of a connection in order, so it has received all of them after this call.
 	testcheck.RequireNoError(t, stalledPool.Do(t.Context(), newMissingGet(node.Node)))
-	waitUntil(t, "a get holds a permit", func() bool { return node.blockedCount.Load() > 0 })
+	testcheck.WaitUntil(t, "a get holds a permit", func() bool { return node.blockedCount.Load() > 0 })
 
 	for _, priority := range []Priority{Background, Foreground} {
 		testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, priority, newPutItem(1, 128<<10)))
@@ -103,14 +103,14 @@ func TestRequestBeyondMemoryLimitIsRefusedAsBusy(t *testing.T) {
 	for range cap(done) {
 		pool.Start(ctx, &Call{Node: node.Node, Puts: []PutItem{blocking, newPutItem(3, 1)}}, done)
 	}
-	waitUntil(t, "both puts block", func() bool { return node.blockedCount.Load() == 2 })
+	testcheck.WaitUntil(t, "both puts block", func() bool { return node.blockedCount.Load() == 2 })
 	requireError(t, pool.Do(t.Context(), &Call{Node: node.Node, Puts: []PutItem{item}}), ErrBusy)
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 
 	cancel()
 	<-done
 	<-done
-	waitUntil(t, "both puts return", func() bool { return node.blockedCount.Load() == 0 })
+	testcheck.WaitUntil(t, "both puts return", func() bool { return node.blockedCount.Load() == 0 })
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 }
 
@@ -119,7 +119,7 @@ func TestConnectionLimitEvictsOnlyIdleConnections(t *testing.T) {
 	idlePool, activePool := newTestPool(t, PoolConfig{}), newTestPool(t, PoolConfig{})
 	testcheck.RequireNoError(t, idlePool.Do(t.Context(), newMissingGet(node.Node)))
 	activePool.Start(t.Context(), newBlockingGet(node.Node, 1), make(chan *Call, 1))
-	waitUntil(t, "the second client replaces the first", func() bool {
+	testcheck.WaitUntil(t, "the second client replaces the first", func() bool {
 		return node.blockedCount.Load() == 1 && idlePool.GetConnectionStatus(node.ID).State == Disconnected
 	})
 	requireError(t, idlePool.Do(t.Context(), newMissingGet(node.Node)), ErrRefused)

@@ -33,7 +33,7 @@ func TestWarmConnectionsArePacedAndEvictedLast(t *testing.T) {
 	if elapsed, minimum := time.Since(startedAt), (retainedCount-1)*time.Second/dialsPerSecond; passedCount != retainedCount || elapsed < minimum {
 		t.Errorf("%d nodes were passed in %s, expected %d in at least %s", passedCount, elapsed, retainedCount, minimum)
 	}
-	waitUntil(t, "the retained nodes are connected", func() bool { return countConnected(pool, nodes) == retainedCount })
+	testcheck.WaitUntil(t, "the retained nodes are connected", func() bool { return countConnected(pool, nodes) == retainedCount })
 	for _, node := range nodes[retainedCount:] {
 		testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node)))
 	}
@@ -49,7 +49,7 @@ func TestWarmConnectionsArePacedAndEvictedLast(t *testing.T) {
 		pool.mutex.Unlock()
 	}
 	testcheck.RequireNoError(t, pool.WarmConnections(t.Context(), replacements, 1000, nil))
-	waitUntil(t, "the other nodes are connected", func() bool { return countConnected(pool, replacements) == retainedCount })
+	testcheck.WaitUntil(t, "the other nodes are connected", func() bool { return countConnected(pool, replacements) == retainedCount })
 }
 
 func TestRetainedConnectionIsEvictedIfAllOthersAreActive(t *testing.T) {

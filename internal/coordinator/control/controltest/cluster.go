@@ -143,13 +143,3 @@ func (cluster *Cluster) SetFollowerPaused(isPaused bool) {
 	cluster.log.isPaused = isPaused
 	cluster.log.deliverEntries()
 }
-
-// WaitUntil fails the test unless isDone becomes true within 30 seconds.
-func WaitUntil(t testing.TB, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !isDone(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}

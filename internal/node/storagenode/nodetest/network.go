@@ -29,8 +29,6 @@ import (
 const (
 	// StartTime is far from the wall clock, which a node must not use.
 	StartTime = clustertime.Time(1000 * time.Hour)
-	// waitTimeout is reached only by a failing test.
-	waitTimeout = time.Minute
 )
 
 // State is shared by the coordinators of a Network.
@@ -80,16 +78,6 @@ type Coordinator struct {
 	server  *grpc.Server
 }
 
-// WaitUntil polls isSatisfied, and ends the test if it does not become true.
-func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isSatisfied(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s: %s", waitTimeout, description)
-		}
-	}
-}
-
 // NewNetwork starts coordinators that run until the test ends.
 func NewNetwork(t testing.TB, coordinatorCount int) *Network {
 	t.Helper()
@@ -131,7 +119,7 @@ func (network *Network) AccessState(access func(*State)) {
 // WaitForState waits until isSatisfied, which runs with the state locked, is true.
 func (network *Network) WaitForState(t testing.TB, description string, isSatisfied func(*State) bool) {
 	t.Helper()
-	WaitUntil(t, description, func() (result bool) {
+	testcheck.WaitUntil(t, description, func() (result bool) {
 		network.AccessState(func(state *State) { result = isSatisfied(state) })
 		return result
 	})

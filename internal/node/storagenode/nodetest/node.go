@@ -82,14 +82,14 @@ func (node *Node) Start(t testing.TB, options storagenode.Options) (stop func())
 	t.Cleanup(stop)
 	node.pool.Close()
 	node.pool = piecerpc.NewPool(piecerpc.PoolConfig{})
-	WaitUntil(t, "the node accepts connections", func() bool { return t.Failed() || node.pool.Connect(ctx, node.Node) == nil })
+	testcheck.WaitUntil(t, "the node accepts connections", func() bool { return t.Failed() || node.pool.Connect(ctx, node.Node) == nil })
 	return stop
 }
 
 // WaitForStatus waits until a get of item has the expected status.
 func (node *Node) WaitForStatus(t testing.TB, item piecerpc.GetItem, expected piecerpc.Status) {
 	t.Helper()
-	WaitUntil(t, fmt.Sprintf("get of piece %s has status %q", item.Order.Piece, expected), func() bool {
+	testcheck.WaitUntil(t, fmt.Sprintf("get of piece %s has status %q", item.Order.Piece, expected), func() bool {
 		call := piecerpc.Call{Gets: []piecerpc.GetItem{item}}
 		return node.SendCall(t.Context(), &call) == nil && call.GetResults[0].Status == expected
 	})

@@ -160,9 +160,7 @@ func (cluster *Cluster) checkLogs(t testing.TB) {
 // WaitUntil ends the test with the last error of check unless it passes within WaitTimeout.
 func WaitUntil(t testing.TB, check func(ctx context.Context) error) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), WaitTimeout)
-	defer cancel()
-	testcheck.RequireNoError(t, poll.WaitUntil(ctx, pollInterval, func() error { return check(ctx) }))
+	testcheck.WaitForSuccess(t, WaitTimeout, pollInterval, check)
 }
 
 // WaitForStatus returns the first complete status that matches.
