@@ -42,6 +42,8 @@ would leave a window in which a stolen admin can act.
 - A suspension can end, and two admins can have separate files, so the entry with the latest wall time wins. A resumption only
   cancels an entry: the file never grants access that the backup denies.
 - Repeating a deletion was rejected, because a restore is the only way to undo a mistaken purge. The account is disabled instead.
+- A rotated key whose grace has ended is revoked. Letting it expire at the restore's start time listed it as active,
+  because that time is 10 s ahead of the wall clock.
 - Not solved: a caller of the provisioning API has to write the file itself.
 
 **Partitions.** A coordinator without a control leader authorizes from its last state for 35 s: 5 s in `CheckCurrent`, and then

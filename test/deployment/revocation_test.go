@@ -24,7 +24,7 @@ var accountRevocations = map[string]struct {
 	isSuspended bool
 }{
 	"revoked":   {[]string{"key revoke KEY"}, admin.KeyRevoked, false},
-	"rotated":   {[]string{"key rotate KEY --grace 0s"}, admin.KeyExpired, false},
+	"rotated":   {[]string{"key rotate KEY --grace 0s"}, admin.KeyRevoked, false},
 	"rotating":  {[]string{"key rotate KEY"}, admin.KeyActive, false},
 	"suspended": {[]string{"account suspend suspended"}, admin.KeyActive, true},
 	"resumed":   {[]string{"account suspend resumed", "account resume resumed"}, admin.KeyActive, false},

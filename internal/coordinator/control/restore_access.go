@@ -19,10 +19,14 @@ func (change *Change) RestoreKeyRevocation(id string) {
 	}
 }
 
-// RestoreKeyExpiry makes the access key id expire within remainingGrace.
+// RestoreKeyExpiry makes the access key id expire within remainingGrace, or revokes it if that has ended.
 func (change *Change) RestoreKeyExpiry(id string, remainingGrace time.Duration) {
+	if remainingGrace <= 0 {
+		change.RestoreKeyRevocation(id)
+		return
+	}
 	key := proto.CloneOf(change.state.GetKey(id))
-	expiresAt := int64(change.Time.Add(max(remainingGrace, 0)))
+	expiresAt := int64(change.Time.Add(remainingGrace))
 	if key != nil && (key.ExpiresAt == 0 || expiresAt < key.ExpiresAt) {
 		key.ExpiresAt = expiresAt
 		change.state.keys.put(change.Store, key)
