@@ -188,7 +188,7 @@ func (change *Change) MarkExited(alias ids.NodeAlias, minScanEpoch fleet.Epoch) 
 	case facts.HasAny(fleet.Disqualified | fleet.Suspended):
 		reason = "is " + string(facts.Summarize())
 	case facts.HasAny(fleet.Contained | fleet.ContainmentOverdue):
-		reason = "owes an audit"
+		reason = "has a pending challenge"
 	case uint64(minScanEpoch) < node.ExitEpoch:
 		reason = fmt.Sprintf("was scanned at fleet epoch %d, expected at least %d", minScanEpoch, node.ExitEpoch)
 	default:

@@ -96,7 +96,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			}},
 			{name: "slots name the node", report: newBacklog(7, 0), expectedRemaining: 7},
 			{name: "no node can take the pieces", report: newBacklog(3, 2), expectedRemaining: 3, expectedReason: "2 pieces cannot be moved"},
-			{name: "an audit is owed", report: clean, facts: fleet.Contained, expectedReason: "owes an audit"},
+			{name: "a challenge is pending", report: clean, facts: fleet.Contained, expectedReason: "has a pending challenge"},
 			{name: "the node is suspended", report: clean, facts: fleet.Suspended, expectedReason: "suspended"},
 			{name: "a challenge is open without containment", report: clean, hasOpenChallenge: true, expectedReason: "audit of the node is not finished"},
 			{name: "nothing blocks", report: clean, isExited: true},

@@ -64,7 +64,7 @@ func describeFactBlocker(facts fleet.Facts) string {
 	case facts.HasAny(fleet.Suspended):
 		return "the node is suspended"
 	case facts.HasAny(fleet.Contained | fleet.ContainmentOverdue):
-		return "the node owes an audit"
+		return "the node has a pending challenge"
 	default:
 		return ""
 	}

@@ -63,7 +63,7 @@ func (r *run) checkHealth(ctx context.Context) error {
 			isRecovered = node.State == fleet.StateExited
 		}
 		if !isRecovered {
-			return fmt.Errorf("%s is %s with %d pieces, %d debts and %d failed audits", name, node.State, node.PieceCount, node.AuditsPending, node.AuditsFailed)
+			return fmt.Errorf("%s is %s with %d pieces, %d pending challenges and %d failed audits", name, node.State, node.PieceCount, node.AuditsPending, node.AuditsFailed)
 		}
 	}
 	status, err := r.Admin.GetStatus(ctx)

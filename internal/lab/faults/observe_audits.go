@@ -89,7 +89,7 @@ func (observer *auditObserver) checkClosedDebts(name string, before, after *audi
 			passCount--
 			observer.passedDebts = append(observer.passedDebts, passedDebt{node: name, challenge: challenge, seenAt: trace.GetTime()})
 		default:
-			observer.run.report.expect(CheckDebtKept, false, "the debt of %s for piece %s closed with neither a pass nor a failure", name, getPieceID(challenge))
+			observer.run.report.expect(CheckDebtKept, false, "the pending challenge of %s for piece %s closed with neither a pass nor a failure", name, getPieceID(challenge))
 		}
 	}
 }
@@ -107,6 +107,6 @@ func (observer *auditObserver) checkPassedDebts(traces nodeTraces) {
 		wasServed := slices.ContainsFunc(traces[debt.node], func(event trace.Event) bool {
 			return event.Kind == trace.KindGet && event.Piece == piece && event.FirstStripe == debt.challenge.GetStripeIndex() && event.AnsweredAt <= debt.seenAt
 		})
-		observer.run.report.expect(CheckDebtKept, wasServed, "the debt of %s for piece %s closed without a failure, but the node never served it", debt.node, piece)
+		observer.run.report.expect(CheckDebtKept, wasServed, "the pending challenge of %s for piece %s closed without a failure, but the node never served it", debt.node, piece)
 	}
 }

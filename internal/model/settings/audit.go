@@ -41,7 +41,7 @@ var (
 	}, time.Second)
 	ContainmentDeadline = defineDuration(Definition{
 		Name: "containment.deadline", Default: "24h", Development: "60s",
-		Help: "An owed challenge fails after the node has been online this long without answering it.",
+		Help: "A pending challenge fails after the node has been online this long without answering it.",
 	}, time.Second)
 	ReputationDisqualifyDelay = defineDuration(Definition{
 		Name: "reputation.disqualify_delay", Default: "24h", Development: "10s",

@@ -73,9 +73,9 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 		rows.addRow("Vetting", "%d of %d audits passed, at least %s remaining",
 			network.AuditsPassed, network.VettingRequiredPasses, time.Duration(network.VettingRemainingSeconds)*time.Second)
 	}
-	rows.addRow("Audits", "%d passed, %d failed, %d owed", network.AuditsPassed, network.AuditsFailed, len(network.OwedAudits))
+	rows.addRow("Audits", "%d passed, %d failed, %d pending", network.AuditsPassed, network.AuditsFailed, len(network.OwedAudits))
 	for _, record := range network.OwedAudits {
-		rows.addRow("Owed audit", "%s", record)
+		rows.addRow("Pending audit", "%s", record)
 	}
 	for _, record := range network.FailedAudits {
 		rows.addRow("Failed audit", "%s", record)

@@ -64,7 +64,7 @@ func writeNodes(output io.Writer, nodes []admin.Node) {
 		"PIECES",
 		"PASSED",
 		"FAILED",
-		"OWED",
+		"PENDING",
 		"OWNER",
 		"VERSION",
 		"CONTACT",

@@ -17,7 +17,7 @@ const nodeArgumentHelp = "\n\nNODE is a node ID from \"nimbara admin nodes\", or
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
-	show := adminaction.Bind(newNodeCommand("show", "Show a node's audit score, owed challenges and failures"),
+	show := adminaction.Bind(newNodeCommand("show", "Show a node's audit score, pending challenges and failures"),
 		func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
 			return invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 		}, writeReport)

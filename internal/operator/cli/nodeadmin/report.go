@@ -24,7 +24,7 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 		cli.WriteRow(output, "Last verdict", verdict.Time.Format(time.RFC3339)+" "+strconv.Quote(verdict.Reason))
 	}
 	cli.WriteRow(output, "Pieces", report.PieceCount)
-	cli.WriteRow(output, "Audits", fmt.Sprintf("%d passed, %d failed, %d owed", report.AuditsPassed, report.AuditsFailed, report.AuditsPending))
+	cli.WriteRow(output, "Audits", fmt.Sprintf("%d passed, %d failed, %d pending", report.AuditsPassed, report.AuditsFailed, report.AuditsPending))
 	cli.WriteRow(output, "Score", fmt.Sprintf("%.1f (suspension at %.0f)", report.Score, report.ScoreLimit))
 	if passedAt := report.LastAuditPassedAt; passedAt != nil {
 		cli.WriteRow(output, "Last passed", passedAt.Format(time.RFC3339))
@@ -44,6 +44,6 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 		writeShare(failure.ChallengedShare, failure.Cause)
 	}
 	for _, pending := range report.Owed {
-		writeShare(pending.ChallengedShare, fmt.Sprintf("owed (%.0f s online)", pending.OnlineSeconds))
+		writeShare(pending.ChallengedShare, fmt.Sprintf("pending (%.0f s online)", pending.OnlineSeconds))
 	}
 }
