@@ -275,3 +275,14 @@ nodes returned without a repair; maintenance deferred repair until it expired; d
 
 Left open are the cases at the end of [the service score](service-score.md#open). A failover also resets the scores below the limit, and the
 relapse penalty. While those 80 nodes went offline, repair read 38 MB and wrote nothing.
+
+## A model's review of transfers and the repair worker
+
+A model that had not written this code read the scheduler, the piece protocol, the client's data path and the worker for buffer lifetimes,
+the verification of each range and receipt, and late commits. It found no way to lose data or return wrong bytes. The coordinator's side of
+late receipts was not read, and the spill file was only read.
+
+It found that one stalled reader made a node busy for all others, that trickling holders outlasted the duplicate budget, and that packet loss
+made large transfers three to four times as slow as necessary. [Real TCP](real-tcp.md) has the fixes and the runs on 150 machines. Holders that
+trickle, lie or are always busy were tested only in-process. Left open: the worker's backlog with long jobs, readers with many connections,
+and the 16 GiB of spill files, which is not divided between accounts.

@@ -106,6 +106,6 @@ upload without free memory starts there, and waits for memory only after 1 MiB s
 A reader requests 32 MiB at once, because growing from one window would cost a round trip per doubling. It takes no more read-ahead
 than stays free, so slow readers cannot exhaust the budget.
 
-## Not measured
+## Real links
 
-Real TCP with loss and slow start, congestion control algorithms, and the seeks that ranges cost a hard disk.
+Loss, congestion control and the seeks that ranges cost a hard disk are in [Real TCP](real-tcp.md).
