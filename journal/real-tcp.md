@@ -95,4 +95,5 @@ still moved at most 1.02 times the useful bytes.
 A worker's backlog settles at 256 MiB plus 4 s of its throughput, and a job counts in full until its last write ends. By Little's law, jobs
 that take 8 s would then hold a worker to about 64 MB/s however large the fleet is. These runs were too short to show that. Counting only a job's
 remaining bytes gave 640 against 590 MB/s on 420 emulated `random` links, with 2.1 against 1.7 GiB, in one run each on a loaded machine.
-That is within the noise, so it was not kept. It needs a storm of several minutes with some targets near 1 Mbit/s.
+With one `internet` link in 20 at 2 Mbit/s, it took 27.7 against 19.0 s at a load of 190. Both differences are within the noise, so it was not kept.
+The question needs a storm of several minutes with slow targets on an idle machine.
