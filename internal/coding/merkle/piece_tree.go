@@ -12,17 +12,26 @@ import (
 // success it appends the piece's leaf hashes, which AppendProof needs, to leaves.
 // It returns ErrInvalidGeometry or ErrInvalidProof, and accepts any input.
 func VerifyPiece(leaves []byte, root ids.Hash, geometry Geometry, number ids.PieceNumber, data, path []byte) ([]byte, error) {
+	leaves, _, err := proveWholePiece(leaves, root, geometry, number, data, path)
+	return leaves, err
+}
+
+// proveWholePiece is VerifyPiece, and on success also returns the piece root.
+func proveWholePiece(
+	leaves []byte, root ids.Hash, geometry Geometry, number ids.PieceNumber, data, path []byte,
+) ([]byte, ids.Hash, error) {
 	if err := geometry.Validate(); err != nil {
-		return leaves, err
+		return leaves, ids.Hash{}, err
 	}
 	if err := validateInput(geometry, number, geometry.GetFullRange(), data, path); err != nil {
-		return leaves, err
+		return leaves, ids.Hash{}, err
 	}
 	extended := AppendLeaves(leaves, geometry, number, data)
-	if err := verifyPath(root, number, HashLeaves(geometry, number, extended[len(leaves):]), path); err != nil {
-		return leaves, err
+	pieceRoot := HashLeaves(geometry, number, extended[len(leaves):])
+	if err := verifyPath(root, number, pieceRoot, path); err != nil {
+		return leaves, ids.Hash{}, err
 	}
-	return extended, nil
+	return extended, pieceRoot, nil
 }
 
 // VerifyRange checks data, the shares of stripes in piece number, and their proof

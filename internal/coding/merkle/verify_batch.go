@@ -17,8 +17,10 @@ type Verification struct {
 	Number     ids.PieceNumber
 	Data, Path []byte
 
-	Leaves []byte
-	Err    error
+	// Leaves and PieceRoot are zero unless Err is nil.
+	Leaves    []byte
+	PieceRoot ids.Hash
+	Err       error
 }
 
 // VerifyPieces sets the results of each verification. It hashes adjacent pieces of one
@@ -32,8 +34,9 @@ func VerifyPieces(verifications []Verification) {
 		if count < sha256batch.MinLaneCount || !verifySingleShares(verifications[:count]) {
 			count = max(count, 1)
 			for index := range count {
-				next := &verifications[index]
-				next.Leaves, next.Err = VerifyPiece(nil, next.Root, next.Geometry, next.Number, next.Data, next.Path)
+				piece := &verifications[index]
+				piece.Leaves, piece.PieceRoot, piece.Err = proveWholePiece(
+					nil, piece.Root, piece.Geometry, piece.Number, piece.Data, piece.Path)
 			}
 		}
 		verifications = verifications[count:]
@@ -54,9 +57,10 @@ func verifySingleShares(batch []Verification) bool {
 	}
 	leaves := AppendStripeLeaves(make([]byte, 0, len(batch)*HashSize), 0, numbers, bodies)
 	hashes := make([]byte, 0, laneCount*HashSize)
+	var pieceRoots [laneCount]ids.Hash
 	for index, number := range numbers {
-		pieceRoot := bindPieceRoot(batch[index].Geometry, number, getHash(leaves, index))
-		hashes = append(hashes, pieceRoot[:]...)
+		pieceRoots[index] = bindPieceRoot(batch[index].Geometry, number, getHash(leaves, index))
+		hashes = append(hashes, pieceRoots[index][:]...)
 	}
 	var pairs [laneCount][2 * HashSize]byte
 	for level := range segmentTreeHeight {
@@ -77,7 +81,9 @@ func verifySingleShares(batch []Verification) bool {
 		}
 	}
 	for index := range batch {
-		batch[index].Leaves, batch[index].Err = leaves[index*HashSize:][:HashSize:HashSize], nil
+		batch[index].Leaves = leaves[index*HashSize:][:HashSize:HashSize]
+		batch[index].PieceRoot = pieceRoots[index]
+		batch[index].Err = nil
 	}
 	return true
 }

@@ -63,6 +63,13 @@ func TestVerifyPiecesMatchesVerifyPiece(t *testing.T) {
 			if (actual.Err != nil) != isDamaged[index] || !bytes.Equal(actual.Leaves, expectedLeaves) {
 				t.Fatalf("seed %d: piece %d has leaves %x and error %v, expected %x and damage %t", seed, index, actual.Leaves, actual.Err, expectedLeaves, isDamaged[index])
 			}
+			var expectedRoot ids.Hash
+			if !isDamaged[index] {
+				expectedRoot = HashPiece(actual.Geometry, actual.Number, actual.Data)
+			}
+			if actual.PieceRoot != expectedRoot {
+				t.Fatalf("seed %d: piece %d has root %s, expected %s", seed, index, actual.PieceRoot, expectedRoot)
+			}
 		}
 	}
 }

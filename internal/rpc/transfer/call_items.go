@@ -148,11 +148,8 @@ func (call *call) verifyRanges() {
 	}
 	merkle.VerifyPieces(verifications)
 	for index, request := range batchedRequests {
-		verified := &verifications[index]
-		request.setVerificationError(verified.Err)
-		if verified.Err == nil {
-			request.pieceRoot = merkle.HashLeaves(verified.Geometry, verified.Number, verified.Leaves)
-		}
+		request.pieceRoot = verifications[index].PieceRoot
+		request.setVerificationError(verifications[index].Err)
 	}
 }
 
