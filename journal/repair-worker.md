@@ -89,5 +89,36 @@ That is 22% less in the quiet rounds, where the target allows 10%. Two causes we
   coded with the others of its segment, so it is loaded into the cache twice, and its path is hashed twice.
 
 `GOGC=100` halved the peak memory and saved no CPU. 3,000 jobs in progress beat 8,192 on a noisy host (5,865 against 4,120, and a
-customer p99 of 179 against 496 ms), hence the limit of 4,096; that was not repeated on a quiet one. The next step is to let the
-rebuilder verify pieces of one stripe, as a299222 did.
+customer p99 of 179 against 496 ms), hence the limit of 4,096; that was not repeated on a quiet one.
+
+### Profile
+
+`storm --nodes 140 --segments 8000` with one customer request a second, on a shared host with GFNI and a load average near 200.
+One profile of 515 samples, which includes the growth of the heap:
+
+| Part of the worker | CPU |
+|---|---|
+| Sending and receiving, with TLS | 23% |
+| Rebuilding | 14% |
+| of which output buffers; the second hash of the paths | 2.7%; 1.7% |
+| Verifying the pieces that were read | 12% |
+| Reviewing slow calls | 4.7% |
+| Recording receipts | 4.5% |
+| Stack growth, within these and other parts | 3.5% |
+
+**Verifying in the rebuilder, as a299222 did, was not built.** The scheduler already hashes 16 pieces at once, and the data must be
+hashed in either design, so the estimated gain is 5% of the worker's CPU. The scheduler would have to return unverified ranges, and
+its service reports count verified bytes.
+
+Two smaller costs were removed. Each had 1.2% of the samples, and they overlap:
+
+- The scheduler hashed each piece root again after `VerifyPieces`, which now returns it. The worker took 0.670 ms a segment before and
+  0.667 ms after, in one run each, which is within the noise.
+- `hashLevels` was inlined, which gave `hashSubtree` a stack frame of 9 KiB even for one leaf. Its removal was not timed.
+
+Neither closes the gap. A third run logged every call, and did not confirm that frozen nodes cause the slow start: the calls that ended
+because their node was marked offline did so within 250 ms of the first read, and the own-link limit rose from 29 to 1,800 in about 100 ms.
+Instead, the first seven groups ran in step: they read until 0.7 to 1.0 s, started to write at 0.8 to 1.1 s, and ended at 1.5 to 1.7 s.
+Two later groups took 0.2 and 0.4 s from their start to their first read. `placeJobs` shares the core limiter with coding, which may be the
+cause. The overloaded host distorts all of these times, so the next step is the same trace on a quiet one, with `maxBacklogJobs` at
+4,096 and at 8,192.

@@ -49,7 +49,10 @@ func appendPieceLeaves(leaves []byte, number ids.PieceNumber, stripeIndex, share
 }
 
 // hashLevels returns the root of the tree over leaves. Pairing the nodes of each level,
-// and promoting an unpaired last one, gives the same tree as splitSubtree.
+// and promoting an unpaired last one, gives the same tree as splitSubtree. Inlining would add
+// levelStorage to each stack frame of hashSubtree, which grows a new goroutine's stack even for one leaf.
+//
+//go:noinline
 func hashLevels(leaves []byte) ids.Hash {
 	var storage levelStorage
 	for len(leaves) > HashSize {
