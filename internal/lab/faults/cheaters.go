@@ -18,10 +18,18 @@ func (r *run) listCheats() [schedule.CheaterCount]host.Cheat {
 	return [...]host.Cheat{host.CheatDrop, host.CheatStall, host.CheatCorrupt, serviceCheat}
 }
 
+// recordCheater notes whether the cheater name has pieces while it is unserving. Without any it
+// recovers after its penalty, since no read can test it.
+func (r *run) recordCheater(name string, facts fleet.Facts, pieceCount uint64) {
+	if facts.HasAny(fleet.Unserving) {
+		r.wasEmptyWhileUnserving[name] = pieceCount == 0
+	}
+}
+
 // isCaught reports whether facts show the consequence that the cheater name deserves.
 func (r *run) isCaught(name string, facts fleet.Facts) bool {
 	if slices.Contains(serviceCheats, r.listCheats()[slices.Index(r.schedule.Cheaters, name)]) {
-		return facts.HasAny(fleet.Unserving)
+		return facts.HasAny(fleet.Unserving) || r.wasEmptyWhileUnserving[name]
 	}
 	return facts.HasAny(verdictFacts)
 }

@@ -24,6 +24,7 @@ const verdictFacts = fleet.Suspended | fleet.Disqualified
 // waitForHealth reports a violation unless the cluster recovers within HealTimeout.
 func (r *run) waitForHealth(ctx context.Context) {
 	startedAt := time.Now()
+	r.wasEmptyWhileUnserving = map[string]bool{}
 	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 	defer cancel()
 	err := poll.WaitUntil(ctx, pollInterval, func() error {
@@ -56,6 +57,7 @@ func (r *run) checkHealth(ctx context.Context) error {
 		name, isRecovered := r.nodes[node.Alias].Name, node.State == fleet.StateOnline && node.AuditsPending == 0
 		switch {
 		case slices.Contains(r.schedule.Cheaters, name):
+			r.recordCheater(name, node.Facts, node.PieceCount)
 			isRecovered = r.isCaught(name, node.Facts)
 		case r.isDamaged[node.Alias]:
 			isRecovered = true

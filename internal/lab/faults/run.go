@@ -126,6 +126,8 @@ type run struct {
 	// preloadedHealth is keyed by segment size.
 	preloadedHealth map[int]int
 	isRestored      bool
+	// wasEmptyWhileUnserving is keyed by cheater name, and covers the latest wait for health.
+	wasEmptyWhileUnserving map[string]bool
 	// faultsStartedAt and capRemovedAt are trace.GetTime values.
 	faultsStartedAt, capRemovedAt time.Duration
 
