@@ -9,7 +9,7 @@ EPYC virtual machine with 125 GiB of memory and one virtual disk, and ran nothin
 give each run's wait for the host's CPUs, summed over the virtual CPUs and over all commands of the run.
 
 Cells list runs 1, 2 and 3, with the median in bold where it is marked. The first two sections are the first comparison, whose decimals were mostly
-truncated. [The second comparison](#the-second-comparison) has the current figures.
+truncated. [The second comparison](#the-second-comparison) has the figures of the release.
 
 ## Repair under traffic, and 29 KiB objects at saturation
 
@@ -248,7 +248,7 @@ The uncapped rate is lower than the 13,144 to 13,937 above. The machine differed
 ### Tails, combined faults and breadth
 
 Only `fac932c516d814e8ba65d6d49ae0e42ca2d9ac5a` ran, whose put window had a queue delay of 18 ms instead of 30. The runs waited 9.3, 116.5 and 20.7 s
-for the host's CPUs. `breadth --json` ran in the first only, and docs/performance.md has its transfers, listings and deletes. Creating its 1 million keys took 21.7 s.
+for the host's CPUs. `breadth --json` ran in the first only, and [the summary](#one-customer-one-operation-at-a-time) has its transfers, listings and deletes. Creating its 1 million keys took 21.7 s.
 
 | `tails --json`, no errors | Write p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Pieces at acknowledgement |
 |---|---|---|---|
@@ -266,3 +266,133 @@ for the host's CPUs. `breadth --json` ran in the first only, and docs/performanc
 | Calm p99, ms | 59, 113, 69 |
 | Storm p99, ms | 157, 190, 167 |
 | Cheaters caught, of 4 | 4, 4, 4 |
+
+## Summary at release a299222
+
+These tables summarise the second comparison, which names the commit of each run. A cell is the median of three runs, with the worst in
+parentheses. The targets are those of that time.
+
+### Repair of a regional loss
+
+```
+nimbara-lab storm --nodes 400 --segments 100000 --json                     # with traffic
+nimbara-lab storm --uploads 0 --downloads 0 --calm 2s --json               # without traffic
+nimbara-lab storm --segments 40000 --bandwidth-limit 100MB --json          # with a limit
+nimbara-lab storm --segments 40000 --kill-leader --second-loss --cheaters --json
+```
+
+`storm` preloads 29 KiB segments, runs 100 writes and 300 reads a second through S3 in an open loop, and freezes a region with 15% of the
+nodes, which injures 87% of the segments. Time to safe runs from the first node marked offline until a scan finds no segment below the
+threshold. It then verifies every piece and reads every object. No run had a failed request, a lost or wrong object, or a penalised honest node.
+
+| Run | Figure | 35f7ef1 | Release | Floor | Ratio | Target |
+|---|---|---|---|---|---|---|
+| With traffic | Segments a second | 5,217 (4,811) | **12,689** (10,463) | 33,923 | 0.37 | 10,000 |
+| | Time to safe, s | 16.7 (18.1) | 6.9 (8.3) | | | |
+| | CPU per segment less the calm rate, ms | 1.27 (1.31) | 1.22 (1.47) | 0.66 | 1.8 | 1.5 |
+| | CPU per segment including the traffic's, ms | | 2.38 (2.68) | | | |
+| | Storm p99, worst 10 s, ms | 261 (338) | 224 (235) | | | 250 |
+| | Calm p99, ms | 81 (94) | 46 (67) | | | |
+| | Mean pieces at acknowledgement | 79.9 (79.9) | 79.9 (79.9) | | | 76 |
+| Without traffic | Segments a second | | 20,252 (19,877) | 33,923 | 0.60 | |
+| | CPU per segment, nothing subtracted, ms | | **1.24** (1.46) | 0.66 | 1.9 | 1.5 |
+| With a limit | Time to safe over minimum bytes / limit | | 1.04 (1.05) | 1 | 1.04 | 1.15 |
+| | Peak, MB/s | | 96.7 (96.8) | | | 100 |
+| | Calm p99, ms | | 41 (56) | | | |
+| | Storm p99, ms | | 63 (101) | | | |
+| | Storm p99 over calm p99 | | 1.5 (1.8) | | | 2 |
+| Leader killed, second loss, cheaters | Segments a second | | 4,828 (4,643) | | | |
+| | Storm p99, ms | | 167 (190) | | | |
+| | Cheaters caught | | 4 of 4 | | | |
+
+- The release's runs with traffic are from another machine than the baseline's. The build that alternated with the baseline, which lacked the
+  paced scrub, repaired 13,241 (13,144) segments a second.
+- The disk limits the rate under traffic: beside the customers' syncs, a bare program appended 14,000 to 16,000 segments a second on another machine.
+  The floor above has no traffic.
+- Take the CPU cost of repair from `gross_cpu_ms_per_segment` of a run without traffic. `cpu_ms_per_segment` subtracts the calm rate, which is often too high.
+- Repair is slower on a machine with other work: see [repair-speed.md](repair-speed.md).
+
+### Uploads, downloads and audits
+
+```
+nimbara-lab load --nodes 100 --operation upload|download|audit [--size 32MiB] [--concurrency 1] [--interface s3] --duration 5s --floor --json
+```
+
+`load` saturates one operation on 29 KiB objects by default. All its processes share 16 cores, and CPU time is their sum, the benchmark's included.
+Omit `--floor` for audits. The 32 MiB upload ran without `--duration`, until the default `--max-upload` of 3 GiB, and needs 9.3 GB of disk.
+
+| Figure | 35f7ef1 | Release | Floor | Ratio | Target |
+|---|---|---|---|---|---|
+| Uploads a second | 535 (499) | 1,885 (1,860) | 5,753 | 0.33 | 375, or 0.85 of the floor |
+| CPU per upload, ms | 28.4 (30.4) | 7.6 (7.6) | 1.7 | 4.5 | |
+| Downloads a second | 2,726 (2,572) | 9,501 (9,106) | 28,107 | 0.34 | 5,000 |
+| CPU per download, ms | 5.2 (5.4) | 1.46 (1.53) | 0.64 | 2.3 | |
+| Uploads a second through S3 | | 1,884 (1,871) | | | 375 |
+| Downloads a second through S3 | | 7,147 (7,019) | | | 5,000 |
+| One client, upload p50, ms | 8.6 (8.8) | 7.4 (8.7) | 3.3 | 2.2 | 8: missed in one run |
+| One client, download p50, ms | 2.38 (2.39) | 1.56 (1.82) | 0.52 | 3.0 | 1.5: **missed** |
+| 32 MiB upload, CPU-seconds per GiB | 21.5 (29.0) | 17.6 (17.9) | 15.1 | 1.17 | 12: **missed** |
+| 32 MiB download, CPU-seconds per GiB | 8.6 (8.7) | 5.6 (5.7) | 3.6 | 1.55 | 4: **missed** |
+| CPU per 80-node stripe audit, ms | 7.9 (8.5) | 2.0 (2.1) | | | 12 |
+| Locating 25 shares that are wrong in a common byte, ms | 0.10 (0.10) | 0.09 (0.09) | | | 0.5 |
+| The same, each wrong in a different byte, ms | 0.91 (1.17) | 0.96 (1.09) | | | 0.5: **missed** |
+| Idle, empty node, anonymous memory, MiB | | 4.2 (4.4) | | | 8 |
+
+The last rows come from `go test ./internal/coding/erasure -run '^$' -bench Locate25Errors`, and from `RssAnon` 15 s after `nimbara dev up --nodes 100`.
+
+| Miss | Cause |
+|---|---|
+| One-client download | One gRPC call for the record takes 44% of the time, mostly in thread wake-ups. The floor has no metadata. |
+| 32 MiB upload | The target is below the floor: 2.76 bytes are encrypted by TLS, hashed twice and written for each byte of the object. |
+| 32 MiB download | It makes 290 calls where the floor makes 29, because windows bound memory and allow hedging. |
+| Locating errors, worst case | Each byte column needs another decoding round. With AVX-512 it took 0.34 ms in an earlier run. |
+
+The saturated rates depend on batching: concurrent requests to one node share a write and a sync. Expect a higher cost per request
+when each node is mostly idle, as in a large fleet.
+
+### The slowest requests
+
+```
+nimbara-lab tails --json
+```
+
+The Go client sends 100 writes and 300 reads a second of 29 KiB objects to 100 nodes, in an open loop. Each
+scenario lasts 4 s, so p99.9 is the slowest or second slowest request. No request failed.
+
+| Scenario | Write p50 / p99 / p99.9, ms | Read p50 / p99 / p99.9, ms | Pieces at acknowledgement |
+|---|---|---|---|
+| Calm | 13 / 25 (27) / 27 (30) | 3.6 / 9.2 (10) / 12 (14) | 80.0 |
+| One key receives all reads, overwrites and deletes | 13 / 27 (28) / 30 (32) | 3.5 / 9.1 (11) / 14 (19) | 80.0 |
+| One region of 7 frozen, before detection | 13 / 25 (26) / 28 (31) | 3.4 / 7.6 (8.6) / 10 (16) | 68.1 |
+| 5% of the nodes answer after 500 ms | 12 / 22 (24) / 24 (26) | 3.2 / 8.8 (9.1) / 12 (12) | 76.0 |
+| The control leader's process is killed | 12 / 26 (28) / 30 (31) | 3.4 / 8.9 (11) / 38 (41) | 80.0 |
+
+### One customer, one operation at a time
+
+```
+nimbara-lab breadth --json
+```
+
+S3 is the AWS SDK for Go with a single `PutObject`. The CLI starts one process per operation and moves the content through pipes.
+This is **one run**. Small transfers and range reads are medians of repetitions, and reads come from the nodes' page cache.
+
+| Operation | S3 | Go client | CLI |
+|---|---|---|---|
+| 1 KiB upload / download, ms | 9.2 / 3.0 | 6.9 / 1.9 | 75 / 55 |
+| 1 MiB upload / download, ms | 19 / 7.4 | 15 / 5.9 | 75 / 59 |
+| 16 MiB upload / download, ms | 76 / 21 | 48 / 15 | 144 / 88 |
+| 512 MiB upload / download, MiB/s | 438 / 1,449 | 618 / 1,504 | 387 / 787 |
+| Range of 4 KiB / 1 MiB, ms | 3.3 / 5.5 | 2.7 / 5.1 | 59 / 64 |
+| List 1 million keys, s | 21 | 3.3 | 5.5 |
+| List them with a delimiter, as 10,002 prefixes, s | 0.24 | 0.20 | 0.35 |
+| List and delete 333,333 keys, s | 13 | 3.1 | 4.3 |
+
+Uploads through S3 and the CLI also compute the MD5 ETag, which limits one stream.
+
+### Single runs of earlier builds, on a loaded machine
+
+| Workload | Result |
+|---|---|
+| `breadth --sizes 5GiB --interfaces s3 --keys 0` (14 GiB of disk) | Upload 269 MiB/s, download 1,276 MiB/s |
+| `storm --nodes 140 --size 64MiB --segments 30`, without traffic | 12 to 15 segments a second; the worker peaked at about 900 MiB (target 1 GiB) |
+| A node with 10 million pieces | See [the node's manual](../docs/node.md) |
