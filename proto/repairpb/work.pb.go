@@ -560,9 +560,11 @@ func (x *Traffic) GetBytesWritten() uint64 {
 }
 
 type RenewLeasesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Leases        []*Traffic             `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Leases []*Traffic             `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	// If set, a leased segment whose existence the response reports.
+	SegmentId     []byte `protobuf:"bytes,3,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,10 +613,18 @@ func (x *RenewLeasesRequest) GetLeases() []*Traffic {
 	return nil
 }
 
+func (x *RenewLeasesRequest) GetSegmentId() []byte {
+	if x != nil {
+		return x.SegmentId
+	}
+	return nil
+}
+
 type RenewLeasesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	IsSegmentDeleted bool                   `protobuf:"varint,1,opt,name=is_segment_deleted,json=isSegmentDeleted,proto3" json:"is_segment_deleted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RenewLeasesResponse) Reset() {
@@ -645,6 +655,13 @@ func (x *RenewLeasesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RenewLeasesResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeasesResponse) Descriptor() ([]byte, []int) {
 	return file_repairpb_work_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RenewLeasesResponse) GetIsSegmentDeleted() bool {
+	if x != nil {
+		return x.IsSegmentDeleted
+	}
+	return false
 }
 
 type CommitResultsRequest struct {
@@ -894,11 +911,14 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
 	"\n" +
 	"bytes_read\x18\x02 \x01(\x04R\tbytesRead\x12#\n" +
-	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"^\n" +
+	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"}\n" +
 	"\x12RenewLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
-	"\x06leases\x18\x02 \x03(\v2\x1a.nimbara.repair.v1.TrafficR\x06leases\"\x15\n" +
-	"\x13RenewLeasesResponse\"\x81\x02\n" +
+	"\x06leases\x18\x02 \x03(\v2\x1a.nimbara.repair.v1.TrafficR\x06leases\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x03 \x01(\fR\tsegmentId\"C\n" +
+	"\x13RenewLeasesResponse\x12,\n" +
+	"\x12is_segment_deleted\x18\x01 \x01(\bR\x10isSegmentDeleted\"\x81\x02\n" +
 	"\x14CommitResultsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1a.nimbara.repair.v1.TrafficR\x05lease\x12'\n" +

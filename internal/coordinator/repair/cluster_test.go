@@ -248,6 +248,12 @@ func (cluster *testCluster) proposeMutation(id ids.SegmentID, mutation *shardpb.
 	testcheck.RequireNoError(cluster.t, err)
 }
 
+func (cluster *testCluster) deleteSegment(id ids.SegmentID) {
+	cluster.proposeMutation(ids.NewSegmentID(id.Shard(), 0), &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{
+		DeleteObjects: &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{{Key: id.String()}}},
+	}})
+}
+
 // readSegment returns nil for a deleted segment.
 func (cluster *testCluster) readSegment(id ids.SegmentID) *record.Segment {
 	segments, err := metadata.GetSegments(cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), []ids.SegmentID{id})

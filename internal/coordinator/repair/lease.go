@@ -123,7 +123,9 @@ func visitSegments(ctx context.Context, current *shardTerm, repairQueue *queue.Q
 }
 
 // RenewLeases implements repairpb.WorkServiceServer.
-func (service *Service) RenewLeases(_ context.Context, request *repairpb.RenewLeasesRequest) (*repairpb.RenewLeasesResponse, error) {
+func (service *Service) RenewLeases(
+	ctx context.Context, request *repairpb.RenewLeasesRequest,
+) (*repairpb.RenewLeasesResponse, error) {
 	current, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
@@ -136,5 +138,24 @@ func (service *Service) RenewLeases(_ context.Context, request *repairpb.RenewLe
 		repairQueue.Renew(queue.LeaseID(traffic.GetLeaseId()), now)
 		current.traffic.recordTraffic(traffic, now)
 	}
-	return &repairpb.RenewLeasesResponse{}, nil
+	response := &repairpb.RenewLeasesResponse{}
+	if len(request.SegmentId) > 0 {
+		response.IsSegmentDeleted, err = isSegmentDeleted(ctx, current, request.SegmentId)
+	}
+	return response, err
+}
+
+func isSegmentDeleted(ctx context.Context, current *shardTerm, encodedID []byte) (bool, error) {
+	id, err := ids.SegmentIDFromBytes(encodedID)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
+	}
+	err = current.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
+		_, err := metadata.ReadSegmentView(store, id)
+		return err
+	})
+	if errors.Is(err, objecterror.ErrSegmentNotFound) {
+		return true, nil
+	}
+	return false, err
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
-	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 const offlineBeyondGrace = fleet.OfflineBeyondEveryGrace
@@ -221,9 +220,7 @@ func TestStaleCommitChangesNothing(t *testing.T) {
 	cluster.beforeCommit.Store(nil)
 
 	deleted, repaired := cluster.uploads[0].id, cluster.uploads[1].id
-	cluster.proposeMutation(ids.NewSegmentID(deleted.Shard(), 0), &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{
-		DeleteObjects: &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{{Key: deleted.String()}}},
-	}})
+	cluster.deleteSegment(deleted)
 	cluster.startWorker()
 	cluster.waitUntilRepaired()
 	expected := cluster.readSegment(repaired).Slots

@@ -37,6 +37,20 @@ func TestUrgentSegmentOvertakesJobsThatFillTheMemory(t *testing.T) {
 	}
 }
 
+func TestLargeJobEndsWhenItsSegmentIsDeleted(t *testing.T) {
+	cluster := startCluster(t, 100, 0)
+	cluster.addSegments(1, largeSize, 50)
+	// The reads alone take 16 s of the limit.
+	cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "250kB"})
+	cluster.startWorker()
+	cluster.waitUntil("the job is reading", func(sum totals) bool { return sum.bytesRead > 0 })
+	cluster.deleteSegment(cluster.uploads[0].id)
+	cluster.waitUntil("the lease has ended", func(sum totals) bool { return sum.leased == 0 })
+	if _, putCount, _ := cluster.countTransfers(); putCount > 0 {
+		t.Errorf("the job wrote %d pieces of the deleted segment, expected none", putCount)
+	}
+}
+
 func TestRunningJobIsPromotedWhenItsSegmentBecomesUrgent(t *testing.T) {
 	cluster := startCluster(t, 120, 0)
 	cluster.addSegments(1, largeSize, 50)

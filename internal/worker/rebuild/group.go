@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
@@ -139,8 +140,16 @@ func (group *jobGroup) accountJobs() {
 	group.worker.statistics.readingJobCount.Add(load.SegmentCount)
 }
 
-// runTransfers returns when every job has finished or the batch is canceled.
+// runTransfers returns when every job has finished, the batch is canceled, or the segment of a
+// large job has been deleted.
 func (group *jobGroup) runTransfers() {
+	ctx, cancel := context.WithCancel(group.ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	if first := group.jobs[0]; first.isLarge() {
+		watcher.Go(func() { group.worker.watchDeletion(ctx, first.segment.ID, cancel) })
+	}
 	flushTicker := time.NewTicker(flushInterval)
 	defer flushTicker.Stop()
 	commitTicker := time.NewTicker(partialCommitInterval)
@@ -169,7 +178,7 @@ func (group *jobGroup) runTransfers() {
 			group.commitJobs(false)
 		case <-commitTicker.C:
 			group.commitJobs(true)
-		case <-group.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 	}
