@@ -23,6 +23,9 @@ const (
 	// sealScanInterval is the time between two passes over a shard's seals. A pass over its
 	// objects, at one seek per bucket, follows only a new leader or a new incarnation.
 	sealScanInterval = 10 * time.Second
+	// A pass over objects is followed by a pause of objectPassPauseFactor times its duration, up
+	// to sealScanInterval. Otherwise the passes of a failed coordinator's shards overload its peers.
+	objectPassPauseFactor = 9
 	// A ticket lives at most ticketLifetimeFactor times upload.commit_timeout, and a lagging
 	// control replica may issue one for up to authorizationLag after a bucket's deletion.
 	ticketLifetimeFactor = 4
@@ -33,34 +36,52 @@ const (
 // until ctx is canceled. They disagree after a deletion, and after a group has lost entries.
 func (server *Server) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
+	var objectPassLock sync.Mutex
 	for shard := range ids.ShardID(server.Groups.GetShardCount()) {
 		group := server.Groups.GetGroup(shard.Group())
 		loops.Go(func() {
-			group.RunWhileLeader(ctx, func(leaderContext context.Context) { server.runTerm(leaderContext, shard) })
+			group.RunWhileLeader(ctx, func(leaderContext context.Context) {
+				server.runTerm(leaderContext, shard, &objectPassLock)
+			})
 		})
 	}
 	loops.Wait()
 	return nil
 }
 
-func (server *Server) runTerm(ctx context.Context, shard ids.ShardID) {
+// runTerm passes over the objects of shard only while it holds objectPassLock.
+func (server *Server) runTerm(ctx context.Context, shard ids.ShardID, objectPassLock *sync.Mutex) {
 	group := server.Groups.GetGroup(shard.Group())
-	var scannedAt time.Time
-	var scannedIncarnation ids.Incarnation
+	tryPass := func(scansObjects bool) bool {
+		err := server.reconcileBuckets(ctx, group, scansObjects)
+		if err != nil && ctx.Err() == nil {
+			server.Logger.Warn("failed to reconcile the buckets of a shard", "shard", shard, "error", err)
+		}
+		return err == nil
+	}
+	var sealsScannedAt time.Time
+	var scannedIncarnation *ids.Incarnation
 	poll.RunNowAndAtEachTick(ctx, incarnationPollInterval, func() {
+		if group.GetFeatureVersion() < feature.Version2 {
+			return
+		}
+		if time.Since(sealsScannedAt) >= sealScanInterval && tryPass(false) {
+			sealsScannedAt = time.Now()
+		}
 		incarnation := server.Control.GetIncarnation()
-		scansObjects := scannedAt.IsZero() || incarnation != scannedIncarnation
-		if group.GetFeatureVersion() < feature.Version2 || !scansObjects && time.Since(scannedAt) < sealScanInterval {
+		if scannedIncarnation != nil && *scannedIncarnation == incarnation {
 			return
 		}
-		if err := server.reconcileBuckets(ctx, group, scansObjects); err != nil {
-			if ctx.Err() == nil {
-				server.Logger.Warn("failed to reconcile the buckets of a shard", "shard", shard, "error", err)
-			}
+		if !objectPassLock.TryLock() {
 			return
 		}
-		scannedAt = time.Now()
-		scannedIncarnation = incarnation
+		defer objectPassLock.Unlock()
+		startedAt := time.Now()
+		if tryPass(true) {
+			scannedIncarnation = &incarnation
+		}
+		pause := min(objectPassPauseFactor*time.Since(startedAt), sealScanInterval)
+		_ = poll.SleepFor(ctx, pause) // An error means that the term has ended.
 	})
 }
 
