@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
@@ -76,20 +78,30 @@ func newWaitCommand() *cobra.Command {
 	})
 }
 
+// leaderChangeTimeout is how long safe-to-stop repeats its check. Balancing moves leaderships
+// after every restart, and each move leaves a group without a leader for a moment.
+const leaderChangeTimeout = 3 * time.Second
+
 func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{Use: "safe-to-stop NAME...", Short: "Succeed only if every group keeps a quorum without these coordinators", Args: cobra.MinimumNArgs(1)}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		current, err := fetchClusterReport(ctx, run.Router)
-		if err != nil {
-			return "", err
-		}
-		if err := current.checkMembers(run.Arguments); err != nil {
-			return "", err
-		}
 		names := strings.Join(run.Arguments, ", ")
-		if err := current.checkSafeToStop(run.Arguments); err != nil {
-			return "", fmt.Errorf("it is not safe to stop %s: %w", names, err)
+		deadline := time.Now().Add(leaderChangeTimeout)
+		for {
+			current, err := fetchClusterReport(ctx, run.Router)
+			if err != nil {
+				return "", err
+			}
+			if err := current.checkMembers(run.Arguments); err != nil {
+				return "", err
+			}
+			err = current.checkSafeToStop(run.Arguments)
+			if err == nil {
+				return "It is safe to stop " + names + ".", nil
+			}
+			if time.Now().After(deadline) || poll.SleepFor(ctx, pollInterval) != nil {
+				return "", fmt.Errorf("it is not safe to stop %s: %w", names, err)
+			}
 		}
-		return "It is safe to stop " + names + ".", nil
 	})
 }
