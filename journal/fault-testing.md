@@ -123,3 +123,18 @@ recur with every seed.
 | 7045-7099 at `2e9a848`, with refusals and the same product, 6 at a time | All 55 passed. 296,946 operations were linearized and 41,111 acknowledgements checked. |
 | 7100-7149 at `58f7214`, 5 at a time | All 50 passed. |
 | 7200-7229 at `a7ad97e`, after the scrub's pacing, 5 at a time | All 30 passed. |
+| 8000-8086, on six builds from `049cd78` to `d7799e1`. From here on, every fifth seed has `--links slow` | 85 passed; 8025 and 8030 [failed](#failures-after-the-redesign). |
+| 12 runs with `-race`, other links, 130 nodes, 3 minutes, `--only` or `--partial` | 11 passed; 8511 with `-race` failed. No data race was reported. |
+| 9000-9048 at `21a50b3`, 8 at a time | 48 passed; 9035 failed. |
+| 9100-9149 at `219fb33`, after all four fixes, 11 at a time on a shared machine | All 50 passed, 16 of them with a restore. 233,020 operations were linearized and 31,266 acknowledgements checked. |
+
+## Failures after the redesign
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 8025 | A coordinator that exited on a full disk answered a call in progress with "the router is closed", which no caller retries. | That error and a storage failure are now `ErrUnavailable`. |
+| 8030 | The preload's 40 random holders had 12 in one region, and the coordinator rightly refused the commit. | The preload draws other holders after that refusal only. |
+| 8511 | `cheater_caught` was wrong. Reconciliation had marked every piece of the selective cheater as lost, and a node without pieces recovers after 20 intervals. The slow build checked after 25 s. A delay of 22 s reproduced that state. | The check accepts a recovery only after the node was seen unserving with no piece. |
+| 9035 | `repair_progress` was 0.46. Two segments of 5 MiB were overwritten a second after their upload, when they were already leased. Rebuilding them took 24 of the run's 47 MB. | A large job asks once a second whether its segment exists. Small jobs share a session, and still finish. |
+
+The useful fraction of repair remains close to its limit of 0.5: its lowest value in the last 50 seeds was 0.62. That waste was not analyzed.

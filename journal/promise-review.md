@@ -286,3 +286,24 @@ It found that one stalled reader made a node busy for all others, that trickling
 made large transfers three to four times as slow as necessary. [Real TCP](real-tcp.md) has the fixes and the runs on 150 machines. Holders that
 trickle, lie or are always busy were tested only in-process. Left open: the worker's backlog with long jobs, readers with many connections,
 and the 16 GiB of spill files, which is not divided between accounts.
+
+## A model's review of the fault checks and of leadership
+
+A model that had written none of this code compared `faults` with the ten promises, and read the changes to its checks and to replication.
+[Fault testing](fault-testing.md#runs) has the runs and their four failures.
+
+| Found | Now |
+|---|---|
+| An honest node could be unserving, and so unpaid, for part of a run without a violation | The check `honest_service` |
+| No observer ran after a restore, so slots, pending challenges and durability at acknowledgement went unchecked there | They resume after reconciliation |
+| A hot key that changes its shard moved leaders without end | [A budget](fitness-to-lead.md), tested only in the simulation |
+
+With share verification removed from the new transfer layer, `exact_bytes` had 118 violations. The replication simulation passed 700 fresh
+seeds of random faults, 300 of them after the last change to consensus.
+
+Left open:
+
+- The fourth cheater loses no piece but counts among the six damaged nodes, so at most five nodes of a run lose or corrupt pieces.
+- `good_piece_kept` excuses a replacement in a region with over 14 slots. The default fleet has only 13 nodes in a region.
+- `TestShortPausesCauseNoElection` fails with seed 830005, one of 30 fresh ones. Repeated pauses add 201 ms to one member's round
+  trips, and it hands over as unfit, which is the intended rule. The test predates that rule, and is unchanged.
