@@ -1,7 +1,7 @@
 # The coordinator at 90 million segments
 
 **Decision.** Coordinators scale by spreading shards over more machines, and [refuse overload](overload.md).
-[The coordinator's cost](coordinator-cost.md) supersedes the request path and the figures below. [Fitness to lead](fitness-to-lead.md)
+[The coordinator's cost](coordinator-cost.md) supersedes the request path and the figures of the first three rounds. [Fitness to lead](fitness-to-lead.md)
 supersedes the balancing by count.
 
 The question was what breaks only at the real size. docs/sizing.md has the results and the method. This entry has the
@@ -11,6 +11,7 @@ Two environments were used. The **shared machine** has 32 cores and ran at a loa
 differed up to threefold, and its latencies say nothing. The **cluster** had 40 virtual machines for 21 minutes.
 The second round, [on the request path](#the-request-path), used 12 machines for 18 minutes and 37 for 47.
 The third, [on kills and a possible regression](#third-round-kills-and-a-possible-regression), used 21 for 31 minutes.
+The fourth, [with batched calls and 128 shards](#fourth-round-batched-calls-and-128-shards), used 35 for 25 minutes.
 
 ## Design of the benchmark
 
@@ -178,17 +179,178 @@ it equals 16,000 on three. Cells have the p99 of the median and the worst genera
 - **The CPU time is about the same.** Both builds had huge pages and read tables that the new build had loaded with 8 KiB blocks. So this
   comparison excludes those two changes, and shows no gain in CPU time from the others at these rates.
 
+## Results of the second and third round
+
+These builds had about 4 shards per coordinator, one gRPC call per request, and huge pages set to `always` on the host.
+
+- **Machines.** Virtual machines with 8 AMD EPYC cores, 32 GiB and transparent huge pages, one per coordinator, with 8 others
+  for the load. Other virtual machines took 1 to 6% of the coordinators' time in a run, and up to 30% of one machine's.
+  Traffic passed through a user-space tunnel that took half a core per machine, with a median round trip of 1.5 to 4 ms.
+- **The contended machines** were of the same type, with 16 for the load, and also ran the clusters of 3, 6 and 21. Their speed
+  differed up to twofold, and up to 65% of a machine's time was stolen, changing from minute to minute. The highest rates
+  left out one to three of the most affected load machines. Their build preceded the gate's permit lease and the
+  spreading of a failed leader's shards.
+
+### 90 million segments and 20,000 nodes
+
+Twelve coordinators with 48 shards, under 4,000 uploads and 12,000 downloads a second (except for the scan).
+
+| Figure | Measured | Target |
+|---|---|---|
+| Operations a second, errors | 4,000 + 12,000, none | 4,000 + 12,000 |
+| p99 of three runs of 60 s with periodic scans; p50 is 9 to 10 ms | **35, 47 and 45 ms**; the median generator had 32, 26 and 24 | 20 ms: missed |
+| p99 of three round trips to a bare echo server, meanwhile | 41, 52 and 46 ms | |
+| Rows scanned per CPU-second, with audit samples and accounting | **1.57, 1.53 and 1.54 million** | 2 million: missed |
+| Scan of all shards at full speed | 1.5 to 1.6 s | |
+| From 3,000 nodes found offline to a ranked queue | 3.8 s; p99 33 ms meanwhile | 15 s |
+| Injured segments, and those kept in the queues | 28.4 million; the 12.6 million with the lowest health | bounded |
+| Longest upload when a coordinator is killed, three kills | 0.11, 0.30 and 0.19 s, no error | 2 s, no error |
+| Longest upload when it restarts with its data | 0.15, 0.10 and 0.12 s, no error | |
+| Longest upload when a coordinator freezes † | 1.2 s, no error | 2 s, no error |
+| Catch-up of an empty coordinator (14 GB) † | 59 s; p99 110 ms, longest upload 1.9 s, no error | |
+| Garbage collection cycle: 6.1 billion pieces, 5.6 GB of filters † | 648 s; p99 43 ms in its first 7 minutes | |
+| Delivery of the filters to all nodes † | 281 s; p99 116 ms over the cycle's end and the first 2 minutes | |
+| Peak resident memory of a coordinator † | 4.0 GiB | 8 GiB |
+| Disk per replica of a segment and its object | 650 bytes | |
+
+† Measured on the contended machines. There the p99 was 30 to 33 ms, a scan reached 1.44 million rows per
+CPU-second, and the queue took 6.0 s.
+
+**The p99 is that of the network.** An upload needs three round trips, and three bare ones between these machines were as
+slow. On one 32-core machine, 3 coordinators with 300,000 segments and 4,000 nodes had a p99 of 12 ms at the same rate (5 s).
+
+**After a kill**, the coordinator's groups had new leaders within 0.15 s. The first of the three kills hit the control leader.
+The kills, the freeze and the catch-up ran with the region still offline. No coordinator lost more than 0.7 cores to other
+virtual machines during these kills; see [a slower failover](#kills) of an earlier
+build with more steal time.
+
+With 21 coordinators †, 80,000 further nodes joined in 18 s. With **100,000 nodes** the same rate had no error and a p99 of
+115 ms, while some machines lost half of their time to other virtual machines. Memory peaked at 4.4 GiB.
+
+### Throughput of 3 to 21 coordinators
+
+With little steal time, 12 coordinators served four times the base rate without an error, but with an unstable tail:
+
+| Offered a second | Completed | p50 | p99 of each run | Coordinator cores |
+|---|---|---|---|---|
+| 16,000 | 16,000 | 9 to 10 ms | 35, 47, 45 ms | 25 |
+| 32,000 | 32,000 | 8 to 13 ms | 42, 38, 45 ms | 34 |
+| 64,000 | 62,000 to 64,000 | 13 to 21 ms | 221, 74, **767, 835 ms** | 44 to 48 |
+
+The rest of this section was measured on the contended machines, where the same rates had much longer tails.
+
+Every coordinator leads about 4 shards and holds 22.5 million segment replicas (12.9 million with 21). Rates are thousands of
+operations a second, a quarter of them uploads. The completed rate counts the time until the last operation ended.
+
+| Coordinators | Offered | Completed | Failed | p50 | p99 | Coordinator cores |
+|---|---|---|---|---|---|---|
+| 3 | 16 | 16 | none | 21 ms | 582 ms | 12 |
+| 3 | 24 | 23 | 3% | 51 ms | 1.5 s | 13 |
+| 3 | 32 | 22 | 29% | 109 ms | 1.1 s | 14 |
+| 3 | 40 | 26 | 35% | 93 ms | 1.6 s | 14 |
+| 6 | 16 | 16 | none | 13 ms | 54 ms | 16 |
+| 6 | 32 | 31 | 1% | 19 ms | 1.4 s | 21 |
+| 6 | 48 | 45 | 6% | 27 ms | 858 ms | 24 |
+| 12 | 16 | 16 | none | 9 ms | 33 ms | 24 |
+| 12 | 32 | 31 | none | 46 ms | 500 ms | 37 |
+| 12 | 64 | 55 | 11% | 59 ms | 978 ms | 50 |
+| 12 | 96 | 73 | 20% | 128 ms | 1.8 s | 56 |
+| 21 | 64 | 61 | none | 15 ms | 199 ms | 64 |
+| 21 | 96 | 80 | 7% | 136 ms | 2.3 s | |
+| 21 | 128 | 99 | 5% | 39 ms | 2.5 s | |
+| 21 | 160 | **132** | 7% | 128 ms | 3.1 s | |
+
+The target of 160,000 was **not reached**. A saturated coordinator completes 6,000 to 8,500 operations a second. In the last
+three rows, two of the 21 machines lost 3 to 5 of their 8 cores to other virtual machines. The first error of every
+generator was a [refusal](security.md#overload). Percentiles include refused operations and the start of the overload, in which a
+request waits for up to 3 s. That limit was set to 1 s in the rows of 3 to 12 coordinators.
+
+**Three coordinators are too few at this load.** Two completed 16,000 operations a second at a p99 of 1.5 s, so they refused
+27% of the operations in the 22 s around a kill and 3% during the catch-up, which took 98 s. Afterwards the p99 was 228 and
+248 ms. The tail of a busy coordinator comes from the Go collector, which marks for 0.2 to 0.5 s with 6,700 node connections.
+
+## Fourth round: batched calls and 128 shards
+
+The build is 8a77e2f, and docs/sizing.md has its results. Clusters of 3, 5 and 12 coordinators ran at the same time on separate
+machines. Loading took 95 to 140 s for 10 million replicas, and about 4 minutes for 22.5 million. 20,000 nodes joined in 23 to 32 s.
+The machines differ from those of earlier rounds, so the comparison isolates no change.
+
+| Figure | Earlier rounds | 8a77e2f |
+|---|---|---|
+| 12 coordinators at 64,000: p99; cores | 74 to 835 ms; 44 to 48 | 72 and 110 ms; 39 and 43 |
+| Most completed by 12 in a valid run | 73,000, on contended machines | 109,000 to 121,000 |
+| Rows scanned per CPU-second | 1.54 million | 0.53 and 0.49 million |
+| From the last offline node to the queue | 3.8 s | 10.3 and 12.8 s |
+| Refused around the kill of one of three | 27% | 27 to 43% |
+| Peak resident memory among 12 | 4.0 GiB | 5.4 GiB |
+
+Scans through iterators were expected to be half as fast, and are a third as fast. Smaller shards were slower still: 0.42 million
+rows per CPU-second with 176,000 rows a shard, and 0.28 with 78,000. That suggests a fixed cost per scan, which I did not profile.
+
+### Why a kill overloads the survivors
+
+Two of three coordinators served the base rate 50 s after a kill, with no refusal and a p99 of 270 ms. So the refusals are not a
+lack of steady capacity, as I had concluded in the second round. The elections took 0.3 to 0.9 s. I suspected the first scan of each
+term, but the profile of a survivor showed a larger cost: every new leader also listed its shard's buckets, with one seek per bucket,
+for all inherited shards at once.
+
+| Share of the survivor's CPU time | 1 to 7 s after the kill | 12 to 18 s | 1 to 7 s, without the listing |
+|---|---|---|---|
+| Listing buckets | 30% | 7% | |
+| Scans | 19% | 26% | 25% |
+| TLS handshakes of reconnecting nodes | 8% | 0% | 5% |
+| Gateways' calls | 17% | 30% | 31% |
+
+I then restarted the clusters with a build that omits the listing. ef8faa2, which paces it, was not measured.
+
+| Refused; p99; longest upload | 8a77e2f | Without the listing |
+|---|---|---|
+| One of three killed | 27 to 43%; 3.9 to 4.3 s; 5.3 to 6.8 s | 3 and **34%**; 3.1 and 4.4 s; 5.1 and 5.0 s |
+| Two of five killed | 22%; 4.8 s; 7.6 s | none; 1.3 s; 2.1 s, but without the repair worker |
+
+So the listing is only one cause. The first scans of a term may use 6 of 8 processors, and are the next candidate for an ablation.
+Simulated nodes do not return to a restarted coordinator, so each further kill in a series disconnects more of them.
+
+A restart transfers leadership back, which starts new terms too. In runs of 45 s with 8a77e2f, the restart of one of three gave a
+p99 of 3.5, 3.5 and 2.0 s, with 4% refused in the second run. That of two of five gave 3.3 s and 7%.
+
+### The profile at saturation
+
+One of 12 coordinators, for 12 s of the third run at 160,000, in which it used 5.1 cores. It had been restarted 50 s earlier to serve
+profiles, so it had almost no node connections. That flatters the collector and the heartbeats.
+
+| Work | CPU time |
+|---|---|
+| Gateways' calls | 38%: downloads 24, commits 5, begins 5. Point reads are 14 of the 38 |
+| Apply | 13%, of which its reads are 6 |
+| Scans | 11% |
+| gRPC's writer | 7% |
+| `GetTopology` | 5%. A router polls it while any call has waited for 200 ms, so overload adds work |
+| Compactions | 3% |
+| The collector's background marking | 0.6% |
+| System calls, across all of these | 14% |
+
+An operation took 470 to 530 µs. The machines reported 0.9 to 3.2 idle cores, and the generators at least 2.
+Omitting the listing did not raise the limit. Starting 30 s after a restart of all 12, that build had a p99 of 595 ms at 64,000,
+completed 103,000 of 110,000, and 102,000 of 160,000.
+
+### Failed measurements
+
+- I restarted the simulated nodes on other ports, to spread their connections again. They answer a dial-back only while they join,
+  so 19,266 went offline. That kill is discarded, and the cluster of three was loaded again before its fourth valid kill.
+- A third regional loss, with the build that omits the listing, was detected only after its traffic had ended. Without traffic,
+  the queue took 11.3 s from the first offline node and 5.3 s from the last.
+- Profiles need `metrics_listen` on a loopback address, and `scan` needs to reach it from another machine. Run scans first.
+- A failed repair batch discards the whole result of `traffic`, so I ran `--repairs` in a process of its own.
+
 ## Open
 
-- **p99 is 30 to 47 ms, not 20.** Three round trips of one byte between the same machines, at the same time, had a p99 of 29 to
-  52 ms from the worst generator. The target needs a test on dedicated machines.
-- **The tail near saturation** was 74 to 835 ms, against 96 to 197 at 1ff6cdb. Three coordinators were not measured again.
-- **21 coordinators complete 132,000 of 160,000.** Leaders are balanced by count, so a machine that loses 40% of its time keeps its
-  share. Balancing by load is the next step, and then point reads that bypass the block cache, as scans do.
-- **The collector's mark phase** sets the tail of a busy coordinator: 0.1 s with 1,700 node connections, 0.2 to 0.5 s with 6,700.
-  Each has three goroutines of gRPC.
-- **Scans reach 1.54 million rows per CPU-second**, against a target of 2 million. See
-  [scan-versus-reverse-index.md](scan-versus-reverse-index.md) for the profile.
-- **Three coordinators cannot absorb a loss at 16,000**, which is the capacity of two. The slowness after a catch-up did not recur.
+- **A kill still overloads a small cluster.** See [above](#why-a-kill-overloads-the-survivors).
+- **1,471 operations failed in 10 minutes without a fault**, all on one of two generators, the first at its timeout of 15 s.
+  That is about what one call stream gives if it stalls for 20 s, the keepalive's limit. The coordinators logged no election and
+  no error, and that machine had no more TCP timeouts than the other. A later run of 270 s without repairs had no error and a p99 of 32 ms.
+- **Twelve coordinators complete about 115,000 of 160,000**, and their processes use 5 of 8 cores. The target needs a test on
+  dedicated machines without a tunnel.
+- **The queue takes 16 to 19 s, not 15**, since scans are three times slower.
 - **The largest completion** still delays its shard by at least 0.25 s. Removing that needs a replicated bound on the health
   lost since a check outside the log, which is a format change.
