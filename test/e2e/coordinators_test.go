@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/localport"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/admin"
@@ -40,15 +40,19 @@ func waitForCoordinatorAdminFailure(t *testing.T, cluster *devtest.Cluster, expe
 
 // startExtraCoordinator runs a coordinator that is not a member yet, and returns its address.
 func startExtraCoordinator(t *testing.T, cluster *devtest.Cluster, name string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	lockFile, err := localport.OpenLockFile()
 	testcheck.RequireNoError(t, err)
-	address := listener.Addr().String()
+	t.Cleanup(func() { testcheck.RequireNoError(t, lockFile.Close()) })
+	ports, err := localport.Allocate(lockFile, 1)
+	testcheck.RequireNoError(t, err)
+	address := ports.GetAddress(0)
 	authority, err := clustersetup.LoadAuthority(cluster.Options.Directory)
 	testcheck.RequireNoError(t, err)
 	directory := filepath.Join(t.TempDir(), name)
 	bundle := clustersetup.Bundle{Role: pki.RoleCoordinator, Name: name, Listen: address, MetricsListen: "127.0.0.1:0"}
-	testcheck.RequireNoError(t, errors.Join(authority.SetMember(name, address), authority.WriteBundle(directory, bundle), listener.Close()))
+	testcheck.RequireNoError(t, errors.Join(authority.SetMember(name, address), authority.WriteBundle(directory, bundle)))
 	command := cluster.NewCommand(t, "nimbara", "coordinator", "--config", filepath.Join(directory, clustersetup.ConfigFileName))
+	command.Stderr = t.Output()
 	testcheck.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Kill() // The end of the test's context may have killed it already.
