@@ -262,7 +262,7 @@ operations a second, a quarter of them uploads. The completed rate counts the ti
 
 The target of 160,000 was **not reached**. A saturated coordinator completes 6,000 to 8,500 operations a second. In the last
 three rows, two of the 21 machines lost 3 to 5 of their 8 cores to other virtual machines. The first error of every
-generator was a [refusal](security.md#overload). Percentiles include refused operations and the start of the overload, in which a
+generator was a [refusal](../docs/security.md#overload). Percentiles include refused operations and the start of the overload, in which a
 request waits for up to 3 s. That limit was set to 1 s in the rows of 3 to 12 coordinators.
 
 **Three coordinators are too few at this load.** Two completed 16,000 operations a second at a p99 of 1.5 s, so they refused
