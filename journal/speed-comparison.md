@@ -1,6 +1,6 @@
 # Speed comparison with the baseline
 
-**Decision.** A claim about speed compares two commits in alternating runs. The comparisons below end at release a299222.
+**Decision.** A claim about speed compares two commits in alternating runs. [The last section](#after-the-redesign-for-real-links) is the latest.
 [Performance](../docs/performance.md) has the current figures.
 
 The baseline (`35f7ef13f0b16a0ed03a613476089535e402c8e0`) and a later commit ran alternately, baseline first, three times
@@ -396,3 +396,71 @@ Uploads through S3 and the CLI also compute the MD5 ETag, which limits one strea
 | `breadth --sizes 5GiB --interfaces s3 --keys 0` (14 GiB of disk) | Upload 269 MiB/s, download 1,276 MiB/s |
 | `storm --nodes 140 --size 64MiB --segments 30`, without traffic | 12 to 15 segments a second; the worker peaked at about 900 MiB (target 1 GiB) |
 | A node with 10 million pieces | See [the node's manual](../docs/node.md) |
+
+## After the redesign for real links
+
+Three fresh machines without GFNI: one for the coordinator, one for `load`, and one for the rest. Commits alternated, a299222 first.
+[Performance](../docs/performance.md) has the commands. No command failed, and no run is left out. 35f7ef1 ran once, after the candidate.
+
+| `coordinator`, 3 million segments | a299222 | e6a8115 |
+|---|---|---|
+| Wait for the host's CPUs, s | 15, 19, 4 | 7, 3, 292 |
+| Cores | 18.74, 17.69, 17.79 | 13.77, 12.82, 12.48 |
+| Idle cores | 1.88, 1.45, 1.51 | 1.91, 1.84, 1.77 |
+| p50, ms | 5.57, 4.20, 3.21 | 4.81, 4.68, 34.4 |
+| p99, ms | 684, 53, 29 | 15.8, 14.4, 670 |
+| Errors | 0, 0, 0 | 0, 0, 0 |
+| Largest resident memory, GB | 3.88, 3.80, 3.77 | 5.43, 5.92, 5.56 |
+| Scan, s | 0.25, 0.25, 0.25 | 0.82, 0.68, 0.52 |
+
+| `load` | 35f7ef1 | a299222 | 21a50b3 |
+|---|---|---|---|
+| Wait for the host's CPUs, s | in run 2 | 0.2, 0.1, 0.1 | 10, 0.7, 0.4 |
+| 29 KiB uploads a second | 628 | 1,593, 1,852, 2,025 | 1,498, 1,472, 1,142 |
+| CPU per upload, ms | 24.03 | 9.13, 7.70, 7.06 | 9.90, 10.03, 12.49 |
+| Of that, the nodes | 19.19 | 5.56, 4.55, 4.23 | 6.30, 6.32, 7.61 |
+| Of that, the client | 3.05 | 1.99, 1.82, 1.66 | 2.20, 2.27, 2.86 |
+| 29 KiB downloads a second | 2,802 | 8,650, 9,048, 9,812 | 8,352, 8,863, 9,611 |
+| CPU per download, ms | 4.98 | 1.61, 1.52, 1.40 | 1.69, 1.54, 1.42 |
+| `internet`, 32 MiB PUT, ms | | | 401, 384, 383 |
+| Its p99 with content generation, ms | | | 745, 760, 756 |
+| Its mean pieces; link ratio | | | 78.8, 80, 80; 1.02, 1.00, 1.00 |
+| `internet`, 32 MiB GET, ms | | | 203, 174, 190 |
+| Its link ratio | | | 1.03, 1.02, 1.03 |
+
+Each `internet` run had only 12 PUTs or 25 to 28 GETs.
+
+| `storm`, 100,000 segments of 29 KiB | 35f7ef1 | a299222 | 21a50b3 |
+|---|---|---|---|
+| Wait for the host's CPUs, s | in run 3 | 7, 2, 69 | 2, 47, 614 |
+| Injured segments | 87,849 | 88,013, 87,742, 87,766 | 92,438, 93,039, 92,947 |
+| Seconds to safe | 24.24 | 7.68, 6.03, 6.31 | 8.50, 8.24, 29.75 |
+| Segments a second | 3,624 | 11,464, 14,545, 13,905 | 10,878, 11,288, 3,124 |
+| CPU per segment, nothing subtracted, ms | | 2.53, 1.97, 2.04 | 2.63, 2.46, 7.73 |
+| The worker's, less the calm rate, ms | 0.66 | 0.52, 0.45, 0.46 | 0.60, 0.58, 1.03 |
+| Worker's peak, MiB | | | 2,128, 2,189, 2,070 |
+| Calm p99, ms | 84 | 47, 29, 42 | 56, 48, 59 |
+| Storm p99, ms | 342 | 197, 155, 172 | 155, 181, 2,038 |
+
+The wait of 614 s is the sum over the third storm, the storm of 35f7ef1 and the failover run below. Contention is therefore the
+probable cause of that slow storm, but not a proven one.
+
+### Where uploads lost their speed
+
+One further run of `load --duration 5s` each. The counts are from `/proc/diskstats`, and include the cluster's start.
+
+| Figure | a299222 | 21a50b3 |
+|---|---|---|
+| Uploads a second: disk; tmpfs | 1,649; 2,195 | 1,279; 2,760 |
+| Nodes' CPU per upload, ms: disk; tmpfs | 5.42; 3.78 | 6.83; 2.87 |
+| Disk writes; flushes per upload | 27; 2.2 | 46; 3.4 |
+
+The loss appears only on disk, which is why [a comparison on tmpfs](transfer-scheduler.md#measurements) missed it. The nodes' extra
+1.8 ms is 22 µs a put, close to the 28 µs that the [removed sync thread](disk-faults.md) had saved. The extra writes suggest that fewer
+puts share a sync, too. Neither cause was isolated.
+
+### Failover
+
+`coordinator --segments 1000000 --duration 5s` ran once at 21a50b3, on the contended host: `failover_seconds` 2.35, `catch_up_seconds` 9.66,
+14.2 cores, a p99 of 45 ms, 6.5 GB and no errors. The target for the stall is 0.5 s, and its cause was not investigated.
+10 million segments were not run.
