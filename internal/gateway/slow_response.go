@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// keepAliveInterval is the longest silence of a copy's response. It is below any useful read timeout.
+// keepAliveInterval is the longest idle time in a copy's response. It is below any useful read timeout.
 const keepAliveInterval = time.Second
 
 // slowResponse is the body of an operation that outlasts its handler. As in S3, the status

@@ -123,7 +123,7 @@ func NewHistory(record *reputation.Record) *History {
 		ScrubWindowStart: int64(record.ScrubWindowStart),
 	}
 	for _, pending := range record.Pending {
-		history.Debts = append(history.Debts, &Debt{
+		history.PendingChallenges = append(history.PendingChallenges, &PendingChallenge{
 			Challenge:           newChallenge(pending.Challenge),
 			OpenedAt:            int64(pending.OpenedAt),
 			LastAttemptAt:       int64(pending.LastAttemptAt),
@@ -153,7 +153,7 @@ func (history *History) CopyTo(record *reputation.Record) {
 		history.GetScrubWindowStart(),
 	)
 	record.Pending, record.Failures = nil, nil
-	for _, pending := range history.GetDebts() {
+	for _, pending := range history.GetPendingChallenges() {
 		record.Pending = append(record.Pending, reputation.PendingChallenge{
 			Challenge:           pending.Challenge.toChallenge(),
 			OpenedAt:            clustertime.Time(pending.OpenedAt),

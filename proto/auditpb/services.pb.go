@@ -1181,8 +1181,8 @@ func (*GetAuditStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type AuditStatus struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	BrakeEngaged bool                   `protobuf:"varint,1,opt,name=brake_engaged,json=brakeEngaged,proto3" json:"brake_engaged,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BreakerOpen bool                   `protobuf:"varint,1,opt,name=breaker_open,json=breakerOpen,proto3" json:"breaker_open,omitempty"`
 	// Recently challenged nodes, and those of them whose latest attempt did not pass.
 	ChallengedNodes uint32 `protobuf:"varint,2,opt,name=challenged_nodes,json=challengedNodes,proto3" json:"challenged_nodes,omitempty"`
 	FailingNodes    uint32 `protobuf:"varint,3,opt,name=failing_nodes,json=failingNodes,proto3" json:"failing_nodes,omitempty"`
@@ -1242,9 +1242,9 @@ func (*AuditStatus) Descriptor() ([]byte, []int) {
 	return file_auditpb_services_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *AuditStatus) GetBrakeEngaged() bool {
+func (x *AuditStatus) GetBreakerOpen() bool {
 	if x != nil {
-		return x.BrakeEngaged
+		return x.BreakerOpen
 	}
 	return false
 }
@@ -1762,9 +1762,9 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12/\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\"\x16\n" +
 	"\x14ReportDamageResponse\"\x17\n" +
-	"\x15GetAuditStatusRequest\"\x9a\x05\n" +
-	"\vAuditStatus\x12#\n" +
-	"\rbrake_engaged\x18\x01 \x01(\bR\fbrakeEngaged\x12)\n" +
+	"\x15GetAuditStatusRequest\"\x98\x05\n" +
+	"\vAuditStatus\x12!\n" +
+	"\fbreaker_open\x18\x01 \x01(\bR\vbreakerOpen\x12)\n" +
 	"\x10challenged_nodes\x18\x02 \x01(\rR\x0fchallengedNodes\x12#\n" +
 	"\rfailing_nodes\x18\x03 \x01(\rR\ffailingNodes\x12%\n" +
 	"\x0eworkers_absent\x18\x04 \x01(\bR\rworkersAbsent\x12\x16\n" +

@@ -346,7 +346,7 @@ type RecordAttempts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if there are only retries and rechecks.
 	RoundId      uint64   `protobuf:"varint,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
-	Braked       bool     `protobuf:"varint,2,opt,name=braked,proto3" json:"braked,omitempty"`
+	BreakerOpen  bool     `protobuf:"varint,2,opt,name=breaker_open,json=breakerOpen,proto3" json:"breaker_open,omitempty"`
 	Aliases      []uint32 `protobuf:"varint,3,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
 	ChallengeIds []uint64 `protobuf:"varint,4,rep,packed,name=challenge_ids,json=challengeIds,proto3" json:"challenge_ids,omitempty"`
 	Outcomes     []uint32 `protobuf:"varint,5,rep,packed,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -395,9 +395,9 @@ func (x *RecordAttempts) GetRoundId() uint64 {
 	return 0
 }
 
-func (x *RecordAttempts) GetBraked() bool {
+func (x *RecordAttempts) GetBreakerOpen() bool {
 	if x != nil {
-		return x.Braked
+		return x.BreakerOpen
 	}
 	return false
 }
@@ -1189,17 +1189,17 @@ func (x *Counters) GetLastPassAt() int64 {
 
 // History is the part that changes rarely.
 type History struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Failed           uint64                 `protobuf:"varint,1,opt,name=failed,proto3" json:"failed,omitempty"`
-	Status           uint32                 `protobuf:"varint,2,opt,name=status,proto3" json:"status,omitempty"`
-	StatusChangedAt  int64                  `protobuf:"varint,3,opt,name=status_changed_at,json=statusChangedAt,proto3" json:"status_changed_at,omitempty"`
-	StatusReason     string                 `protobuf:"bytes,4,opt,name=status_reason,json=statusReason,proto3" json:"status_reason,omitempty"`
-	Debts            []*Debt                `protobuf:"bytes,5,rep,name=debts,proto3" json:"debts,omitempty"`
-	Failures         []*Failure             `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
-	ScrubReportCount int64                  `protobuf:"varint,7,opt,name=scrub_report_count,json=scrubReportCount,proto3" json:"scrub_report_count,omitempty"`
-	ScrubWindowStart int64                  `protobuf:"varint,8,opt,name=scrub_window_start,json=scrubWindowStart,proto3" json:"scrub_window_start,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Failed            uint64                 `protobuf:"varint,1,opt,name=failed,proto3" json:"failed,omitempty"`
+	Status            uint32                 `protobuf:"varint,2,opt,name=status,proto3" json:"status,omitempty"`
+	StatusChangedAt   int64                  `protobuf:"varint,3,opt,name=status_changed_at,json=statusChangedAt,proto3" json:"status_changed_at,omitempty"`
+	StatusReason      string                 `protobuf:"bytes,4,opt,name=status_reason,json=statusReason,proto3" json:"status_reason,omitempty"`
+	PendingChallenges []*PendingChallenge    `protobuf:"bytes,5,rep,name=pending_challenges,json=pendingChallenges,proto3" json:"pending_challenges,omitempty"`
+	Failures          []*Failure             `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
+	ScrubReportCount  int64                  `protobuf:"varint,7,opt,name=scrub_report_count,json=scrubReportCount,proto3" json:"scrub_report_count,omitempty"`
+	ScrubWindowStart  int64                  `protobuf:"varint,8,opt,name=scrub_window_start,json=scrubWindowStart,proto3" json:"scrub_window_start,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -1260,9 +1260,9 @@ func (x *History) GetStatusReason() string {
 	return ""
 }
 
-func (x *History) GetDebts() []*Debt {
+func (x *History) GetPendingChallenges() []*PendingChallenge {
 	if x != nil {
-		return x.Debts
+		return x.PendingChallenges
 	}
 	return nil
 }
@@ -1396,8 +1396,8 @@ func (x *Challenge) GetDirected() bool {
 	return false
 }
 
-// Debt is a reputation.PendingChallenge.
-type Debt struct {
+// PendingChallenge is a reputation.PendingChallenge.
+type PendingChallenge struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Challenge           *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	OpenedAt            int64                  `protobuf:"varint,2,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
@@ -1413,20 +1413,20 @@ type Debt struct {
 	sizeCache           protoimpl.SizeCache
 }
 
-func (x *Debt) Reset() {
-	*x = Debt{}
+func (x *PendingChallenge) Reset() {
+	*x = PendingChallenge{}
 	mi := &file_auditpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Debt) String() string {
+func (x *PendingChallenge) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Debt) ProtoMessage() {}
+func (*PendingChallenge) ProtoMessage() {}
 
-func (x *Debt) ProtoReflect() protoreflect.Message {
+func (x *PendingChallenge) ProtoReflect() protoreflect.Message {
 	mi := &file_auditpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1438,75 +1438,75 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
-func (*Debt) Descriptor() ([]byte, []int) {
+// Deprecated: Use PendingChallenge.ProtoReflect.Descriptor instead.
+func (*PendingChallenge) Descriptor() ([]byte, []int) {
 	return file_auditpb_state_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Debt) GetChallenge() *Challenge {
+func (x *PendingChallenge) GetChallenge() *Challenge {
 	if x != nil {
 		return x.Challenge
 	}
 	return nil
 }
 
-func (x *Debt) GetOpenedAt() int64 {
+func (x *PendingChallenge) GetOpenedAt() int64 {
 	if x != nil {
 		return x.OpenedAt
 	}
 	return 0
 }
 
-func (x *Debt) GetLastAttemptAt() int64 {
+func (x *PendingChallenge) GetLastAttemptAt() int64 {
 	if x != nil {
 		return x.LastAttemptAt
 	}
 	return 0
 }
 
-func (x *Debt) GetAge() int64 {
+func (x *PendingChallenge) GetAge() int64 {
 	if x != nil {
 		return x.Age
 	}
 	return 0
 }
 
-func (x *Debt) GetOnlineAge() int64 {
+func (x *PendingChallenge) GetOnlineAge() int64 {
 	if x != nil {
 		return x.OnlineAge
 	}
 	return 0
 }
 
-func (x *Debt) GetSelectiveAttempts() uint32 {
+func (x *PendingChallenge) GetSelectiveAttempts() uint32 {
 	if x != nil {
 		return x.SelectiveAttempts
 	}
 	return 0
 }
 
-func (x *Debt) GetPassedAtLastAttempt() uint64 {
+func (x *PendingChallenge) GetPassedAtLastAttempt() uint64 {
 	if x != nil {
 		return x.PassedAtLastAttempt
 	}
 	return 0
 }
 
-func (x *Debt) GetAttributed() bool {
+func (x *PendingChallenge) GetAttributed() bool {
 	if x != nil {
 		return x.Attributed
 	}
 	return false
 }
 
-func (x *Debt) GetOverdue() bool {
+func (x *PendingChallenge) GetOverdue() bool {
 	if x != nil {
 		return x.Overdue
 	}
 	return false
 }
 
-func (x *Debt) GetMarkedLost() bool {
+func (x *PendingChallenge) GetMarkedLost() bool {
 	if x != nil {
 		return x.MarkedLost
 	}
@@ -1627,10 +1627,10 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\vjudge_exits\x18\x06 \x01(\v2\x1c.nimbara.audit.v1.JudgeExitsH\x00R\n" +
 	"judgeExits\x12i\n" +
 	"\x19overturn_disqualification\x18\a \x01(\v2*.nimbara.audit.v1.OverturnDisqualificationH\x00R\x18overturnDisqualificationB\v\n" +
-	"\toperation\"\xfd\x01\n" +
+	"\toperation\"\x88\x02\n" +
 	"\x0eRecordAttempts\x12\x19\n" +
-	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x16\n" +
-	"\x06braked\x18\x02 \x01(\bR\x06braked\x12\x18\n" +
+	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12!\n" +
+	"\fbreaker_open\x18\x02 \x01(\bR\vbreakerOpen\x12\x18\n" +
 	"\aaliases\x18\x03 \x03(\rR\aaliases\x12#\n" +
 	"\rchallenge_ids\x18\x04 \x03(\x04R\fchallengeIds\x12\x1a\n" +
 	"\boutcomes\x18\x05 \x03(\rR\boutcomes\x12\x16\n" +
@@ -1700,13 +1700,13 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\rfirst_pass_at\x18\x04 \x01(\x03R\vfirstPassAt\x12\x16\n" +
 	"\x06vetted\x18\x05 \x01(\bR\x06vetted\x12 \n" +
 	"\flast_pass_at\x18\x06 \x01(\x03R\n" +
-	"lastPassAt\"\xcb\x02\n" +
+	"lastPassAt\"\xf0\x02\n" +
 	"\aHistory\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12*\n" +
 	"\x11status_changed_at\x18\x03 \x01(\x03R\x0fstatusChangedAt\x12#\n" +
-	"\rstatus_reason\x18\x04 \x01(\tR\fstatusReason\x12,\n" +
-	"\x05debts\x18\x05 \x03(\v2\x16.nimbara.audit.v1.DebtR\x05debts\x125\n" +
+	"\rstatus_reason\x18\x04 \x01(\tR\fstatusReason\x12Q\n" +
+	"\x12pending_challenges\x18\x05 \x03(\v2\".nimbara.audit.v1.PendingChallengeR\x11pendingChallenges\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.nimbara.audit.v1.FailureR\bfailures\x12,\n" +
 	"\x12scrub_report_count\x18\a \x01(\x03R\x10scrubReportCount\x12,\n" +
 	"\x12scrub_window_start\x18\b \x01(\x03R\x10scrubWindowStart\"\x8e\x02\n" +
@@ -1724,8 +1724,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\n" +
 	"share_size\x18\a \x01(\rR\tshareSize\x12!\n" +
 	"\fstripe_index\x18\b \x01(\rR\vstripeIndex\x12\x1a\n" +
-	"\bdirected\x18\t \x01(\bR\bdirected\"\xf6\x02\n" +
-	"\x04Debt\x129\n" +
+	"\bdirected\x18\t \x01(\bR\bdirected\"\x82\x03\n" +
+	"\x10PendingChallenge\x129\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x1b.nimbara.audit.v1.ChallengeR\tchallenge\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x03R\bopenedAt\x12&\n" +
 	"\x0flast_attempt_at\x18\x03 \x01(\x03R\rlastAttemptAt\x12\x10\n" +
@@ -1781,7 +1781,7 @@ var file_auditpb_state_proto_goTypes = []any{
 	(*Counters)(nil),                 // 14: nimbara.audit.v1.Counters
 	(*History)(nil),                  // 15: nimbara.audit.v1.History
 	(*Challenge)(nil),                // 16: nimbara.audit.v1.Challenge
-	(*Debt)(nil),                     // 17: nimbara.audit.v1.Debt
+	(*PendingChallenge)(nil),         // 17: nimbara.audit.v1.PendingChallenge
 	(*Failure)(nil),                  // 18: nimbara.audit.v1.Failure
 	nil,                              // 19: nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
 }
@@ -1800,9 +1800,9 @@ var file_auditpb_state_proto_depIdxs = []int32{
 	9,  // 11: nimbara.audit.v1.NodeCheckpoint.scores:type_name -> nimbara.audit.v1.ScoreCheckpoint
 	11, // 12: nimbara.audit.v1.WitnessCheckpoints.entries:type_name -> nimbara.audit.v1.WitnessCheckpoint
 	19, // 13: nimbara.audit.v1.WitnessCheckpoint.route_samples:type_name -> nimbara.audit.v1.WitnessCheckpoint.RouteSamplesEntry
-	17, // 14: nimbara.audit.v1.History.debts:type_name -> nimbara.audit.v1.Debt
+	17, // 14: nimbara.audit.v1.History.pending_challenges:type_name -> nimbara.audit.v1.PendingChallenge
 	18, // 15: nimbara.audit.v1.History.failures:type_name -> nimbara.audit.v1.Failure
-	16, // 16: nimbara.audit.v1.Debt.challenge:type_name -> nimbara.audit.v1.Challenge
+	16, // 16: nimbara.audit.v1.PendingChallenge.challenge:type_name -> nimbara.audit.v1.Challenge
 	16, // 17: nimbara.audit.v1.Failure.challenge:type_name -> nimbara.audit.v1.Challenge
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type

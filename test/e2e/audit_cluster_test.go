@@ -127,7 +127,7 @@ func (cluster *auditCluster) requireNoPenalty(cheaterIndexes ...int) []admin.Nod
 	for _, node := range cluster.waitForAllNodes("a record", cheaterIndexes, func(admin.Node) bool { return true }) {
 		passedBefore[node.NodeID.String()] = node.AuditsPassed
 	}
-	return cluster.waitForAllNodes("good standing", cheaterIndexes, func(node admin.Node) bool {
+	return cluster.waitForAllNodes("no penalty", cheaterIndexes, func(node admin.Node) bool {
 		if node.AuditsFailed > 0 || node.Facts.HasAny(fleet.Suspended|fleet.Disqualified) {
 			cluster.t.Fatalf("honest node was penalized: %+v", node)
 		}

@@ -15,19 +15,19 @@ import (
 
 // A wiped node stalls its audits and goes offline, and the control leader is killed. An
 // honest node's disk hangs during the same time.
-func TestAuditDebtsSurviveFailover(t *testing.T) {
+func TestPendingChallengesSurviveFailover(t *testing.T) {
 	t.Parallel()
 	const wipedIndex, hungIndex, operatorIndex = 0, 1, 2
 	cluster := startAuditCluster(t, map[string]string{"containment.deadline": "1h", "containment.overdue": "5s"})
 	cluster.restartNode(hungIndex, "stall")
 	cluster.restartNode(wipedIndex, "stall-missing", "--drop", "1")
-	owed := cluster.waitForNode(wipedIndex, "a debt", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 }).Owed[0]
+	owed := cluster.waitForNode(wipedIndex, "a pending challenge", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 }).Owed[0]
 	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[wipedIndex].Name))
 	status := cluster.WaitForStatus(t, "an offline node", func(status admin.Status) bool { return status.Nodes[fleet.StateOffline] > 0 })
 	leader := status.Coordinators[slices.IndexFunc(status.Coordinators, func(coordinator router.Coordinator) bool { return coordinator.LeadsControl })]
 	testcheck.RequireNoError(t, cluster.Kill(leader.Name))
 
-	hung := cluster.waitForNode(hungIndex, "an overdue debt", func(report admin.NodeAudit) bool { return report.State == fleet.StateContained && !report.Paid })
+	hung := cluster.waitForNode(hungIndex, "an overdue pending challenge", func(report admin.NodeAudit) bool { return report.State == fleet.StateContained && !report.Paid })
 	testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount))
 	cluster.restartNode(wipedIndex, "")
 	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report admin.NodeAudit) bool {
@@ -84,7 +84,7 @@ func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
 	testcheck.RequireNoError(t, errors.Join(err, cluster.Start(services...)))
 	const batchSize = 33
 	for firstIndex := 0; firstIndex < auditNodeCount; firstIndex += batchSize {
-		cluster.waitForNode(auditNodeCount-1, "a new debt", func(report admin.NodeAudit) bool { return len(report.Owed) > firstIndex/batchSize })
+		cluster.waitForNode(auditNodeCount-1, "a new pending challenge", func(report admin.NodeAudit) bool { return len(report.Owed) > firstIndex/batchSize })
 		testcheck.RequireNoError(t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...))
 	}
 	if count := countPieces(); count != expectedCount {

@@ -56,7 +56,7 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 		"service.interval": "300ms",
 	})
 	restoreRoute := cluster.replaceWorker(honestIndex, wipedIndex, stallingIndex)
-	cluster.waitForNode(honestIndex, "a debt", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 })
+	cluster.waitForNode(honestIndex, "a pending challenge", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 })
 	cluster.restartNode(wipedIndex, "", "--drop", "1")
 	cluster.restartNode(stallingIndex, "stall-missing", "--drop", "1")
 	cluster.WaitForStatus(t, "the alert about the route", func(status admin.Status) bool { return hasAlert(status, "but not the workers") })

@@ -153,7 +153,7 @@ func (service *Service) describeNode(current *term, node *fleet.Node) *auditpb.N
 // convertAuditTimes replaces the control times that operators see by those of the wall clock.
 func (service *Service) convertAuditTimes(audit *auditpb.NodeAudit) {
 	times := []*int64{&audit.Counters.LastPassAt, &audit.History.StatusChangedAt}
-	for _, pending := range audit.History.Debts {
+	for _, pending := range audit.History.PendingChallenges {
 		times = append(times, &pending.OpenedAt)
 	}
 	for _, failure := range audit.History.Failures {

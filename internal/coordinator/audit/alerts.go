@@ -17,7 +17,7 @@ func listAlerts(status *auditpb.AuditStatus, sinceLastLease time.Duration) (aler
 			alerts = append(alerts, fmt.Sprintf(format, arguments...))
 		}
 	}
-	addAlert(status.BrakeEngaged,
+	addAlert(status.BreakerOpen,
 		"the audit circuit breaker is open: most recent challenges failed or were not answered (%d of %d nodes); "+
 			"deadlines and disqualifications have stopped", status.FailingNodes, status.ChallengedNodes)
 	addAlert(status.UnroutedNodes > 0,

@@ -153,14 +153,14 @@ func TestDisconnectedWorkerPenalizesNobody(t *testing.T) {
 	h.failOver()
 	h.runFor(15 * time.Minute)
 	h.requireNoPenalty()
-	if status := h.getStatus(); !status.BrakeEngaged || len(status.Alerts) == 0 || status.OwedChallenges == 0 ||
+	if status := h.getStatus(); !status.BreakerOpen || len(status.Alerts) == 0 || status.OwedChallenges == 0 ||
 		h.service.AllowsDisqualification() {
 		t.Fatalf("status is %v, expected the circuit breaker, an alert and pending challenges", status)
 	}
 	clear(h.behaviors)
 	h.runFor(3 * time.Minute)
 	h.requireNoPenalty()
-	if status := h.getStatus(); status.BrakeEngaged || status.OwedChallenges != 0 || !h.service.AllowsDisqualification() {
+	if status := h.getStatus(); status.BreakerOpen || status.OwedChallenges != 0 || !h.service.AllowsDisqualification() {
 		t.Fatalf("status is %v, expected no circuit breaker and no pending challenges", status)
 	}
 }
@@ -175,7 +175,7 @@ func TestFailoverDuringAMinorityOutageDoesNotOpenTheCircuitBreaker(t *testing.T)
 	h.failOver()
 	for range 3 * time.Minute / stepDuration {
 		h.runFor(stepDuration)
-		if status := h.getStatus(); status.BrakeEngaged {
+		if status := h.getStatus(); status.BreakerOpen {
 			t.Fatalf("status is %v with 40%% of the nodes unreachable, expected no circuit breaker", status)
 		}
 	}
@@ -197,7 +197,7 @@ func TestProbesOfALostRegionDoNotOpenTheCircuitBreaker(t *testing.T) {
 	}
 	for range 6 {
 		h.runFor(stepDuration)
-		if status := h.getStatus(); status.BrakeEngaged {
+		if status := h.getStatus(); status.BreakerOpen {
 			t.Fatalf("status is %v with 40%% of the nodes reported and unreachable, expected no circuit breaker", status)
 		}
 	}

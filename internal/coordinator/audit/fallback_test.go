@@ -80,7 +80,7 @@ func TestProofToCoordinatorExcusesNoOtherPendingChallenge(t *testing.T) {
 	}
 }
 
-func TestSilenceIsNotConfirmedByOneAttemptOrByNone(t *testing.T) {
+func TestTimeoutIsNotConfirmedByOneAttemptOrByNone(t *testing.T) {
 	attemptCounts := map[reputation.ChallengeID]int{}
 	for name, answer := range map[string]behavior{
 		"no coordinator attempts": answerAlways(reputation.OutcomeVoid),

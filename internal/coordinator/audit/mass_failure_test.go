@@ -49,7 +49,7 @@ func TestMajorityThatFailsAuditsLosesOnlyHealth(t *testing.T) {
 	worker := &testWorker{name: "only"}
 	h.setBehaviors(majorityCount, reputation.OutcomeNotFound)
 	// Failures count until the circuit breaker has enough results to open.
-	h.runUntil("an open circuit breaker", time.Minute, func() bool { return h.getStatus().BrakeEngaged })
+	h.runUntil("an open circuit breaker", time.Minute, func() bool { return h.getStatus().BreakerOpen })
 	expectedFailureCount := h.countFailures()
 	h.runWorkers(6*time.Minute, h.requireEveryNodePaid, worker)
 	h.requireUnhealthy(isInMajority)

@@ -60,7 +60,7 @@ func setFlag(gauge prometheus.Gauge, isSet bool) {
 }
 
 func publishStatus(status *auditpb.AuditStatus) {
-	setFlag(breakerGauge, status.BrakeEngaged)
+	setFlag(breakerGauge, status.BreakerOpen)
 	setFlag(workersAbsentGauge, status.WorkersAbsent)
 	setFlag(massUnservingGauge, status.MassUnserving)
 	setFlag(massVerdictGauge, status.MassVerdict)

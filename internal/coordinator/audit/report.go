@@ -52,15 +52,15 @@ func (service *Service) ReportRound(
 		attempts = service.resolveAttempts(request, policy, current)
 	}
 	command := &auditpb.RecordAttempts{
-		RoundId: request.RoundId,
-		Braked:  service.attributeAttempts(current, policy, peerauth.GetPeer(ctx).Name, attempts),
+		RoundId:     request.RoundId,
+		BreakerOpen: service.attributeAttempts(current, policy, peerauth.GetPeer(ctx).Name, attempts),
 	}
 	if err := service.rejectRestoredPieces(ctx, attempts); err != nil {
 		return nil, fmt.Errorf("read the slots of rechecked pieces: %w: %w", rpcerror.ErrUnavailable, err)
 	}
 	// A crash after this step leaves the challenge open and the slot lost. The next
 	// attempt fails again, and closes the challenge.
-	if err := service.markPieces(ctx, attempts, request.InconsistentSegments, command.Braked); err != nil {
+	if err := service.markPieces(ctx, attempts, request.InconsistentSegments, command.BreakerOpen); err != nil {
 		return nil, fmt.Errorf("mark failed pieces lost: %w: %w", rpcerror.ErrUnavailable, err)
 	}
 	for _, attempt := range attempts {

@@ -35,7 +35,7 @@ func (service *Service) computeStatus(current *term) *auditpb.AuditStatus {
 	service.countNodes(current, policy, status, now)
 	current.mutex.Unlock()
 
-	status.BrakeEngaged = breaker.Open
+	status.BreakerOpen = breaker.Open
 	status.ChallengedNodes = uint32(breaker.ChallengedCount)
 	status.FailingNodes = uint32(breaker.FailingCount)
 	status.WorkersAbsent = now >= getLeaseExpiry(policy, lastLeaseAt)
@@ -53,7 +53,7 @@ func (service *Service) monitorStatus(ctx context.Context, current *term) {
 	poll.RunAtEachTick(ctx, monitorInterval, func() {
 		status := service.computeStatus(current)
 		publishStatus(status)
-		if status.BrakeEngaged != previous.BrakeEngaged || len(status.Alerts) != len(previous.Alerts) {
+		if status.BreakerOpen != previous.BreakerOpen || len(status.Alerts) != len(previous.Alerts) {
 			service.config.Logger.Warn("audit alerts changed", "alerts", status.Alerts)
 		}
 		previous = status

@@ -28,7 +28,7 @@ func (h *harness) requireEveryNodeEligible() {
 			h.t.Fatalf("node %d has the facts %b, expected it to be eligible", alias, facts)
 		}
 	}
-	if status := h.getStatus(); status.BrakeEngaged {
+	if status := h.getStatus(); status.BreakerOpen {
 		h.t.Fatalf("status is %v, expected a closed circuit breaker", status)
 	}
 }

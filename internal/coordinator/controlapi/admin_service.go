@@ -85,7 +85,7 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 		Regions: service.replica.state.ListRegions(), ControlTime: int64(service.replica.group.GetTime()),
 	}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
-		response.MassSilence = tracker.IsMassSilenceContradicted()
+		response.MassSilence = tracker.IsMassTimeoutContradicted()
 		for _, record := range records {
 			node := &adminpb.NodeStatus{Record: record, JoinedUnixNanos: service.replica.state.ToWallTime(record.JoinedAt)}
 			if status := tracker.GetNodeStatus(ids.NodeAlias(record.Alias)); status.HasHeartbeat {

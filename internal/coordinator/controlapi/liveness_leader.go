@@ -164,6 +164,6 @@ func (leader *livenessLeader) probeSample(ctx context.Context, term *livenessTer
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		tracker.RecordProbe(sample, reachable, view.Settings, now)
 		leader.logger.Warn("over a third of the online nodes are silent",
-			"sample_size", len(sample), "most_are_reachable", tracker.IsMassSilenceContradicted())
+			"sample_size", len(sample), "most_are_reachable", tracker.IsMassTimeoutContradicted())
 	})
 }

@@ -36,7 +36,7 @@ type Config struct {
 	// FetchReports is checker.FetchReports with the coordinator's router.
 	FetchReports func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error)
 	// HasOpenChallenge is auditstate.State.HasOpenChallenge. No fact shows an issued
-	// challenge, or a debt from before the exit request that was not attributed to the node.
+	// challenge, or a pending challenge from before the exit request that was not attributed to the node.
 	HasOpenChallenge func(ids.NodeAlias) bool
 	Logger           *slog.Logger
 }

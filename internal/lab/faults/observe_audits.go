@@ -15,19 +15,19 @@ import (
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
-// passedDebt is a debt that closed without a failure, so the node must have served it.
-type passedDebt struct {
+// passedChallenge is a pending challenge that closed without a failure, so the node must have served it.
+type passedChallenge struct {
 	node      string
 	challenge *auditpb.Challenge
 	seenAt    time.Duration
 }
 
-// auditObserver follows the debts of every node. One goroutine uses it at a time.
+// auditObserver follows the pending challenges of every node. One goroutine uses it at a time.
 type auditObserver struct {
 	run *run
-	// debtors has the last state of each node that had a debt in it.
-	debtors     map[ids.NodeAlias]*auditpb.NodeAudit
-	passedDebts []passedDebt
+	// challengedNodes has the last state of each node that had a pending challenge in it.
+	challengedNodes  map[ids.NodeAlias]*auditpb.NodeAudit
+	passedChallenges []passedChallenge
 }
 
 func callAuditAdmin[Request, Response any](ctx context.Context, coordinators *router.Router,
@@ -42,54 +42,54 @@ func (r *run) getNodeAudit(ctx context.Context, alias ids.NodeAlias) (*auditpb.N
 	return callAuditAdmin(ctx, r.Router, auditpb.AuditAdminClient.GetNodeAudit, &auditpb.GetNodeAuditRequest{Node: r.nodes[alias].NodeID})
 }
 
-func (observer *auditObserver) observeDebts(ctx context.Context) {
+func (observer *auditObserver) observePendingChallenges(ctx context.Context) {
 	for poll.SleepFor(ctx, 2*observationInterval) == nil {
-		_ = observer.checkDebts(ctx) // The next round covers one that a fault interrupted.
+		_ = observer.checkPendingChallenges(ctx) // The next round covers one that a fault interrupted.
 	}
 }
 
-func (observer *auditObserver) checkDebts(ctx context.Context) error {
+func (observer *auditObserver) checkPendingChallenges(ctx context.Context) error {
 	list, err := callAuditAdmin(ctx, observer.run.Router, auditpb.AuditAdminClient.ListNodeAudits, &auditpb.ListNodeAuditsRequest{})
 	if err != nil {
 		return err
 	}
 	for _, node := range list.GetNodes() {
 		alias := ids.NodeAlias(node.GetAlias())
-		if node.GetPending() == 0 && observer.debtors[alias] == nil {
+		if node.GetPending() == 0 && observer.challengedNodes[alias] == nil {
 			continue
 		}
 		current, err := observer.run.getNodeAudit(ctx, alias)
 		if err != nil {
 			return err
 		}
-		observer.checkClosedDebts(observer.run.nodes[alias].Name, observer.debtors[alias], current)
-		if observer.debtors[alias] = current; len(current.GetHistory().GetDebts()) == 0 {
-			delete(observer.debtors, alias)
+		observer.checkClosedChallenges(observer.run.nodes[alias].Name, observer.challengedNodes[alias], current)
+		if observer.challengedNodes[alias] = current; len(current.GetHistory().GetPendingChallenges()) == 0 {
+			delete(observer.challengedNodes, alias)
 		}
 	}
 	return nil
 }
 
-func (observer *auditObserver) checkClosedDebts(name string, before, after *auditpb.NodeAudit) {
+func (observer *auditObserver) checkClosedChallenges(name string, before, after *auditpb.NodeAudit) {
 	if fleet.Facts(after.GetFacts()).HasAny(fleet.Disqualified) {
 		return
 	}
 	passCount := after.GetCounters().GetPassed() - min(after.GetCounters().GetPassed(), before.GetCounters().GetPassed())
-	for _, debt := range before.GetHistory().GetDebts() {
-		challenge := debt.GetChallenge()
-		isOwed := slices.ContainsFunc(after.GetHistory().GetDebts(), func(other *auditpb.Debt) bool { return other.GetChallenge().GetId() == challenge.GetId() })
+	for _, entry := range before.GetHistory().GetPendingChallenges() {
+		challenge := entry.GetChallenge()
+		isOwed := slices.ContainsFunc(after.GetHistory().GetPendingChallenges(), func(other *auditpb.PendingChallenge) bool { return other.GetChallenge().GetId() == challenge.GetId() })
 		hasFailed := slices.ContainsFunc(after.GetHistory().GetFailures(), func(failure *auditpb.Failure) bool {
 			return getPieceID(failure.GetChallenge()) == getPieceID(challenge)
 		})
 		switch {
 		case isOwed:
 		case hasFailed:
-			observer.run.report.countCases(CheckDebtKept, 1)
+			observer.run.report.countCases(CheckChallengeKept, 1)
 		case passCount > 0:
 			passCount--
-			observer.passedDebts = append(observer.passedDebts, passedDebt{node: name, challenge: challenge, seenAt: trace.GetTime()})
+			observer.passedChallenges = append(observer.passedChallenges, passedChallenge{node: name, challenge: challenge, seenAt: trace.GetTime()})
 		default:
-			observer.run.report.expect(CheckDebtKept, false, "the pending challenge of %s for piece %s closed with neither a pass nor a failure", name, getPieceID(challenge))
+			observer.run.report.expect(CheckChallengeKept, false, "the pending challenge of %s for piece %s closed with neither a pass nor a failure", name, getPieceID(challenge))
 		}
 	}
 }
@@ -100,13 +100,13 @@ func getPieceID(challenge *auditpb.Challenge) (piece ids.PieceID) {
 	return piece
 }
 
-// checkPassedDebts compares the passes that the coordinators recorded with the nodes' traces.
-func (observer *auditObserver) checkPassedDebts(traces nodeTraces) {
-	for _, debt := range observer.passedDebts {
-		piece := getPieceID(debt.challenge)
-		wasServed := slices.ContainsFunc(traces[debt.node], func(event trace.Event) bool {
-			return event.Kind == trace.KindGet && event.Piece == piece && event.FirstStripe == debt.challenge.GetStripeIndex() && event.AnsweredAt <= debt.seenAt
+// checkPassedChallenges compares the passes that the coordinators recorded with the nodes' traces.
+func (observer *auditObserver) checkPassedChallenges(traces nodeTraces) {
+	for _, entry := range observer.passedChallenges {
+		piece := getPieceID(entry.challenge)
+		wasServed := slices.ContainsFunc(traces[entry.node], func(event trace.Event) bool {
+			return event.Kind == trace.KindGet && event.Piece == piece && event.FirstStripe == entry.challenge.GetStripeIndex() && event.AnsweredAt <= entry.seenAt
 		})
-		observer.run.report.expect(CheckDebtKept, wasServed, "the pending challenge of %s for piece %s closed without a failure, but the node never served it", debt.node, piece)
+		observer.run.report.expect(CheckChallengeKept, wasServed, "the pending challenge of %s for piece %s closed without a failure, but the node never served it", entry.node, piece)
 	}
 }

@@ -24,7 +24,7 @@ const (
 	CheckPiecesPresent  Check = "pieces_present"
 	CheckFence          Check = "fence"
 	CheckExit           Check = "exit_after_replacement"
-	CheckDebtKept       Check = "debt_kept"
+	CheckChallengeKept  Check = "debt_kept"
 	CheckHonestNode     Check = "honest_node"
 	CheckCheaterCaught  Check = "cheater_caught"
 	CheckRepairCap      Check = "repair_cap"
@@ -38,7 +38,7 @@ const (
 
 var allChecks = []Check{
 	CheckLinearizable, CheckExactBytes, CheckDurableAtAck, CheckSyncedReceipt, CheckNoRevival, CheckGoodPieceKept, CheckPiecesPresent, CheckFence,
-	CheckExit, CheckDebtKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
+	CheckExit, CheckChallengeKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
 	CheckNoWrongRefusal, CheckRepairProgress, CheckClusterTime, CheckAvailability,
 }
 

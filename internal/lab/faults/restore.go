@@ -80,11 +80,11 @@ func (r *run) checkRestoredCluster(ctx context.Context) error {
 }
 
 // resetObservers makes the reconciled state the baseline of the stopped observers. A restore
-// voids the debts and reverts slots, and reconciliation marks the collected pieces as lost.
+// voids the pending challenges and reverts slots, and reconciliation marks the collected pieces as lost.
 func (r *run) resetObservers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 	defer cancel()
-	clear(r.audits.debtors)
+	clear(r.audits.challengedNodes)
 	for shard, observer := range r.shards {
 		err := poll.WaitUntil(ctx, pollInterval, func() (err error) {
 			observer.previous, err = r.scanShard(ctx, ids.ShardID(shard))

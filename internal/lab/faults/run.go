@@ -239,7 +239,7 @@ func (r *run) indexProcesses() error {
 	for range r.options.ShardCount {
 		r.shards = append(r.shards, &shardObserver{report: r.report, isDamaged: r.isDamaged, sizes: map[ids.SegmentID]int{}})
 	}
-	r.audits = &auditObserver{run: r, debtors: map[ids.NodeAlias]*auditpb.NodeAudit{}}
+	r.audits = &auditObserver{run: r, challengedNodes: map[ids.NodeAlias]*auditpb.NodeAudit{}}
 	return err
 }
 
@@ -260,7 +260,7 @@ func (r *run) setSetting(ctx context.Context, name, value string) error {
 }
 
 func (r *run) startObservers(ctx context.Context) (stop func()) {
-	observers := []func(context.Context){r.audits.observeDebts}
+	observers := []func(context.Context){r.audits.observePendingChallenges}
 	for shard := range ids.ShardID(len(r.shards)) {
 		observers = append(observers, func(ctx context.Context) { r.observeShard(ctx, shard) })
 	}
@@ -336,7 +336,7 @@ func (r *run) checkRecords() error {
 	for _, outcome := range r.report.PartialOutcomes {
 		checkPartialOutcome(r.report, outcome, listRepairTransfers(traces, outcome.windowEnd, nil))
 	}
-	r.audits.checkPassedDebts(traces)
+	r.audits.checkPassedChallenges(traces)
 	if len(verdict.UndecidedKeys) > 0 {
 		err = fmt.Errorf("the search for a linearization of keys %v exceeded %s", verdict.UndecidedKeys, linearizationTimeout)
 	}

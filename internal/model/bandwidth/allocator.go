@@ -30,7 +30,7 @@ func GetLeaseSize(limit int64) int64 {
 	return int64(float64(limit) * leaseSpan.Seconds())
 }
 
-// Allocator is a token bucket that may go into debt by one lease, which spaces the
+// Allocator is a token bucket that may go negative by one lease, which spaces the
 // leases evenly, and a sliding window, which keeps a lease for a large piece from
 // exceeding the limit. It has no clock and is not safe for concurrent use.
 type Allocator struct {
@@ -50,7 +50,7 @@ type grant struct {
 }
 
 // NewAllocator returns the Allocator of a leader whose term began at now. It leases
-// nothing until the leases and the debt of the previous leader have expired.
+// nothing until the leases and the negative balance of the previous leader have expired.
 func NewAllocator(now time.Time) *Allocator {
 	return &Allocator{updatedAt: now.Add(LeasePeriod + leaseSpan + maxCredit)}
 }

@@ -11,7 +11,7 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// coordinatorTimeout is the silence after which a coordinator counts as down.
+// coordinatorTimeout is the time without a response after which a coordinator counts as down.
 const coordinatorTimeout = 2 * time.Second
 
 // FetchCoordinatorStatuses returns the answers of those of members that answer, and the errors of the others.

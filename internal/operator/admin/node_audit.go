@@ -54,7 +54,7 @@ type ChallengedShare struct {
 	StripeIndex uint32          `json:"stripe_index"`
 }
 
-// AuditDebt is an owed challenge.
+// PendingChallenge is a challenge that the node has yet to answer.
 type PendingAudit struct {
 	ChallengedShare
 	// OnlineSeconds is the time that has counted toward containment.deadline.

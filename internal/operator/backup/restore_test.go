@@ -81,7 +81,7 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 		_, err := control.ProposeCore(t.Context(), group, command)
 		testcheck.RequireNoError(t, err)
 	}
-	// The second challenge stays issued, and the first becomes a debt.
+	// The second challenge stays issued, and the first becomes a pending challenge.
 	proposer := auditstate.Proposer{Group: group}
 	var rounds []*auditstate.Round
 	for range 2 {
@@ -106,7 +106,7 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 	testcheck.RequireNoError(t, restored.Load(store))
 	after, _ := restored.GetView()
 	if !before.Nodes.GetFacts(1).HasAny(fleet.Contained) || after.Nodes.GetFacts(1).HasAny(fleet.Contained) || !audits.AllowsGarbageCollection(1) {
-		t.Errorf("the facts went from %b to %b with standing %+v, expected the debt and the issued challenge to be void", before.Nodes.GetFacts(1), after.Nodes.GetFacts(1), audits.GetReputation(1))
+		t.Errorf("the facts went from %b to %b with reputation %+v, expected the pending challenge and the issued challenge to be void", before.Nodes.GetFacts(1), after.Nodes.GetFacts(1), audits.GetReputation(1))
 	}
 	if changes := after.Nodes.ListChanges(before.Nodes.GetEpoch() + 1<<31); len(changes) != 1 {
 		t.Errorf("a shard that is far ahead of the backup would receive %v, expected every node", changes)

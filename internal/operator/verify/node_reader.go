@@ -136,8 +136,8 @@ func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pi
 	defer run.memory.Release(byteCount)
 
 	session := run.scheduler.NewSession(transfer.SessionConfig{
-		Priority:   piecerpc.Background,
-		MaxSilence: run.config.NodeTimeout,
+		Priority:    piecerpc.Background,
+		IdleTimeout: run.config.NodeTimeout,
 	})
 	defer session.Close()
 	ranges := run.splitReads(node, reads)

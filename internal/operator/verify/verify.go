@@ -50,7 +50,7 @@ type PageSource func(ctx context.Context, visit func([]record.View) error) error
 type Config struct {
 	Cluster Cluster
 	Pool    *piecerpc.Pool
-	// NodeTimeout limits the silence of a node. A failed call is repeated while the cluster
+	// NodeTimeout limits the time in which a node sends nothing. A failed call is repeated while the cluster
 	// considers the node online, for at most maxAttempts in all.
 	NodeTimeout time.Duration
 	// RetryDelay precedes the second attempt, and doubles for each further one.

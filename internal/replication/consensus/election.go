@@ -10,7 +10,7 @@ import (
 // The group runs its own election timer and ticks Raft only on a leader, because
 // Raft's timer draws from crypto/rand and varies by a factor of two.
 const (
-	// leaderLeaseTicks is the silence after which a follower answers pre-votes. It
+	// leaderLeaseTicks is the time without a response after which a follower answers pre-votes. It
 	// is below electionTicks so that the first campaign succeeds. Reads never
 	// depend on it.
 	leaderLeaseTicks = 8

@@ -15,7 +15,7 @@ import (
 const (
 	// gossipTicks is the period of gossip. A change of state is also sent at once.
 	gossipTicks = 5
-	// gossipExpiryTicks is the silence after which a peer is unreachable.
+	// gossipExpiryTicks is the time without a response after which a peer is unreachable.
 	gossipExpiryTicks = 15
 	// deletionDelayTicks is how long a removed replica is kept. Until the other
 	// voters know of the removal, they may need its vote.

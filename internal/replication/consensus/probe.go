@@ -21,7 +21,7 @@ type link struct {
 	clock fitness.ClockOrigin
 }
 
-// reopenLink resumes the probes after a restart or a silence of member. The samples of a silent
+// reopenLink resumes the probes after a restart or a timeout of member. The samples of a silent
 // member are kept, because heavy packet loss makes a member silent repeatedly.
 func (n *Node) reopenLink(member string, hasRestarted bool) {
 	if n.links[member] == nil {

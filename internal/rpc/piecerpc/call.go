@@ -23,9 +23,9 @@ type Call struct {
 	// data, and a get's expected data and proofs, should total at most MaxBatchBytes.
 	Gets []GetItem
 	Puts []PutItem
-	// ExpectedSilence extends the pool's timeouts. The buffers of a path deliver the end of a large put without any
+	// ExpectedIdleTime extends the pool's timeouts. The buffers of a path deliver the end of a large put without any
 	// sign of progress.
-	ExpectedSilence time.Duration
+	ExpectedIdleTime time.Duration
 	// Tag is for the caller, for example a piece number.
 	Tag int
 

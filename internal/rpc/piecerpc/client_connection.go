@@ -128,7 +128,7 @@ func (connection *clientConnection) getProgressTime() time.Time {
 
 // getActivity returns the number of calls with a waiting caller, whether any
 // request is unanswered, and the time since the last progress.
-func (connection *clientConnection) getActivity() (activeCount int, isWaiting bool, silence time.Duration) {
+func (connection *clientConnection) getActivity() (activeCount int, isWaiting bool, idleTime time.Duration) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	return connection.activeCount, len(connection.calls) > 0, getMonotonicTime() - time.Duration(connection.lastProgress.Load())
@@ -157,7 +157,7 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 	connection.isEstablished.Store(true)
 	socket.onProgress = connection.sender.onProgress
 	connection.sender.start(socket, stream)
-	// A response has no minimum rate. The pool's StallTimeout ends a silence.
+	// A response has no minimum rate. The pool's StallTimeout limits the time without progress.
 	connection.receiver = receiver{stream: stream, admit: connection.admitResponse}
 	// A new goroutine does not keep the stack that the handshake has grown.
 	connection.pool.goroutines.Go(connection.runReader)

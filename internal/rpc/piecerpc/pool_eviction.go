@@ -3,8 +3,8 @@ package piecerpc
 import "time"
 
 func (connection *clientConnection) isStalledFor(duration time.Duration) bool {
-	_, isWaiting, silence := connection.getActivity()
-	return isWaiting && silence >= duration
+	_, isWaiting, idleTime := connection.getActivity()
+	return isWaiting && idleTime >= duration
 }
 
 // evictIdleConnection is the CLOCK algorithm, in which a call only sets a flag. The first

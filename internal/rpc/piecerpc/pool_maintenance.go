@@ -20,7 +20,7 @@ func (pool *Pool) listConnections() []*clientConnection {
 func (pool *Pool) runMaintenance() {
 	ctx, cancelProbes := context.WithCancel(context.Background())
 	defer cancelProbes()
-	ticker := time.NewTicker(min(pool.config.StallTimeout/8, probeSilence/4))
+	ticker := time.NewTicker(min(pool.config.StallTimeout/8, probeIdleTime/4))
 	defer ticker.Stop()
 	peerTicker := time.NewTicker(peerRetention / 8)
 	defer peerTicker.Stop()
@@ -38,10 +38,10 @@ func (pool *Pool) runMaintenance() {
 
 func (pool *Pool) enforceTimeouts(ctx context.Context) {
 	for _, connection := range pool.listConnections() {
-		switch _, isWaiting, silence := connection.getActivity(); {
+		switch _, isWaiting, idleTime := connection.getActivity(); {
 		case isWaiting && connection.isEstablished.Load():
-			pool.handleSilence(ctx, connection, silence)
-		case !isWaiting && silence >= clientIdleTimeout:
+			pool.handleStalledConnection(ctx, connection, idleTime)
+		case !isWaiting && idleTime >= clientIdleTimeout:
 			pool.handleIdleConnection(connection)
 		}
 	}

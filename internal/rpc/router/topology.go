@@ -22,7 +22,7 @@ const (
 	// from minRefreshInterval, so that a quick election is seen soon, to refreshInterval.
 	minRefreshInterval = 8 * time.Millisecond
 	refreshInterval    = 50 * time.Millisecond
-	// pollTimeout is the silence after which a coordinator counts as unreachable.
+	// pollTimeout is the time without a response after which a coordinator counts as unreachable.
 	pollTimeout = 2 * time.Second
 )
 

@@ -185,7 +185,7 @@ func (call *call) execute() error {
 		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
 	}
 	if call.direction == directionWrite && call.lane == laneBulk {
-		call.rpc.ExpectedSilence = call.getUnobservedTime(call.link.getCallForecast(call, time.Now()))
+		call.rpc.ExpectedIdleTime = call.getUnobservedTime(call.link.getCallForecast(call, time.Now()))
 	}
 	call.prepareSend()
 	// abort cancels the call, which is cheaper than a registration with ctx.

@@ -25,7 +25,7 @@ func (link *link) completeCall(completed *call) {
 		case OutcomeMissing, OutcomeCorrupt, OutcomeRejected:
 			link.failures.extendPeriod(minFailurePeriod, maxFailurePeriod, completed.endedAt)
 		case OutcomeUnanswered:
-			link.peer.recordSilence(completed.endedAt)
+			link.peer.recordTimeout(completed.endedAt)
 			if completed.hasConnectionFailed() {
 				// Each queued call would wait for the same timeout in turn.
 				dropped = lane.queued
@@ -46,7 +46,7 @@ func (link *link) completeCall(completed *call) {
 	}
 }
 
-func (peer *peer) recordSilence(now time.Time) {
+func (peer *peer) recordTimeout(now time.Time) {
 	for index := range peer.links {
 		peer.links[index].failures.extendPeriod(minFailurePeriod, maxFailurePeriod, now)
 	}
@@ -83,7 +83,7 @@ func (link *link) recordCancellation(call *call) {
 	phase, sentAt := call.getPhase()
 	switch {
 	case call.isStalled.Load():
-		link.peer.recordSilence(now)
+		link.peer.recordTimeout(now)
 	case phase != phaseSent:
 	case call.lane == laneSmall:
 		if age := now.Sub(sentAt); age > 2*link.latency.getLatency(link.peer.roundTrip.getRoundTrip(), now) {

@@ -19,7 +19,7 @@ func (session *Session) CancelCallsToOfflineNodes(nodes *fleet.Table) {
 	defer session.mutex.Unlock()
 	for _, call := range session.calls {
 		if call.node.Facts.IsReachable() && !nodes.GetFacts(call.node.Alias).IsReachable() {
-			call.link.updateLink(func() { call.link.peer.recordSilence(time.Now()) })
+			call.link.updateLink(func() { call.link.peer.recordTimeout(time.Now()) })
 			call.abort(ErrNodeOffline)
 		}
 	}

@@ -29,12 +29,12 @@ const (
 	// An unsent call moves to a holder that is predicted to end a fifth and minMoveGain sooner.
 	minMoveGain = 10 * time.Millisecond
 
-	// A node is stalled after a silence of stallLatencyFactor times the mean latency, and at least
-	// minStallSilence, which is above the fsync of a busy disk. Without a comparison it takes
-	// uncomparedStallSilence, which is above the time after which a loaded node answers "busy".
+	// A node is stalled after an idle time of stallLatencyFactor times the mean latency, and at least
+	// minStallTimeout, which is above the fsync of a busy disk. Without a comparison it takes
+	// uncomparedStallTimeout, which is above the time after which a loaded node answers "busy".
 	stallLatencyFactor     = 4
-	minStallSilence        = 250 * time.Millisecond
-	uncomparedStallSilence = 1500 * time.Millisecond
+	minStallTimeout        = 250 * time.Millisecond
+	uncomparedStallTimeout = 1500 * time.Millisecond
 	maxUnobservedTime      = 40 * time.Second
 
 	// A read that makes progress trickles after trickleLatencyFactor times the mean latency, and at least
@@ -47,7 +47,7 @@ const (
 	stragglerLatencyFactor = 4
 	minStragglerRemainder  = 4 * time.Second
 
-	// The pool's timeouts measure the silence of a connection. maxCallAge, plus the call's size at
+	// The pool's timeouts measure the idle time of a connection. maxCallAge, plus the call's size at
 	// minBytesPerSecond, ends a call that its node ignores while it answers others.
 	maxCallAge        = time.Minute
 	minBytesPerSecond = 2 << 10
@@ -142,24 +142,24 @@ func (session *Session) abortIfExpired(call *call, now time.Time) bool {
 }
 
 func (session *Session) detectStall(call *call, forecast callForecast, now time.Time) {
-	silence := call.getAge(now)
-	if silence > minStallSilence {
+	idleTime := call.getAge(now)
+	if idleTime > minStallTimeout {
 		progressAt := session.scheduler.config.Pool.GetConnectionStatus(call.node.ID).ProgressAt
-		silence = min(silence, now.Sub(progressAt))
+		idleTime = min(idleTime, now.Sub(progressAt))
 	}
-	if maxSilence := session.config.MaxSilence; maxSilence != 0 && silence > maxSilence {
-		call.abort(fmt.Errorf("node at %s was silent for %s: %w", call.node.Address, maxSilence, piecerpc.ErrTimeout))
+	if idleTimeout := session.config.IdleTimeout; idleTimeout != 0 && idleTime > idleTimeout {
+		call.abort(fmt.Errorf("node at %s was silent for %s: %w", call.node.Address, idleTimeout, piecerpc.ErrTimeout))
 	}
 	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
-	threshold := uncomparedStallSilence
+	threshold := uncomparedStallTimeout
 	if isComparable {
-		threshold = minStallSilence
+		threshold = minStallTimeout
 	}
 	threshold = max(threshold, stallLatencyFactor*meanLatency) + 3*forecast.roundTrip
-	if silence > threshold {
+	if idleTime > threshold {
 		threshold += call.getUnobservedTime(forecast)
 	}
-	call.isStalled.Store(silence > threshold)
+	call.isStalled.Store(idleTime > threshold)
 }
 
 // isOldEnoughToDuplicate compares the time since the creation of call with the session's other calls.
@@ -170,7 +170,7 @@ func (session *Session) isOldEnoughToDuplicate(call *call, now time.Time) bool {
 	case isComparable:
 		return age >= hedgeLatencyFactor*meanLatency
 	case meanLatency > 0:
-		return age >= max(minorityHedgeFactor*meanLatency, minStallSilence)
+		return age >= max(minorityHedgeFactor*meanLatency, minStallTimeout)
 	default:
 		return age >= unansweredHedgeAge
 	}
@@ -220,7 +220,7 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 	switch {
 	case call.isStalled.Load():
 		return true
-	case best.getTier() >= tierFailing && remaining < uncomparedStallSilence:
+	case best.getTier() >= tierFailing && remaining < uncomparedStallTimeout:
 		return false
 	case phase == phaseWaiting:
 		return best.getCompletion()+minMoveGain < remaining*4/5

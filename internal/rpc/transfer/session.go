@@ -20,8 +20,8 @@ type SessionConfig struct {
 	// CallTimeout, if not 0, is the time that a node gets for the dial and the answer of each call. Waits within
 	// this process do not count. "Busy" is then a final answer. Without it, calls continue while they progress.
 	CallTimeout time.Duration
-	// MaxSilence, if not 0, ends a call whose node is silent for that long, before the pool's StallTimeout.
-	MaxSilence time.Duration
+	// IdleTimeout, if not 0, ends a call whose node is silent for that long, before the pool's StallTimeout.
+	IdleTimeout time.Duration
 	// Admit, if not nil, is called last before each call is sent, with its piece bytes. It is called
 	// concurrently, and may block until ctx ends.
 	Admit func(ctx context.Context, byteCount int64) error

@@ -199,7 +199,7 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 		alias, id := ids.NodeAlias(command.Aliases[index]), reputation.ChallengeID(command.ChallengeIds[index])
 		attempt := reputation.Attempt{
 			Outcome: reputation.Outcome(command.Outcomes[index]), Time: update.change.Time, NodeOnline: command.Online[index],
-			Attributable: command.Attributable[index], BreakerOpen: command.Braked, PieceCount: command.PieceCounts[index],
+			Attributable: command.Attributable[index], BreakerOpen: command.BreakerOpen, PieceCount: command.PieceCounts[index],
 		}
 		if recorded[id] || attempt.Outcome == reputation.OutcomeVoid || !update.isMember(alias) {
 			continue

@@ -48,7 +48,7 @@ type CircuitBreaker struct {
 	inheritedAt clustertime.Time
 }
 
-// InheritPass records, at a new leader, that the node passed its last challenge. Debts
+// InheritPass records, at a new leader, that the node passed its last challenge. Pending challenges
 // are retried at once after a failover, while other nodes are challenged over a coverage
 // interval, so the first results alone overstate the share of failing nodes.
 func (breaker *CircuitBreaker) InheritPass(alias ids.NodeAlias, now clustertime.Time) {

@@ -11,19 +11,19 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-// brakeReleaseDelay is the time that the remaining nodes get to reconnect after most
+// breakerCloseDelay is the time that the remaining nodes get to reconnect after most
 // of the fleet has become reachable again.
-const brakeReleaseDelay = time.Hour
+const breakerCloseDelay = time.Hour
 
 // OutageMonitor finds the nodes whose outage has passed a deadline in control time.
 type OutageMonitor struct {
-	// brakedAt is the last time at which over half of the fleet was offline.
-	brakedAt clustertime.Time
+	// lastOutageAt is the last time at which over half of the fleet was offline.
+	lastOutageAt clustertime.Time
 }
 
 // NewOutageMonitor returns the monitor of a term that starts at now. It assumes that
-// the brake was engaged until then.
-func NewOutageMonitor(now clustertime.Time) *OutageMonitor { return &OutageMonitor{brakedAt: now} }
+// the circuit breaker was open until then.
+func NewOutageMonitor(now clustertime.Time) *OutageMonitor { return &OutageMonitor{lastOutageAt: now} }
 
 // AddTransitions adds to update the nodes that have passed a grace period or are due
 // for disqualification. No node is disqualified while over half of the fleet is offline,
@@ -66,9 +66,9 @@ func (monitor *OutageMonitor) AddTransitions(update *controlpb.UpdateLiveness, v
 		}
 	}
 	if 2*offlineCount > memberCount {
-		monitor.brakedAt = now
+		monitor.lastOutageAt = now
 	}
-	if now.Sub(monitor.brakedAt) >= min(brakeReleaseDelay, limit) {
+	if now.Sub(monitor.lastOutageAt) >= min(breakerCloseDelay, limit) {
 		update.Disqualified = overdue
 	}
 }

@@ -98,9 +98,9 @@ func (tracker *Tracker) GetNodeStatus(alias ids.NodeAlias) NodeStatus {
 	return tracker.nodes[alias].NodeStatus
 }
 
-// IsMassSilenceContradicted reports whether offline transitions are withheld because
+// IsMassTimeoutContradicted reports whether offline transitions are withheld because
 // many nodes send no heartbeats yet answer probes.
-func (tracker *Tracker) IsMassSilenceContradicted() bool { return tracker.isContradicted }
+func (tracker *Tracker) IsMassTimeoutContradicted() bool { return tracker.isContradicted }
 
 // RecordHeartbeat records a heartbeat of a node in the fleet. If two processes run the
 // node's identity, it returns the instance ID of the one that appeared later.
@@ -154,11 +154,11 @@ func (tracker *Tracker) Evaluate(view fleet.View, now time.Duration, random *ran
 			}
 		} else {
 			onlineCount++
-			silence := now - max(node.LastContactAt, tracker.listeningSince)
-			if silence >= timeout/2 {
+			idleTime := now - max(node.LastContactAt, tracker.listeningSince)
+			if idleTime >= timeout/2 {
 				suspects = append(suspects, alias)
 			}
-			if silence >= timeout {
+			if idleTime >= timeout {
 				update.Offline = append(update.Offline, alias)
 			}
 		}

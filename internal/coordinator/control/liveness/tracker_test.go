@@ -95,7 +95,7 @@ func TestOutageOfAnySizeIsDetectedWithinTheTimeout(t *testing.T) {
 		s.expectOffline(t, 0)
 		s.advanceTime(interval + 2*tick)
 		s.expectOffline(t, deadCount)
-		if isMassSilence := deadCount > 133; (s.probeCount > 0) != isMassSilence {
+		if isMassTimeout := deadCount > 133; (s.probeCount > 0) != isMassTimeout {
 			t.Fatalf("%d dead nodes caused %d probes", deadCount, s.probeCount)
 		}
 		s.lastSilent, s.lastDead = 0, 0
@@ -125,13 +125,13 @@ func TestSilentButReachableNodesStayOnline(t *testing.T) {
 	s.lastSilent, s.lastDead = 300, 20
 	s.advanceTime(20 * timeout)
 	s.expectOffline(t, 20)
-	if !s.tracker.IsMassSilenceContradicted() {
-		t.Fatal("mass silence is not reported")
+	if !s.tracker.IsMassTimeoutContradicted() {
+		t.Fatal("the mass timeout is not reported")
 	}
 	s.lastSilent = 20
 	s.advanceTime(timeout)
-	if s.tracker.IsMassSilenceContradicted() {
-		t.Fatal("mass silence is still reported after heartbeats resumed")
+	if s.tracker.IsMassTimeoutContradicted() {
+		t.Fatal("the mass timeout is still reported after heartbeats resumed")
 	}
 }
 
@@ -168,7 +168,7 @@ func TestFullIsSetAtOnceAndClearedAfterTimeout(t *testing.T) {
 	}
 }
 
-func TestDisqualificationWaitsForTheBrake(t *testing.T) {
+func TestDisqualificationWaitsForTheCircuitBreaker(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	s, monitor := newSimulation(4), NewOutageMonitor(0)
 	getRecord := func(alias ids.NodeAlias) *controlpb.NodeRecord {
@@ -189,7 +189,7 @@ func TestDisqualificationWaitsForTheBrake(t *testing.T) {
 	expectTransitions(2*month, 0, 0)
 	s.updateFacts([]uint32{2, 3}, 0, fleet.Offline)
 	expectTransitions(2*month+time.Minute, 0, 0)
-	expectTransitions(2*month+brakeReleaseDelay, 0, 1)
+	expectTransitions(2*month+breakerCloseDelay, 0, 1)
 }
 
 func BenchmarkTracker(b *testing.B) {

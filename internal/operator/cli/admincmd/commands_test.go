@@ -46,7 +46,7 @@ func (reports *fakeReports) GetShardReport(_ context.Context, request *repairpb.
 }
 
 func (*fakeReports) GetAuditStatus(context.Context, *auditpb.GetAuditStatusRequest) (*auditpb.AuditStatus, error) {
-	return &auditpb.AuditStatus{Alerts: []string{"the brake is engaged"}}, nil
+	return &auditpb.AuditStatus{Alerts: []string{"the circuit breaker is open"}}, nil
 }
 
 func (*fakeReports) ListNodeAudits(context.Context, *auditpb.ListNodeAuditsRequest) (*auditpb.ListNodeAuditsResponse, error) {
@@ -112,7 +112,7 @@ func TestStatusAndNodesSumAllShardsOrNone(t *testing.T) {
 	}}}))
 	expectOutput(t, "status --json", `"total": 30`, `"below_threshold": 3`, `"unrecoverable": 0`, `"min_health": 50`, `"health_histogram"`,
 		`"online": 1`, `"exited": 0`, `"queued": 3`, `"segments_repaired": 6`, `"leads_control": true`, `"shards_led": 3`)
-	expectOutput(t, "status", "30 total", "1 online", "80 27 ####", "the brake is engaged", "uploads_refused")
+	expectOutput(t, "status", "30 total", "1 online", "80 27 ####", "the circuit breaker is open", "uploads_refused")
 	expectOutput(t, "nodes --json", `"node_id": "0000`, `"state": "online"`, `"region": "north"`, `"vetted": false`,
 		`"piece_count": 30`, `"audits_passed": 7`, `"audits_failed": 2`, `"audits_pending": 1`)
 	expectOutput(t, "nodes", "online north "+cluster.Leader.Address+" no unknown 30 7 2 1")

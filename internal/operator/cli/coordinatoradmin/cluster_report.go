@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -147,27 +148,16 @@ func findWaitReason(report *pb.ReplicationStatus) string {
 	return ""
 }
 
-// waitUntil fetches reports until check passes. When ctx ends, it returns the last
+// waitForReport fetches reports until check passes. When ctx ends, it returns the last
 // error of check.
-func waitUntil(ctx context.Context, coordinators *router.Router, check func(clusterReport) error) error {
-	var lastError error
-	for {
-		current, err := fetchClusterReport(ctx, coordinators)
-		if err == nil {
-			err = check(current)
+func waitForReport(ctx context.Context, coordinators *router.Router, check func(clusterReport) error) error {
+	return poll.WaitUntil(ctx, pollInterval, func() error {
+		report, err := fetchClusterReport(ctx, coordinators)
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			return nil
-		}
-		if lastError == nil || ctx.Err() == nil {
-			lastError = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("timeout: %w", lastError)
-		case <-time.After(pollInterval):
-		}
-	}
+		return check(report)
+	})
 }
 
 // checkOverride returns nil if excluded names exactly the members that do not answer.

@@ -74,7 +74,7 @@ func newReplicasCommand() *cobra.Command {
 func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wait", Short: "Wait until every coordinator runs and has its intended replicas, all recovered", Args: cobra.NoArgs}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		return "Every group has a leader and all of its replicas.", waitUntil(ctx, run.Router, clusterReport.checkSettled)
+		return "Every group has a leader and all of its replicas.", waitForReport(ctx, run.Router, clusterReport.checkSettled)
 	})
 }
 

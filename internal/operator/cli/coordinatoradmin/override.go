@@ -74,7 +74,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments}); err != nil {
 		return "", err
 	}
-	return overrideConfirmation, waitUntil(ctx, run.Router, clusterReport.checkLeaders)
+	return overrideConfirmation, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
 }
 
 // startIncarnation fences the excluded coordinators, as a restore does.

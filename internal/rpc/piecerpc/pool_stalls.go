@@ -6,33 +6,33 @@ import (
 	"time"
 )
 
-// probeSilence is the silence after which the pool tests whether a new connection would work. It is above the
+// probeIdleTime is the time without a response after which the pool tests whether a new connection would work. It is above the
 // time after which a loaded node answers "busy", and several retransmission timeouts.
-const probeSilence = 2 * time.Second
+const probeIdleTime = 2 * time.Second
 
-func (connection *clientConnection) getExpectedSilence() (silence time.Duration) {
+func (connection *clientConnection) getExpectedIdleTime() (idleTime time.Duration) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	for _, call := range connection.calls {
 		if call != nil {
-			silence = max(silence, call.ExpectedSilence)
+			idleTime = max(idleTime, call.ExpectedIdleTime)
 		}
 	}
-	return silence
+	return idleTime
 }
 
-// claimProbe reports whether the current silence has had no probe.
+// claimProbe reports whether the current stall has had no probe.
 func (connection *clientConnection) claimProbe() bool {
 	progress := connection.lastProgress.Load()
 	return connection.probedProgress.Swap(progress) != progress
 }
 
-// handleSilence takes an established connection with unanswered calls.
-func (pool *Pool) handleSilence(ctx context.Context, connection *clientConnection, silence time.Duration) {
-	switch unexplained := silence - connection.getExpectedSilence(); {
+// handleStalledConnection takes an established connection with unanswered calls.
+func (pool *Pool) handleStalledConnection(ctx context.Context, connection *clientConnection, idleTime time.Duration) {
+	switch unexplained := idleTime - connection.getExpectedIdleTime(); {
 	case unexplained >= pool.config.StallTimeout:
-		connection.close(fmt.Errorf("no progress for %s: %w", silence.Round(time.Millisecond), ErrTimeout))
-	case unexplained >= probeSilence && connection.claimProbe():
+		connection.close(fmt.Errorf("no progress for %s: %w", idleTime.Round(time.Millisecond), ErrTimeout))
+	case unexplained >= probeIdleTime && connection.claimProbe():
 		pool.goroutines.Go(func() { pool.probeConnection(ctx, connection) })
 	}
 }
