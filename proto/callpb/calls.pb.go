@@ -81,8 +81,10 @@ type Call struct {
 	// The full gRPC method name.
 	Method string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
 	// The gRPC metadata, as alternating keys and values.
-	Metadata      [][]byte `protobuf:"bytes,3,rep,name=metadata,proto3" json:"metadata,omitempty"`
-	Request       []byte   `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	Metadata [][]byte `protobuf:"bytes,3,rep,name=metadata,proto3" json:"metadata,omitempty"`
+	Request  []byte   `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	// The time until the caller's deadline, or 0 without one.
+	TimeoutNanos  int64 `protobuf:"varint,5,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *Call) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Call) GetTimeoutNanos() int64 {
+	if x != nil {
+		return x.TimeoutNanos
+	}
+	return 0
 }
 
 type ReplyBatch struct {
@@ -257,12 +266,13 @@ const file_callpb_calls_proto_rawDesc = "" +
 	"\x12callpb/calls.proto\x12\x0fnimbara.call.v1\"[\n" +
 	"\tCallBatch\x12+\n" +
 	"\x05calls\x18\x01 \x03(\v2\x15.nimbara.call.v1.CallR\x05calls\x12!\n" +
-	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"d\n" +
+	"\fcanceled_ids\x18\x02 \x03(\x04R\vcanceledIds\"\x89\x01\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1a\n" +
 	"\bmetadata\x18\x03 \x03(\fR\bmetadata\x12\x18\n" +
-	"\arequest\x18\x04 \x01(\fR\arequest\">\n" +
+	"\arequest\x18\x04 \x01(\fR\arequest\x12#\n" +
+	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\">\n" +
 	"\n" +
 	"ReplyBatch\x120\n" +
 	"\areplies\x18\x01 \x03(\v2\x16.nimbara.call.v1.ReplyR\areplies\"K\n" +

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -16,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
@@ -46,7 +49,7 @@ func (service *echoService) HeadObject(ctx context.Context, request *metadatapb.
 	case blockingKey:
 		service.blocked <- ctx
 		<-ctx.Done()
-		return nil, ctx.Err()
+		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	account := strings.Join(metadata.ValueFromIncomingContext(ctx, "account"), ",")
 	return &metadatapb.HeadObjectResponse{Object: &metadatapb.Object{Key: request.Key, Etag: account}}, nil
@@ -56,28 +59,42 @@ type fixture struct {
 	client  metadatapb.MetadataClient
 	service *echoService
 	// sockets receives the client's end of each connection.
-	sockets chan net.Conn
+	sockets chan *faultySocket
+}
+
+// faultySocket discards what is written to it once isDiscarding is set.
+type faultySocket struct {
+	net.Conn
+	isDiscarding atomic.Bool
+}
+
+func (socket *faultySocket) Write(data []byte) (int, error) {
+	if socket.isDiscarding.Load() {
+		return len(data), nil
+	}
+	return socket.Conn.Write(data)
 }
 
 // newFixture registers only the stream, so a unary call would fail.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{service: &echoService{blocked: make(chan context.Context)}, sockets: make(chan net.Conn, 4)}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testcheck.RequireNoError(t, err)
+	f := &fixture{service: &echoService{blocked: make(chan context.Context)}, sockets: make(chan *faultySocket, 4)}
+	listener := bufconn.Listen(1 << 20)
 	server := grpc.NewServer(grpc.WaitForHandlers(true))
 	callpb.RegisterCallsServer(server, NewServer(&metadatapb.Metadata_ServiceDesc, f.service, nil))
 	go func() { _ = server.Serve(listener) }() // It returns after Stop.
 	t.Cleanup(server.Stop)
 
-	dialSocket := func(_ context.Context, address string) (net.Conn, error) {
-		socket, err := net.Dial("tcp", address)
+	dialSocket := func(ctx context.Context, _ string) (net.Conn, error) {
+		connection, err := listener.DialContext(ctx)
+		socket := &faultySocket{Conn: connection}
 		f.sockets <- socket
 		return socket, err
 	}
-	connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialSocket))
+	client, err := NewClient(func() (*grpc.ClientConn, error) {
+		return grpc.NewClient("passthrough:///server",
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(dialSocket))
+	}, metadatapb.Metadata_ServiceDesc.ServiceName)
 	testcheck.RequireNoError(t, err)
-	client := NewClient(connection, metadatapb.Metadata_ServiceDesc.ServiceName)
 	t.Cleanup(func() { testcheck.RequireNoError(t, client.Close()) })
 	f.client = metadatapb.NewMetadataClient(client)
 	return f
@@ -151,4 +168,59 @@ func TestBrokenStreamFailsItsCallsAndIsReplaced(t *testing.T) {
 	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), time.Millisecond, func() error {
 		return f.checkEcho(t.Context(), "key", "account")
 	}))
+}
+
+func TestStalledConnectionFailsItsCallsAndIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		checkStall := func(expectedTimeout time.Duration) {
+			testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
+			(<-f.sockets).isDiscarding.Store(true)
+			ctx, cancel := context.WithTimeout(t.Context(), expectedTimeout+3*stallCheckInterval)
+			defer cancel()
+			startTime := time.Now()
+			err := f.checkEcho(ctx, "key", "account")
+			if elapsed := time.Since(startTime); status.Code(err) != codes.Unavailable || elapsed < expectedTimeout {
+				t.Fatalf("call returned %v after %s, expected code %s after %s", err, elapsed, codes.Unavailable, expectedTimeout)
+			}
+			testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
+		}
+		checkStall(minStallTimeout)
+		checkStall(2 * minStallTimeout)
+		time.Sleep(raisedTimeoutDuration)
+		checkStall(minStallTimeout)
+	})
+}
+
+func TestBlockedCallIsNoStallAndHasItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expectedDeadline := time.Now().Add(2 * maxStallTimeout)
+		ctx, cancel := context.WithDeadline(t.Context(), expectedDeadline)
+		defer cancel()
+		handlerContext, result := newFixture(t).startBlockingCall(ctx)
+		if deadline, _ := handlerContext.Deadline(); !deadline.Equal(expectedDeadline) {
+			t.Errorf("the handler's deadline is %s, expected %s", deadline, expectedDeadline)
+		}
+		if err := <-result; status.Code(err) != codes.DeadlineExceeded {
+			t.Errorf("call returned %v, expected code %s", err, codes.DeadlineExceeded)
+		}
+	})
+}
+
+func TestCancellationsArriveAfterMoreThanMaxActiveCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = maxActiveCalls + 100
+		f := newFixture(t)
+		f.service.blocked = make(chan context.Context, callCount)
+		ctx, cancel := context.WithCancel(t.Context())
+		for range callCount {
+			go func() { _ = f.checkEcho(ctx, blockingKey, "") }() // Each call is canceled.
+		}
+		time.Sleep(2 * maxStallTimeout)
+		testcheck.RequireNoError(t, (<-f.service.blocked).Err())
+		cancel()
+		echoContext, cancelEcho := context.WithTimeout(t.Context(), minStallTimeout/2)
+		defer cancelEcho()
+		testcheck.RequireNoError(t, f.checkEcho(echoContext, "key", "account"))
+	})
 }

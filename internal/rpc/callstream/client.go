@@ -4,8 +4,10 @@ package callstream
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,30 +17,52 @@ import (
 	"github.com/nimbara/nimbara/proto/callpb"
 )
 
+// DialFunc returns a new connection to the same server.
+type DialFunc func() (*grpc.ClientConn, error)
+
 // Client is a grpc.ClientConnInterface. It passes the calls of other services, and all
-// streams, to the embedded connection. It is safe for concurrent use.
+// streams, to its connection. It is safe for concurrent use.
 type Client struct {
-	*grpc.ClientConn
+	dial         DialFunc
 	methodPrefix string
 	goroutines   sync.WaitGroup
 
 	// mutex guards the fields below.
 	mutex    sync.Mutex
 	isClosed bool
+	// connection is replaced together with a stream that has stalled.
+	connection *grpc.ClientConn
 	// stream is nil before the first call, and replaced by the first call after it fails.
 	stream *clientStream
 }
 
-// NewClient returns a client for the calls of serviceName. It takes ownership of connection.
-func NewClient(connection *grpc.ClientConn, serviceName string) *Client {
-	return &Client{ClientConn: connection, methodPrefix: "/" + serviceName + "/"}
+// NewClient returns a client for the calls of serviceName. It owns the connections from dial.
+func NewClient(dial DialFunc, serviceName string) (*Client, error) {
+	connection, err := dial()
+	if err != nil {
+		return nil, err
+	}
+	return &Client{dial: dial, connection: connection, methodPrefix: "/" + serviceName + "/"}, nil
+}
+
+func (client *Client) getConnection() *grpc.ClientConn {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	return client.connection
+}
+
+// NewStream implements grpc.ClientConnInterface.
+func (client *Client) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	return client.getConnection().NewStream(ctx, description, method, options...)
 }
 
 // Invoke implements grpc.ClientConnInterface. A call on the stream ignores options. If the
-// stream breaks, its calls fail with codes.Unavailable, and may have been executed.
+// stream breaks or stalls, its calls fail with codes.Unavailable, and may have been executed.
 func (client *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	if !strings.HasPrefix(method, client.methodPrefix) {
-		return client.ClientConn.Invoke(ctx, method, request, response, options...)
+		return client.getConnection().Invoke(ctx, method, request, response, options...)
 	}
 	if err := ctx.Err(); err != nil {
 		return status.FromContextError(err).Err()
@@ -51,7 +75,11 @@ func (client *Client) Invoke(ctx context.Context, method string, request, respon
 	if err != nil {
 		return err
 	}
-	reply, err := stream.executeCall(ctx, &callpb.Call{Method: method, Metadata: encodeMetadata(ctx), Request: encoded})
+	call := &callpb.Call{Method: method, Metadata: encodeMetadata(ctx), Request: encoded}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		call.TimeoutNanos = max(1, int64(time.Until(deadline)))
+	}
+	reply, err := stream.executeCall(ctx, call)
 	if err != nil {
 		return err
 	}
@@ -67,12 +95,37 @@ func (client *Client) getStream() (*clientStream, error) {
 	if client.isClosed {
 		return nil, status.Error(codes.Canceled, "the connection is closed")
 	}
-	if client.stream == nil || client.stream.ctx.Err() != nil {
-		stream := newClientStream()
-		client.goroutines.Go(func() { stream.run(client.ClientConn) })
-		client.stream = stream
+	previous := client.stream
+	if previous != nil && previous.ctx.Err() == nil {
+		return previous, nil
 	}
-	return client.stream, nil
+	stallTimeout := minStallTimeout
+	if previous != nil {
+		if stall, isStalled := errors.AsType[*stallError](context.Cause(previous.ctx)); isStalled {
+			if err := client.replaceConnection(); err != nil {
+				return nil, err
+			}
+			stallTimeout = min(2*stall.timeout, maxStallTimeout)
+		}
+	}
+	stream := newClientStream(stallTimeout)
+	connection := client.connection
+	client.goroutines.Go(func() { stream.run(connection) })
+	client.stream = stream
+	return stream, nil
+}
+
+// replaceConnection requires mutex.
+func (client *Client) replaceConnection() error {
+	replacement, err := client.dial()
+	if err != nil {
+		return err
+	}
+	stalled := client.connection
+	client.connection = replacement
+	// Close waits for a peer that does not read, and fails only for a closed connection.
+	client.goroutines.Go(func() { _ = stalled.Close() })
+	return nil
 }
 
 // Close closes the connection, which fails the calls in progress.
@@ -80,7 +133,7 @@ func (client *Client) Close() error {
 	client.mutex.Lock()
 	client.isClosed = true
 	client.mutex.Unlock()
-	err := client.ClientConn.Close()
+	err := client.getConnection().Close()
 	client.goroutines.Wait()
 	return err
 }

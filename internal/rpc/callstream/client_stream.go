@@ -3,6 +3,8 @@ package callstream
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,8 +20,14 @@ type clientStream struct {
 	// ctx ends, with the cause, when the stream fails.
 	ctx  context.Context
 	fail context.CancelCauseFunc
-	// events grows only while the server does not read, which the connection's keepalive bounds.
+	// events grows only while the server does not read, which the stall timeout bounds.
 	events *batchqueue.Queue[callEvent]
+	// permits has one element per call in progress. With the probe, they stay within maxActiveCalls,
+	// so the server never stops reading because of calls whose cancellations it has not read.
+	permits             chan struct{}
+	initialStallTimeout time.Duration
+	// hasNewReply is cleared by each check of detectStall.
+	hasNewReply atomic.Bool
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
@@ -38,17 +46,19 @@ type pendingCall struct {
 	reply chan *callpb.Reply
 }
 
-func newClientStream() *clientStream {
+func newClientStream(initialStallTimeout time.Duration) *clientStream {
 	ctx, fail := context.WithCancelCause(context.Background())
 	return &clientStream{
-		ctx:     ctx,
-		fail:    fail,
-		events:  batchqueue.NewPaced[callEvent](batchInterval),
-		pending: map[uint64]*pendingCall{},
+		ctx:                 ctx,
+		fail:                fail,
+		events:              batchqueue.NewPaced[callEvent](batchInterval),
+		permits:             make(chan struct{}, maxActiveCalls-1),
+		initialStallTimeout: initialStallTimeout,
+		pending:             map[uint64]*pendingCall{},
 	}
 }
 
-func (stream *clientStream) executeCall(ctx context.Context, call *callpb.Call) (*callpb.Reply, error) {
+func (stream *clientStream) startCall(call *callpb.Call) *pendingCall {
 	pending := &pendingCall{call: call, reply: make(chan *callpb.Reply, 1)}
 	stream.mutex.Lock()
 	stream.lastID++
@@ -56,7 +66,18 @@ func (stream *clientStream) executeCall(ctx context.Context, call *callpb.Call) 
 	stream.pending[call.Id] = pending
 	stream.mutex.Unlock()
 	stream.events.Push(callEvent{id: call.Id})
+	return pending
+}
 
+func (stream *clientStream) executeCall(ctx context.Context, call *callpb.Call) (*callpb.Reply, error) {
+	// After a failure of the stream, every holder returns its permit.
+	select {
+	case stream.permits <- struct{}{}:
+		defer func() { <-stream.permits }()
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	pending := stream.startCall(call)
 	select {
 	case reply := <-pending.reply:
 		return reply, nil
@@ -94,9 +115,10 @@ func (stream *clientStream) run(connection grpc.ClientConnInterface) {
 		stream.fail(err)
 		return
 	}
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	sender.Go(func() {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(stream.detectStall)
+	goroutines.Go(func() {
 		// A failed Send ends the stream, and Recv reports the cause.
 		_ = stream.events.Consume(stream.ctx, func(events []callEvent) error { return stream.sendEvents(exchange, events) })
 	})
@@ -105,15 +127,18 @@ func (stream *clientStream) run(connection grpc.ClientConnInterface) {
 
 func (stream *clientStream) sendEvents(exchange callpb.Calls_ExchangeClient, events []callEvent) error {
 	calls, canceledIDs := stream.resolveEvents(events)
+	// Cancellations are first, because the calls may need their permits on the server.
+	if len(canceledIDs) > 0 {
+		if err := exchange.Send(&callpb.CallBatch{CanceledIds: canceledIDs}); err != nil {
+			return err
+		}
+	}
 	for batch := range splitBySize(calls) {
 		if err := exchange.Send(&callpb.CallBatch{Calls: batch}); err != nil {
 			return err
 		}
 	}
-	if len(canceledIDs) == 0 {
-		return nil
-	}
-	return exchange.Send(&callpb.CallBatch{CanceledIds: canceledIDs})
+	return nil
 }
 
 // resolveEvents omits the calls that were canceled while they were queued.
@@ -136,6 +161,7 @@ func (stream *clientStream) receiveReplies(exchange callpb.Calls_ExchangeClient)
 		if err != nil {
 			return err
 		}
+		stream.hasNewReply.Store(true)
 		for _, reply := range batch.Replies {
 			if pending := stream.removeCall(reply.Id); pending != nil {
 				pending.reply <- reply

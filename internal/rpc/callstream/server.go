@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -124,8 +125,15 @@ func (stream *serverStream) receiveCalls() error {
 	}
 }
 
+func (stream *serverStream) newCallContext(call *callpb.Call) (context.Context, context.CancelFunc) {
+	if call.TimeoutNanos == 0 {
+		return context.WithCancel(stream.ctx)
+	}
+	return context.WithTimeout(stream.ctx, time.Duration(call.TimeoutNanos))
+}
+
 func (stream *serverStream) startCall(call *callpb.Call) {
-	ctx, cancel := context.WithCancel(stream.ctx)
+	ctx, cancel := stream.newCallContext(call)
 	stream.mutex.Lock()
 	stream.cancels[call.Id] = cancel
 	stream.mutex.Unlock()

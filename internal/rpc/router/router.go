@@ -177,16 +177,22 @@ func (router *Router) openEndpoint(address string) error {
 	if _, found := router.endpoints[address]; found {
 		return nil
 	}
-	connection, err := grpc.NewClient("passthrough:///"+address, router.dialOptions...)
+	connection, err := router.newConnection(address)
 	if err != nil {
 		return fmt.Errorf("coordinator address %q: %w", address, err)
 	}
-	target := &endpoint{address: address, connection: connection, rank: rand.Uint64()}
-	if router.usesCallStream {
-		target.connection = callstream.NewClient(connection, metadatapb.Metadata_ServiceDesc.ServiceName)
-	}
-	router.endpoints[address] = target
+	router.endpoints[address] = &endpoint{address: address, connection: connection, rank: rand.Uint64()}
 	return nil
+}
+
+func (router *Router) newConnection(address string) (coordinatorConnection, error) {
+	dial := func() (*grpc.ClientConn, error) {
+		return grpc.NewClient("passthrough:///"+address, router.dialOptions...)
+	}
+	if router.usesCallStream {
+		return callstream.NewClient(dial, metadatapb.Metadata_ServiceDesc.ServiceName)
+	}
+	return dial()
 }
 
 // replaceRoute requires mutex. target may be nil.
