@@ -90,6 +90,7 @@ type Command struct {
 	//	*Command_Sweep
 	//	*Command_AdoptPieces
 	//	*Command_RemoveBucket
+	//	*Command_RecordReconciliation
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -204,6 +205,15 @@ func (x *Command) GetRemoveBucket() *RemoveBucket {
 	return nil
 }
 
+func (x *Command) GetRecordReconciliation() *RecordReconciliation {
+	if x != nil {
+		if x, ok := x.Command.(*Command_RecordReconciliation); ok {
+			return x.RecordReconciliation
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -240,6 +250,10 @@ type Command_RemoveBucket struct {
 	RemoveBucket *RemoveBucket `protobuf:"bytes,21,opt,name=remove_bucket,json=removeBucket,proto3,oneof"`
 }
 
+type Command_RecordReconciliation struct {
+	RecordReconciliation *RecordReconciliation `protobuf:"bytes,22,opt,name=record_reconciliation,json=recordReconciliation,proto3,oneof"`
+}
+
 func (*Command_Mutation) isCommand_Command() {}
 
 func (*Command_ChangeSegments) isCommand_Command() {}
@@ -255,6 +269,8 @@ func (*Command_Sweep) isCommand_Command() {}
 func (*Command_AdoptPieces) isCommand_Command() {}
 
 func (*Command_RemoveBucket) isCommand_Command() {}
+
+func (*Command_RecordReconciliation) isCommand_Command() {}
 
 // Mutation is a customer's write. It takes effect at most once per id.
 type Mutation struct {
@@ -1595,6 +1611,52 @@ func (x *RemoveBucket) GetSealRetentionNanos() int64 {
 	return 0
 }
 
+// RecordReconciliation states that the shard has removed every bucket that the control group
+// lacks in a cluster incarnation. The shard stores the last one as a row.
+type RecordReconciliation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordReconciliation) Reset() {
+	*x = RecordReconciliation{}
+	mi := &file_shardpb_commands_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordReconciliation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordReconciliation) ProtoMessage() {}
+
+func (x *RecordReconciliation) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordReconciliation.ProtoReflect.Descriptor instead.
+func (*RecordReconciliation) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RecordReconciliation) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type DeleteObjects_Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1605,7 +1667,7 @@ type DeleteObjects_Target struct {
 
 func (x *DeleteObjects_Target) Reset() {
 	*x = DeleteObjects_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1679,7 @@ func (x *DeleteObjects_Target) String() string {
 func (*DeleteObjects_Target) ProtoMessage() {}
 
 func (x *DeleteObjects_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1723,7 @@ type ChangeSegments_Segment struct {
 
 func (x *ChangeSegments_Segment) Reset() {
 	*x = ChangeSegments_Segment{}
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1735,7 @@ func (x *ChangeSegments_Segment) String() string {
 func (*ChangeSegments_Segment) ProtoMessage() {}
 
 func (x *ChangeSegments_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1783,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\x94\x04\n" +
+	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\xf3\x04\n" +
 	"\aCommand\x128\n" +
 	"\bmutation\x18\x01 \x01(\v2\x1a.nimbara.shard.v1.MutationH\x00R\bmutation\x12K\n" +
 	"\x0fchange_segments\x18\x02 \x01(\v2 .nimbara.shard.v1.ChangeSegmentsH\x00R\x0echangeSegments\x12?\n" +
@@ -1731,7 +1793,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\fabort_stream\x18\x05 \x01(\v2\x1d.nimbara.shard.v1.AbortStreamH\x00R\vabortStream\x12/\n" +
 	"\x05sweep\x18\x06 \x01(\v2\x17.nimbara.shard.v1.SweepH\x00R\x05sweep\x12B\n" +
 	"\fadopt_pieces\x18\x14 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesH\x00R\vadoptPieces\x12E\n" +
-	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucketB\t\n" +
+	"\rremove_bucket\x18\x15 \x01(\v2\x1e.nimbara.shard.v1.RemoveBucketH\x00R\fremoveBucket\x12]\n" +
+	"\x15record_reconciliation\x18\x16 \x01(\v2&.nimbara.shard.v1.RecordReconciliationH\x00R\x14recordReconciliationB\t\n" +
 	"\acommand\"\xa8\x06\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
@@ -1868,7 +1931,9 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x0f_vacated_number\"]\n" +
 	"\fRemoveBucket\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x120\n" +
-	"\x14seal_retention_nanos\x18\x02 \x01(\x03R\x12sealRetentionNanosB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\x14seal_retention_nanos\x18\x02 \x01(\x03R\x12sealRetentionNanos\"8\n" +
+	"\x14RecordReconciliation\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnationB*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_commands_proto_rawDescOnce sync.Once
@@ -1883,7 +1948,7 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_shardpb_commands_proto_goTypes = []any{
 	(SetSeal_Action)(0),              // 0: nimbara.shard.v1.SetSeal.Action
 	(*Command)(nil),                  // 1: nimbara.shard.v1.Command
@@ -1905,13 +1970,14 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*AdoptPieces)(nil),              // 17: nimbara.shard.v1.AdoptPieces
 	(*Adoption)(nil),                 // 18: nimbara.shard.v1.Adoption
 	(*RemoveBucket)(nil),             // 19: nimbara.shard.v1.RemoveBucket
-	(*DeleteObjects_Target)(nil),     // 20: nimbara.shard.v1.DeleteObjects.Target
-	(*ChangeSegments_Segment)(nil),   // 21: nimbara.shard.v1.ChangeSegments.Segment
-	(*metadatapb.Checksum)(nil),      // 22: nimbara.metadata.v1.Checksum
-	(*metadatapb.Attributes)(nil),    // 23: nimbara.metadata.v1.Attributes
-	(*metadatapb.Conditions)(nil),    // 24: nimbara.metadata.v1.Conditions
-	(*metadatapb.CompletedPart)(nil), // 25: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                 // 26: nimbara.shard.v1.FleetRow
+	(*RecordReconciliation)(nil),     // 20: nimbara.shard.v1.RecordReconciliation
+	(*DeleteObjects_Target)(nil),     // 21: nimbara.shard.v1.DeleteObjects.Target
+	(*ChangeSegments_Segment)(nil),   // 22: nimbara.shard.v1.ChangeSegments.Segment
+	(*metadatapb.Checksum)(nil),      // 23: nimbara.metadata.v1.Checksum
+	(*metadatapb.Attributes)(nil),    // 24: nimbara.metadata.v1.Attributes
+	(*metadatapb.Conditions)(nil),    // 25: nimbara.metadata.v1.Conditions
+	(*metadatapb.CompletedPart)(nil), // 26: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                 // 27: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	2,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
@@ -1922,39 +1988,40 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	16, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
 	17, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
 	19, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
-	4,  // 8: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
-	5,  // 9: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
-	6,  // 10: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
-	7,  // 11: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
-	8,  // 12: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
-	9,  // 13: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
-	10, // 14: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
-	11, // 15: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
-	3,  // 16: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
-	22, // 17: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	23, // 18: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	24, // 19: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	20, // 20: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	23, // 21: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	24, // 22: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	22, // 23: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	23, // 24: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	22, // 25: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	3,  // 26: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	22, // 27: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	25, // 28: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	22, // 29: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	24, // 30: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
-	21, // 31: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	26, // 32: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
-	0,  // 33: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	18, // 34: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
-	24, // 35: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	20, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
+	4,  // 9: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
+	5,  // 10: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
+	6,  // 11: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
+	7,  // 12: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
+	8,  // 13: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
+	9,  // 14: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
+	10, // 15: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
+	11, // 16: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
+	3,  // 17: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
+	23, // 18: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	24, // 19: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	25, // 20: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	21, // 21: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
+	24, // 22: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	25, // 23: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	23, // 24: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	24, // 25: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	23, // 26: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	3,  // 27: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
+	23, // 28: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	26, // 29: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	23, // 30: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	25, // 31: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	22, // 32: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
+	27, // 33: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	0,  // 34: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
+	18, // 35: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	25, // 36: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -1972,6 +2039,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_Sweep)(nil),
 		(*Command_AdoptPieces)(nil),
 		(*Command_RemoveBucket)(nil),
+		(*Command_RecordReconciliation)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_CommitSegment)(nil),
@@ -1991,7 +2059,7 @@ func file_shardpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,20 +64,26 @@ func ReadSeals(store kv.Reader) (map[ids.BucketID]*shardpb.SealRow, error) {
 	return seals, err
 }
 
+// IsReconciled reports whether the last shardpb.RecordReconciliation in store has incarnation.
+func IsReconciled(store kv.Reader, incarnation ids.Incarnation) (bool, error) {
+	row, err := readRow[shardpb.RecordReconciliation](store, reconciliationKey)
+	return row != nil && ids.Incarnation(row.Incarnation) == incarnation, err
+}
+
 // ListOccupiedBuckets returns the buckets with objects, then those with uploads. It costs one seek each.
 func ListOccupiedBuckets(store kv.Reader) (buckets []ids.BucketID, err error) {
 	for _, table := range []table{tableObject, tableUpload} {
-		for lower := []byte{table}; ; {
-			first, _, err := readRange(store, lower, []byte{table + 1}, 1)
-			if err != nil {
-				return nil, err
-			}
-			if len(first) == 0 {
-				break
-			}
-			prefix := first[0].key[:bucketPrefixSize]
+		iterator, err := store.NewIterator([]byte{table}, []byte{table + 1})
+		if err != nil {
+			return nil, err
+		}
+		for isValid := iterator.First(); isValid; {
+			prefix := iterator.Key()[:bucketPrefixSize]
 			buckets = append(buckets, decodeBucketID(prefix[1:]))
-			lower = kv.PrefixEnd(prefix)
+			isValid = iterator.SeekGE(kv.PrefixEnd(prefix))
+		}
+		if err := iterator.Close(); err != nil {
+			return nil, err
 		}
 	}
 	return buckets, nil

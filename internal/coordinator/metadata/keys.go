@@ -8,7 +8,7 @@ import (
 )
 
 // table is the first byte of a store key. Integers in keys are big-endian.
-// docs/metadata.md describes each table.
+// docs/formats.md describes each table.
 type table = byte
 
 const (
@@ -37,6 +37,7 @@ const (
 
 var (
 	fleetKey          = []byte{tableSingleton, 'f'}
+	reconciliationKey = []byte{tableSingleton, 'i'}
 	repairCountersKey = []byte{tableSingleton, 'r'}
 	timerCursorKey    = []byte{tableSingleton, 't'}
 )

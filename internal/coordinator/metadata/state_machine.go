@@ -1,7 +1,7 @@
 // Package metadata is the state machine of one shard: objects, multipart uploads
 // and segment records. It also provides typed proposals and reads for the
 // coordinator's components, and the leader loops that feed and sweep a shard.
-// docs/metadata.md states the formats and invariants.
+// docs/formats.md states the formats and invariants.
 package metadata
 
 import (
@@ -111,6 +111,8 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 		return apply.adoptPieces(command.AdoptPieces)
 	case *shardpb.Command_RemoveBucket:
 		return &shardpb.Result{}, apply.removeBucket(command.RemoveBucket)
+	case *shardpb.Command_RecordReconciliation:
+		return &shardpb.Result{}, writeRow(apply.store, reconciliationKey, command.RecordReconciliation)
 	case *shardpb.Command_Sweep:
 		return apply.sweepTimers(int(command.Sweep.GetRowLimit()))
 	default:

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -21,11 +23,8 @@ import (
 const (
 	incarnationPollInterval = 500 * time.Millisecond
 	// sealScanInterval is the time between two passes over a shard's seals. A pass over its
-	// objects, at one seek per bucket, follows only a new leader or a new incarnation.
+	// objects, at one seek per bucket, runs once per cluster incarnation.
 	sealScanInterval = 10 * time.Second
-	// A pass over objects is followed by a pause of objectPassPauseFactor times its duration, up
-	// to sealScanInterval. Otherwise the passes of a failed coordinator's shards overload its peers.
-	objectPassPauseFactor = 9
 	// A ticket lives at most ticketLifetimeFactor times upload.commit_timeout, and a lagging
 	// control replica may issue one for up to authorizationLag after a bucket's deletion.
 	ticketLifetimeFactor = 4
@@ -36,12 +35,12 @@ const (
 // until ctx is canceled. They disagree after a deletion, and after a group has lost entries.
 func (server *Server) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	var objectPassLock sync.Mutex
+	objectPassLock := semaphore.NewWeighted(1)
 	for shard := range ids.ShardID(server.Groups.GetShardCount()) {
 		group := server.Groups.GetGroup(shard.Group())
 		loops.Go(func() {
 			group.RunWhileLeader(ctx, func(leaderContext context.Context) {
-				server.runTerm(leaderContext, shard, &objectPassLock)
+				server.runTerm(leaderContext, shard, objectPassLock)
 			})
 		})
 	}
@@ -50,51 +49,86 @@ func (server *Server) Run(ctx context.Context) error {
 }
 
 // runTerm passes over the objects of shard only while it holds objectPassLock.
-func (server *Server) runTerm(ctx context.Context, shard ids.ShardID, objectPassLock *sync.Mutex) {
+func (server *Server) runTerm(ctx context.Context, shard ids.ShardID, objectPassLock *semaphore.Weighted) {
 	group := server.Groups.GetGroup(shard.Group())
-	tryPass := func(scansObjects bool) bool {
-		err := server.reconcileBuckets(ctx, group, scansObjects)
-		if err != nil && ctx.Err() == nil {
-			server.Logger.Warn("failed to reconcile the buckets of a shard", "shard", shard, "error", err)
-		}
-		return err == nil
-	}
 	var sealsScannedAt time.Time
-	var scannedIncarnation *ids.Incarnation
+	var reconciledIncarnation *ids.Incarnation
+	runDuePasses := func() error {
+		if time.Since(sealsScannedAt) >= sealScanInterval {
+			if err := server.reconcileSeals(ctx, group); err != nil {
+				return err
+			}
+			sealsScannedAt = time.Now()
+		}
+		incarnation := server.Control.GetIncarnation()
+		if reconciledIncarnation != nil && *reconciledIncarnation == incarnation {
+			return nil
+		}
+		if err := objectPassLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer objectPassLock.Release(1)
+		if err := server.reconcileObjects(ctx, group, incarnation); err != nil {
+			return err
+		}
+		reconciledIncarnation = &incarnation
+		return nil
+	}
 	poll.RunNowAndAtEachTick(ctx, incarnationPollInterval, func() {
 		if group.GetFeatureVersion() < feature.Version2 {
 			return
 		}
-		if time.Since(sealsScannedAt) >= sealScanInterval && tryPass(false) {
-			sealsScannedAt = time.Now()
+		if err := runDuePasses(); err != nil && ctx.Err() == nil {
+			server.Logger.Warn("failed to reconcile the buckets of a shard", "shard", shard, "error", err)
 		}
-		incarnation := server.Control.GetIncarnation()
-		if scannedIncarnation != nil && *scannedIncarnation == incarnation {
-			return
-		}
-		if !objectPassLock.TryLock() {
-			return
-		}
-		defer objectPassLock.Unlock()
-		startedAt := time.Now()
-		if tryPass(true) {
-			scannedIncarnation = &incarnation
-		}
-		pause := min(objectPassPauseFactor*time.Since(startedAt), sealScanInterval)
-		_ = poll.SleepFor(ctx, pause) // An error means that the term has ended.
 	})
 }
 
-func (server *Server) reconcileBuckets(ctx context.Context, group replication.Group, scansObjects bool) error {
-	buckets, err := readBuckets(ctx, group, scansObjects)
+// sealsByBucket has nil for a bucket without a seal.
+type sealsByBucket = map[ids.BucketID]*shardpb.SealRow
+
+func (server *Server) reconcileSeals(ctx context.Context, group replication.Group) error {
+	var buckets sealsByBucket
+	err := group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		buckets, err = metadata.ReadSeals(store)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if !scansObjects {
-		maps.DeleteFunc(buckets, func(bucket ids.BucketID, seal *shardpb.SealRow) bool {
-			return server.planCorrection(bucket, seal) == nil
-		})
+	maps.DeleteFunc(buckets, func(bucket ids.BucketID, seal *shardpb.SealRow) bool {
+		return server.planCorrection(bucket, seal) == nil
+	})
+	return server.correctBuckets(ctx, group, buckets)
+}
+
+// reconcileObjects corrects every bucket with objects or uploads, unless a leader has done so in incarnation.
+func (server *Server) reconcileObjects(ctx context.Context, group replication.Group, incarnation ids.Incarnation,
+) error {
+	var isReconciled bool
+	var buckets sealsByBucket
+	err := group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		isReconciled, err = metadata.IsReconciled(store, incarnation)
+		if err != nil || isReconciled {
+			return err
+		}
+		buckets, err = readOccupiedBuckets(store)
+		return err
+	})
+	if err != nil || isReconciled {
+		return err
 	}
+	if err := server.correctBuckets(ctx, group, buckets); err != nil {
+		return err
+	}
+	command := &shardpb.Command_RecordReconciliation{
+		RecordReconciliation: &shardpb.RecordReconciliation{Incarnation: uint64(incarnation)},
+	}
+	_, err = metadata.Propose(ctx, group, &shardpb.Command{Command: command})
+	return err
+}
+
+func (server *Server) correctBuckets(ctx context.Context, group replication.Group, buckets sealsByBucket) error {
 	if len(buckets) == 0 {
 		return nil
 	}
@@ -112,22 +146,16 @@ func (server *Server) reconcileBuckets(ctx context.Context, group replication.Gr
 	return nil
 }
 
-// readBuckets maps the buckets of a shard to their seal, which may be nil.
-func readBuckets(ctx context.Context, group replication.Group, scansObjects bool,
-) (buckets map[ids.BucketID]*shardpb.SealRow, err error) {
-	err = group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
-		buckets, err = metadata.ReadSeals(store)
-		if err != nil || !scansObjects {
-			return err
-		}
-		occupiedBuckets, err := metadata.ListOccupiedBuckets(store)
-		for _, bucket := range occupiedBuckets {
-			if _, hasSeal := buckets[bucket]; !hasSeal {
-				buckets[bucket] = nil
-			}
-		}
-		return err
-	})
+func readOccupiedBuckets(store kv.Reader) (sealsByBucket, error) {
+	seals, err := metadata.ReadSeals(store)
+	if err != nil {
+		return nil, err
+	}
+	occupiedBuckets, err := metadata.ListOccupiedBuckets(store)
+	buckets := make(sealsByBucket, len(occupiedBuckets))
+	for _, bucket := range occupiedBuckets {
+		buckets[bucket] = seals[bucket]
+	}
 	return buckets, err
 }
 

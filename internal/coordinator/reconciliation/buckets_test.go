@@ -16,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -106,8 +107,42 @@ func TestBucketThatALaggingReplicaLacksIsNotRemoved(t *testing.T) {
 		f.createBucket("created")
 		return nil
 	}
-	testcheck.RequireNoError(t, f.reconcileBuckets(t.Context(), f.shard, true))
+	testcheck.RequireNoError(t, f.reconcileSeals(t.Context(), f.shard))
 	if seal := f.readSeals()[1]; seal.GetIsSealed() || seal.GetAttempt() != 1 {
 		t.Errorf("the seal is %v, expected the abandoned attempt 1 to be unsealed", seal)
 	}
+}
+
+func (f fixture) createUpload(bucket uint64) {
+	now := f.shard.GetTime()
+	id := ids.NewSegmentID(0, now)
+	f.proposeShard(&shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: &shardpb.Mutation{
+		Id: id[:], Deadline: int64(now.Add(time.Minute)), BucketId: bucket, Key: "key",
+		Operation: &shardpb.Mutation_CreateUpload{CreateUpload: &shardpb.CreateUpload{}},
+	}}})
+}
+
+func TestObjectPassRunsOncePerIncarnation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		checkTerm := func(expectedRemovals ...ids.BucketID) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), sealScanInterval)
+			defer cancel()
+			testcheck.RequireNoError(t, f.Run(ctx))
+			if removals := slices.Sorted(maps.Keys(f.readSeals())); !slices.Equal(removals, expectedRemovals) {
+				t.Errorf("buckets %v are removed, expected %v", removals, expectedRemovals)
+			}
+		}
+		for _, bucket := range []uint64{f.createBucket("existing"), 7, 7, 8} {
+			f.createUpload(bucket)
+		}
+		checkTerm(7, 8)
+		f.createUpload(9)
+		checkTerm(7, 8)
+		start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 1}}
+		_, err := f.ExecuteCommand(t.Context(), &restorepb.Command{Operation: start})
+		testcheck.RequireNoError(t, err)
+		checkTerm(7, 8, 9)
+	})
 }
