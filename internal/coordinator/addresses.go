@@ -11,7 +11,7 @@ import (
 // addressMaxAge is far below the interval between the heartbeats of one node.
 const addressMaxAge = 250 * time.Millisecond
 
-// addressCache provides the coordinator addresses of heartbeat replies. Host.GetStatus
+// addressCache provides the coordinator addresses of heartbeat replies. Host.ListMembers
 // holds the mutex of all Raft groups, so a heartbeat must not call it.
 type addressCache struct {
 	host *replication.Host
@@ -34,7 +34,7 @@ func newAddressCache(host *replication.Host) *addressCache {
 
 func (cache *addressCache) refreshAddresses() {
 	list := &addressList{readAt: time.Now()}
-	for _, member := range cache.host.GetStatus().Members {
+	for _, member := range cache.host.ListMembers() {
 		list.addresses = append(list.addresses, member.Address)
 	}
 	cache.current.Store(list)

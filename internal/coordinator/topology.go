@@ -7,7 +7,6 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/replication/fitness"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 )
 
@@ -20,17 +19,17 @@ type topologyService struct {
 }
 
 func (service topologyService) GetTopology(context.Context, *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
-	status := service.host.GetStatus()
+	topology := service.host.GetTopology()
 	response := &clusterpb.GetTopologyResponse{
-		Name:        status.Name,
+		Name:        topology.Name,
 		Current:     service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil && service.fence.CheckCurrent() == nil,
 		Incarnation: uint64(service.state.GetIncarnation()),
+		Demoted:     topology.IsDemoted,
 	}
-	response.Demoted = fitness.IsDemoted(status.Fitness.State)
-	for _, member := range status.Members {
+	for _, member := range topology.Members {
 		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})
 	}
-	for _, group := range status.Groups {
+	for _, group := range topology.Groups {
 		response.Groups = append(response.Groups, &clusterpb.Leadership{Leader: group.Leader, Term: group.Term})
 	}
 	return response, nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
+	"github.com/nimbara/nimbara/internal/replication/fitness"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -88,6 +89,36 @@ func (h *Host) GetStatus() Status {
 		})
 	}
 	return status
+}
+
+// Topology is the part of Status that routes requests.
+type Topology struct {
+	Name    string
+	Members []Member
+	// Groups is indexed by ids.GroupID.
+	Groups []GroupLeader
+	// IsDemoted reports that the local member is unfit to lead.
+	IsDemoted bool
+}
+
+// GroupLeader has the fields of GroupStatus with the same names.
+type GroupLeader struct {
+	Leader string
+	Term   uint64
+}
+
+// GetTopology is much cheaper than GetStatus. Every router polls it during a failover or an overload.
+func (h *Host) GetTopology() Topology {
+	topology := Topology{Name: h.config.Name, Groups: make([]GroupLeader, len(h.groups))}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	topology.Members = h.listMembers()
+	topology.IsDemoted = fitness.IsDemoted(h.node.GetFitnessStatus().State)
+	for id := range ids.GroupID(len(h.groups)) {
+		leader, term := h.node.GetLeader(id)
+		topology.Groups[id] = GroupLeader{Leader: leader, Term: term}
+	}
+	return topology
 }
 
 // ListMembers returns the members of GetStatus, at a cost that does not grow with the shard count.

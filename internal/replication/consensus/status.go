@@ -14,18 +14,27 @@ import (
 // IsReachable reports whether member is the local node or has sent gossip recently.
 func (n *Node) IsReachable(member string) bool { return member == n.name || n.getGossip(member) != nil }
 
+// GetLeader returns the member that is believed to lead group id, and its term. Without
+// such a member, the term is that of the local replica.
+func (n *Node) GetLeader(id ids.GroupID) (leader string, term uint64) {
+	g := n.groups[id]
+	leader = g.findLeader()
+	if leader != "" && g.leaderID == raft.None {
+		return leader, g.announcement.report.Term
+	}
+	return leader, g.term
+}
+
 // GetGroupStatus returns the node's knowledge of group id.
 func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 	g := n.groups[id]
-	leader, configuration := g.findLeader(), g.getKnownConfiguration()
+	leader, term := n.GetLeader(id)
+	configuration := g.getKnownConfiguration()
 	local := findReplica(configuration, g.replicaID)
 	status := &pb.GroupStatus{
-		Leader: leader, Term: g.term, State: g.getState(), WaitReason: g.explainWait(leader), ReplicaId: g.replicaID,
+		Leader: leader, Term: term, State: g.getState(), WaitReason: g.explainWait(leader), ReplicaId: g.replicaID,
 		AppliedIndex: g.applied.GetIndex(), IsActiveVoter: local.GetIsVoter() && g.isActive(local),
 		IsSettled: leader != "" && g.isAsIntended(configuration),
-	}
-	if leader != "" && g.leaderID == raft.None {
-		status.Term = g.announcement.report.Term
 	}
 	status.Voters, status.Learners = listMembers(configuration)
 	return status
