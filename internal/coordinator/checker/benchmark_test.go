@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	"github.com/nimbara/nimbara/proto/replicationpb"
@@ -111,10 +112,11 @@ func BenchmarkScan(b *testing.B) {
 	}
 	repairQueue := queue.New(DefaultQueueCapacity, time.Now())
 	runScans("counters", func() error { return aggregate(view, repairQueue, nil) })
-	samples := sample.NewSet(sample.NewSecureRandom(), 0, nil)
+	capacity := sample.GetCapacity(replication.DefaultShardCount)
+	samples := sample.NewSet(sample.NewSecureRandom(), 0, capacity, nil)
 	sampleAndAggregate := func(view fleet.View) error {
 		previous := samples
-		samples = sample.NewSet(sample.NewSecureRandom(), benchmarkNodeCount+1, nil)
+		samples = sample.NewSet(sample.NewSecureRandom(), benchmarkNodeCount+1, capacity, nil)
 		samples.InheritThresholds(previous)
 		return aggregate(view, repairQueue, samples)
 	}

@@ -41,7 +41,7 @@ func (server *Server) BeginScan(scan checker.Scan) checker.Pass {
 		return nil
 	}
 	samples := sample.NewSet(sample.NewSecureRandom(), scan.Fleet.Nodes.GetAliasLimit(),
-		slices.Collect(maps.Keys(shard.escalated)))
+		sample.GetCapacity(server.groups.GetShardCount()), slices.Collect(maps.Keys(shard.escalated)))
 	if shard.samples != nil {
 		samples.InheritThresholds(shard.samples)
 	}

@@ -26,13 +26,21 @@ import (
 const (
 	// AnyNode selects the sample of all segments, for stripe audits.
 	AnyNode ids.NodeAlias = 0
-	// NormalCapacity bounds a node's sample per shard and weighting. With 16 shards
-	// that is about 750 pieces, for about one challenge a minute.
-	NormalCapacity = 32
+	// clusterCapacity is the target for a node's samples of one weighting in all shards. That is
+	// about 750 pieces, for about three challenges a minute.
+	clusterCapacity = 1024
+	// Below minCapacity, draws by bytes are measurably biased toward large pieces.
+	minCapacity = 16
+	maxCapacity = 32
 	// LargeCapacity applies to AnyNode and to escalated nodes, which would otherwise
 	// be asked for the same pieces repeatedly between scans.
 	LargeCapacity = 512
 )
+
+// GetCapacity returns the bound of a node's sample per shard and weighting.
+func GetCapacity(shardCount int) uint16 {
+	return uint16(min(max(clusterCapacity/shardCount, minCapacity), maxCapacity))
+}
 
 type levels [schedule.WeightingCount]uint8
 
@@ -48,7 +56,7 @@ type window struct {
 	count, capacity uint16
 }
 
-// Set is the samples of one shard. It is not safe for concurrent use. It holds about
+// Set is the samples of one shard. It is not safe for concurrent use. It holds up to
 // a million members, in arrays without pointers: an insertion then reads no entry, and
 // the garbage collector reads nothing.
 type Set struct {
@@ -64,9 +72,9 @@ type Set struct {
 	entries []entry
 }
 
-// NewSet returns empty samples for the aliases below aliasLimit, of which those in
+// NewSet returns empty samples of normalCapacity for the aliases below aliasLimit. Those in
 // escalated have LargeCapacity. random must be unpredictable to nodes.
-func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
+func NewSet(random *rand.Rand, aliasLimit int, normalCapacity uint16, escalated []ids.NodeAlias) *Set {
 	aliasLimit = max(aliasLimit, 1)
 	set := &Set{
 		random:     random,
@@ -79,7 +87,7 @@ func NewSet(random *rand.Rand, aliasLimit int, escalated []ids.NodeAlias) *Set {
 	}
 	var size uint32
 	for alias := range set.windows {
-		capacity := uint16(NormalCapacity)
+		capacity := normalCapacity
 		if isLarge[ids.NodeAlias(alias)] {
 			capacity = LargeCapacity
 		}
@@ -99,10 +107,11 @@ func (set *Set) InheritThresholds(previous *Set) {
 	for alias := range min(len(set.thresholds), len(previous.thresholds)) {
 		for weighting, threshold := range previous.thresholds[alias] {
 			count := previous.windows[alias][weighting].count
-			if threshold == 0 || count < NormalCapacity/4 || set.windows[alias][weighting].capacity != NormalCapacity {
+			capacity := set.windows[alias][weighting].capacity
+			if threshold == 0 || count < capacity/4 || capacity == LargeCapacity {
 				continue
 			}
-			if count < NormalCapacity/2 {
+			if count < capacity/2 {
 				threshold--
 			}
 			set.thresholds[alias][weighting] = threshold

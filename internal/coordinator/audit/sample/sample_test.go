@@ -42,10 +42,10 @@ func TestDrawsFollowTheWeighting(t *testing.T) {
 					totals[weighting] += weight
 				}
 			}
-			set := NewSet(random, 2, nil)
+			set := NewSet(random, 2, minCapacity, nil)
 			for range scanCount {
 				previous := set
-				set = NewSet(random, 2, nil)
+				set = NewSet(random, 2, minCapacity, nil)
 				set.InheritThresholds(previous)
 				for row := range rowCount {
 					set.AddSegment(makeSegmentID(row), getSize(row), holders[:])
@@ -73,7 +73,7 @@ func TestDrawsFollowTheWeighting(t *testing.T) {
 
 func TestSamplesAreBoundedAndCompleteForSmallNodes(t *testing.T) {
 	const large, escalated, small, unknown = 1, 2, 3, 99
-	set := NewSet(rand.New(rand.NewPCG(1, 2)), 4, []ids.NodeAlias{escalated, unknown})
+	set := NewSet(rand.New(rand.NewPCG(1, 2)), 4, maxCapacity, []ids.NodeAlias{escalated, unknown})
 	for row := range 100_000 {
 		holders := [ids.TotalPieces]ids.NodeAlias{large, escalated, unknown}
 		if row%10_000 == 0 {
@@ -82,7 +82,7 @@ func TestSamplesAreBoundedAndCompleteForSmallNodes(t *testing.T) {
 		set.AddSegment(makeSegmentID(row), 1024, holders[:])
 	}
 	set.RemoveSegment(small, makeSegmentID(0))
-	for alias, bounds := range map[ids.NodeAlias][2]int{large: {NormalCapacity / 4, NormalCapacity}, escalated: {LargeCapacity / 4, LargeCapacity}, small: {9, 9}} {
+	for alias, bounds := range map[ids.NodeAlias][2]int{large: {maxCapacity / 4, maxCapacity}, escalated: {LargeCapacity / 4, LargeCapacity}, small: {9, 9}} {
 		for _, sample := range set.windows[alias] {
 			if count := int(sample.count); count < bounds[0] || count > bounds[1] {
 				t.Errorf("node %d has %d entries, expected %d to %d", alias, count, bounds[0], bounds[1])
@@ -94,16 +94,17 @@ func TestSamplesAreBoundedAndCompleteForSmallNodes(t *testing.T) {
 	}
 }
 
-// BenchmarkScan samples one of 16 shards of 90 million segments on 20,000 nodes.
+// BenchmarkScan samples one shard of 90 million segments on 20,000 nodes.
 func BenchmarkScan(b *testing.B) {
-	const nodeCount, rowCount = 20_000, 90_000_000 / 16
+	const nodeCount, shardCount = 20_000, 128
+	const rowCount = 90_000_000 / shardCount
 	random := NewSecureRandom()
 	aliases := make([]ids.NodeAlias, 1<<18+ids.TotalPieces)
 	for index := range aliases {
 		aliases[index] = ids.NodeAlias(1 + random.IntN(nodeCount))
 	}
 	scanRows := func(previous *Set) *Set {
-		set := NewSet(random, nodeCount+1, nil)
+		set := NewSet(random, nodeCount+1, GetCapacity(shardCount), nil)
 		set.InheritThresholds(previous)
 		for row := range rowCount {
 			set.AddSegment(makeSegmentID(row), 64<<(row%16), aliases[row*83%(1<<18):][:ids.TotalPieces])

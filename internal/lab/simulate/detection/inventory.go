@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
 	"github.com/nimbara/nimbara/internal/lab/simulate/population"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
 )
 
 // Selection says which of its pieces a cheater drops.
@@ -60,9 +61,10 @@ func measureDrawWeights(random *rand.Rand, scanCount int) *drawWeights {
 	const pieceCount, drawsPerScan, alias = 1000, 64, 1
 	var weights drawWeights
 	holders := [ids.TotalPieces]ids.NodeAlias{alias}
-	previous := sample.NewSet(random, alias+1, nil)
+	capacity := sample.GetCapacity(replication.DefaultShardCount)
+	previous := sample.NewSet(random, alias+1, capacity, nil)
 	for range scanCount {
-		set := sample.NewSet(random, alias+1, nil)
+		set := sample.NewSet(random, alias+1, capacity, nil)
 		set.InheritThresholds(previous)
 		for ageIndex := range ageFractions {
 			for sizeIndex, class := range population.SizeClasses {
