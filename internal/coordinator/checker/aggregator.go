@@ -27,7 +27,8 @@ type Summary struct {
 	Assessor *ranking.Assessor
 	// StartedAt precedes the snapshot.
 	StartedAt time.Time
-	Duration  time.Duration
+	// Duration excludes the pauses in favor of requests.
+	Duration time.Duration
 
 	SegmentCount    uint64
 	HealthHistogram [ids.TotalPieces + 1]uint64

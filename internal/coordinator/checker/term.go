@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/queue"
 	"github.com/nimbara/nimbara/internal/model/fleetwait"
@@ -21,8 +22,8 @@ const (
 	scheduleCheckInterval = 250 * time.Millisecond
 	// failureDelay follows a failed scan.
 	failureDelay = time.Second
-	// rowsPerCancellationCheck is about 2 ms of scanning.
-	rowsPerCancellationCheck = 4096
+	// rowsPerYield is about 0.5 ms of scanning.
+	rowsPerYield = 512
 )
 
 // term is the state of one shard during one term of leadership.
@@ -203,12 +204,15 @@ func (current *term) scanShard(ctx context.Context) (*Summary, error) {
 		}
 	}
 	rowCount := 0
+	yielder := processlimit.NewYielder()
 	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
 		counter.observeSegment(segment)
 		for _, pass := range passes {
 			pass.ObserveSegment(segment, counter.holders.GetAliases())
 		}
-		if rowCount++; rowCount%rowsPerCancellationCheck == 0 {
+		rowCount++
+		if rowCount%rowsPerYield == 0 {
+			yielder.YieldProcessor()
 			return ctx.Err()
 		}
 		return nil
@@ -224,6 +228,6 @@ func (current *term) scanShard(ctx context.Context) (*Summary, error) {
 	}
 	current.queue.CompleteScan()
 	summary := counter.completeSummary()
-	summary.Duration = time.Since(startedAt)
+	summary.Duration = time.Since(startedAt) - yielder.GetPausedDuration()
 	return summary, nil
 }

@@ -1,0 +1,59 @@
+package processlimit
+
+import (
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// yieldInterval is the time after which a paused goroutine checks the processors again.
+	yieldInterval = time.Millisecond
+	// maxPauseFactor bounds the pauses relative to the work, so that a goroutine runs for a
+	// fifth of the time in a saturated process.
+	maxPauseFactor = 4
+	// maxPause bounds one pause, since the work before it may have been descheduled.
+	maxPause = 20 * time.Millisecond
+)
+
+// Yielder gives a long computation a lower priority than the other goroutines of the process.
+// The Go scheduler has no priorities, and lets such a computation run for 10 ms at a time.
+// A Yielder is not safe for concurrent use.
+type Yielder struct {
+	isSaturated func() bool
+	resumedAt   time.Time
+	// pauseBudget is negative after a sleep that took longer than requested.
+	pauseBudget    time.Duration
+	pausedDuration time.Duration
+}
+
+// NewYielder returns the Yielder of a computation that starts now.
+func NewYielder() *Yielder {
+	return &Yielder{isSaturated: areProcessorsSaturated, resumedAt: time.Now()}
+}
+
+// YieldProcessor pauses while goroutines wait for a processor. Call it about once per millisecond of work.
+func (yielder *Yielder) YieldProcessor() {
+	pausedAt := time.Now()
+	workDuration := pausedAt.Sub(yielder.resumedAt)
+	yielder.pauseBudget = min(yielder.pauseBudget+maxPauseFactor*workDuration, maxPause)
+	for time.Since(pausedAt) < yielder.pauseBudget && yielder.isSaturated() {
+		time.Sleep(yieldInterval)
+	}
+	yielder.resumedAt = time.Now()
+	pause := yielder.resumedAt.Sub(pausedAt)
+	yielder.pauseBudget -= pause
+	yielder.pausedDuration += pause
+}
+
+// GetPausedDuration returns the total time in YieldProcessor.
+func (yielder *Yielder) GetPausedDuration() time.Duration { return yielder.pausedDuration }
+
+func areProcessorsSaturated() bool {
+	samples := [...]metrics.Sample{
+		{Name: "/sched/goroutines/running:goroutines"},
+		{Name: "/sched/goroutines/runnable:goroutines"},
+		{Name: "/sched/gomaxprocs:threads"},
+	}
+	metrics.Read(samples[:])
+	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()
+}
