@@ -3,6 +3,7 @@ package piecestore
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -86,6 +87,9 @@ func (store *Store) commitRecords(records []pendingRecord) {
 		select {
 		case <-request.done:
 		default:
+			// With one processor, the other puts of the same socket read are runnable but
+			// not queued yet. Without the yield they would need a second sync.
+			runtime.Gosched()
 			store.commitGroup(store.dequeueGroup())
 		}
 		<-store.commitToken

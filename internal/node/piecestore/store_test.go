@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -221,6 +222,26 @@ func TestConcurrentPutsShareOneSync(t *testing.T) {
 		}
 		requireStored(t, store, pieces...)
 	})
+}
+
+func TestRunnablePutsShareOneSyncOnOneProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	root := newMemoryDirectory()
+	store := openTestStore(t, root, largeAllocation)
+	pieces := newPieces(20, 1024)
+	var writers sync.WaitGroup
+	for _, piece := range pieces {
+		writers.Go(func() {
+			if err := putPiece(store, piece); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	// The scheduler occasionally resumes a goroutine that has yielded before the others.
+	if maxCount := len(pieces) / 4; root.syncCount > maxCount {
+		t.Fatalf("%d runnable puts made %d syncs, expected at most %d", len(pieces), root.syncCount, maxCount)
+	}
 }
 
 func TestRangeReadReadsOnlyTheRange(t *testing.T) {

@@ -2,6 +2,7 @@ package piecerpc
 
 import (
 	"context"
+	"runtime"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
@@ -123,10 +124,20 @@ func (call *serverCall) startHandler(serve func(ctx context.Context)) {
 		case ctx.Err() != nil || call.isBusy:
 			call.refuse()
 		default:
-			call.connection.sender.enqueue(&call.response)
-			call.connection.sender.flushWithLimit(maxBatchSize) // This goroutine has no other work.
+			call.sendResponse()
 		}
 	})
+}
+
+// sendResponse runs on a handler goroutine, which has no other work.
+func (call *serverCall) sendResponse() {
+	isSmall := call.response.header.size <= maxSmallTransferSize
+	call.connection.sender.enqueue(&call.response)
+	if isSmall {
+		// The handlers that one sync has completed then share one socket write.
+		runtime.Gosched()
+	}
+	call.connection.sender.flushWithLimit(maxBatchSize)
 }
 
 func (call *serverCall) servePuts(ctx context.Context, priority Priority, items []PutItem) {

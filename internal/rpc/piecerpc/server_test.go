@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -51,6 +52,30 @@ func TestServerClosesConnectionOnMalformedRequest(t *testing.T) {
 		}
 	}
 	testcheck.RequireNoError(t, newTestPool(t, PoolConfig{}).Do(t.Context(), newMissingGet(node.Node)))
+}
+
+func TestRunnableHandlersShareOneWriteOnOneProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const callCount = 20
+	// beforeServe disables the inline handler.
+	stream := dialRaw(t, startNode(t, ServerConfig{Handler: &memoryHandler{beforeServe: func() {}}}).Node)
+	var wire []byte
+	for callID := range callCount {
+		wire = appendGetFrame(wire, callID, GetItem{})
+	}
+	_, err := stream.Write(wire)
+	testcheck.RequireNoError(t, err)
+
+	// Each write of the node is one TLS record, and each Read returns one record.
+	recordCount := 0
+	for unread := make([]byte, callCount*(frameHeaderSize+getResultHeaderSize)); len(unread) > 0; recordCount++ {
+		size, err := stream.Read(unread)
+		testcheck.RequireNoError(t, err)
+		unread = unread[size:]
+	}
+	if recordCount > callCount/4 {
+		t.Fatalf("%d responses arrived in %d records, expected at most %d", callCount, recordCount, callCount/4)
+	}
 }
 
 func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
