@@ -80,3 +80,13 @@ Verifying 80 shares of 4 KiB and locating errors takes 0.41 ms. `nimbara-lab loa
 14.7 ms of CPU per audit (3.8 ms in the auditor, 10.4 ms in the nodes, 0.4 ms in the coordinators), in one run at a load average of 65 on
 32 cores. The target is 12 ms, and it has not been measured on a quiet machine. Scheduled audits at 50 a second on 140 nodes, at a
 load average of 100, used 6.4 ms in the worker, 1.9 ms in the coordinators and 16 ms in the nodes.
+
+## When challenges are sent
+
+| When | Challenges |
+|---|---|
+| Always | At least 4,500 a day for every node with a piece. Half of the pieces are drawn by count, and half by size |
+| Once a second | A **stripe audit** challenges every holder of one segment. If its uploader stored pieces that do not belong together, the segment is flagged and no node is blamed |
+| After a failure | One a second, until the node has passed 255 more |
+| After a download or a repair could not read a piece | One for that piece, even if that repair has replaced it, and 64 random ones |
+| When a node requests an exit | 64, of which 16 are sent before the exit starts |

@@ -23,3 +23,12 @@ from 19 to 6.0 hours at 1%. It triples the audit entries' work in the control gr
 piece challenges of a fleet that nobody reads. The highest honest score in 20,000 node-years rose from 8.4 to 9.1.
 
 A node that stalls on 10% takes 27 minutes, because `withheld` waits 10 minutes. Shortening that would fail honest nodes with a slow disk.
+
+## Which timeouts count
+
+| Explanation | The timeout counts |
+|---|---|
+| The worker reached no other node in the same round | At a later attempt that does |
+| This worker's route to the node is broken | Once a second worker has timed out too. Retries alternate between workers |
+| The node is loaded | Once the challenge has been pending for 10 minutes |
+| The circuit breaker is open | Once it has closed |

@@ -1,7 +1,7 @@
 # Design review
 
 **Decision.** Each piece of logic exists once, and `test/imports` checks the direction of the dependencies. Packages have since been
-[grouped by process](../docs/architecture.md#directories), and the collector's settings are now in `processlimit`. The names below are
+[grouped by process](../docs/development.md#directories), and the collector's settings are now in `processlimit`. The names below are
 the old ones.
 
 The packages were written in parallel, so the question was what had been written twice and which dependencies point the wrong way.

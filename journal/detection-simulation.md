@@ -59,3 +59,45 @@ on cheaters and flatter the result. The sampler is measured once instead of bein
 Real cluster (160 nodes, shared and loaded machine, one run): 12 nodes that dropped 10% were suspended after 28, 31, 40, 43, 55, 64,
 65, 69, 72, 84, 90 and 136 challenges. The model gives a median of 59, with 21 and 136 as the 1st and 99th percentiles. Stalling
 and going offline were not compared with a real cluster.
+
+## At 4,500 challenges a day
+
+A **cheater** is a node that drops pieces. The table has the time from that loss to its suspension, as the 99th percentile of
+1,000 simulated trials. The large node holds 0.1% of all
+pieces (7.2 million), the average one 360,000 and the new one 1,000. **Naive** sampling spends all of 10 MB/s on uniformly drawn
+segments and applies the same verdict.
+
+| Dropped | When asked for a missing piece | Target | Large | Average | New | Naive: large, average, new |
+|---|---|---|---|---|---|---|
+| 100% | says "not found" | 1 min | under 1 min | under 1 min | under 1 min | under 1 min, 4 min, 13 h |
+| 10% | says "not found" | 20 min | 15 min | 17 min | 14 min | 2 min, 36 min, 9 days |
+| 1% | says "not found" | 7 h | 3.1 h | 3.0 h | 5.8 h | 33 min, 11 h, over a year |
+| 1%, the largest | says "not found" | 7 h | 1.7 h | 1.8 h | 1.8 h | 31 min, 11 h, over a year |
+| 1%, the oldest | says "not found" | 7 h | 3.1 h | 3.0 h | 6.0 h | 34 min, 11 h, over a year |
+| 1%, the newest | says "not found" | 7 h | 3.2 h | 2.9 h | 5.8 h | 33 min, 11 h, over a year |
+| 100% | stalls | 1 min | **24 h** | **24 h** | **24 h** | |
+| 10% | stalls | 20 min | **26 min** | **27 min** | **24 min** | |
+| 1% | stalls | 7 h | 3.1 h | 3.0 h | 3.2 h | |
+| 100% | goes offline for 10 min | 1 min | **over 4 days** | **over 4 days** | **over 4 days** | |
+| 10% | goes offline for 10 min | 20 min | **2.9 h** | **3.0 h** | **2.3 h** | |
+| 1% | goes offline for 10 min | 7 h | **22 h** | **21 h** | **12 h** | |
+
+The bold figures miss the target. A node that does not answer cannot be told from an honest one with a hung disk or an outage, so
+its verdict waits for a deadline. It is unpaid and its pieces are not healthy for most of that time. Whatever it answers, it is paid
+for at most 11 minutes after dropping everything, 24 minutes after dropping 10%, and 6 hours after dropping 1%.
+
+A node that keeps its pieces but leaves reads unserved becomes unserving. These are the 99th percentiles:
+
+| The node serves | After it fails one real read (target: 15 min) | With no real read (target: 12 h) |
+|---|---|---|
+| Only audits | 3 min | 9.9 h |
+| At 50 kB/s | 7 min | 10.1 h |
+| Only workers | 3 min | 10.0 h |
+| Only retries | 3 min | 4 min |
+| For 8 s in every 28 | 6 min | 7 min |
+
+Audit traffic is 8.6 MB/s when nobody reads and 200 nodes start to cheat at once. Its worst 10 s average 10.6 MB/s, since unused
+budget accumulates for a few seconds. In 20,000 node-years, honest nodes with 0.01% bit rot and 97% uptime had 2 million outages and
+3.6 million failed challenges. None was suspended or disqualified, and the highest score was 9.1 of the 25 that suspend.
+
+That run has no links. In 16 node-years on links of 1 and 4 Mbit/s, with 1,900 outages and 6,000 overloads, no honest node became unserving.

@@ -58,3 +58,23 @@ The thread that synced outside the Go scheduler linked to two private symbols of
 per small put ([data-path-speed.md](data-path-speed.md)), and its code is in a299222. `BenchmarkPut` of 5,000 kilobyte pieces on one
 processor took 0.77, 0.73 and 0.85 s of CPU with it, and 1.04, 0.91 and 0.63 s without. The medians differ by 28 µs a put,
 which agrees with that figure but is within this machine's noise.
+
+## The response to each fault
+
+The node keeps 3/64 of the allocation, at most 384 MiB, free for compaction.
+
+| Fault | What the node does |
+|---|---|
+| Power loss or crash | Starts unaided. Every piece that it has confirmed is intact. |
+| Full disk | Refuses new pieces, and continues reads and garbage collection. Compaction shortens each log while it copies, so it works even if another program has taken the reserve. |
+| Read-only file system, or failing writes | Serves reads, offers no space and shows a `Problem`. It tests the disk at least every 5 minutes, and takes pieces again after a success. If syncs already failed at the start, it needs a restart. |
+| Damaged or missing `.index` file | Rebuilds it from the log at the next start. |
+| Damaged or missing `.trash` file | Treats those pieces as live until garbage collection trashes them again. |
+| Damaged piece | Reports it for repair. The **scrub** finds such pieces by reading the store at least once in about 30 days. |
+| Missing log, or one that cannot be opened | The scrub reports its pieces and continues. The status shows a `Problem`. |
+| Bad sector under a piece | Reports the piece, and accepts a new copy of it. Compaction waits an hour for the sector to recover, then removes the log. |
+| Bad sector at start | Skips it, keeps that log unchanged, and reads it again at the next start. |
+| Bytes in a log that cannot be parsed | Copies them to an `.unparsed` file before it indexes or removes their log. A log with over 32 MiB of them is kept. |
+
+The newest log has no index file. If more than one byte of a record's header is damaged there while the node is stopped, the
+node cannot tell which piece that was, and only an audit or a read finds it missing.

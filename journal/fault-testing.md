@@ -4,8 +4,8 @@
 checks the recorded history. It needs neither root nor hooks in the product.
 
 The deterministic simulation covers replication and the state machines. It does not cover the assembled system:
-gateways, workers, nodes, garbage collection and their retries. `nimbara-lab faults` does; docs/fault-testing.md
-describes it. All figures here are from a shared 32-core machine with a load average of 100 to 430.
+gateways, workers, nodes, garbage collection and their retries. `nimbara-lab faults` does; [the manual](../docs/development.md#fault-testing)
+describes its use. All figures here are from a shared 32-core machine with a load average of 100 to 430.
 
 ## Injecting faults without root and without hooks in the product
 
@@ -138,3 +138,66 @@ recur with every seed.
 | 9035 | `repair_progress` was 0.46. Two segments of 5 MiB were overwritten a second after their upload, when they were already leased. Rebuilding them took 24 of the run's 47 MB. | A large job asks once a second whether its segment exists. Small jobs share a session, and still finish. |
 
 The useful fraction of repair remains close to its limit of 0.5: its lowest value in the last 50 seeds was 0.62. That waste was not analyzed.
+
+## The schedule
+
+The cluster has 91 nodes, 4 shards, 2 workers, 2 gateways, and 3 coordinators for an even seed or 5 for an odd
+one. Timeouts are seconds, and garbage collection purges within the run.
+
+1. 80 segments are stored with 40 or 60 pieces and 12 larger ones with 80, and repair starts under a cap of 1 MB/s.
+2. Twelve Go and S3 clients put, overwrite, upload in parts, get, get ranges, head, list and delete 3 hot and
+   200 cold keys. Twelve more delay each commit by up to 6 s and replay it up to 14 s later. One reader for
+   each coordinator asks it directly, whatever its state.
+3. After 6 s the faults begin, on coordinators, workers, gateways and two sets of nodes at the same time. Each
+   lasts 1 to 8 s. Two nodes exit. Four nodes cheat throughout: one serves only audits or only retries, by seed, one drops half of its pieces, one stalls on
+   half, and one serves wrong bytes.
+4. The faults end, the cap is removed, and the cluster has `--heal-timeout` to recover.
+
+The schedule stays within the limits of the guarantees: at most 6 nodes lose or withhold pieces, and only a fixed
+minority of the coordinators loses disks. Any loss is therefore a bug.
+
+### Faults
+
+Every process is the production component, run by `nimbara-lab` on a wrapped network, disk and clock.
+
+| Kind | Effect | Not modelled |
+| --- | --- | --- |
+| `kill`, `kill-all` | SIGKILL. Writes to the piece store or to Pebble that were not synced are lost. A coordinator's peers are refused, and elect at once. | Loss of a creation, rename or removal; reordered sectors; small files such as `node.toml`; a device that ignores fsync. No real fsync is issued for the wrapped files. |
+| `restart`, `pause` | SIGTERM and a start; SIGSTOP and SIGCONT. A paused gateway is sent puts, deletes and copies whose clients disconnect, and write the key again elsewhere. | A suspended machine, whose monotonic clock stops. |
+| `partition`, `one-way` | Bytes are held in both directions or in one, then delivered late or discarded with a reset. | Packet loss: TCP handshakes still succeed. Go and S3 clients reach everything, and gateways reach every node. |
+| `lose-replies` | Replies are held and discarded repeatedly, so requests that took effect are retried. | |
+| `wipe`, `roll-back` | The process restarts with an empty disk, or with a copy from up to 8 s earlier. A node keeps its identity. | Bit rot. |
+| `stale-quorum` | A rolled-back coordinator can reach only coordinators that also lack the latest writes. | |
+| `full-disk` | Each write stores a prefix and fails with ENOSPC. A node must keep running; a coordinator may stop, and is restarted. | The free space that the file system reports is unchanged. |
+| `read-only-disk`, `unreadable-disk` | A node's writes fail with EROFS, or its reads with EUCLEAN. It must keep running. Only the second may cost it pieces. | A failure to open a file. |
+| `missing-mount` | A node starts with an empty piece directory, and then with its own. The check `missing_mount` requires that the first start fails. | |
+| `membership` | A coordinator is removed from the cluster and added again, during the other faults. | A new name or address. |
+| `restore` | After the recovery, for every third seed: a backup, an outage of 12 nodes with repair and garbage collection, a restore, and `reconcile` under load. All checks but those of the repair cap and order then apply again. | Writes between the backup and the restore. |
+| `clock-jump` | The wall clock moves by 5 hours or 30 days, either way, and back. Only on linux/amd64. | Drift of the monotonic clock. A gateway with a wrong clock refuses signed requests, as S3 requires. |
+
+Recovery overrides and overload are not part of the schedule. The fleet is smaller
+than a repair batch's subset of targets, and few reads are of large segments.
+
+### Partial faults
+
+`nimbara-lab faults --partial` replaces the schedule with the faults below. They run one at a time, for `--duration` each, while
+repair has a backlog at its cap. All of them take about 12 minutes, and `--only` selects some. A coordinator that is a target
+leads at least one group, and is restarted after its fault to end its probation.
+
+| Kind | Effect |
+| --- | --- |
+| `cut-control-link`, `cut-coordinator-link` | One link is cut: from a coordinator to the control leader, or between two other coordinators. |
+| `cut-gateway-coordinator`, `cut-worker-coordinator`, `cut-nodes-coordinator` | One coordinator is cut from one gateway, from one worker, or from all nodes. |
+| `cut-worker-nodes`, `cut-worker-regions`, `cut-gateway-nodes` | A worker is cut from all nodes or from two regions, or a gateway from all nodes. |
+| `packet-loss` | A fifth of a coordinator's writes to any process wait for a retransmission timeout. TCP's congestion control is not modelled. |
+| `delay` | Everything that a coordinator sends takes 300 ms longer. |
+| `slow-disk` | Each sync of a coordinator takes 400 ms longer. |
+| `slow-rejoin` | A coordinator restarts with an empty disk, and receives 4 Mbit/s from its peers. |
+| `wrong-clock` | A coordinator's clock is 35 days ahead. |
+
+An open loop of 40 small requests a second through each gateway measures the effect. It omits a gateway that is the target,
+as a load balancer would. `partial_faults` in the result has the figures.
+
+`checked` in the result counts the cases that each check examined. The evidence is the clients' history, scans
+of all segment records five times a second, the pending challenges, and a trace that each node writes of the requests
+it answered.

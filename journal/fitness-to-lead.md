@@ -2,7 +2,7 @@
 
 **Current decision:** each coordinator judges itself against what its peers gossip. An unfit one transfers its groups and
 serves a probation that grows with each relapse. The fit ones balance by request rate. No request is forwarded, and no
-replicated state is involved. [Leadership](../docs/leadership.md) has the rules.
+replicated state is involved. [The rules](#the-rules-in-detail) are below.
 
 ## Problem
 
@@ -111,3 +111,50 @@ checks said so: repair reached 0.65 of its cap with a worker cut from the nodes,
 kinds, those four included, met every bound.
 
 The simulation held each of five faults for 10 minutes, on three shapes and five seeds, without one further election.
+
+## The rules in detail
+
+Each coordinator measures itself ten times a second and compares the result with those of its peers. A *symptom* is a
+measurement that is much worse than theirs. A cluster that is slow everywhere has no symptom and keeps its leaders.
+
+| Cause | Symptom | Effect |
+|---|---|---|
+| `control_lag` | Its replica of the control group is over 2.5 s behind, while a peer's is current. | Unfit |
+| `partitioned` | It has no connection to two or more coordinators that its peers reach. | Unfit |
+| `slow_network` | Most of its links add three times the delay of its peers' links, plus 30 ms. | Unfit |
+| `slow_disk` | A sync of its log takes three times as long as on its peers, plus 50 ms. | Unfit |
+| `caller_link` | More gateways and workers report a broken or slow link to it than to the median coordinator. | Unfit |
+| `broken_link` | It has no connection to one coordinator that its peers reach. Both ends report this. | Alert only |
+| `clock_skew` | Its wall clock differs from the median by over 2 s. Objects then get the median's time. | Alert only |
+| `disk_space` | Its free space is below 2 GiB plus half the size of its state. | Alert only |
+
+A link's delay excludes distance, which is its shortest round trip, up to 200 ms. So a coordinator at a distant site keeps
+its leaders, unless it is over about 230 ms from most others. A delay or a slow sync counts only if it affects three of the
+last five seconds.
+
+A symptom that has lasted 2 s makes the coordinator *unfit*. It transfers each of its groups to the fit replica with the
+lowest load, and keeps a group that has none. It still votes and replicates, and campaigns last in an election. After 6 s
+the symptom raises the alert `coordinator_CAUSE` in `nimbara admin status`, which names the coordinator and the measurement.
+The runbook says what to do.
+
+When the symptom has ended, the coordinator is on *probation* and still leads nothing. The first probation lasts 20 s, and
+those after a relapse 2, 12 and then 30 minutes. Thirty minutes without a relapse, or a restart, resets this. A probation
+ends early if more than half of the running coordinators are unfit or on probation.
+
+### Balance
+
+The *load* of a group is its reads and writes a second, averaged over 10 s, plus 100 for its scans. A coordinator transfers
+a shard if the receiver's load then stays below its own. Idle shards therefore spread by count, and a very busy shard
+gets a coordinator to itself. The control group is never moved for balance.
+
+A transfer restarts the shard's scans, so one that does not even out the numbers of groups has two further conditions. The
+receiver's load must stay lower by a tenth of the sender's request rate. And a coordinator makes at most four such transfers
+at once, and then one every 5 minutes.
+
+A coordinator receives about three shards a second at most, and none while any of its replicas is still catching up.
+
+### Limits
+
+- Only gateways and workers report their links. A Go client that cannot reach one coordinator cannot use that coordinator's groups.
+- With fewer replicas than coordinators, a shard can move only among its replicas, so the loads may stay uneven by a shard or two.
+- A coordinator that restarts while its links are delayed by less than 200 ms takes that delay for distance.

@@ -223,7 +223,7 @@ of the procedure (private addresses, shared subnets and no offline grace). The s
 - Each gateway received 200 requests a second and each worker 50,000 segments, as at full size. Each remaining node core served 17 requests
   a second, against 22.
 - Each of 30 generators sent every request to the one of four gateways with the fewest outstanding. It never retried, and a refusal would
-  count as a failure. The gateways started about a minute before the loss, so their [cold start](../docs/deployment.md#node-connections) is not in the storm's p99.
+  count as a failure. The gateways started about a minute before the loss, so their [cold start](../docs/deployment.md#load-balancer) is not in the storm's p99.
 - The slowest 2 s of the storm are those of the leader's death, with a p99 of 539 and 697 ms. No other 2 s exceeded 260 ms.
 - **Workers miss their memory target of 1 GiB**, because 15,000 connections add to their batches.
 - Each run checked the keys and segments that it wrote.

@@ -71,3 +71,14 @@ piece to 70 ns, and a cycle at 90 million segments to 648 s; see [coordinator-sc
 
 With the commit deadline check removed from the node, `TestGCKeepsPiecesOfUploadsAndRepairsInProgress` failed with 5
 missing pieces. `nimbara-lab damage --corrupt` was not found by the scrub, so the scrub test flips a bit in the log file.
+
+## What protects live pieces
+
+- A pass that fails, on a malformed row, an unknown node or a lost connection, sends nothing. The other shards are not
+  affected, and the cycle is repeated within an hour.
+- A filter names its cluster, and a node applies only those of the cluster in its manifest.
+- The commit deadline protects uploads and repairs in progress. A piece that is not listed by its deadline never will be.
+- A node gets no filter while it is suspended or has an unanswered challenge. It asks again within an hour.
+- After a restore or an override, a node gets only filters that were built after its reconciliation.
+- A coordinator keeps filters in a temporary file in its data directory, and checks each against a checksum before
+  sending it. A restart or `gc.paused` discards them; nodes that had not fetched them wait for the next cycle.

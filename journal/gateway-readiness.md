@@ -1,7 +1,7 @@
 # Readiness of a gateway
 
 **Decision.** A gateway runs a self-test every 2 s, and reports it to the control leader. It is not ready while it fails and another gateway
-passes. Without the leader it asks the others directly. [Monitoring](../docs/monitoring.md#gateway-readiness) has the rules.
+passes. Without the leader it asks the others directly. [Monitoring](../docs/monitoring.md#readiness) has the rules.
 
 ## The problem
 

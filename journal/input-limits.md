@@ -69,3 +69,43 @@ above was found by an explicit seed input.
 
 A node's and a gateway's limits are not divided by source. A customer with valid orders can still stall puts, and a client that
 really sends 64 MiB a minute can still cause `SlowDown` for XML bodies above 16 KiB.
+
+## The coordinator's limits in detail
+
+These limits apply to each connection. A *cluster process* is any client with a role certificate.
+
+| Limit | Customer | Node | Cluster process | Beyond it |
+|---|---|---|---|---|
+| Request message | 4 MiB | 64 KiB | 64 MiB | `RESOURCE_EXHAUSTED`, decided on the declared length |
+| List and map elements in a unary request | 16,384 | 16,384 | none | `RESOURCE_EXHAUSTED`, before decoding |
+| Requests in progress per connection | 1,024 | 8 | 4,096 | The client waits. |
+| Request headers | 16 KiB | 16 KiB | 16 KiB | The request is reset. |
+| Time to send a request | 15 s | 15 s | none | The connection closes. |
+| Time without a byte of the response | 2 min | 2 min | none | The connection closes. |
+| TLS handshake | 32 KiB, 15 s | 32 KiB, 15 s | 32 KiB, 15 s | The connection closes. |
+
+All connections share the next limits. D is the process's limit on open files, which the systemd units set to 1,048,576.
+
+| Limit | Value |
+|---|---|
+| Connections in the TLS handshake | 8,192, or D/8 if lower |
+| Connections of customers, and of nodes that have not joined | 16,384, or D/8 if lower |
+| Connections of nodes that have joined | 262,144, or 5D/8 if lower; 8 for one node |
+| Requests and unary responses in progress, of customers and nodes | 256 MiB, counting 8 KiB more for each request |
+
+A *source* is a node that has joined, or else an IPv4 /24 or IPv6 /64. When a shared limit is exceeded, the coordinator closes
+connections of the source that uses the most, until a sixteenth of the limit is free. Clients see `UNAVAILABLE` and retry.
+`nimbara_coordinator_closed_connections_total` counts these closures by limit. A cluster process counts toward these limits
+only during its handshake.
+
+Each coordinator also limits these rates.
+
+| Rate | Value |
+|---|---|
+| Requests of an account | Set per account; see Accounts |
+| Bucket creations and deletions of an account | 50 a second |
+| Pieces that an account reports as bad | 20 a second |
+| Heartbeats of a node | 10 a second |
+| Exit, status and damage calls of a node | 5 a second, with 1,024 pieces in a report |
+| Downloads of a garbage collection filter by a node | One at a time |
+| Failed joins from a subnet | 2 a second |

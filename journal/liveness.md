@@ -63,3 +63,15 @@ coordinators, 70 nodes, timeout 5 s, shared machine, one run each), timed by pol
 
 - The 30 days of an outage include time during which most of the fleet was offline; only the disqualification itself is delayed.
 - After a key rotation the node refuses new orders until its next heartbeat.
+
+## Node addresses
+
+When a node joins or changes its address, a coordinator connects to that address, and accepts it only if the same node answers.
+
+- Private and loopback addresses are refused unless `node.allow_private_addresses` is true. Link-local, multicast and reserved
+  addresses are always refused.
+- Only coordinators resolve a node's host name, once per `node.offline_timeout`. Clients and workers get the IP address that
+  answered, which is the IPv4 one if the name has both kinds. A new IP address is verified like any other change.
+- While the node still answers at its old address, a change waits for one `node.offline_timeout`.
+- If two processes run as the same node, the later one is refused as an
+  outdated copy. Until it stops, `nimbara admin status` shows the alert `duplicate_nodes`.

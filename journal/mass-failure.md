@@ -62,3 +62,24 @@ unserving after 12 such failovers. Before, it was healthy.
 - If audits resume after a restore without reconciliation, and over half of the listed pieces are gone, their challenges never pass.
   Honest nodes would then stay unserving, though paid, and uploads would be refused. No command voids those challenges. Not tested.
 - A failing majority stays paid until the operator suspends it.
+
+## The rules in detail
+
+| The nodes | They are unserving | They recover |
+|---|---|---|
+| Fail challenges while the circuit breaker is open | After 11 failures that each stay pending for 3 retry intervals, if any node still passes | When those challenges pass |
+| Answer reads with an error or wrong bytes | By their service score. A node's first refused piece challenge makes one due for 4 random nodes | Like any unserving node |
+
+Pay stops if the node fails 14 more intervals after most others have recovered, or if the operator suspends it. While `audit.paused` is
+set, as after a restore, failed reads do not count and no node becomes unserving.
+
+| Alert | Condition | Effect |
+|---|---|---|
+| The **circuit breaker** is open | Over half of the challenged nodes fail or cannot be reached | Deadlines, suspensions and disqualifications stop, but health still falls. Failed pieces are marked lost, but stay pending and count only if they fail again later. It closes by itself |
+| A region is unreachable | Over half of its online nodes, of at least 20, are contained | Their challenges become overdue, but no timeout fails them. The limit of 30 days still applies |
+| Nodes answer a coordinator but not the workers | See Attempts by the coordinators | They are unpaid, and do not fail |
+| A witness is faulty | See Comparing witnesses | Its reads count against no node |
+| No worker asks for audits | None has for 34 s | No deadline advances |
+| Mass verdict | At least 5 nodes, and 1% of all, were suspended or disqualified within an hour | None |
+| Many nodes are unserving | At least 5 nodes, and 1% of all | None |
+| Coverage is low | Over 5% of the online nodes with pieces have passed no challenge for 10 minutes, and are not contained | None |

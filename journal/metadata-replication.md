@@ -92,3 +92,18 @@ for 30 s, there were no elections and no failed uploads.
 - **Repeated snapshots** (seen in a simulation trace). The log was truncated during the transfer. A leader now retains
   eight times more for a reachable replica. A transfer that outlasts even that is still repeated.
 - **A busy group never raised its feature version** (reading the code). The check ran only with idle ticks.
+
+## Storage and internal limits
+
+The data directory holds `OWNER` (the name and shard count), `log/` (the logs of all groups, which share each sync) and
+`state/` (the rows, flushed after 64 MiB of entries or a minute, and replayed from the log after a crash).
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Members; shards | 128; 1,024 | Refused |
+| One command | 16 MiB | Refused |
+| Unapplied entries per group | 64 MiB | Writes are refused, and clients retry |
+| Log kept in memory for a member that is down | 384 MiB over all groups; 8 times a group's share while a running replica catches up | The member receives snapshots |
+| Snapshots sent at once per member | 2 | Queued |
+| Snapshots received at once by a joining member | One more each second, while its link is not congested | Delayed |
+| Age of a follower's state when it answers | 5 s | It refuses |

@@ -72,3 +72,19 @@ patches the document. The histogram uses percentages instead of a scaled view bo
 
 Object counts come from a cached scan of the object keys. A replicated counter would have needed a migration, and a write in every
 commit.
+
+## The list of hazards
+
+A command needs `--yes` if it would:
+
+- drain or retire a node;
+- leave more than one node, and over 10% of the nodes, suspended;
+- lower `node.offline_disqualify_after` below a day;
+- lower that setting, `reputation.disqualify_delay` or `containment.deadline` so that it can expire within a day for a node that is
+  now offline, suspended or contained, respectively;
+- make a segment unreadable, or lower one to a health below 35;
+- injure over 1% of the segments, or, unless it changes a single node, queue over 1% of them for repair.
+
+The check scans the metadata of every segment, unless the last health histogram already proves the change harmless. `--timeout`
+does not limit that scan. If a shard does not answer, a change that can lower health needs `--yes`. With `--yes`, the command waits
+at most 3 s for the figures. The check is part of the command, so programs that call the admin API directly do not get it.

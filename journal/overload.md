@@ -21,3 +21,9 @@ Without the lease, the requests for one shard that has no quorum could take ever
 requests for its healthy shards. A review found that by reading; `TestRequestForAStalledShardCausesNoRefusal` covers it.
 
 `internal/rpc/overload` is the one implementation. The gateway's overload figures in fleet-scale.md predate it.
+
+## Retries
+
+A refused request has no effect. A client has a budget of 64 retries, and regains one per 20 successes. Without a retry left, the Go client
+returns `ErrResourceExhausted`, and a gateway answers `SlowDown`. The later segments of an upload or download are retried until their
+timeout, outside that budget.

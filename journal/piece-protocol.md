@@ -73,3 +73,26 @@ So a node with several hundred idle connections that carried large pieces exceed
 
 HMAC-SHA-256 is computed on the stack, without allocation: 0.54 µs per order across 20,000 cached keys and 0.42 µs per receipt, about
 77 µs per upload. Cached hash states would save two of four or five compressions, but crypto/hmac keeps them in mutable heap objects.
+
+## Limits and timeouts in detail
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Message | 8 MiB, 1,024 items | The connection closes. A get item that does not fit has status 8. |
+| Proof or path | 32 KiB | The connection closes. |
+| Unanswered calls per connection | 1,024 | The client fails the call as busy; the node closes the connection. |
+| Node memory for messages | 256 MiB, of which one connection's responses use at most 64 MiB | Refusal, or status 10, after 2 s. |
+| Requests whose first order is not valid | 16 MiB of that memory | Refusal after 2 s. |
+| Connections to a node | 4,096, or half of its descriptor limit | The longest-idle connection closes. If none is idle, the new one does. |
+| Handshake | 10 s at the node, 5 s at the client | The connection closes. |
+| Request in transit | 15 s per frame; 15 s plus 1 s per 4 KiB per message | The node closes the connection. A response has no minimum rate. |
+| A peer that accepts no bytes | 15 s | The connection closes. |
+| Idle connection | 10 min at the node, 5 min at the client | The connection closes. A gateway or worker keeps a retained connection open with a cancel frame. |
+| Unanswered calls without any received or accepted byte | 2 s | The client tries a second handshake. If that succeeds, it repeats the calls on a new connection. |
+| The same | 30 s; the Go client uses its node timeout | The client closes the connection, and the calls time out. |
+| Connections of a client | Three quarters of its descriptor limit | An idle connection that was not used recently closes. Retained ones, at most 90% of this limit, close last. |
+| Concurrent dials | 256; a dial counts for at most 50 ms | Further dials wait. A failed dial is remembered for 500 ms. |
+
+A large put extends both timeouts for unanswered calls by up to 40 s, because the buffers of a slow path hide its progress.
+
+Among messages longer than one frame, foreground messages go first, and every fourth turn belongs to background messages.

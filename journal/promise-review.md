@@ -307,3 +307,65 @@ Left open:
 - `good_piece_kept` excuses a replacement in a region with over 14 slots. The default fleet has only 13 nodes in a region.
 - `TestShortPausesCauseNoElection` fails with seed 830005, one of 30 fresh ones. Repeated pauses add 201 ms to one member's round
   trips, and it hands over as unfit, which is the intended rule. The test predates that rule, and is unchanged.
+
+## The tests of each guarantee
+
+The checks are those of `nimbara-lab faults`.
+
+| Guarantee | Tests | Scenarios below | Checks |
+|---|---|---|---|
+| An acknowledged upload is durable | `TestUploadsNeedExactly35Nodes`, `TestCommitDropsIneligibleAndCollocatedHolders`, `TestCompletionValidatesPartsAndHealth`, `TestFailedPutCommitsNothing` |  | `durable_at_ack`, `synced_receipt`, `pieces_present` |
+| A download returns the uploaded bytes or an error | `TestReadsNeedExactly29GoodPieces`, `TestSourcesAreReplacedMidStream`, `TestReaderNeverMixesVersions` |  | `exact_bytes` |
+| Reads see every acknowledged write | `TestClientInvariantsHoldWhileProcessesFail`, `TestMergedPagesEqualSortedKeys`, `TestOutdatedBucketIDIsResolvedAgain`, `TestBucketDeletionIsUndoneOrResumed`, `TestRetriedDeleteDoesNotApplyToRecreatedBucket` |  | `linearizable`, `no_wrong_refusal`, `availability` |
+| Going offline does not escape an audit | `TestRefusingWorkersDoesNotEscapeAnAudit`, `TestWipedNodeIsDisqualifiedAlthoughRepairRefillsIt`, `TestWipedNodeCannotExitAndIntactNodeCanReturn` | 1 to 4 and 6 | `debt_kept`, `cheater_caught` |
+| A piece is healthy only while its node serves it | `TestNodesThatServeSelectivelyLoseHealthAndPay`, `TestManySelectiveNodesAreFoundAndRecover`, `TestServingEveryChallengeDoesNotConcealUnservedReads`, `TestServingSmallReadsDoesNotConcealRefusedPieces`, `TestUnservingNodesDoNotStarveOtherChallenges`, `TestFailingMajorityLosesHealthAndIsRepaired`, `TestLoadExcusesNothingAfterItHasEnded`, `TestRegularFailoversDoNotConcealACheater` |  | `cheater_caught` |
+| A node exits only after its pieces are replaced | `TestNodeExitsOnlyWhenNothingBlocksIt`, `TestExitConditionsAreCheckedAtApply`, `TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt` | 3 and 16 | `exit_after_replacement`, `fence` |
+| A stale writer drops no good piece and revives no deleted one | `TestGateway`, `TestNoWriteIsAppliedAfterItsApplyDeadline`, `TestColdStartWithoutOneCoordinatorNeedsOverride`, `TestDeleteOfTheLostHistoryIsNotReplayed`, `TestCoordinatorsThatMissedARestoreServeNothing`, `TestReconcileAdoptsPiecesRebuiltAfterTheBackup`, `TestOverrideReusesNoIdentifierOfTheLostEntries`, `TestOverrideContinuesWithOneSurvivor` | 11 to 14 and 20 | `no_revival`, `good_piece_kept`, `linearizable` |
+| Repair is capped, ordered and leaves room for uploads | `TestLimitHoldsInEveryWindow`, `TestCappedRepairLeasesLowestHealthFirst`, `TestPlannerServesLowestRankFirstAcrossShards`, `TestStormRepairsEveryInjuredSegment` |  | `repair_cap`, `repair_order` |
+| An honest node is not penalised for another party's fault | `TestUnreportedReadersLeaveTheMinimumRateToAWitness`, `TestWorkersRouteDisqualifiesCheatersAndNoHonestNode`, `TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails`, `TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit`, `TestOneWorkersBrokenRouteContainsNoNode`, `TestNodeWithADeadAddressCountsAsOffline`, `TestFaultOfAWitnessMakesNoNodeUnserving`, `TestMajorityThatFailsAuditsLosesOnlyHealth`, `TestRefusalsThatTheGatewaysCauseMakeNoNodeUnserving`, `TestLoadExcusesTimeoutsUntilTheyAreOverdue` | 5, 7 to 10, 15 and 19 | `honest_node`, `honest_service` |
+| A stale replica neither votes nor answers | `TestMemberWithEmptyDiskRejoins`, `TestRolledBackMemberWaitsForTheOnlyOtherCopy`, `TestEmptyDisksNeverBootstrap`, `TestGuaranteesHoldUnderFaults`, `TestRefusalsDoNotEndPassivity`, `TestSimulationDetectsRemovalOfPassivity` |  | `linearizable` |
+| A segment that needs no repair survives any two regions. Its healthy pieces are in distinct subnets, at most 14 in a region and 6 with one owner. | `TestSelectionIsValidAndMaximal`, `TestSegmentsSurviveTheTwoLargestRegionsAfterChangesOfTopology`, `TestUploadsThatWouldNotSurviveARegionAreRefused` | | |
+| Uploads leave space for repair, and trash counts against a quota. | `TestRepairHasRoomAfterARegionOfANearlyFullFleetIsLost`, `TestOverwrittenDataCountsAgainstTheQuotaUntilItIsPurged` | | |
+| Repair makes progress: unrecoverable segments, missing targets and returning nodes waste little of its cap. | `TestUnrecoverableSegmentsDoNotStarveRecoverableOnes`, `TestRepairReadsNothingUntilEnoughTargetsExist`, `TestReturningNodesCauseNoRepair`, `TestLowerRankEndsARetryDelay` | | |
+| Slow links make transfers slow, and do not make them fail or repeat. | `TestManyProcessesShareSlowLinks`, `TestEveryWriteSucceedsOverASlowUplink`, `TestCopyOverASlowUplinkListsItsLatePieces` | | |
+| An object's segments do not depend on other traffic. | `TestIdleUploadsNeitherBlockOthersNorGetMoreSegments` | | |
+| A slow or half-reachable coordinator gives up its groups, and regains them only after a probation. | `TestDegradedMemberLeadsNothingUntilItIsWell`, `TestEveryLinkBetweenMembersCanBeCutInTurn`, `TestCoordinatorThatAGatewayCannotReachGivesUpItsGroups` | | |
+| Overload refuses only the start of an operation. | `TestOverloadRefusesOnlyNewCustomerOperations`, `TestOverloadDoesNotAbortUploadInProgress`, `TestOverloadDoesNotAbortDownloadInProgress` | | |
+| One account's slow transfers do not make another wait in a gateway. | `TestGateway`: `AccountsAreIsolated` | | |
+| An access key reaches only its own account and scope. No coordinator accepts it after its revocation was acknowledged. | `TestKeysAreConfinedToTheirScope`, `TestRevocationIsNotAcknowledgedWhileACoordinatorAcceptsTheKey` | | |
+| A restore revives no revoked certificate, key or join token, and no suspended or deleted account. | `TestRestoreKeepsRevocationsThatFollowedTheBackup` | | |
+| Each accounting interval is recorded once. | `TestAccountingRecordsEachIntervalOnceAcrossFailovers` | | |
+| A downloaded byte is charged at most once and only if it was received, and nodes are paid for the same bytes. | `TestDownloadsAreMeteredOnceAcrossFailoversAndKilledGateways`, `TestRepeatedTrafficReportCountsOnce`, `TestBytesThatTheClientDidNotReceiveAreNotMetered` | | |
+| Pay that cannot be sent is carried forward. | `TestPayoutThatIsNegativeOrHasNoAddressIsCarriedForward` | | |
+| An account's deletion completes without its caller. | `TestAccountPurgeCompletesAfterEveryCoordinatorIsKilled` | | |
+| A node cannot register a private or loopback address. | `TestFleetTableHasOnlyVerifiedAddressesOfAHostName` | | |
+| A node does not run on an empty mount point, on another node's or cluster's store, or on an outdated copy. | `TestRunRefusesEmptyMountPoint`, `TestTokenOfAnotherClusterIsRefused`, `TestRunRefusesStoreOfAnotherNode`, `TestOutdatedCopyOfNodeStaysRefusedUntilAdopted` | | |
+| A node reports its disk's faults, and keeps bytes that it cannot parse. | `TestNodeWithUnwritableDiskServesReadsAndTellsItsOwner`, `TestScrubReportsUnopenableLogAndContinues`, `TestOpenRefusesLogsOfNewerFormat`, `TestCompactionKeepsBytesThatItCannotParse` | | |
+| A presigned URL permits only the signed request. | `TestPresignedV2RefusesBothFormsOfAnAmbiguousQuery`, `TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign` | | |
+
+### Failure scenarios
+
+| | Fault | Outcome | Tests |
+| --- | --- | --- | --- |
+| 1 | A node that lacks a piece stalls or goes offline, across a failover. | It is asked for the same share on return. If it never returns, it is disqualified. | `TestOfflineNodeIsAskedForTheSamePieceOnReturn`, `TestNodeThatNeverAnswersAPendingChallengeIsDisqualified`, `TestAuditDebtsSurviveFailover` |
+| 2 | A node has pending challenges for one piece that it holds and one that it lost. | It stays contained, and fails the second. | `TestAnsweringOnePendingChallengeDoesNotExcuseAnother` |
+| 3 | A wiped node asks to exit and returns only errors. | It is disqualified, not exited, and its pieces are rebuilt. | `TestExitDoesNotEndPendingChallenges`, `TestExitOfWipedNodeEndsInDisqualification` |
+| 4 | A node loses only its newest pieces, or damages only last shares. | Sampling finds both at the predicted rate. | `TestPartialLossLeadsToDisqualification`, `TestDrawsFollowTheWeighting`, `TestCheatersAreDetectedWithinTheTargets`, `TestAuditsDisqualifyCheatersAndNoHonestNode` |
+| 5 | A challenged piece is deleted, replaced or collected before the verdict. | The challenge is void. A change to another slot excuses nothing. | `TestChallengeForARemovedPieceIsVoid`, `TestOnlyDeletionExcusesAFailedChallenge`, `TestFiltersAreWithheld`, `TestCollectionBetweenSamplingAndVerdictCostsNoReputation` |
+| 6 | The leader crashes while it records a failed audit. | One failure counts, and the slot is marked lost. | `TestFailureCountsOnceAcrossACrash` |
+| 7 | An honest node's disk hangs for hours. | It gets no uploads, then answers its pending challenges without penalty. | `TestNodeWithAHungDiskRecoversWithoutPenalty` |
+| 8 | Workers are down, or cannot reach most nodes. | An alert fires, nobody is penalised, and the audits run later. | `TestDisconnectedWorkerPenalizesNobody`, `TestPendingChallengesDoNotAgeWithoutWorkers`, `TestAuditsPenalizeNobodyInOutages` |
+| 9 | A connection breaks after the node accepted a request. | The retry succeeds at no cost in reputation. | `TestCallIsRetriedOnceAfterNodeAcceptedIt`, `TestConnectionLossAfterAcceptedRequestCostsNoReputation` |
+| 10 | An uploader stores an inconsistent codeword or a false length, or nodes collude. | No honest node is blamed, and repair writes no wrong piece. | `TestInconsistentUploadBlamesNoNode`, `TestInconsistentUploadIsFlaggedAndBlamesNoNode`, `TestCommitRejectsAlteredRequests`, `TestColludingNodesCannotFrameHonestOnes` |
+| 11 | A repair commits late, after an audit, another repair or a delete. | It restores nothing removed and drops no good piece. | `TestStaleCommitChangesNothing`, `TestStaleSlotChangesMatchTheModel`, `TestPausedRepairCannotCommitAfterItsDeadlineOrADeletion`, `TestRepairNeverRevivesDeletedOrOverwrittenObjects` |
+| 12 | A commit or delete is replayed after a later write. | The later write remains. | `TestDelayedAndReplayedWritesMatchTheModel`, `TestReplayAtTheDeadlineDoesNotReviveAnObject`, `TestReplayedCommitAndDeleteLeaveTheLaterWrite`, `TestRetriedWritesLeaveTheLaterWrite` |
+| 13 | A collection pass fails midway, or overlaps uploads and repairs. | No live piece is trashed. | `TestFailedPassSendsNothing`, `TestPassCanceledBetweenRangesSendsNothing`, `TestGCKeepsPiecesOfUploadsAndRepairsInProgress` |
+| 14 | A live piece is in the trash. | It is served, and not purged. | `TestListedPieceLeavesTheTrash`, `TestRestoreFromOldBackup` |
+| 15 | The cluster starts cold, with late nodes and coordinators. | Nothing is deleted, marked lost or penalised. | `TestColdStartWithLateCoordinatorsDeletesNothing`, `TestAuditsPenalizeNobodyInOutages` |
+| 16 | A node exits with missing pieces, during uploads and a restart. | It exits after the last replacement, or is reported as blocked. | `TestExitCompletesThroughRestartsAndUploads`, `TestExitIsBlockedUntilThereIsASpareNode` |
+| 17 | A node's disk fills during a put. | No receipt covers a partial piece. Reads, restart and compaction work. | `TestDiskFillsDuringPut`, `TestFullStoreCompactsWithinItsAllocation`, `TestCompactionCopyFailsWithThePutThatSupersedesIt`, `TestFullDisksAndPowerLossLoseNoReceiptedPiece` |
+| 18 | A node loses power, or its index is damaged. | It starts unaided with every receipted piece. | `TestAcknowledgedPiecesSurviveCrashes`, `TestDamagedDerivedFilesLoseNoPiece`, `TestReceiptedPiecesSurviveKilledProcess` |
+| 19 | A wall clock is wrong by hours or jumps by a month. | No audit fails, and nothing is collected early. | `TestClockJumpsPenaliseNobodyAndCollectNothingEarly`, `TestOrdersExpireByControlTime` |
+| 20 | Metadata is restored from an old backup. | Garbage collection, verdicts and pay are paused, identifiers are not reused, and lost objects are listed. | `TestRestoreFromOldBackup`, `TestRestoreVoidsOpenChallengesAndFreezesVerdicts` |
+| 21 | An S3 body is damaged or cut short, in any signing and checksum mode. | The request gets a 4xx status and stores no object. | `TestGateway`: `DamagedBodyStoresNoObject`, `TruncatedBodyStoresNoObject` |
+| 22 | A batch delete has only a CRC header or only `Content-MD5`. | Both work. A wrong checksum deletes nothing. | `TestGateway`: `BatchDeleteVerifiesEitherChecksum` |

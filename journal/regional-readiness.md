@@ -100,3 +100,51 @@ in 1.3 s, and every object read back after two regions were killed. The latency 
 
 Exits of 2% a month add 6.5 PB, where copies alone would need about 3.6. The likely cause is that an exiting node that is offline for over
 10 minutes has its pieces rebuilt from 29 reads each. With unequal regions, the loss of the largest (30%) takes 30 hours.
+
+## Other fleets and settings
+
+| Simulated variant, seed 1 | Lowest health | Time until none is injured | Lost with 3,000 more nodes | Traffic in the year |
+|---|---|---|---|---|
+| **Defaults** | 47 | 3.6 hours | 18 | 8.5 PB |
+| The region returns after 6 hours | 47 | 3.6 hours | 18 | 6.0 PB |
+| 83% full, with uploads until they are refused | 40 | 2.5 hours | 17 | 10.1 PB |
+| 2% of the nodes also exit each month | 48 | 3.7 hours | 15 | 15.0 PB |
+| Two regions are destroyed | 38 | 9 days | 300,000 | 12.0 PB |
+| Regions of 30% down to 5%; the largest is destroyed | 45 | 30 hours | 2,700 | 9.4 PB |
+| The same; the two largest, half of all nodes, are destroyed | 33 | 11 days | 23 million | 16.5 PB |
+| `repair.background_threshold=0` | 40 | 3.6 days | 5,300 | 6.8 PB |
+| `repair.background_threshold=56` | 44 | 42 hours | 330 | 8.1 PB |
+| `repair.background_threshold=62` | 49 | 0.5 hours | 3 | 9.2 PB |
+| `repair.background_grace=12h` | 45 | 25 hours | 120 | 8.4 PB |
+| `repair.slot_retention=0s` | 48 | 2.7 hours | 16 | 8.9 PB |
+
+No variant loses a sampled segment or ends with an injured one. The nearly full fleet peaks at 92% full. The region that returns
+causes 0.11 PB of traffic and 4 TB of garbage, and leaves 15,000 segments in the queue, which is 3 minutes of work.
+
+The price of background repair is 26% more repair traffic (8.5 instead of 6.8 PB a year) and 10% more stored pieces
+(73 instead of 67) than with `repair.background_threshold=0`.
+
+## The model
+
+The audit planner, the reputation rules, the piece sampler, placement, ranking and the repair planner are the production code, on
+a virtual clock. Nodes, segments and the network are modelled:
+
+- **Nodes.** Sizes are log-normal: the largest 10% have 39% of the capacity. Each month 2% vanish and 0.2% drop everything; a new
+  node replaces each. Outages average 5 minutes (70%), 4 hours (27%) or 2 days (3%). There are 7 regions and one node per subnet.
+- **Segments.** Each sampled segment has 80 real slots and the mean size of 33 MB. An unmeasured year first lets the settings shape
+  the distribution of health. Steps last 3 hours, and shrink to 1 minute around the loss. Reads always succeed, and repair uses all of
+  its limit. A cheater's pieces count as healthy for 24 hours. Nothing is deleted, and replaced pieces free their space at once.
+- **Audits.** A trial is one node, whose pieces are counted in 12 groups by size and age. The production sampler is run first,
+  and how often it draws each group sets the probabilities. One planner then audits the whole fleet for an hour to measure the
+  traffic. Workers and coordinators never fail, so the circuit breaker is not exercised. The
+  coordinators' own attempts, which delay each failure for a timeout by about 90 s, are not modelled.
+
+`simulate validate` runs one scenario on 160 node processes and in the model: 2,000 segments, 24 nodes killed, and then 12 nodes
+that drop 10% of their pieces.
+
+| | Real | Simulated |
+|---|---|---|
+| Health after the loss: 1st, 10th, 50th, 90th percentile | 42, 45, 52, 59 | 42, 45, 52, 58 |
+| Segments below 52 | 928 | 954 |
+| Bytes moved by repair | 56.4 MB | 55.0 MB |
+| Challenges until suspension: median (range) | 72 (40 to 126) | 58 (19 to 130, 1st to 99th percentile) |

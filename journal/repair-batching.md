@@ -1,6 +1,7 @@
 # Batching repair by node
 
-**Decision.** Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
+**Decision.** A worker repairs many small segments at once, and sends their pieces to each node in one call.
+The rounds, the put window and the list of avoided nodes below are gone: see [the repair worker](repair-worker.md).
 
 ## Problem
 

@@ -48,3 +48,49 @@ the real selection.
 When most of a fleet returns over seconds, each segment passes through the urgent range just as it becomes readable, and all were rebuilt.
 A grace for urgent segments would delay a real emergency. The checker instead postpones repair while the number of offline nodes is falling.
 An owner could fake that by cycling nodes, so a postponement is bounded and is followed by a cooldown of four times its length.
+
+## The rules in detail
+
+Background repair handles at most 500 segments a second, also without a bandwidth limit.
+A salvage attempt first asks for the pieces that are marked lost or are on suspended nodes, and reads the others only if enough
+of those verify. The order is approximate, because workers lease some work ahead.
+
+While offline nodes are returning, a repair waits if their return would make it unnecessary. Nodes count as returning while the
+number of offline ones falls by 5%, and by at least 3, within `node.offline_timeout`. The wait ends after at most 10 such timeouts.
+
+### What a repair writes
+
+A repair fills the slots that are empty, lost, excess or on unhealthy nodes, as far as targets and space
+allow. It leaves a slot listed if its node may return:
+
+- The node has been offline for less than `repair.slot_retention` (12 h).
+- Most of the node's region is offline, and the segment is injured. Background repair replaces such slots later.
+
+It replaces those slots too if the segment would otherwise stay below a health of 66, or 58 with background repair off.
+
+### Deferred segments
+
+A segment that needs a repair or a move is **deferred**, and uses no bandwidth, if:
+
+- fewer than 29 of its holders are online, or its uploader's coding was inconsistent; or
+- too few nodes can take a piece. A repair reads 29 pieces, so it waits for 6 targets, or for enough to make the segment safe.
+  An urgent repair and a move need one.
+
+It returns to the queue when a scan finds that holders or targets are back. If a worker tried it and gained nothing, it is retried
+after 1 s, then after twice as long each time, up to 10 min; at most 8 s once a node has returned. A salvage attempt waits 16 times
+as long, up to the same 10 min. A fall in the segment's health ends the delay.
+
+`checker.cpu_budget` (0.5 cores for all shards) sets the period of the scans, with a minimum of
+1 s. A scan starts early when a threshold changes, or when 1% of the nodes become healthy or unhealthy. For half of
+`node.offline_timeout` after that, the change of a single node is enough. A segment that is committed below the
+threshold, or falls below it when a piece is marked lost, is queued without a scan.
+
+### Exit
+
+Each piece of an exiting node is read from that node, verified and stored elsewhere, independently of the segment's other pieces.
+A piece that is missing or corrupt is rebuilt from 29 others. After a timeout or another error, the rebuild waits until the node has a
+pending challenge, or has supplied no piece for twice `node.offline_timeout`. The node becomes `exited` when:
+
+- every shard has scanned a snapshot, taken after it learned of the exit, in which no slot names the node;
+- the node has no unanswered audit challenge; and
+- it is neither suspended nor disqualified.

@@ -1,6 +1,7 @@
 # Repair speed
 
-**Decision.** Batching by node remains. The rounds, the put window and the list of avoided nodes are gone: see [the repair worker](repair-worker.md).
+**Decision.** Small segments are repaired in batches of up to 64 MiB, from several shards and [batched by node](repair-batching.md).
+The rounds, the put window and the list of avoided nodes below are gone: see [the repair worker](repair-worker.md).
 
 ## Problem
 

@@ -9,7 +9,7 @@ The worker leaves flow control to the [transfer scheduler](transfer-scheduler.md
 - It exchanges a busy target for an idle peer, and reverses the exchange later.
 - It assesses running jobs again when the fleet changes.
 
-[Repair workers](../docs/workers.md) describes the behavior.
+[The rules](#the-rules-in-detail) are below.
 
 ## Problem
 
@@ -122,3 +122,54 @@ Instead, the first seven groups ran in step: they read until 0.7 to 1.0 s, start
 Two later groups took 0.2 and 0.4 s from their start to their first read. `placeJobs` shares the core limiter with coding, which may be the
 cause. The overloaded host distorts all of these times, so the next step is the same trace on a quiet one, with `maxBacklogJobs` at
 4,096 and at 8,192.
+
+## Slow links, limits and customers
+
+These are single runs of `storm` on a machine with other work. A processor with AVX-512 and GFNI took 2.8 and 3.6 CPU-seconds per GB in two smaller runs.
+
+| Run | Figure | Result | Target |
+|---|---|---|---|
+| `--links slow --nodes 108`, with 1, 8 and 32 workers | Time over what the links need | 1.19, 1.14, 1.15 | 1.6 |
+| | Bytes on the links over useful bytes | 1.05, 1.04, 1.05 | 1.15 |
+| `--links internet --nodes 140 --segments 30 --size 64MiB --bandwidth-limit 100MB`, with 25 requests of 1 MiB a second | Time over useful bytes / limit | 1.10 | 1.1 |
+| | Time over `minimum_bytes` / limit | 0.94 | 0.90 |
+| | Customer p99 over calm: during the repair; in the worst 10 s after the freeze | 1.7; 2.9 | 2 |
+| `--links internet --nodes 160 --segments 60 --size 32MiB --bandwidth-limit 100MB --cheaters=48 --wipe`, which destroys 15 segments | Time over useful bytes / limit | 1.14 | 1.2 |
+
+Without a limit, customer p99 in the worst 10 s was 3.0 times calm in a run with 1,008 nodes, in which repair, nodes and gateway shared the cores.
+
+## The rules in detail
+
+1. Each shard leader reports a histogram of its queue to the control leader.
+2. A worker asks the control leader for a batch of at most 64 MiB, and leases the segments from the named shards. The
+   shard leader reads each record again and drops those that need no work.
+3. The worker selects targets, and reads nothing if they are too few. It reads each 128 KiB range of a segment's pieces from the
+   29 online holders that are predicted to finish first.
+4. It verifies every range against the segment root. A missing or corrupt piece is marked lost, and is rebuilt in the same job if
+   the first range finds it. Failed reads trigger audits; a timeout alone marks nothing.
+5. It rebuilds each range as it arrives, and then verifies the new pieces against the root. If valid inputs give another root,
+   the segment is flagged as inconsistent, and no node is blamed.
+6. It stores the pieces, and gives a failed or stalled put another target, up to eight in all.
+7. The shard leader verifies each receipt and replaces each slot, provided that the slot still has
+   the holder and generation that the worker read. A stale worker therefore changes nothing.
+
+A job reserves the size of its 29 inputs or of its outputs, whichever is larger, and frees each output once it is stored. A worker leases
+at most 256 MiB beyond the work that it finished in the last 4 s, so it leaves most of its budget unused when the nodes are slow. Only in the
+first seconds of a repair, before it knows their speed, does it lease up to the whole budget.
+
+### Urgent work
+
+A segment is **urgent** when its health is below `repair.urgent_threshold`. Urgent jobs are leased separately, have a reserve of
+232 MiB or a quarter of the budget, and go first under the bandwidth limit and on every link. A job that is already running becomes
+urgent within 100 ms of the worker learning of the outage that makes it so.
+
+All other work has a lower priority: nodes serve customers first, and the worker gives it half of its cores. Moves from exiting nodes
+and background repairs each get at most a quarter of the memory.
+
+### Targets
+
+A **target** is a node that receives a new piece. Placement selects targets without regard to their speed.
+If a target is busy, a piece of 128 KiB or more goes to an idle node of the same region and state instead. The busy node later gets a
+piece that was meant for that one. A slow node therefore gets its full share, unless it falls 32 MiB behind.
+
+Smaller pieces go to a random subset of at least 96 nodes for each batch, so that many share one call and one sync.

@@ -49,7 +49,7 @@ served them whole. The preload now has larger pieces too, and the seed selects t
 | 84 node processes, production timers: 3 of 7 regions paused for 20 s in every 28 | The first unserving after 363 s, all 36 after 477 s; health 47 |
 | Uncapped storm on `slow` links: 98 nodes, 4 workers, 32 MiB segments | No node unserving; no online node contained or with a pending challenge in 8 samples |
 
-These are single runs on a shared machine. [Durability](../docs/durability.md#time-to-detection) has the simulated figures.
+These are single runs on a shared machine. [Performance](../docs/performance.md#time-to-detection) has the simulated figures.
 
 ## Found by a review
 
@@ -71,3 +71,51 @@ Its price is that a node can tell these readers from witnesses by the order, as 
 - A loaded node that answers "busy" to large reads, or to all workers, cannot be told from an honest one, and keeps its health while that load lasts.
 - [Mass failure](mass-failure.md) has the case of most nodes failing, and what it leaves open.
 - Nodes of the first release do not keep a rate for witnesses.
+
+## The rules in detail
+
+### Piece challenges
+
+A **piece challenge** has a witness read and verify a whole piece. It is unserved if any part arrives over 5 s
+(`service.response_timeout`) later than it would at 64 kB/s (`service.minimum_rate`). The first attempt at a share is unserved after the same 5 s.
+
+Workers send one to a node that has served them no large read for 10 hours (`service.challenge_interval`), and so do gateways. After an
+unserved read the node gets one about every 10 s, until it has served 8 in a row. Piece challenges use at most 30% of `audit.bandwidth_limit`.
+If that does not cover all, new suspects come first, and nodes that are already unserving and still fail come last.
+
+### The service score
+
+Each node has one **service score** with the workers and one with the gateways. Every 10 s (`service.interval`) in which the node was read
+adds the unserved fraction minus 0.1. The score therefore rises only while over 10% of the reads are unserved, by count or by bytes.
+An interval with an unserved piece challenge and no served large read counts as wholly unserved.
+
+When either score reaches 12 the node is **unserving**. That takes 14 intervals without a served read, so a crash does not cause it. An
+unserving node is shown as `contained`. It is unpaid, receives no new pieces, and its pieces are not healthy. It recovers after 20
+served intervals in a row, and is never disqualified for its service. Each relapse doubles the shortest time for which it stays
+unserving, up to 7 hours. A node that has no piece left cannot be tested, so its intervals count as served.
+
+Both scores are also kept for real reads alone. So a node gains nothing by recognizing piece challenges and serving only those.
+The control leader replicates changed scores, relapse penalties and challenge times after each interval, so a new leader continues from them.
+
+### Load
+
+No single read has a minimum rate, since many readers may share a node's link. A node is **loaded** while the real reads of all witnesses
+together receive at least `service.minimum_rate` from it. Its timeouts and "busy" answers then do not count, unless the gateways receive
+nothing at all. After an excused read, the node gets a piece challenge as soon as its load ends. While the load lasts, an excused piece
+challenge is repeated after an hour. Load never excuses an error or a wrong byte.
+
+Programs that use the Go client directly, and `nimbara admin verify`, report nothing, so their load excuses nothing. Instead the node
+keeps a rate for the witnesses ahead of them.
+
+### Comparing witnesses
+
+| Observation | Effect |
+|---|---|
+| Over 60% of the online nodes fail a witness | Its reads do not count |
+| Over 60% of a region fail a witness, while another of its kind reaches that region | Its reads in that region do not count |
+| A witness loses some of its reads at all nodes | Twice that fraction is tolerated in addition |
+| A node fails only one of several gateways, or of several workers | It does not become unserving |
+
+In the first two cases only timeouts, failed connections and "busy" count. An error or a wrong byte counts against the witness only
+while no node serves it anything, as with a wrong order key or clock. In both cases an alert names the witness, and the other workers take over a worker's audits. The witness keeps reading one share
+from each region, and is trusted again within about 2 minutes of its route returning.

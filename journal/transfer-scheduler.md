@@ -3,7 +3,7 @@
 **Decision.** Every piece transfer goes through `internal/rpc/transfer`. It estimates each node's round trip and rate, reads
 128 KiB ranges from the holders with the earliest predicted completion, and times out on silence. One limiter, used by both the
 client and the node, bounds the concurrent transfers on a process's own link. The wire format is unchanged.
-[Transfers](../docs/transfers.md) has the rules.
+[The rules](#the-rules-in-detail) are below.
 
 ## Problem
 
@@ -109,3 +109,62 @@ than stays free, so slow readers cannot exhaust the budget.
 ## Real links
 
 Loss, congestion control and the seeks that ranges cost a hard disk are in [Real TCP](real-tcp.md).
+
+## The rules in detail
+
+| Term | Meaning |
+|---|---|
+| Range | Up to 32 consecutive shares of a piece, 128 KiB. Any 29 holders can serve a range, and the choice differs from range to range |
+| Call | One request of the piece protocol to one node: a range, a whole piece to store, or up to 512 small pieces |
+| Window | The calls that one process has in flight to one node in one direction |
+| Foreground | Customer traffic, share audits and urgent repair. Other repair, exits and verification are **background** |
+| Stalled | A node that has made no progress for several times as long as the other nodes of the same transfer took, and for at least 250 ms |
+
+### In the client, gateway or worker
+
+The scheduler estimates each node's round trip, and its rate in each direction. A window holds what the node transfers in one round
+trip plus 100 ms. Further calls wait in a queue for that node. Calls of up to 16 KiB have a window of their own, and
+background calls do not count against foreground ones.
+
+Each range is requested from the holders that are predicted to deliver it first, and is verified against the segment root.
+Speed never decides which node stores a piece, only when the piece is sent.
+
+| Event | Reaction |
+|---|---|
+| A queued read falls behind | It moves to another holder. |
+| A read in flight falls behind | Another holder is asked too, if that is predicted to take half the time. Such duplicates are limited to 5% of the bytes. |
+| A node is stalled | Its reads and writes also go to other nodes, outside that limit. |
+| A read takes 8 times as long as most others, and at least 1 s | Another holder is asked too, outside that limit. |
+| A node fails or stalls | It is the last choice for 4 s, doubling up to a minute. |
+| A node answers "busy" | It gets no call for 0.1 s, doubling up to 2 s. The read goes to the best holder, which may be the same one. |
+| A connection moves no byte for 2 s | If a new connection to the node works, it replaces the old one and the calls are repeated. |
+| A call is slow but progresses | It continues, for up to a minute plus 1 s per 2 KiB. |
+| All nodes are slow together | The process's own link is the limit. It reduces the calls in flight until each gets 64 KiB/s, or 32 KiB/s in the foreground. |
+
+An audit's timeout counts only the time of the node, never a wait in these queues.
+
+An upload sends 2.76 times the object's bytes, and each segment must be sent within three quarters of `upload.commit_timeout`.
+A client therefore starts only as many segments as its uplink carries in 2 minutes, and at least one.
+
+### In the node
+
+Many processes read from a node at once, and only the node knows their total load, so it divides its own link among them.
+It keeps about 32 KiB unsent in each socket, so that a small response can pass a large one.
+
+| Response | Starts | Refused as "busy" after |
+|---|---|---|
+| Up to 64 KiB | At once | |
+| Larger, foreground | While each response in progress gets 32 KiB/s | 1.25 s |
+| Larger, background | While each gets 64 KiB/s, and no foreground response waits | 0.75 s |
+
+One connection has at most two larger responses of each priority in progress. Its further requests wait for those, so a slow or frozen
+reader cannot make the node busy for others.
+
+Under the owner's `send_limit`, responses above 16 KiB also wait for their share of that rate, for the same times.
+
+Gateways and workers report how a node serves them, which decides its service score. Other readers report nothing,
+so their load could make an honest node look slow. Their orders are therefore marked as *unreported*. While they leave the gateways and
+workers less than 96 KiB/s together, the node answers them "busy". Once that has delayed a gateway or worker by 2 s, the node also
+limits them to a quarter of its link for 5 minutes. These rates suit the default `service.minimum_rate`.
+
+Nodes of release a299222 serve the same calls, without this sharing.

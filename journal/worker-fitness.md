@@ -3,7 +3,7 @@
 ## Decision
 
 Each worker measures itself, learns the best scores of its peers from the control leader, and suspends itself.
-[Repair workers](../docs/workers.md#when-a-worker-takes-no-work) has the rules.
+[The rules](#the-rules-in-detail) are below.
 
 ## Problem
 
@@ -27,3 +27,16 @@ a delay, since no other worker would do the work. Failed copies do not count, be
 
 `faults --partial --only cut-worker-nodes`, one run on a shared machine: the alert named the worker after 4.6 s, `/ready` gave the cause,
 repair kept 96% of its limit, and none of 1,996 requests failed.
+
+## The rules in detail
+
+Every 2 s, a worker opens a connection to 16 random online nodes. Every second it exchanges its results with the other workers, through
+the control leader. It **suspends** itself if:
+
+- it reaches no node;
+- it reaches less than half as many nodes as another worker; or
+- its jobs succeed less than half as often as another worker's. Only failures from unanswered transfers count.
+
+A suspended worker abandons its jobs, uses none of the bandwidth limit, fails `/ready` with the cause, and is named in the alert
+WorkerSuspended. After 10 s without the problem it returns with an eighth of its capacity, which doubles every
+5 s. Each relapse within 5 minutes doubles the 10 s, up to 5 minutes. If no other worker takes work, it returns at once.

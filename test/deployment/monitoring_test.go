@@ -19,7 +19,10 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
-const metricNamePattern = `\b(nimbara_[a-z_]+)\b`
+const (
+	metricNamePattern = `\b(nimbara_[a-z_]+)\b`
+	metricNamesPath   = "test/deployment/testdata/metric_names.txt"
+)
 
 // sumMetrics adds the samples of the running services by metric name.
 func sumMetrics(ctx context.Context, cluster *devtest.Cluster) (map[string]float64, error) {
@@ -96,7 +99,7 @@ func TestMetricsAndDashboardDescribeARealCluster(t *testing.T) {
 		testcheck.RequireNoError(t, store.Put(t.Context(), "metrics", strconv.Itoa(index), make([]byte, 100_000)))
 	}
 
-	names := listMatches(t, metricNamePattern, readRepositoryFile(t, rulesPath)+readRepositoryFile(t, "docs/monitoring.md"))
+	names := listMatches(t, metricNamePattern, readRepositoryFile(t, rulesPath)+readRepositoryFile(t, metricNamesPath))
 	waitForMetrics := func(requiredNames []string) {
 		devtest.WaitUntil(t, func(ctx context.Context) error {
 			sums, err := sumMetrics(ctx, cluster)

@@ -22,7 +22,7 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-// executeProvisioningCommand follows docs/provisioning.md, with no package of this module but proto.
+// executeProvisioningCommand follows docs/accounts.md, with no package of this module but proto.
 func executeProvisioningCommand(
 	t *testing.T, cluster *devtest.Cluster, command *controlpb.OperatorCommand,
 ) (response *adminpb.ExecuteCommandResponse) {

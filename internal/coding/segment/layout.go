@@ -1,6 +1,6 @@
 // Package segment converts between the plaintext of a segment and its pieces:
 // stripe layout, encryption, erasure coding and the Merkle commitment. It
-// performs no I/O and reads no clock. docs/piece-format.md specifies the format.
+// performs no I/O and reads no clock. docs/formats.md specifies the format.
 //
 // Verification of shares and construction of proofs are in package merkle, and
 // error location is in package erasure.

@@ -1,7 +1,7 @@
 // Package gc builds and serves the Bloom filters with which storage nodes find the
 // pieces that no segment record lists. The control leader schedules cycles; in a
 // cycle each shard's leader builds one filter per node from one snapshot.
-// docs/garbage-collection.md states the rules.
+// journal/garbage-collection.md states the rules.
 package gc
 
 import (

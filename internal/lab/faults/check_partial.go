@@ -11,15 +11,25 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 )
 
-// The checks of a run with partial faults.
+// The checks of a run with partial faults. Those of requests, latency, repair and leadership
+// apply from 10 s after a fault begins.
 const (
-	CheckPartialRequests   Check = "partial_requests"
-	CheckPartialLatency    Check = "partial_latency"
-	CheckPartialRepair     Check = "partial_repair"
-	CheckPartialAlert      Check = "partial_alert"
+	// CheckPartialRequests requires that no request fails.
+	CheckPartialRequests Check = "partial_requests"
+	// CheckPartialLatency requires that the p99 is at most twice that before the fault. Other load
+	// on the machine can fail this check.
+	CheckPartialLatency Check = "partial_latency"
+	// CheckPartialRepair requires that repair moves 90% of its cap.
+	CheckPartialRepair Check = "partial_repair"
+	// CheckPartialAlert requires that an alert names the target within a minute, if one is due.
+	CheckPartialAlert Check = "partial_alert"
+	// CheckPartialLeadership requires that no group changes its leader twice, and that a coordinator
+	// that must be unfit leads nothing.
 	CheckPartialLeadership Check = "partial_leadership"
-	CheckPartialReadiness  Check = "partial_readiness"
-	CheckObjectTime        Check = "object_time"
+	// CheckPartialReadiness requires that /ready fails on an unfit coordinator and on a gateway without nodes.
+	CheckPartialReadiness Check = "partial_readiness"
+	// CheckObjectTime requires that no object has the time of the wrong clock.
+	CheckObjectTime Check = "object_time"
 )
 
 // The bounds for any one degraded process or link. Those on requests, repair and leadership apply

@@ -9,31 +9,59 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
 )
 
-// Check names a property. docs/fault-testing.md describes each.
+// Check names a property that the record of a run must have.
 type Check string
 
 // The checks.
 const (
-	CheckLinearizable   Check = "linearizable"
-	CheckExactBytes     Check = "exact_bytes"
+	// CheckLinearizable requires that each key is a linearizable register. A failed write may
+	// take effect once, at any later time. A listing is one read of each key that it covers.
+	CheckLinearizable Check = "linearizable"
+	// CheckExactBytes requires that a read returns the bytes of one write, or a prefix and an error.
+	CheckExactBytes Check = "exact_bytes"
+	// CheckNoWrongRefusal requires that a call fails only with a retryable error.
 	CheckNoWrongRefusal Check = "no_wrong_refusal"
-	CheckDurableAtAck   Check = "durable_at_ack"
-	CheckSyncedReceipt  Check = "synced_receipt"
-	CheckNoRevival      Check = "no_revival"
-	CheckGoodPieceKept  Check = "good_piece_kept"
-	CheckPiecesPresent  Check = "pieces_present"
-	CheckFence          Check = "fence"
-	CheckExit           Check = "exit_after_replacement"
-	CheckChallengeKept  Check = "debt_kept"
-	CheckHonestNode     Check = "honest_node"
-	CheckCheaterCaught  Check = "cheater_caught"
-	CheckRepairCap      Check = "repair_cap"
-	CheckRepairOrder    Check = "repair_order"
+	// CheckDurableAtAck requires that 35 nodes had synced distinct pieces at each acknowledgement.
+	// It does not cover a segment that is overwritten before any scan lists it.
+	CheckDurableAtAck Check = "durable_at_ack"
+	// CheckSyncedReceipt requires that every receipt follows the sync of its piece.
+	CheckSyncedReceipt Check = "synced_receipt"
+	// CheckNoRevival requires that a segment that has left a scan is in no later scan.
+	CheckNoRevival Check = "no_revival"
+	// CheckGoodPieceKept requires that no slot is emptied, no holder that was healthy throughout
+	// is replaced, and no piece of an honest node is marked lost.
+	CheckGoodPieceKept Check = "good_piece_kept"
+	// CheckPiecesPresent requires that every piece listed on an honest node verifies at the end.
+	CheckPiecesPresent Check = "pieces_present"
+	// CheckFence requires that no piece is placed on a node that its shard knows to be ineligible.
+	CheckFence Check = "fence"
+	// CheckExit requires that no slot names an exited node.
+	CheckExit Check = "exit_after_replacement"
+	// CheckChallengeKept requires that a pending challenge closes only as a failure, or with a share
+	// in the node's trace. It does not cover a challenge that never became pending.
+	CheckChallengeKept Check = "debt_kept"
+	// CheckHonestNode requires that no honest node has a failed audit or a verdict.
+	CheckHonestNode Check = "honest_node"
+	// CheckCheaterCaught requires that the node that serves only audits or retries is unserving, or
+	// was until it had no piece left, and that each other cheater is suspended or disqualified.
+	CheckCheaterCaught Check = "cheater_caught"
+	// CheckRepairCap requires that the repair bytes that reach nodes in any 10 s are at most 11 s
+	// of the cap. It counts neither urgent repair nor requests that a fault delayed.
+	CheckRepairCap Check = "repair_cap"
+	// CheckRepairOrder requires that, before the first fault, no segment at health 60 starts until
+	// three quarters of those at 40 have.
+	CheckRepairOrder Check = "repair_order"
+	// CheckRepairProgress requires that most repair bytes raise the health of a segment.
 	CheckRepairProgress Check = "repair_progress"
-	CheckClusterTime    Check = "cluster_time"
-	CheckLiveness       Check = "liveness"
-	CheckAvailability   Check = "availability"
-	CheckNoCrash        Check = "no_crash"
+	// CheckClusterTime requires that a shard's replicated time follows no jump of a wall clock.
+	CheckClusterTime Check = "cluster_time"
+	// CheckLiveness requires that, after the faults end, every process is ready, no challenge is
+	// pending, exits complete, no segment is injured, and every key can be read.
+	CheckLiveness Check = "liveness"
+	// CheckAvailability requires that half of the reads and half of the writes succeed during the faults.
+	CheckAvailability Check = "availability"
+	// CheckNoCrash requires that no process ends outside the schedule, panics or reports a data race.
+	CheckNoCrash Check = "no_crash"
 )
 
 var allChecks = []Check{

@@ -1,6 +1,6 @@
 // Package faults checks the promises of the system on real processes: it runs clients
 // under a seeded fault schedule, records what happens, and checks the record.
-// docs/fault-testing.md describes the faults and the checks.
+// journal/fault-testing.md describes the faults, and the Check constants the checks.
 package faults
 
 import (

@@ -1,5 +1,5 @@
 // Package record defines the stored form of a segment: its coding parameters,
-// its root and the holder of each piece. docs/metadata.md gives the layout.
+// its root and the holder of each piece. docs/formats.md gives the layout.
 //
 // Segment is the decoded, modifiable form. View reads the encoded form without
 // copying it, for scans.

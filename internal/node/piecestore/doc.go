@@ -20,6 +20,6 @@
 //     be parsed has one in an unparsed file.
 //   - Open changes no file before it has accepted the manifest and every log's format.
 //
-// The store does not verify Merkle trees; its caller does. docs/node.md specifies
+// The store does not verify Merkle trees; its caller does. docs/formats.md specifies
 // the file formats, and journal/piece-store.md has the measured alternatives.
 package piecestore

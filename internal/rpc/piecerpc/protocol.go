@@ -3,7 +3,7 @@
 //
 // A Pool is the client and a Server is the node's side. Proofs and paths are
 // opaque here: the node verifies what it stores, and the caller verifies what it
-// reads. docs/piece-protocol.md specifies the wire format.
+// reads. docs/formats.md specifies the wire format.
 package piecerpc
 
 import (

@@ -1,5 +1,5 @@
 // Package transfer schedules all piece transfers of a process: those of uploads, downloads, repair, exits,
-// audits and verification. docs/transfers.md describes its behavior.
+// audits and verification. journal/transfer-scheduler.md describes its behavior.
 //
 // A caller adds reads and writes to a Session. The session groups them into calls, each for one node. A
 // call waits in the queue of that node's link until the link's window admits it. The session verifies every

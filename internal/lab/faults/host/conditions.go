@@ -1,6 +1,6 @@
 // Package host runs a real coordinator, worker, gateway or node on a faulty network,
 // disk and wall clock. The component's code is unchanged; the faults are in what it
-// is connected to. docs/fault-testing.md lists what they do not model.
+// is connected to. journal/fault-testing.md lists what they do not model.
 package host
 
 import (
