@@ -347,7 +347,7 @@ The checks are those of `nimbara-lab faults`.
 
 | | Fault | Outcome | Tests |
 | --- | --- | --- | --- |
-| 1 | A node that lacks a piece stalls or goes offline, across a failover. | It is asked for the same share on return. If it never returns, it is disqualified. | `TestOfflineNodeIsAskedForTheSamePieceOnReturn`, `TestNodeThatNeverAnswersAPendingChallengeIsDisqualified`, `TestAuditDebtsSurviveFailover` |
+| 1 | A node that lacks a piece stalls or goes offline, across a failover. | It is asked for the same share on return. If it never returns, it is disqualified. | `TestOfflineNodeIsAskedForTheSamePieceOnReturn`, `TestNodeThatNeverAnswersAPendingChallengeIsDisqualified`, `TestPendingChallengesSurviveFailover` |
 | 2 | A node has pending challenges for one piece that it holds and one that it lost. | It stays contained, and fails the second. | `TestAnsweringOnePendingChallengeDoesNotExcuseAnother` |
 | 3 | A wiped node asks to exit and returns only errors. | It is disqualified, not exited, and its pieces are rebuilt. | `TestExitDoesNotEndPendingChallenges`, `TestExitOfWipedNodeEndsInDisqualification` |
 | 4 | A node loses only its newest pieces, or damages only last shares. | Sampling finds both at the predicted rate. | `TestPartialLossLeadsToDisqualification`, `TestDrawsFollowTheWeighting`, `TestCheatersAreDetectedWithinTheTargets`, `TestAuditsDisqualifyCheatersAndNoHonestNode` |
