@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/events"
 	"github.com/nimbara/nimbara/internal/coordinator/gc"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -17,11 +18,12 @@ import (
 
 // stateMachines holds the replicated state of one coordinator.
 type stateMachines struct {
-	control *control.State
-	audits  *auditstate.State
-	ledger  *accounting.State
-	garbage *gc.State
-	events  *events.State
+	control     *control.State
+	audits      *auditstate.State
+	ledger      *accounting.State
+	garbage     *gc.State
+	events      *events.State
+	shardTables fleet.TableCache
 	// checker is nil until the components exist. Its first scan covers earlier changes.
 	checker atomic.Pointer[checker.Checker]
 }
@@ -42,11 +44,16 @@ func (machines *stateMachines) getStateMachine(group ids.GroupID) replication.St
 	if group == ids.ControlGroup {
 		return machines.control
 	}
-	return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(segment record.View) {
-		if segmentChecker := machines.checker.Load(); segmentChecker != nil {
-			segmentChecker.RecordSegmentChange(segment)
-		}
-	}})
+	return metadata.NewStateMachine(metadata.StateMachineConfig{
+		OnSegmentChanged: machines.recordSegmentChange,
+		Tables:           &machines.shardTables,
+	})
+}
+
+func (machines *stateMachines) recordSegmentChange(segment record.View) {
+	if segmentChecker := machines.checker.Load(); segmentChecker != nil {
+		segmentChecker.RecordSegmentChange(segment)
+	}
 }
 
 // allowsGarbageCollection reports whether the node alias may get filters.

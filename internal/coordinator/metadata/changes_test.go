@@ -209,9 +209,9 @@ func TestCommitDropsIneligibleAndCollocatedHolders(t *testing.T) {
 
 func TestFleetDeltaThatIsStaleOrLeavesAGapIsIgnored(t *testing.T) {
 	shard := newTestShard(t)
-	stale := newFleetDelta(fleet.View{Nodes: shard.nodes}, 0, feature.Latest)
+	stale := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), 0, feature.Latest)
 	shard.setFacts(1, fleet.Exiting)
-	afterGap := newFleetDelta(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}, 3, feature.Latest)
+	afterGap := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}), 3, feature.Latest)
 	for _, delta := range []*shardpb.Command{stale, afterGap} {
 		if result, err := Propose(t.Context(), shard, delta); err != nil || result.GetFleetEpoch() != 2 {
 			t.Fatalf("delta returned %v and %v, expected epoch 2", result, err)

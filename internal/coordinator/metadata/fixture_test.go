@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
@@ -55,7 +56,7 @@ func (shard *testShard) changeNodes(nodes ...fleet.Node) {
 		nodes[index].ChangedAt = since + 1
 	}
 	shard.nodes = shard.nodes.WithChanges(since+1, nodes)
-	delta := newFleetDelta(fleet.View{Nodes: shard.nodes}, since, shard.GetFeatureVersion())
+	delta := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), since, shard.GetFeatureVersion())
 	_, err := Propose(context.Background(), shard, delta)
 	shard.expectError(err, nil)
 }

@@ -32,14 +32,15 @@ func ReadFleetEpoch(store kv.Reader) (fleet.Epoch, error) {
 	return fleet.Epoch(row.GetEpoch()), err
 }
 
-// newFleetDelta returns the command that brings a shard from epoch since to view.
-// It carries the derived placement rules, so that replicas with different
+// newFleetDelta returns the command that brings a shard from epoch since to the view of
+// selector. It carries the derived placement rules, so that replicas with different
 // binaries or defaults still apply entries identically.
 //
 // Owners exist only after the control group has reached feature.Version2. A shard that has
 // not followed yet refuses the proposal of their delta, which is then repeated.
-func newFleetDelta(view fleet.View, since fleet.Epoch, featureVersion uint32) *shardpb.Command {
-	rules := placement.NewRules(view)
+func newFleetDelta(selector *placement.Selector, since fleet.Epoch, featureVersion uint32) *shardpb.Command {
+	view := selector.GetView()
+	rules := selector.GetRules()
 	delta := &shardpb.FleetDelta{SinceEpoch: uint64(since), Fleet: &shardpb.FleetRow{
 		Epoch:           uint64(view.Nodes.GetEpoch()),
 		RegionCap:       uint32(rules.RegionCap),
@@ -120,7 +121,7 @@ func encodeNodeRow(node *fleet.Node) []byte {
 }
 
 func (machine *StateMachine) setFleet(base *fleet.Table, row *shardpb.FleetRow, changes []fleet.Node) {
-	machine.nodes = base.WithChanges(fleet.Epoch(row.GetEpoch()), changes)
+	machine.nodes = machine.config.Tables.ApplyChanges(base, fleet.Epoch(row.GetEpoch()), changes)
 	machine.survivalRulesSince = clustertime.Time(row.GetSurvivalRulesSince())
 	machine.trashLifetime = time.Duration(row.GetTrashLifetime())
 	machine.rules = placement.Rules{

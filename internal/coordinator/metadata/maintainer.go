@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -33,8 +34,10 @@ const (
 type Maintainer struct {
 	groups replication.Groups
 	fleet  fleet.Source
-	logger *slog.Logger
-	feeds  []fleetFeed
+	// selectors derives the placement rules once per view, for all shards.
+	selectors *placement.Cache
+	logger    *slog.Logger
+	feeds     []fleetFeed
 }
 
 type fleetFeed struct {
@@ -50,7 +53,7 @@ func NewMaintainer(groups replication.Groups, source fleet.Source, logger *slog.
 	for index := range feeds {
 		feeds[index].proposing = semaphore.NewWeighted(1)
 	}
-	return &Maintainer{groups: groups, fleet: source, logger: logger, feeds: feeds}
+	return &Maintainer{groups: groups, fleet: source, selectors: placement.NewCache(source), logger: logger, feeds: feeds}
 }
 
 // Run maintains the shards that this coordinator leads until ctx is canceled.
@@ -92,8 +95,8 @@ func (maintainer *Maintainer) SyncFleet(ctx context.Context, shard ids.ShardID, 
 	if err != nil {
 		return err
 	}
-	if view, _ := maintainer.fleet.GetView(); view.Nodes.GetEpoch() > applied {
-		result, err := Propose(ctx, group, newFleetDelta(view, applied, group.GetFeatureVersion()))
+	if selector := maintainer.selectors.GetSelector(); selector.GetView().Nodes.GetEpoch() > applied {
+		result, err := Propose(ctx, group, newFleetDelta(selector, applied, group.GetFeatureVersion()))
 		if err != nil {
 			return err
 		}

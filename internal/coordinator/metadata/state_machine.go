@@ -26,6 +26,8 @@ type StateMachineConfig struct {
 	// new record, after a segment is created or one of its slots is marked lost. It
 	// must not block or retain the view.
 	OnSegmentChanged func(record.View)
+	// Tables, if not nil, is shared by the shards of one process.
+	Tables *fleet.TableCache
 }
 
 // StateMachine implements replication.StateMachine for one shard. Its fields
@@ -43,6 +45,9 @@ type StateMachine struct {
 
 // NewStateMachine returns the state machine of an empty shard.
 func NewStateMachine(config StateMachineConfig) *StateMachine {
+	if config.Tables == nil {
+		config.Tables = &fleet.TableCache{}
+	}
 	return &StateMachine{config: config, nodes: &fleet.Table{}, sealedBuckets: map[ids.BucketID]bool{}}
 }
 
