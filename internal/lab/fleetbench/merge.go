@@ -22,6 +22,20 @@ type mergedResult struct {
 	UploadsPerSecond   float64 `json:"uploads_per_second"`
 	DownloadsPerSecond float64 `json:"downloads_per_second"`
 	WrongAnswerCount   int64   `json:"wrong_answers"`
+	// Intervals shows when the requests were slow.
+	Intervals []intervalFigures `json:"intervals"`
+}
+
+// intervalDuration separates a failover from the repair around it.
+const intervalDuration = 2 * time.Second
+
+// intervalFigures describes the requests that were scheduled in one intervalDuration.
+type intervalFigures struct {
+	SecondsAfterLoss     float64 `json:"seconds_after_loss"`
+	P50Milliseconds      float64 `json:"p50_ms"`
+	ReadP99Milliseconds  float64 `json:"read_p99_ms"`
+	WriteP99Milliseconds float64 `json:"write_p99_ms"`
+	FailureCount         int     `json:"failed_requests"`
 }
 
 func newMergeCommand() *cobra.Command {
@@ -79,5 +93,19 @@ func mergeFiles(observationPath string, samplePaths []string, lostAt time.Time, 
 	result.TrafficFigures = storm.SummarizeTraffic(samples, calmStart, lostAt, lostAt, stormEnd)
 	result.UploadsPerSecond = float64(len(stormSamples.SelectOperation(true))) / stormDuration.Seconds()
 	result.DownloadsPerSecond = float64(len(stormSamples.SelectOperation(false))) / stormDuration.Seconds()
+	for start := calmStart; start.Before(stormEnd); start = start.Add(intervalDuration) {
+		selected := samples.SelectInterval(start, start.Add(intervalDuration))
+		result.Intervals = append(result.Intervals, summarizeInterval(selected, start.Sub(lostAt)))
+	}
 	return result, nil
+}
+
+func summarizeInterval(samples measure.Samples, timeAfterLoss time.Duration) intervalFigures {
+	return intervalFigures{
+		SecondsAfterLoss:     timeAfterLoss.Seconds(),
+		P50Milliseconds:      samples.GetQuantileMilliseconds(0.5),
+		ReadP99Milliseconds:  samples.SelectOperation(false).GetQuantileMilliseconds(0.99),
+		WriteP99Milliseconds: samples.SelectOperation(true).GetQuantileMilliseconds(0.99),
+		FailureCount:         samples.CountFailures(),
+	}
 }

@@ -45,6 +45,12 @@ func TestMergeMeasuresFromTheCalmUntilSafety(t *testing.T) {
 	if expected := [...]float64{5, 20, 1000, 4.0 / 800, 10, 10, 3}; actual != expected {
 		t.Errorf("mergeFiles gave %v, expected %v", actual, expected)
 	}
+	slowInterval := intervalFigures{
+		SecondsAfterLoss: 12, P50Milliseconds: 10, ReadP99Milliseconds: 10, WriteP99Milliseconds: 1000, FailureCount: 4,
+	}
+	if len(result.Intervals) != 20 || result.Intervals[11] != slowInterval {
+		t.Errorf("the intervals are %+v, expected 20 with %+v at index 11", result.Intervals, slowInterval)
+	}
 	if _, err := mergeFiles(observationPath, samplePaths, lostAt, time.Minute); err == nil {
 		t.Error("mergeFiles accepted samples that begin after the calm, expected an error")
 	}

@@ -35,6 +35,13 @@ func CallInspection[Request, Response any](ctx context.Context, coordinators *ro
 	return router.CallMethod(ctx, coordinators, group, shardpb.NewInspectionClient, method, request)
 }
 
+// ResolveBucket returns the ID of the bucket name. The router needs role admin.
+func ResolveBucket(ctx context.Context, coordinators *router.Router, name string) (ids.BucketID, error) {
+	request := &shardpb.ResolveBucketRequest{Name: name}
+	response, err := CallInspection(ctx, coordinators, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, request)
+	return ids.BucketID(response.GetBucketId()), err
+}
+
 // ParseRecords converts the records of an Inspection response.
 func ParseRecords(records []*shardpb.SegmentRecord) ([]record.View, error) {
 	views := make([]record.View, len(records))

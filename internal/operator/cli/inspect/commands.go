@@ -9,13 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
-	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/fleetwatch"
 	"github.com/nimbara/nimbara/internal/rpc/router"
-	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // connectTimeout bounds the first contact with the cluster. The commands have no
@@ -46,11 +43,6 @@ func newCluster(ctx context.Context, coordinators *router.Router) (connected clu
 	}
 	connected.fleet, err = fleetwatch.New(ctx, coordinators, cli.NewLogger())
 	return connected, err
-}
-
-func (cluster cluster) resolveBucket(ctx context.Context, name string) (ids.BucketID, error) {
-	response, err := verify.CallInspection(ctx, cluster.coordinators, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, &shardpb.ResolveBucketRequest{Name: name})
-	return ids.BucketID(response.GetBucketId()), err
 }
 
 // bindAction adds --json to command, and makes it print the result of action, with

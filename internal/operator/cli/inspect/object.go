@@ -58,7 +58,7 @@ func (cluster cluster) locateObject(ctx context.Context, name string) (objectLoc
 	if bucketName == "" || key == "" {
 		return objectLocation{}, fmt.Errorf("object is %q, expected BUCKET/KEY", name)
 	}
-	bucket, err := cluster.resolveBucket(ctx, bucketName)
+	bucket, err := verify.ResolveBucket(ctx, cluster.coordinators, bucketName)
 	return objectLocation{bucket: bucket, key: key, group: ids.LocateShard(bucket, key, cluster.shardCount).Group()}, err
 }
 

@@ -48,7 +48,7 @@ func newVerifyCommand() *cobra.Command {
 func (options *verifyOptions) verifyCluster(ctx context.Context, cluster cluster, _ []string) (report verify.Report, err error) {
 	scope := verify.Scope{SampleFraction: options.sampleFraction}
 	if options.bucketName != "" {
-		if scope.Bucket, err = cluster.resolveBucket(ctx, options.bucketName); err != nil {
+		if scope.Bucket, err = verify.ResolveBucket(ctx, cluster.coordinators, options.bucketName); err != nil {
 			return report, err
 		}
 	}
