@@ -73,9 +73,13 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 	certificate := requireValue(requireValue(pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())).Parse())
 	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	cluster := &fakeCluster{
-		options:  Options{Coordinators: []string{listener.Addr().String()}, AuthorityPEM: authority.CertificatePEM, NodeTimeout: time.Minute},
-		bucketID: 1, segments: map[string]*pb.UploadedSegment{}, streams: map[string]map[uint64]*pb.UploadedSegment{},
-		objects: map[string]fakeObject{}, reportedAliases: map[uint32]bool{}, outdatedIDError: objecterror.ErrBucketSealed,
+		options:         Options{Coordinators: []string{listener.Addr().String()}, AuthorityPEM: authority.CertificatePEM, NodeTimeout: time.Minute},
+		bucketID:        1,
+		segments:        map[string]*pb.UploadedSegment{},
+		streams:         map[string]map[uint64]*pb.UploadedSegment{},
+		objects:         map[string]fakeObject{},
+		reportedAliases: map[uint32]bool{},
+		outdatedIDError: objecterror.ErrBucketSealed,
 	}
 	for range nodeCount {
 		cluster.nodes = append(cluster.nodes, piecetest.StartNode(t, piecetest.Config{}))
@@ -111,7 +115,8 @@ func (cluster *fakeCluster) runLocked(operation func()) {
 func (cluster *fakeCluster) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	if scoped, isScoped := request.(interface{ GetBucketId() uint64 }); isScoped && scoped.GetBucketId() != cluster.bucketID {
+	scoped, isScoped := request.(interface{ GetBucketId() uint64 })
+	if isScoped && scoped.GetBucketId() != cluster.bucketID {
 		return nil, rpcerror.ToStatus(cluster.outdatedIDError)
 	}
 	if cluster.admitRequest != nil {
@@ -169,7 +174,11 @@ func (cluster *fakeCluster) BeginSegment(context.Context, *pb.BeginSegmentReques
 		numbers[index] = byte(index)
 	}
 	return &pb.BeginSegmentResponse{
-		Ticket: id[:], SegmentId: id[:], SegmentKey: slices.Concat(id[:], id[:]), Orders: cluster.assignNodes(numbers, nil), TimeoutNanos: int64(time.Minute),
+		Ticket:       id[:],
+		SegmentId:    id[:],
+		SegmentKey:   slices.Concat(id[:], id[:]),
+		Orders:       cluster.assignNodes(numbers, nil),
+		TimeoutNanos: int64(time.Minute),
 	}, nil
 }
 
@@ -185,7 +194,8 @@ func (cluster *fakeCluster) CommitSegment(_ context.Context, request *pb.CommitS
 	if cluster.streams[string(request.StreamId)] == nil {
 		cluster.streams[string(request.StreamId)] = map[uint64]*pb.UploadedSegment{}
 	}
-	cluster.streams[string(request.StreamId)][request.Offset], cluster.segments[string(request.Segment.Ticket)] = request.Segment, request.Segment
+	cluster.streams[string(request.StreamId)][request.Offset] = request.Segment
+	cluster.segments[string(request.Segment.Ticket)] = request.Segment
 	return &pb.CommitSegmentResponse{PieceCount: uint32(len(request.Segment.Receipts.Aliases))}, nil
 }
 
@@ -208,16 +218,22 @@ func (cluster *fakeCluster) CommitObject(_ context.Context, request *pb.CommitOb
 
 func (cluster *fakeCluster) AddReceipts(_ context.Context, request *pb.AddReceiptsRequest) (*pb.AddReceiptsResponse, error) {
 	receipts, late := cluster.segments[string(request.Segment.Ticket)].Receipts, request.Segment.Receipts
-	receipts.PieceNumbers, receipts.Aliases = append(receipts.PieceNumbers, late.PieceNumbers...), append(receipts.Aliases, late.Aliases...)
+	receipts.PieceNumbers = append(receipts.PieceNumbers, late.PieceNumbers...)
+	receipts.Aliases = append(receipts.Aliases, late.Aliases...)
 	return &pb.AddReceiptsResponse{}, nil
 }
 
 func describeSegment(stored *pb.UploadedSegment) *pb.Segment {
 	layout := requireValue(segment.NewLayout(int(stored.Size)))
 	return &pb.Segment{
-		SegmentId: stored.Ticket, SegmentKey: slices.Concat(stored.Ticket, stored.Ticket), Root: stored.Root,
-		Size: stored.Size, ShareSize: uint32(layout.ShareSize), PieceSize: uint32(layout.PieceLength),
-		Orders: newOrders(stored.Receipts.PieceNumbers, stored.Receipts.Aliases), HolderStatuses: make([]byte, len(stored.Receipts.Aliases)),
+		SegmentId:      stored.Ticket,
+		SegmentKey:     slices.Concat(stored.Ticket, stored.Ticket),
+		Root:           stored.Root,
+		Size:           stored.Size,
+		ShareSize:      uint32(layout.ShareSize),
+		PieceSize:      uint32(layout.PieceLength),
+		Orders:         newOrders(stored.Receipts.PieceNumbers, stored.Receipts.Aliases),
+		HolderStatuses: make([]byte, len(stored.Receipts.Aliases)),
 	}
 }
 

@@ -65,7 +65,8 @@ func (client *Client) openReader(ctx context.Context, bucket, key string, versio
 	}
 	var target location
 	response, err := withKey(ctx, client, bucket, key, func(resolved location) (*metadatapb.GetObjectResponse, error) {
-		target, request.BucketId = resolved, resolved.bucketID
+		target = resolved
+		request.BucketId = resolved.bucketID
 		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.GetObject, request)
 	})
 	if err != nil {
@@ -93,13 +94,15 @@ func (options GetOptions) selectBytes(size int64, part Part) (offset, length int
 	case options.Range == nil:
 		return 0, size, nil
 	}
-	if offset = options.Range.Offset; offset < 0 {
+	offset = options.Range.Offset
+	if offset < 0 {
 		offset = max(0, size+offset)
 	}
 	if offset >= size {
 		return 0, 0, fmt.Errorf("offset is %d and the size is %d: %w", options.Range.Offset, size, ErrInvalidRange)
 	}
-	if length = size - offset; options.Range.Length > 0 {
+	length = size - offset
+	if options.Range.Length > 0 {
 		length = min(length, options.Range.Length)
 	}
 	return offset, length, nil

@@ -29,11 +29,13 @@ func TestGetReturnsExactRanges(t *testing.T) {
 		expectations[Range{Offset: offset, Length: length}] = content[offset:][:length]
 	}
 	for byteRange, expected := range expectations {
-		if actual, err := readContent(newTestContext(t), client, "key", GetOptions{Range: &byteRange}); err != nil || !bytes.Equal(actual, expected) {
+		actual, err := readContent(newTestContext(t), client, "key", GetOptions{Range: &byteRange})
+		if err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("range %+v returned %d bytes and %v, expected %d matching bytes", byteRange, len(actual), err, len(expected))
 		}
 	}
-	if _, err := readContent(newTestContext(t), client, "key", GetOptions{Range: &Range{Offset: size}}); !errors.Is(err, ErrInvalidRange) {
+	_, err := readContent(newTestContext(t), client, "key", GetOptions{Range: &Range{Offset: size}})
+	if !errors.Is(err, ErrInvalidRange) {
 		t.Errorf("range at the end returned %v, expected %v", err, ErrInvalidRange)
 	}
 	requireMemoryReleased(t, client)
@@ -49,7 +51,8 @@ func TestGetNeedsExactly29GoodPieces(t *testing.T) {
 		requireContent(t, client, "key", content)
 		if fault != piecetest.Frozen {
 			cluster.setBehavior(0, 1, fault)
-			if _, err := client.Get(newTestContext(t), testBucket, "key", GetOptions{}); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrObjectNotFound) {
+			_, err := client.Get(newTestContext(t), testBucket, "key", GetOptions{})
+			if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrObjectNotFound) {
 				t.Fatalf("behavior %d: Get returned %v, expected %v", fault, err, ErrUnavailable)
 			}
 		}
@@ -129,7 +132,8 @@ func TestRecordIsReloadedAfterPiecesMove(t *testing.T) {
 		})
 		return nil
 	}
-	if actual, err := readContent(newTestContext(t), client, "key", GetOptions{Check: movePieces}); err != nil || !bytes.Equal(actual, content) {
+	actual, err := readContent(newTestContext(t), client, "key", GetOptions{Check: movePieces})
+	if err != nil || !bytes.Equal(actual, content) {
 		t.Fatalf("read returned %d bytes and %v, expected the stored bytes", len(actual), err)
 	}
 }

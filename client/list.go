@@ -55,7 +55,12 @@ func (client *Client) List(ctx context.Context, bucket string, options ListOptio
 		return mergeShards(ctx, resolved.shardCount, listPosition{key: options.StartAfter}, options.getLimit(),
 			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[*metadatapb.Object], error) {
 				response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListObjects, &metadatapb.ListObjectsRequest{
-					BucketId: resolved.id, Shard: uint32(shard), Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: after.key, Limit: uint32(limit),
+					BucketId:   resolved.id,
+					Shard:      uint32(shard),
+					Prefix:     options.Prefix,
+					Delimiter:  options.Delimiter,
+					StartAfter: after.key,
+					Limit:      uint32(limit),
 				})
 				return newListPage(response.GetObjects(), response.GetCommonPrefixes(), response.GetIsTruncated(),
 					func(object *metadatapb.Object) listPosition { return listPosition{key: object.GetKey()} }), err

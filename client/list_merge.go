@@ -82,7 +82,8 @@ func mergeShards[Item any](ctx context.Context, shardCount int, start listPositi
 	merged := listPage[Item]{entries: make([]listEntry[Item], 0, limit)}
 	for after := start; len(merged.entries) < limit; {
 		if slices.ContainsFunc(unmerged, listPage[Item].needsRefill) {
-			if err := refillShards(ctx, unmerged, after, min(shardLimit, limit-len(merged.entries)), listShard); err != nil {
+			err := refillShards(ctx, unmerged, after, min(shardLimit, limit-len(merged.entries)), listShard)
+			if err != nil {
 				return merged, err
 			}
 			shardLimit = min(4*shardLimit, limit)
@@ -91,9 +92,12 @@ func mergeShards[Item any](ctx context.Context, shardCount int, start listPositi
 		if !exists {
 			break
 		}
-		merged.entries, after = append(merged.entries, entry), entry.position
+		merged.entries = append(merged.entries, entry)
+		after = entry.position
 	}
-	merged.isTruncated = slices.ContainsFunc(unmerged, func(page listPage[Item]) bool { return page.isTruncated || len(page.entries) > 0 })
+	merged.isTruncated = slices.ContainsFunc(unmerged, func(page listPage[Item]) bool {
+		return page.isTruncated || len(page.entries) > 0
+	})
 	return merged, nil
 }
 
@@ -107,7 +111,8 @@ func refillShards[Item any](ctx context.Context, pages []listPage[Item], after l
 			continue
 		}
 		group.Go(func() (err error) {
-			if pages[shard], err = listShard(ctx, ids.ShardID(shard), after, limit); err == nil && pages[shard].needsRefill() {
+			pages[shard], err = listShard(ctx, ids.ShardID(shard), after, limit)
+			if err == nil && pages[shard].needsRefill() {
 				return fmt.Errorf("shard %d returned a truncated page without entries", shard)
 			}
 			return err
@@ -120,7 +125,8 @@ func refillShards[Item any](ctx context.Context, pages []listPage[Item], after l
 func popLowestEntry[Item any](pages []listPage[Item]) (lowest listEntry[Item], exists bool) {
 	for _, page := range pages {
 		if len(page.entries) > 0 && (!exists || page.entries[0].position.compare(lowest.position) < 0) {
-			lowest, exists = page.entries[0], true
+			lowest = page.entries[0]
+			exists = true
 		}
 	}
 	for index, page := range pages {

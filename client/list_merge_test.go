@@ -38,7 +38,9 @@ func listAllPages(t *testing.T, keys []string, shardCount, limit int) (names []s
 		remaining := shards[shard][start:]
 		page := remaining[:min(limit, len(remaining))]
 		counter.Add(int64(len(page)))
-		return newListPage(page, nil, len(page) < len(remaining), func(name string) listPosition { return listPosition{key: name} }), nil
+		return newListPage(page, nil, len(page) < len(remaining), func(name string) listPosition {
+			return listPosition{key: name}
+		}), nil
 	}
 	for after := (listPosition{}); ; {
 		page := requireValue(mergeShards(t.Context(), shardCount, after, limit, listShard))
@@ -59,7 +61,8 @@ func TestMergedPagesEqualSortedKeys(t *testing.T) {
 		for index := range keys {
 			keys[index] = fmt.Sprint(random.IntN(1+iteration), []string{"/", "-"}[random.IntN(2)], random.IntN(50))
 		}
-		if actual, _ := listAllPages(t, keys, 1+random.IntN(16), 1+random.IntN(60)); !slices.Equal(actual, groupKeys(keys)) {
+		actual, _ := listAllPages(t, keys, 1+random.IntN(16), 1+random.IntN(60))
+		if !slices.Equal(actual, groupKeys(keys)) {
 			t.Fatalf("iteration %d listed %v, expected %v", iteration, actual, groupKeys(keys))
 		}
 	}

@@ -99,8 +99,11 @@ func (client *Client) listParts(ctx context.Context, bucket, key string, uploadI
 	}
 	response, err := withKey(ctx, client, bucket, key, func(target location) (*metadatapb.ListPartsResponse, error) {
 		return callShard(ctx, client, target.shard, metadatapb.MetadataClient.ListParts, &metadatapb.ListPartsRequest{
-			BucketId: target.bucketID, Key: key, UploadId: uploadID,
-			StartAfterNumber: uint32(min(max(startAfterNumber, 0), objectlimit.MaxPartCount)), Limit: uint32(options.getLimit()),
+			BucketId:         target.bucketID,
+			Key:              key,
+			UploadId:         uploadID,
+			StartAfterNumber: uint32(min(max(startAfterNumber, 0), objectlimit.MaxPartCount)),
+			Limit:            uint32(options.getLimit()),
 		})
 	})
 	page := PartPage{Upload: convertUpload(response.GetUpload()), Parts: convertAll(response.GetParts(), convertPart), IsTruncated: response.GetIsTruncated()}
@@ -157,7 +160,8 @@ func newCompleteRequest(key, uploadID string, parts []CompletedPart, options Com
 		request.ExpectedSize = new(uint64(*options.ExpectedSize))
 	}
 	for _, part := range parts {
-		if err := errors.Join(validatePartNumber(part.Number, 1), validateText(part.ETag, part.ChecksumValue)); err != nil {
+		err := errors.Join(validatePartNumber(part.Number, 1), validateText(part.ETag, part.ChecksumValue))
+		if err != nil {
 			return nil, err
 		}
 		request.Parts = append(request.Parts, &metadatapb.CompletedPart{Number: uint32(part.Number), Etag: part.ETag, ChecksumValue: part.ChecksumValue})

@@ -93,7 +93,8 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 	var pendingIndexes []int
 	for index, deletion := range deletions {
 		conditions, err := deletion.Conditions.toProto()
-		if results[index] = errors.Join(err, validateKey(deletion.Key)); results[index] == nil {
+		results[index] = errors.Join(err, validateKey(deletion.Key))
+		if results[index] == nil {
 			objects[index] = &metadatapb.ObjectToDelete{Key: deletion.Key, Conditions: conditions}
 			pendingIndexes = append(pendingIndexes, index)
 		}
@@ -102,7 +103,9 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 	_, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (struct{}, error) {
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
 		// Only refused deletions are repeated, so that none is applied twice.
-		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool { return !mayBeOutdatedID(results[index]) })
+		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool {
+			return !mayBeOutdatedID(results[index])
+		})
 		if len(pendingIndexes) > 0 {
 			return struct{}{}, results[pendingIndexes[0]]
 		}
@@ -132,9 +135,12 @@ func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, 
 	for _, shardIndexes := range indexesByShard {
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
 			group.Go(func() error {
-				outcomes, err := client.deleteBatch(ctx, bucket, convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] }))
+				outcomes, err := client.deleteBatch(ctx, bucket, convertAll(batch, func(index int) *metadatapb.ObjectToDelete {
+					return objects[index]
+				}))
 				for batchIndex, index := range batch {
-					if results[index] = err; err == nil {
+					results[index] = err
+					if err == nil {
 						results[index] = convertDeleteOutcome(outcomes[batchIndex])
 					}
 				}

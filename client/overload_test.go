@@ -34,7 +34,8 @@ func (cluster *fakeCluster) exhaustOverloadRetries(t *testing.T, client *Client,
 	var calls sync.WaitGroup
 	for range 100 {
 		calls.Go(func() {
-			if _, err := client.Get(t.Context(), testBucket, "refused", GetOptions{}); !errors.Is(err, ErrResourceExhausted) {
+			_, err := client.Get(t.Context(), testBucket, "refused", GetOptions{})
+			if !errors.Is(err, ErrResourceExhausted) {
 				t.Errorf("Get returned %v, expected %v", err, ErrResourceExhausted)
 			}
 		})

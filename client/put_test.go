@@ -68,7 +68,8 @@ func readContent(ctx context.Context, client *Client, key string, options GetOpt
 
 func requireContent(t testing.TB, client *Client, key string, expected []byte) {
 	t.Helper()
-	if actual, err := readContent(newTestContext(t), client, key, GetOptions{}); err != nil || !bytes.Equal(actual, expected) {
+	actual, err := readContent(newTestContext(t), client, key, GetOptions{})
+	if err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("read of %q returned %d bytes and %v, expected the %d stored bytes", key, len(actual), err, len(expected))
 	}
 }
@@ -123,12 +124,16 @@ func TestFailedPutCommitsNothing(t *testing.T) {
 			"unexpected EOF":            {newBody(io.ErrUnexpectedEOF), UnknownSize, PutOptions{}, io.ErrUnexpectedEOF},
 			"short body":                {newBody(io.EOF), size + 1, PutOptions{}, ErrBodySize},
 			"long body":                 {newBody(io.EOF), size - 1, PutOptions{}, ErrBodySize},
-			"Finalize error":            {newBody(io.EOF), size, PutOptions{Finalize: func(*PutOptions) error { return errRejected }}, errRejected},
+			"Finalize error": {newBody(io.EOF), size, PutOptions{Finalize: func(*PutOptions) error {
+				return errRejected
+			}}, errRejected},
 		} {
-			if _, err := client.Put(newTestContext(t), testBucket, "key", test.body, int64(test.size), test.options); !errors.Is(err, test.expected) {
+			_, err := client.Put(newTestContext(t), testBucket, "key", test.body, int64(test.size), test.options)
+			if !errors.Is(err, test.expected) {
 				t.Errorf("%s, %d bytes: Put returned %v, expected %v", name, size, err, test.expected)
 			}
-			if _, err := readContent(newTestContext(t), client, "key", GetOptions{}); !errors.Is(err, ErrObjectNotFound) {
+			_, err = readContent(newTestContext(t), client, "key", GetOptions{})
+			if !errors.Is(err, ErrObjectNotFound) {
 				t.Fatalf("%s, %d bytes: Get returned %v, expected %v", name, size, err, ErrObjectNotFound)
 			}
 		}
@@ -157,7 +162,8 @@ func TestPutPieceCountWithFaultyNodes(t *testing.T) {
 			cluster, content := startFakeCluster(t, test.nodeCount), makeContent(5000)
 			cluster.setBehavior(0, test.faultyCount, test.fault)
 			client := cluster.newClient(t)
-			if count := putPieces(t, client, content, test.maxPieces).PieceCount; count < test.minCount || count > test.maxCount {
+			count := putPieces(t, client, content, test.maxPieces).PieceCount
+			if count < test.minCount || count > test.maxCount {
 				t.Errorf("piece count is %d, expected %d to %d", count, test.minCount, test.maxCount)
 			}
 			requireContent(t, client, "key", content)
@@ -189,7 +195,8 @@ func TestLateReceiptsAreAdded(t *testing.T) {
 	cluster.setBehavior(0, 10, piecetest.Honest)
 	requireMemoryReleased(t, client)
 	cluster.runLocked(func() {
-		if count := len(cluster.objects["key"].segments[0].Receipts.Aliases); countAtCommit > 70 || count != ids.TotalPieces {
+		count := len(cluster.objects["key"].segments[0].Receipts.Aliases)
+		if countAtCommit > 70 || count != ids.TotalPieces {
 			t.Errorf("segment had %d pieces and has %d, expected at most 70 and then %d", countAtCommit, count, ids.TotalPieces)
 		}
 	})
@@ -202,7 +209,8 @@ func TestOutdatedBucketIDIsResolvedAgain(t *testing.T) {
 	cluster.runLocked(func() { cluster.bucketID = 2 })
 	putContent(t, client, "key", content)
 	cluster.runLocked(func() { cluster.bucketID = 0 })
-	if _, err := client.Put(newTestContext(t), testBucket, "key", bytes.NewReader(content), 100, PutOptions{}); !errors.Is(err, ErrBucketNotFound) {
+	_, err := client.Put(newTestContext(t), testBucket, "key", bytes.NewReader(content), 100, PutOptions{})
+	if !errors.Is(err, ErrBucketNotFound) {
 		t.Fatalf("Put returned %v, expected %v", err, ErrBucketNotFound)
 	}
 }

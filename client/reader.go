@@ -75,8 +75,11 @@ func (reader *Reader) open(
 	response *metadatapb.GetObjectResponse,
 ) (err error) {
 	// The reader outlives the call, and an HTTP server may reuse the strings' memory.
-	reader.bucket, target.key = strings.Clone(bucket), strings.Clone(target.key)
-	reader.client, reader.target, reader.version = client, target, response.GetObject().GetVersion()
+	reader.bucket = strings.Clone(bucket)
+	target.key = strings.Clone(target.key)
+	reader.client = client
+	reader.target = target
+	reader.version = response.GetObject().GetVersion()
 	reader.ctx, reader.cancel = context.WithCancel(ctx)
 	reader.position = reader.Offset
 	reader.end = reader.Offset + reader.Length
@@ -160,10 +163,11 @@ func (reader *Reader) waitForHead() (*window, error) {
 		if err != nil {
 			return nil, err
 		}
-		if head.reservation, err = reader.client.shared.downloadMemory.Reserve(
+		head.reservation, err = reader.client.shared.downloadMemory.Reserve(
 			reader.ctx,
 			head.getPeakMemory(),
-		); err != nil {
+		)
+		if err != nil {
 			return nil, err
 		}
 		finishLoad := head.startLoad(reader.ctx, 0)

@@ -61,7 +61,9 @@ func withKey[Result any](ctx context.Context, client *Client, bucket, key string
 		var zero Result
 		return zero, err
 	}
-	return withBucket(ctx, client, bucket, func(resolved resolvedBucket) (Result, error) { return operation(resolved.locate(key)) })
+	return withBucket(ctx, client, bucket, func(resolved resolvedBucket) (Result, error) {
+		return operation(resolved.locate(key))
+	})
 }
 
 // withTicket is withKey for a write that stores no segment.

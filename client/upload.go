@@ -86,7 +86,8 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 	if err == nil {
 		err = upload.commit()
 	}
-	if isCommitted = err == nil; isCommitted {
+	isCommitted = err == nil
+	if isCommitted {
 		return upload.minPieceCount, nil
 	}
 	if cause := context.Cause(upload.ctx); cause != nil && ctx.Err() == nil {
@@ -126,7 +127,8 @@ func fillBuffer(body io.Reader, buffer []byte) (length int, isEnd bool, err erro
 func (upload *upload) write(data []byte, isEnd bool) error {
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
-	declaredSize, totalSize := upload.request.size, upload.readSize+int64(len(data))
+	declaredSize := upload.request.size
+	totalSize := upload.readSize + int64(len(data))
 	switch {
 	case declaredSize != UnknownSize && (totalSize > declaredSize || (isEnd && totalSize < declaredSize)):
 		return fmt.Errorf("read %d bytes, expected %d: %w", totalSize, declaredSize, ErrBodySize)
@@ -251,7 +253,8 @@ func (upload *upload) commit() error {
 			},
 		)
 	}
-	if upload.stores.Wait(); upload.ctx.Err() != nil {
+	upload.stores.Wait()
+	if upload.ctx.Err() != nil {
 		return upload.ctx.Err()
 	}
 	_, err := withTicket(

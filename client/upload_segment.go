@@ -115,7 +115,8 @@ func (upload *upload) beginSegment(
 	store, err = client.shared.engine.NewStore(transfer.StoreRequest{
 		Begin: begin, Plaintext: plaintext, ReportMemory: reservation.shrink, Resolve: client.resolveNodes,
 		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
-			request.BucketId, request.Key = target.bucketID, key
+			request.BucketId = target.bucketID
+			request.Key = key
 			response, err := callShard(ctx, client, target.shard, metadatapb.MetadataClient.SelectMoreNodes, request)
 			return response.GetOrders(), err
 		},
@@ -184,10 +185,11 @@ func (upload *upload) explainRefusedBucket(ctx context.Context, err error) error
 		return err
 	}
 	upload.client.shared.buckets.remove(upload.request.bucket)
-	if _, resolveErr := upload.client.resolveBucket(
+	_, resolveErr := upload.client.resolveBucket(
 		ctx,
 		upload.request.bucket,
-	); errors.Is(
+	)
+	if errors.Is(
 		resolveErr,
 		ErrBucketNotFound,
 	) {

@@ -106,10 +106,11 @@ func (remote *remoteSegment) reportPieces(id ids.SegmentID, badPieces []transfer
 	}
 	request := &metadatapb.ReportPiecesRequest{BucketId: remote.bucketID, SegmentId: id[:]}
 	for _, piece := range badPieces {
-		request.PieceNumbers, request.Aliases = append(
+		request.PieceNumbers = append(
 			request.PieceNumbers,
 			byte(piece.Number),
-		), append(
+		)
+		request.Aliases = append(
 			request.Aliases,
 			piece.Alias,
 		)

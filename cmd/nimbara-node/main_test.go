@@ -45,7 +45,8 @@ func TestOwnerCommands(t *testing.T) {
 	stop := node.Start(t, storagenode.Options{})
 	node.WaitForKeys(t)
 	node.StorePieces(t, node.NewPut(t, 1000))
-	if status := getStatus(t, dataDirectory); !status.Running || status.NodeID != node.ID || status.Address != address || status.AllocationBytes != 1e9 || status.State != "online" {
+	status := getStatus(t, dataDirectory)
+	if !status.Running || status.NodeID != node.ID || status.Address != address || status.AllocationBytes != 1e9 || status.State != "online" {
 		t.Fatalf("status is %+v, expected a running online node with the configured values", status)
 	}
 
@@ -55,9 +56,12 @@ func TestOwnerCommands(t *testing.T) {
 			t.Error("the coordinator received no exit request")
 		}
 		state.Status = &nodepb.GetStatusResponse{
-			State: "exiting", PaidBytes: 2e9, PaidPieceCount: 9, Earnings: &nodepb.Earnings{PeriodMicrounits: 1_250_000, Currency: "USD"},
-			FailedAudits: []*nodepb.AuditRecord{{SegmentId: []byte{0xab}, PieceNumber: 3, Cause: "not found"}},
-			Exit:         &nodepb.ExitProgress{InitialPieceCount: 9, RemainingPieceCount: 4, Blocker: "no eligible node"},
+			State:          "exiting",
+			PaidBytes:      2e9,
+			PaidPieceCount: 9,
+			Earnings:       &nodepb.Earnings{PeriodMicrounits: 1_250_000, Currency: "USD"},
+			FailedAudits:   []*nodepb.AuditRecord{{SegmentId: []byte{0xab}, PieceNumber: 3, Cause: "not found"}},
+			Exit:           &nodepb.ExitProgress{InitialPieceCount: 9, RemainingPieceCount: 4, Blocker: "no eligible node"},
 		}
 	})
 	text := runCommand(t, "", "status", "--data-dir", dataDirectory)

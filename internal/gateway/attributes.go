@@ -60,7 +60,8 @@ func (*clusterBackend) GetObjectTagging(ctx context.Context, bucket, key, versio
 	if err := checkVersionID(versionID); err != nil {
 		return nil, err
 	}
-	request, name := getRequest(ctx), newObjectName(&bucket, &key)
+	request := getRequest(ctx)
+	name := newObjectName(&bucket, &key)
 	object, err := request.getClient().Head(request.ctx, name.bucket, name.key)
 	return object.Attributes.Tags, request.convertError(err)
 }
@@ -69,7 +70,8 @@ func (*clusterBackend) PutObjectTagging(ctx context.Context, bucket, key, versio
 	if err := checkVersionID(versionID); err != nil {
 		return err
 	}
-	request, name := getRequest(ctx), newObjectName(&bucket, &key)
+	request := getRequest(ctx)
+	name := newObjectName(&bucket, &key)
 	_, err := request.getClient().Update(request.ctx, name.bucket, name.key, client.UpdateOptions{Attributes: client.Attributes{Tags: tags}, ReplaceTags: true})
 	return request.convertError(err)
 }

@@ -35,7 +35,8 @@ func setChecksumField(message any, checksum client.Checksum) {
 		return
 	}
 	// The Go client can store any algorithm name.
-	if field := findChecksumField(message, checksum.Algorithm); field.IsValid() && field.Type() == reflect.TypeFor[*string]() {
+	field := findChecksumField(message, checksum.Algorithm)
+	if field.IsValid() && field.Type() == reflect.TypeFor[*string]() {
 		field.Set(reflect.ValueOf(&checksum.Value))
 	}
 }
@@ -87,7 +88,8 @@ func newDigestReader(source io.Reader, declared client.Checksum, verifiedMD5 str
 	}
 	if declared.Algorithm != "" {
 		var err error
-		if reader.checksum, err = utils.NewHashReader(source, declared.Value, getHashType(declared.Algorithm)); err != nil {
+		reader.checksum, err = utils.NewHashReader(source, declared.Value, getHashType(declared.Algorithm))
+		if err != nil {
 			return nil, s3err.GetAPIError(s3err.ErrInvalidChecksumAlgorithm)
 		}
 		reader.source = reader.checksum
@@ -108,7 +110,8 @@ func (reader *digestReader) Read(destination []byte) (readCount int, err error) 
 
 // getDigests is valid after Read has returned io.EOF.
 func (reader *digestReader) getDigests() (etag string, checksum client.Checksum) {
-	if etag = reader.etag; reader.md5 != nil {
+	etag = reader.etag
+	if reader.md5 != nil {
 		etag = hex.EncodeToString(reader.md5.GetDigest())
 	}
 	if reader.checksum != nil {

@@ -17,7 +17,8 @@ import (
 )
 
 func (*clusterBackend) CompleteMultipartUpload(ctx context.Context, input *s3.CompleteMultipartUploadInput) (output s3response.CompleteMultipartUploadResult, versionID string, err error) {
-	request, name := getRequest(ctx), newUploadName(input.Bucket, input.Key, input.UploadId)
+	request := getRequest(ctx)
+	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	parts, partError := convertCompletedParts(input.MultipartUpload.Parts)
 	conditions, conditionError := request.getWriteConditions()
 	if err := cmp.Or(partError, conditionError); err != nil {
@@ -25,7 +26,8 @@ func (*clusterBackend) CompleteMultipartUpload(ctx context.Context, input *s3.Co
 	}
 	declared := client.Checksum{Type: string(input.ChecksumType)}
 	if checksums := listChecksumFields(input); len(checksums) > 0 {
-		declared.Algorithm, declared.Value = checksums[0].Algorithm, checksums[0].Value
+		declared.Algorithm = checksums[0].Algorithm
+		declared.Value = checksums[0].Value
 	}
 	checksum, err := request.computeObjectChecksum(name, parts, declared)
 	// The repetition of a successful completion finds no upload, and succeeds below.

@@ -57,7 +57,8 @@ func (conditions readConditions) evaluate(object client.Object) error {
 
 func containsETag(list, etag string) bool {
 	for element := range strings.SplitSeq(list, ",") {
-		if element = unquoteETag(strings.TrimSpace(element)); element == "*" || element == etag {
+		element = unquoteETag(strings.TrimSpace(element))
+		if element == "*" || element == etag {
 			return true
 		}
 	}

@@ -80,7 +80,8 @@ func (connection *clientConnection) Write(data []byte) (int, error) {
 func (connection *clientConnection) writeUntilStalled(data []byte) (writtenSize int, err error) {
 	progressAt := time.Now()
 	for !connection.isStalled.Load() {
-		if err := connection.SetWriteDeadline(time.Now().Add(connection.stallTimeout / progressCheckCount)); err != nil {
+		err := connection.SetWriteDeadline(time.Now().Add(connection.stallTimeout / progressCheckCount))
+		if err != nil {
 			return writtenSize, err
 		}
 		size, err := connection.Conn.Write(data[writtenSize:])

@@ -85,7 +85,8 @@ func (cluster *clusterBackend) readSource(request *request, source copySource, c
 }
 
 func (cluster *clusterBackend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
-	request, destination := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	request := getRequest(ctx)
+	destination := newObjectName(input.Bucket, input.Key)
 	source, sourceError := request.parseCopySource(*input.CopySource, *input.ExpectedSourceBucketOwner,
 		readConditions{input.CopySourceIfMatch, input.CopySourceIfNoneMatch, input.CopySourceIfModifiedSince, input.CopySourceIfUnmodifiedSince})
 	attributes, attributeError := request.parseAttributes(input.Metadata)
@@ -125,7 +126,8 @@ func (cluster *clusterBackend) copyToOtherKey(request *request, source copySourc
 		attributes := reader.Object.Attributes
 		delete(attributes.ContentHeaders, redirectHeader) // S3 never copies it.
 		if changes.ReplaceMetadata {
-			attributes.ContentHeaders, attributes.UserMetadata = changes.Attributes.ContentHeaders, changes.Attributes.UserMetadata
+			attributes.ContentHeaders = changes.Attributes.ContentHeaders
+			attributes.UserMetadata = changes.Attributes.UserMetadata
 		}
 		if changes.ReplaceTags {
 			attributes.Tags = changes.Attributes.Tags
@@ -156,7 +158,8 @@ func (cluster *clusterBackend) updateInPlace(request *request, source copySource
 		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case source.conditions != readConditions{}:
 		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
-			changes.Conditions.IfVersion, err = object.Version, source.checkConditions(object)
+			changes.Conditions.IfVersion = object.Version
+			err = source.checkConditions(object)
 		}
 	}
 	if err != nil {

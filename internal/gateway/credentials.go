@@ -60,7 +60,11 @@ type cachedCredential struct {
 
 func newCredentialCache(ctx context.Context, fetch credentialFetcher, logger *slog.Logger) *credentialCache {
 	return &credentialCache{
-		ctx: ctx, fetch: fetch, logger: logger, gate: newGate(minPermitCount), entries: make(map[string]cachedCredential),
+		ctx:     ctx,
+		fetch:   fetch,
+		logger:  logger,
+		gate:    newGate(minPermitCount),
+		entries: make(map[string]cachedCredential),
 	}
 }
 

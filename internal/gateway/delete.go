@@ -30,7 +30,8 @@ func (*clusterBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectI
 	if err = cmp.Or(err, checkVersionID(*input.VersionId)); err != nil {
 		return nil, err
 	}
-	request, name := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	request := getRequest(ctx)
+	name := newObjectName(input.Bucket, input.Key)
 	err = request.getClient().Delete(request.ctx, name.bucket, name.key, conditions)
 	return &s3.DeleteObjectOutput{}, request.convertDeleteError(err, conditions)
 }
@@ -50,7 +51,8 @@ func (*clusterBackend) DeleteObjects(ctx context.Context, input *s3.DeleteObject
 			result.Error = append(result.Error, s3err.ObjectDeleteError(object.Key, object.VersionId, err))
 			continue
 		}
-		accepted, deletions = append(accepted, object), append(deletions, client.Deletion{Key: aws.ToString(object.Key), Conditions: conditions})
+		accepted = append(accepted, object)
+		deletions = append(deletions, client.Deletion{Key: aws.ToString(object.Key), Conditions: conditions})
 	}
 	outcomes, err := request.getClient().DeleteMany(request.ctx, strings.Clone(*input.Bucket), deletions)
 	for index, outcome := range outcomes {

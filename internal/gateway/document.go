@@ -65,7 +65,8 @@ func readDocument(body *wireBody, reserveMemory func(size int64) bool) (document
 	var reservedSize int64
 	for {
 		readCount, err := body.Read(document[len(document):cap(document)])
-		switch document = document[:len(document)+readCount]; {
+		document = document[:len(document)+readCount]
+		switch {
 		case len(document) == maxCapacity:
 			return nil, s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
 		case errors.Is(err, io.EOF):
@@ -79,7 +80,8 @@ func readDocument(body *wireBody, reserveMemory func(size int64) bool) (document
 			if !reserveMemory(capacity - reservedSize) {
 				return nil, errSlowDown
 			}
-			document, reservedSize = append(make([]byte, 0, capacity), document...), capacity
+			document = append(make([]byte, 0, capacity), document...)
+			reservedSize = capacity
 		}
 	}
 }

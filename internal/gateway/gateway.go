@@ -80,8 +80,12 @@ type Config struct {
 // NewConfig converts a gateway's configuration file.
 func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 	converted := Config{
-		Address: file.Listen, Region: file.Region, Domain: file.Domain, MetricsListen: file.MetricsListen, Logger: logger,
-		Client: client.Options{Coordinators: file.Coordinators, AuthorityPEM: file.AuthorityPEM, Certificate: file.Certificate, Logger: logger},
+		Address:       file.Listen,
+		Region:        file.Region,
+		Domain:        file.Domain,
+		MetricsListen: file.MetricsListen,
+		Logger:        logger,
+		Client:        client.Options{Coordinators: file.Coordinators, AuthorityPEM: file.AuthorityPEM, Certificate: file.Certificate, Logger: logger},
 	}
 	converted.Client.MemoryLimit = file.MemoryLimitBytes
 	if file.TLSCertificateFile != "" {

@@ -46,7 +46,10 @@ func (request *request) selectBytes(object client.Object, conditions readConditi
 // selectPart narrows the selection, unless part is zero.
 func (selected *selection) selectPart(part client.Part) {
 	if part.Number != 0 {
-		selected.part, selected.offset, selected.length, selected.isRange = part, part.Offset, part.Size, part.Size > 0
+		selected.part = part
+		selected.offset = part.Offset
+		selected.length = part.Size
+		selected.isRange = part.Size > 0
 	}
 }
 
@@ -108,7 +111,8 @@ func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) 
 	if err != nil {
 		return nil, request.convertError(err)
 	}
-	object, checksum := selected.object, selected.getChecksum(input.ChecksumMode)
+	object := selected.object
+	checksum := selected.getChecksum(input.ChecksumMode)
 	output := &s3.GetObjectOutput{
 		Body:               newResponseBody(reader, request),
 		AcceptRanges:       new("bytes"),
@@ -153,7 +157,8 @@ func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Rea
 				if rangeHeader != "" && !isRangeCurrent(request.getHeader("If-Range"), object) {
 					return errRangeIgnored
 				}
-				if selected, err = request.selectBytes(object, conditions, rangeHeader); err == nil && byteRange != nil && !selected.isRange {
+				selected, err = request.selectBytes(object, conditions, rangeHeader)
+				if err == nil && byteRange != nil && !selected.isRange {
 					return errRangeIgnored // A suffix of an empty object is the whole object.
 				}
 				return err
@@ -178,7 +183,8 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 	if err := checkVersionID(*input.VersionId); err != nil {
 		return nil, err
 	}
-	request, name := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	request := getRequest(ctx)
+	name := newObjectName(input.Bucket, input.Key)
 	object, part, err := request.getClient().HeadPart(request.ctx, name.bucket, name.key, int(aws.ToInt32(input.PartNumber)))
 	if err != nil {
 		return nil, request.convertError(err)
@@ -217,7 +223,8 @@ func (*clusterBackend) GetObjectAttributes(ctx context.Context, input *s3.GetObj
 	if err := checkVersionID(*input.VersionId); err != nil {
 		return output, err
 	}
-	request, name := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	request := getRequest(ctx)
+	name := newObjectName(input.Bucket, input.Key)
 	object, err := request.getClient().Head(request.ctx, name.bucket, name.key)
 	if err != nil {
 		return output, request.convertError(err)
@@ -241,7 +248,8 @@ func (request *request) listObjectParts(name objectName, marker, limit int) (*s3
 	for _, part := range page.Parts {
 		entry := types.ObjectPart{PartNumber: new(int32(part.Number)), Size: &part.Size}
 		setChecksumField(&entry, part.Checksum)
-		listing.Parts, listing.NextPartNumberMarker = append(listing.Parts, entry), part.Number
+		listing.Parts = append(listing.Parts, entry)
+		listing.NextPartNumberMarker = part.Number
 	}
 	return listing, err
 }

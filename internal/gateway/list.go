@@ -56,7 +56,8 @@ func (request *request) listObjects(bucket string, options client.ListOptions, i
 	if listing.encoding, err = request.getKeyEncoding(); err != nil {
 		return listing, err
 	}
-	if bucket = strings.Clone(bucket); options.Limit == 0 {
+	bucket = strings.Clone(bucket)
+	if options.Limit == 0 {
 		_, err = request.getClient().GetBucket(request.ctx, bucket)
 	} else {
 		listing.ObjectPage, err = request.getClient().List(request.ctx, bucket, options)
@@ -68,8 +69,13 @@ func (request *request) listObjects(bucket string, options client.ListOptions, i
 	for index := range listing.Objects {
 		object := &listing.Objects[index]
 		entry := s3response.Object{
-			Key: new(listing.encoding.encode(object.Key)), ETag: quoteETag(object.ETag), Size: &object.Size, LastModified: &object.ModifiedAt,
-			StorageClass: storageClass, Owner: owner, ChecksumType: types.ChecksumType(object.Checksum.Type),
+			Key:          new(listing.encoding.encode(object.Key)),
+			ETag:         quoteETag(object.ETag),
+			Size:         &object.Size,
+			LastModified: &object.ModifiedAt,
+			StorageClass: storageClass,
+			Owner:        owner,
+			ChecksumType: types.ChecksumType(object.Checksum.Type),
 		}
 		if object.Checksum.Algorithm != "" {
 			entry.ChecksumAlgorithm = []types.ChecksumAlgorithm{types.ChecksumAlgorithm(object.Checksum.Algorithm)}
@@ -100,7 +106,10 @@ func (*clusterBackend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV
 		return s3response.ListObjectsV2Result{}, newAPIError(http.StatusBadRequest, "InvalidArgument", "The continuation token is invalid.")
 	}
 	listing, err := getRequest(ctx).listObjects(*input.Bucket, client.ListOptions{
-		Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: max(*input.StartAfter, string(lastKey)), Limit: int(*input.MaxKeys),
+		Prefix:     *input.Prefix,
+		Delimiter:  *input.Delimiter,
+		StartAfter: max(*input.StartAfter, string(lastKey)),
+		Limit:      int(*input.MaxKeys),
 	}, *input.FetchOwner)
 	encoding := listing.encoding
 	return s3response.ListObjectsV2Result{
@@ -122,25 +131,40 @@ func (*clusterBackend) ListObjectVersions(ctx context.Context, input *s3.ListObj
 		client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.KeyMarker, Limit: int(*input.MaxKeys)}, true)
 	encoding := listing.encoding
 	result := s3response.ListVersionsResult{
-		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: encoding.name,
-		Prefix: new(encoding.encode(*input.Prefix)), Delimiter: encoding.encodeOptional(*input.Delimiter),
-		KeyMarker: new(encoding.encode(*input.KeyMarker)), NextKeyMarker: encoding.encodeOptional(listing.NextStartAfter),
-		VersionIdMarker: input.VersionIdMarker, IsTruncated: &listing.IsTruncated, CommonPrefixes: listing.commonPrefixes,
+		Name:            input.Bucket,
+		MaxKeys:         input.MaxKeys,
+		EncodingType:    encoding.name,
+		Prefix:          new(encoding.encode(*input.Prefix)),
+		Delimiter:       encoding.encodeOptional(*input.Delimiter),
+		KeyMarker:       new(encoding.encode(*input.KeyMarker)),
+		NextKeyMarker:   encoding.encodeOptional(listing.NextStartAfter),
+		VersionIdMarker: input.VersionIdMarker,
+		IsTruncated:     &listing.IsTruncated,
+		CommonPrefixes:  listing.commonPrefixes,
 	}
 	if listing.IsTruncated {
 		result.NextVersionIdMarker = new(nullVersionID)
 	}
 	for _, entry := range listing.contents {
 		result.Versions = append(result.Versions, s3response.ObjectVersion{
-			Key: entry.Key, VersionId: new(nullVersionID), IsLatest: new(true), ETag: entry.ETag, Size: entry.Size, LastModified: entry.LastModified,
-			StorageClass: storageClass, Owner: entry.Owner, ChecksumAlgorithm: entry.ChecksumAlgorithm, ChecksumType: entry.ChecksumType,
+			Key:               entry.Key,
+			VersionId:         new(nullVersionID),
+			IsLatest:          new(true),
+			ETag:              entry.ETag,
+			Size:              entry.Size,
+			LastModified:      entry.LastModified,
+			StorageClass:      storageClass,
+			Owner:             entry.Owner,
+			ChecksumAlgorithm: entry.ChecksumAlgorithm,
+			ChecksumType:      entry.ChecksumType,
 		})
 	}
 	return result, err
 }
 
 func (*clusterBackend) ListMultipartUploads(ctx context.Context, input *s3.ListMultipartUploadsInput) (result s3response.ListMultipartUploadsResult, err error) {
-	request, bucket := getRequest(ctx), strings.Clone(*input.Bucket)
+	request := getRequest(ctx)
+	bucket := strings.Clone(*input.Bucket)
 	encoding, err := request.getKeyEncoding()
 	if err != nil {
 		return result, err
@@ -157,17 +181,28 @@ func (*clusterBackend) ListMultipartUploads(ctx context.Context, input *s3.ListM
 			client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.KeyMarker, Limit: int(*input.MaxUploads)}, uploadIDMarker)
 	}
 	result = s3response.ListMultipartUploadsResult{
-		Bucket: bucket, MaxUploads: int(*input.MaxUploads), EncodingType: string(encoding.name), IsTruncated: page.IsTruncated,
-		Prefix: encoding.encode(*input.Prefix), Delimiter: encoding.encode(*input.Delimiter),
-		KeyMarker: encoding.encode(*input.KeyMarker), UploadIDMarker: *input.UploadIdMarker,
-		NextKeyMarker: encoding.encode(page.NextStartAfter), NextUploadIDMarker: page.NextStartAfterUploadID,
+		Bucket:             bucket,
+		MaxUploads:         int(*input.MaxUploads),
+		EncodingType:       string(encoding.name),
+		IsTruncated:        page.IsTruncated,
+		Prefix:             encoding.encode(*input.Prefix),
+		Delimiter:          encoding.encode(*input.Delimiter),
+		KeyMarker:          encoding.encode(*input.KeyMarker),
+		UploadIDMarker:     *input.UploadIdMarker,
+		NextKeyMarker:      encoding.encode(page.NextStartAfter),
+		NextUploadIDMarker: page.NextStartAfterUploadID,
 	}
 	owner := s3response.Owner{ID: request.getOwnerID()}
 	for _, upload := range page.Uploads {
 		result.Uploads = append(result.Uploads, s3response.Upload{
-			Key: encoding.encode(upload.Key), UploadID: upload.UploadID, Initiated: upload.CreatedAt,
-			Initiator: s3response.Initiator(owner), Owner: owner, StorageClass: storageClass,
-			ChecksumAlgorithm: types.ChecksumAlgorithm(upload.Checksum.Algorithm), ChecksumType: types.ChecksumType(upload.Checksum.Type),
+			Key:               encoding.encode(upload.Key),
+			UploadID:          upload.UploadID,
+			Initiated:         upload.CreatedAt,
+			Initiator:         s3response.Initiator(owner),
+			Owner:             owner,
+			StorageClass:      storageClass,
+			ChecksumAlgorithm: types.ChecksumAlgorithm(upload.Checksum.Algorithm),
+			ChecksumType:      types.ChecksumType(upload.Checksum.Type),
 		})
 	}
 	for _, prefix := range page.CommonPrefixes {

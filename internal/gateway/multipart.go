@@ -42,7 +42,8 @@ func (request *request) putPart(name uploadName, partNumber int, body *digestRea
 }
 
 func (*clusterBackend) CreateMultipartUpload(ctx context.Context, input s3response.CreateMultipartUploadInput) (output s3response.InitiateMultipartUploadResult, err error) {
-	request, name := getRequest(ctx), newObjectName(input.Bucket, input.Key)
+	request := getRequest(ctx)
+	name := newObjectName(input.Bucket, input.Key)
 	attributes, err := request.parseAttributes(input.Metadata)
 	if err != nil {
 		return output, err
@@ -59,7 +60,8 @@ func (*clusterBackend) UploadPart(ctx context.Context, input *s3.UploadPartInput
 	if err := checkBodySize(*input.ContentLength); err != nil {
 		return nil, err
 	}
-	request, name := getRequest(ctx), newUploadName(input.Bucket, input.Key, input.UploadId)
+	request := getRequest(ctx)
+	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	upload, err := request.getUpload(name)
 	if err != nil {
 		return nil, request.convertError(err)
@@ -85,23 +87,32 @@ func (*clusterBackend) UploadPart(ctx context.Context, input *s3.UploadPartInput
 }
 
 func (*clusterBackend) ListParts(ctx context.Context, input *s3.ListPartsInput) (s3response.ListPartsResult, error) {
-	request, name := getRequest(ctx), newUploadName(input.Bucket, input.Key, input.UploadId)
+	request := getRequest(ctx)
+	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	marker, _ := strconv.Atoi(*input.PartNumberMarker) // versitygw has validated it; empty is 0.
 	limit := cmp.Or(int(*input.MaxParts), client.MaxListLimit)
 	page, err := request.listParts(name, marker, limit)
 	owner := s3response.Owner{ID: request.getOwnerID()}
 	output := s3response.ListPartsResult{
-		Bucket: name.bucket, Key: request.escapeKey(name.key), UploadID: name.uploadID,
-		Initiator: s3response.Initiator(owner), Owner: owner, StorageClass: storageClass,
-		ChecksumAlgorithm: types.ChecksumAlgorithm(page.Upload.Checksum.Algorithm), ChecksumType: types.ChecksumType(page.Upload.Checksum.Type),
-		PartNumberMarker: marker, MaxParts: limit, IsTruncated: page.IsTruncated,
+		Bucket:            name.bucket,
+		Key:               request.escapeKey(name.key),
+		UploadID:          name.uploadID,
+		Initiator:         s3response.Initiator(owner),
+		Owner:             owner,
+		StorageClass:      storageClass,
+		ChecksumAlgorithm: types.ChecksumAlgorithm(page.Upload.Checksum.Algorithm),
+		ChecksumType:      types.ChecksumType(page.Upload.Checksum.Type),
+		PartNumberMarker:  marker,
+		MaxParts:          limit,
+		IsTruncated:       page.IsTruncated,
 	}
 	for _, part := range page.Parts {
 		entry := s3response.Part{PartNumber: part.Number, LastModified: part.ModifiedAt, ETag: *quoteETag(part.ETag), Size: part.Size}
 		if page.Upload.Checksum.Algorithm != "" {
 			setChecksumField(&entry, part.Checksum)
 		}
-		output.Parts, output.NextPartNumberMarker = append(output.Parts, entry), part.Number
+		output.Parts = append(output.Parts, entry)
+		output.NextPartNumberMarker = part.Number
 	}
 	return output, request.convertError(err)
 }
@@ -110,6 +121,7 @@ func (*clusterBackend) AbortMultipartUpload(ctx context.Context, input *s3.Abort
 	if input.IfMatchInitiatedTime != nil {
 		return newNotImplementedError("An abort conditional on the initiation time")
 	}
-	request, name := getRequest(ctx), newUploadName(input.Bucket, input.Key, input.UploadId)
+	request := getRequest(ctx)
+	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	return request.convertError(request.getClient().AbortUpload(request.ctx, name.bucket, name.key, name.uploadID))
 }

@@ -30,7 +30,11 @@ import (
 
 func testObjectsRoundTrip(t *testing.T, f *fixture) {
 	for key, size := range map[string]int{
-		"empty": 0, "directory/": 1, "a b+c%2F?#&=é": 29 << 10, "a//b": testSegmentSize, "/leading": 2*testSegmentSize + 1,
+		"empty":         0,
+		"directory/":    1,
+		"a b+c%2F?#&=é": 29 << 10,
+		"a//b":          testSegmentSize,
+		"/leading":      2*testSegmentSize + 1,
 	} {
 		content := newContent(size)
 		f.put(t, key, content)
@@ -81,8 +85,15 @@ func testAttributesAreStored(t *testing.T, f *fixture) {
 	const contentType = "multipart/form-data; boundary=b"
 	metadata, content := map[string]string{"owner": "A B"}, newContent(100)
 	_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: f.bucket, Key: new("object"), Body: bytes.NewReader(content), Metadata: metadata, Tagging: new("a=1&b=2"),
-		ContentType: new(contentType), ContentEncoding: new("br"), CacheControl: new("no-cache"), ContentMD5: new(computeMD5(content)),
+		Bucket:          f.bucket,
+		Key:             new("object"),
+		Body:            bytes.NewReader(content),
+		Metadata:        metadata,
+		Tagging:         new("a=1&b=2"),
+		ContentType:     new(contentType),
+		ContentEncoding: new("br"),
+		CacheControl:    new("no-cache"),
+		ContentMD5:      new(computeMD5(content)),
 	})
 	testcheck.RequireNoError(t, err)
 	head, err := f.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket, Key: new("object")})
@@ -105,7 +116,11 @@ func testConditionsAreEnforced(t *testing.T, f *fixture) {
 	first, second := newContent(1), newContent(2)
 	putIf := func(content []byte, ifMatch, ifNoneMatch *string) error {
 		_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: f.bucket, Key: new("object"), Body: bytes.NewReader(content), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
+			Bucket:      f.bucket,
+			Key:         new("object"),
+			Body:        bytes.NewReader(content),
+			IfMatch:     ifMatch,
+			IfNoneMatch: ifNoneMatch,
 		})
 		return err
 	}
@@ -208,7 +223,11 @@ func testCopiesPreserveBytes(t *testing.T, f *fixture) {
 	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: f.bucket, Key: new("a b"), CopySource: source})
 	checkErrorCode(t, err, "InvalidRequest")
 	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{
-		Bucket: f.bucket, Key: new("a b"), CopySource: source, MetadataDirective: types.MetadataDirectiveReplace, Metadata: metadata,
+		Bucket:            f.bucket,
+		Key:               new("a b"),
+		CopySource:        source,
+		MetadataDirective: types.MetadataDirectiveReplace,
+		Metadata:          metadata,
 	})
 	testcheck.RequireNoError(t, err)
 	after, err := f.cluster.Client.Head(t.Context(), *f.bucket, "a b")
@@ -242,7 +261,11 @@ func testMultipartUploadsCombineChecksums(t *testing.T, f *fixture) {
 		})
 		testcheck.RequireNoError(t, err)
 		uploaded, err := f.s3.UploadPart(t.Context(), &s3.UploadPartInput{
-			Bucket: f.bucket, Key: &key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: bytes.NewReader(first),
+			Bucket:     f.bucket,
+			Key:        &key,
+			UploadId:   upload.UploadId,
+			PartNumber: new(int32(1)),
+			Body:       bytes.NewReader(first),
 		})
 		testcheck.RequireNoError(t, err)
 		copied, err := f.s3.UploadPartCopy(t.Context(), &s3.UploadPartCopyInput{

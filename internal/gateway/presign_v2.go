@@ -49,7 +49,8 @@ func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, 
 	query := request.URI().QueryArgs()
 	parameters := map[string]string{}
 	for name, value := range query.All() {
-		if _, isRepeated := parameters[string(name)]; isRepeated || strings.ContainsFunc(string(name)+string(value), unicode.IsControl) {
+		_, isRepeated := parameters[string(name)]
+		if isRepeated || strings.ContainsFunc(string(name)+string(value), unicode.IsControl) {
 			return presignedV2{}, newPresignError("The query parameter %.64q is repeated or contains a control character.", name)
 		}
 		parameters[string(name)] = string(value)
@@ -79,7 +80,9 @@ func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, 
 		return presignedV2{}, err
 	}
 	return presignedV2{
-		accessKey: parameters[accessKeyParameter], signature: parameters[signatureParameter], expiresAt: time.Unix(expires, 0),
+		accessKey:    parameters[accessKeyParameter],
+		signature:    parameters[signatureParameter],
+		expiresAt:    time.Unix(expires, 0),
 		stringToSign: signedHeaders + formatSignedResource(request, domain, parameters),
 	}, nil
 }
@@ -137,7 +140,8 @@ func formatSignedHeaders(headers *fasthttp.RequestHeader, expires int64) (string
 }
 
 func formatSignedResource(request *fasthttp.Request, domain string, parameters map[string]string) string {
-	resource, separator := string(request.URI().PathOriginal()), "?"
+	resource := string(request.URI().PathOriginal())
+	separator := "?"
 	if bucket := getHostBucket(string(request.Host()), domain); bucket != "" {
 		resource = "/" + bucket + resource
 	}
@@ -146,7 +150,8 @@ func formatSignedResource(request *fasthttp.Request, domain string, parameters m
 		if !found {
 			continue
 		}
-		resource, separator = resource+separator+name, "&"
+		resource = resource + separator + name
+		separator = "&"
 		if value != "" {
 			resource += "=" + value
 		}

@@ -74,7 +74,8 @@ func TestPresignedV2CoversTheWholeRequest(t *testing.T) {
 		{http.MethodGet, exampleURL + "s", malformed, nil},
 		{http.MethodGet, strings.Replace(exampleURL, exampleAccessKey, "UNKNOWN", 1), "InvalidAccessKeyId", nil},
 	} {
-		if code := verifyExample(t, test.method, test.target, exampleExpires, test.headers...); code != test.expectedCode {
+		code := verifyExample(t, test.method, test.target, exampleExpires, test.headers...)
+		if code != test.expectedCode {
 			t.Errorf("%s %s with headers %v returned code %q, expected %q", test.method, test.target, test.headers, code, test.expectedCode)
 		}
 	}
@@ -90,7 +91,8 @@ func FuzzPresignedV2RefusesAddedParameters(f *testing.F) {
 		var added fasthttp.Args
 		added.Set(name, value)
 		isEmptyHeader := value == "" && strings.HasPrefix(strings.ToLower(name), "content-")
-		if code := verifyExample(t, http.MethodGet, exampleURL+"&"+added.String(), exampleExpires); code == "" && name != "" && !isEmptyHeader {
+		code := verifyExample(t, http.MethodGet, exampleURL+"&"+added.String(), exampleExpires)
+		if code == "" && name != "" && !isEmptyHeader {
 			t.Errorf("the URL was accepted with the added parameter %s", &added)
 		}
 	})
@@ -133,7 +135,8 @@ func TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign(t *testing.T) {
 		verify := func(sent request) string {
 			return verifyExample(t, test.method, sent.target+signExample(test.method, test.amazonHeaders, test.resource)+sent.query, exampleExpires, sent.headers...)
 		}
-		if intendedCode, alteredCode := verify(test.intended), verify(test.altered); intendedCode != "" || alteredCode == "" {
+		intendedCode, alteredCode := verify(test.intended), verify(test.altered)
+		if intendedCode != "" || alteredCode == "" {
 			t.Errorf("%s: the intended request returned code %q and the altered one %q, expected none and a refusal", name, intendedCode, alteredCode)
 		}
 	}

@@ -182,7 +182,9 @@ func testSlowClientsAreServed(t *testing.T, cluster *devtest.Cluster) {
 	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "https", nil))
 	content := newContent(12 << 20)
 	f.put(t, "object", content)
-	f.Gateway = gatewaytest.Start(t, cluster, "https", func(config *gateway.Config) { config.StallTimeout = stallTimeout })
+	f.Gateway = gatewaytest.Start(t, cluster, "https", func(config *gateway.Config) {
+		config.StallTimeout = stallTimeout
+	})
 
 	connection := f.sendPrefix(t, f.newRequest(t, http.MethodGet, "/object", nil), nil, 0)
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)

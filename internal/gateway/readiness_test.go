@@ -57,7 +57,9 @@ func TestGatewayWithoutNodesIsReadyOnlyIfNoOtherServes(t *testing.T) {
 	waitForReadiness(problem)
 	waitForAlerts(1)
 
-	nodes, err := cluster.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleNode })
+	nodes, err := cluster.ListNames(func(process devcluster.Process) bool {
+		return process.Role == devcluster.RoleNode
+	})
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, cluster.Kill(nodes...))
 	waitForAlerts(2)

@@ -118,7 +118,9 @@ func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
 	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", nil))
 	stalled := *f
-	stalled.Gateway = gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) { settings.StallTimeout = time.Second })
+	stalled.Gateway = gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) {
+		settings.StallTimeout = time.Second
+	})
 
 	silent, err := net.Dial("tcp", stalled.Address)
 	testcheck.RequireNoError(t, err)
@@ -133,14 +135,17 @@ func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
 
 // Each stalled upload holds the only permit for its whole lease, so the queue stays occupied.
 func testSaturatedGatewayAnswersSlowDown(t *testing.T, cluster *devtest.Cluster) {
-	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) { settings.MaxActiveRequests = 1 }))
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) {
+		settings.MaxActiveRequests = 1
+	}))
 	var connections []net.Conn
 	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), time.Millisecond, func() error {
 		for range 8 {
 			connections = append(connections, f.sendPrefix(t, f.newRequest(t, http.MethodPut, "/stalled", nil), newContent(1<<20), 16<<10))
 		}
 		if err := f.tryPut(t, "object", newContent(1<<10)); getErrorCode(err) != "SlowDown" {
-			if err = fmt.Errorf("PUT returned error code %q, expected SlowDown", getErrorCode(err)); len(connections) > 64 {
+			err = fmt.Errorf("PUT returned error code %q, expected SlowDown", getErrorCode(err))
+			if len(connections) > 64 {
 				return poll.NewPermanentError(err)
 			}
 			return err
@@ -161,7 +166,9 @@ func testUnreachableDataIsUnavailable(t *testing.T, f *fixture) {
 	testcheck.RequireNoError(t, err)
 	defer open.Body.Close()
 
-	nodes, err := f.cluster.ListNames(func(process devcluster.Process) bool { return process.Role == devcluster.RoleNode })
+	nodes, err := f.cluster.ListNames(func(process devcluster.Process) bool {
+		return process.Role == devcluster.RoleNode
+	})
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, f.cluster.Kill(nodes[20:]...))
 	received, err := io.ReadAll(open.Body)

@@ -105,7 +105,8 @@ func parseKey(host, escapedPath, domain string) (string, error) {
 	}
 	key := strings.TrimPrefix(path, "/")
 	if bucket := getHostBucket(host, domain); bucket == "" {
-		if bucket, key, _ = strings.Cut(key, "/"); bucket == "" && key != "" {
+		bucket, key, _ = strings.Cut(key, "/")
+		if bucket == "" && key != "" {
 			return "", s3err.GetAPIError(s3err.ErrInvalidURI)
 		}
 	}
@@ -162,7 +163,8 @@ var unsupportedHeaders = []unsupportedHeader{
 
 func findUnsupportedHeader(name []byte) *unsupportedHeader {
 	for index := range unsupportedHeaders {
-		if prefix := unsupportedHeaders[index].prefix; len(name) >= len(prefix) && strings.EqualFold(string(name[:len(prefix)]), prefix) {
+		prefix := unsupportedHeaders[index].prefix
+		if len(name) >= len(prefix) && strings.EqualFold(string(name[:len(prefix)]), prefix) {
 			return &unsupportedHeaders[index]
 		}
 	}
@@ -174,7 +176,9 @@ func checkHeaders(headers iter.Seq2[[]byte, []byte]) error {
 	for name, value := range headers {
 		rule := findUnsupportedHeader(name)
 		if rule != nil && len(value) > 0 &&
-			!slices.ContainsFunc(rule.acceptedValues, func(accepted string) bool { return bytes.EqualFold(value, []byte(accepted)) }) {
+			!slices.ContainsFunc(rule.acceptedValues, func(accepted string) bool {
+				return bytes.EqualFold(value, []byte(accepted))
+			}) {
 			return newNotImplementedError("%s (header %s)", rule.feature, name)
 		}
 	}

@@ -27,12 +27,17 @@ func (s adminServer) GetReplicationStatus(context.Context, *pb.GetReplicationSta
 	membership := h.node.GetMembership()
 	fitness := h.getFitnessStatus()
 	status := &pb.ReplicationStatus{
-		Name: h.config.Name, FeatureVersion: h.config.FeatureVersion, Fitness: fitness.State, Problems: fitness.Problems,
-		Membership: &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
+		Name:           h.config.Name,
+		FeatureVersion: h.config.FeatureVersion,
+		Fitness:        fitness.State,
+		Problems:       fitness.Problems,
+		Membership:     &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
 	}
 	for _, member := range h.listMembers() {
 		status.Membership.Members = append(status.Membership.Members, &pb.Member{
-			Name: member.Name, Address: member.Address, IsLeaving: consensus.FindMember(membership, member.Name).GetIsLeaving(),
+			Name:      member.Name,
+			Address:   member.Address,
+			IsLeaving: consensus.FindMember(membership, member.Name).GetIsLeaving(),
 		})
 	}
 	for id := range ids.GroupID(len(h.groups)) {

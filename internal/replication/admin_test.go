@@ -100,7 +100,8 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 	cluster.expectAllOn(survivor, "old")
 	client := pb.NewCoordinatorAdminClient(cluster.connect(survivor))
 	request := &pb.OverrideRecoveryRequest{ExcludedMembers: []string{lost[0].Name, lost[1].Name}}
-	if _, err := client.OverrideRecovery(t.Context(), request); err == nil || !strings.Contains(err.Error(), "is reachable") {
+	_, err := client.OverrideRecovery(t.Context(), request)
+	if err == nil || !strings.Contains(err.Error(), "is reachable") {
 		t.Errorf("excluding running members returned %v, expected a refusal", err)
 	}
 	cluster.stop(lost...)
@@ -117,7 +118,9 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 		}
 		return err == nil
 	})
-	cluster.waitUntil("the control group has a leader", func() bool { return cluster.findLeader(ids.ControlGroup) != nil })
+	cluster.waitUntil("the control group has a leader", func() bool {
+		return cluster.findLeader(ids.ControlGroup) != nil
+	})
 	request.IsControlOnly = false
 	if _, err := client.OverrideRecovery(t.Context(), request); err != nil {
 		t.Fatal(err)
@@ -155,7 +158,9 @@ func (c *testCluster) downloadDumps() (dumps [][]byte, infos []replication.DumpI
 func newRestoreConfig(cluster *testCluster, dumps [][]byte) replication.RestoreConfig {
 	return replication.RestoreConfig{
 		BootstrapConfig: cluster.config,
-		OpenDump:        func(id ids.GroupID) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(dumps[id])), nil },
+		OpenDump: func(id ids.GroupID) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(dumps[id])), nil
+		},
 		Amend: func(id ids.GroupID, transaction kv.Transaction, _ clustertime.Time) error {
 			value, _, err := transaction.Get([]byte("key"))
 			transaction.Set([]byte("copy"), value)
@@ -176,11 +181,13 @@ func TestRestoredClusterContinuesFromDumps(t *testing.T) {
 	restored.config.StartTime = testStartTime.Add(-time.Hour)
 	first := restored.members[0]
 	truncated := [][]byte{dumps[0], dumps[1], dumps[2][:len(dumps[2])-1]}
-	if err := replication.Restore(t.Context(), first.directory, first.Name, newRestoreConfig(restored, truncated)); !errors.Is(err, replication.ErrCorruptDump) {
+	err := replication.Restore(t.Context(), first.directory, first.Name, newRestoreConfig(restored, truncated))
+	if !errors.Is(err, replication.ErrCorruptDump) {
 		t.Errorf("Restore from a truncated dump returned %v, expected %v", err, replication.ErrCorruptDump)
 	}
 	swapped := [][]byte{dumps[0], dumps[2], dumps[1]}
-	if err := replication.Restore(t.Context(), first.directory, first.Name, newRestoreConfig(restored, swapped)); err == nil || !strings.Contains(err.Error(), "is of group shard-1") {
+	err = replication.Restore(t.Context(), first.directory, first.Name, newRestoreConfig(restored, swapped))
+	if err == nil || !strings.Contains(err.Error(), "is of group shard-1") {
 		t.Errorf("Restore from swapped dumps returned %v, expected a refusal", err)
 	}
 	for _, member := range restored.members {
@@ -191,7 +198,8 @@ func TestRestoredClusterContinuesFromDumps(t *testing.T) {
 	restored.expectAll("copy", value)
 	_, restoredInfos := restored.downloadDumps()
 	for id, actual := range restoredInfos {
-		if dumped := infos[id]; actual.RowCount != 2 || actual.Index <= dumped.Index || actual.Time < dumped.Time || actual.ClusterID == dumped.ClusterID {
+		dumped := infos[id]
+		if actual.RowCount != 2 || actual.Index <= dumped.Index || actual.Time < dumped.Time || actual.ClusterID == dumped.ClusterID {
 			t.Errorf("restored group is %+v, expected 2 rows and a new cluster that continues from %+v", actual, dumped)
 		}
 	}

@@ -142,7 +142,8 @@ func restoreReplica(ctx context.Context, state *storage.State, replica *storage.
 		return nil, fmt.Errorf("the dump is of group %s", group)
 	}
 	dumped = dump.Header.State
-	if shardCount := len(dumped.Membership.GetAssignments()) - 1; replica.Group == ids.ControlGroup && shardCount != config.ShardCount {
+	shardCount := len(dumped.Membership.GetAssignments()) - 1
+	if replica.Group == ids.ControlGroup && shardCount != config.ShardCount {
 		return nil, fmt.Errorf("the dumped cluster has %d shards, but the new one has %d", shardCount, config.ShardCount)
 	}
 	if replica.Rows, err = state.Stage(ctx, dump); err != nil {

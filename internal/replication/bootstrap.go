@@ -56,7 +56,8 @@ func foundCluster(directory, name string, config BootstrapConfig, install func(*
 		if disk.state.GetGroup(id).GetRecord().State != nil {
 			return fmt.Errorf("directory %s already holds a replica of group %s", directory, id)
 		}
-		if initial := consensus.NewInitialReplica(membership, id, name, clusterID, config.StartTime); initial.State != nil {
+		initial := consensus.NewInitialReplica(membership, id, name, clusterID, config.StartTime)
+		if initial.State != nil {
 			initial.State.FeatureVersion = max(initial.State.FeatureVersion, config.FeatureVersion)
 			replicas = append(replicas, storage.Replacement{Group: id, ReplicaID: initial.ReplicaID, State: initial.State})
 		}

@@ -22,7 +22,9 @@ func TestLeaderOfABusyShardGivesUpItsOtherShards(t *testing.T) {
 		for range readsPerRound {
 			reads.Go(func() {
 				// A refused read only lowers the load.
-				_ = leader.host.GetGroup(busyGroup).Read(t.Context(), func(kv.Reader, clustertime.Time) error { return nil })
+				_ = leader.host.GetGroup(busyGroup).Read(t.Context(), func(kv.Reader, clustertime.Time) error {
+					return nil
+				})
 			})
 		}
 		reads.Wait()

@@ -106,8 +106,10 @@ func NewCounters(record *reputation.Record) *Counters {
 
 // CopyTo sets the corresponding fields of reputation.
 func (counters *Counters) CopyTo(record *reputation.Record) {
-	record.Score, record.Passed = reputation.Score(counters.GetScore()), counters.GetPassed()
-	record.RandomPassed, record.Vetted = counters.GetRandomPassed(), counters.GetVetted()
+	record.Score = reputation.Score(counters.GetScore())
+	record.Passed = counters.GetPassed()
+	record.RandomPassed = counters.GetRandomPassed()
+	record.Vetted = counters.GetVetted()
 	record.FirstPassAt = clustertime.Time(counters.GetFirstPassAt())
 	record.LastPassAt = clustertime.Time(counters.GetLastPassAt())
 }
@@ -147,12 +149,16 @@ func NewHistory(record *reputation.Record) *History {
 
 // CopyTo sets the corresponding fields of reputation.
 func (history *History) CopyTo(record *reputation.Record) {
-	record.Failed, record.Status = history.GetFailed(), reputation.Status(history.GetStatus())
-	record.StatusChangedAt, record.StatusReason = clustertime.Time(history.GetStatusChangedAt()), history.GetStatusReason()
-	record.ScrubReportCount, record.ScrubWindowStart = history.GetScrubReportCount(), clustertime.Time(
+	record.Failed = history.GetFailed()
+	record.Status = reputation.Status(history.GetStatus())
+	record.StatusChangedAt = clustertime.Time(history.GetStatusChangedAt())
+	record.StatusReason = history.GetStatusReason()
+	record.ScrubReportCount = history.GetScrubReportCount()
+	record.ScrubWindowStart = clustertime.Time(
 		history.GetScrubWindowStart(),
 	)
-	record.Pending, record.Failures = nil, nil
+	record.Pending = nil
+	record.Failures = nil
 	for _, pending := range history.GetPendingChallenges() {
 		record.Pending = append(record.Pending, reputation.PendingChallenge{
 			Challenge:           pending.Challenge.toChallenge(),

@@ -37,7 +37,8 @@ func TestSettingsDocumentMatchesTheDefinitions(t *testing.T) {
 func TestEveryAlertHasARunbook(t *testing.T) {
 	rules := readRepositoryFile(t, rulesPath)
 	alerts := listMatches(t, `(?m)- alert: (\w+)$`, rules)
-	if sections := listMatches(t, `(?m)^## (\w+)\n\n[^#\n]`, readRepositoryFile(t, "docs/runbooks.md")); !slices.Equal(alerts, sections) {
+	sections := listMatches(t, `(?m)^## (\w+)\n\n[^#\n]`, readRepositoryFile(t, "docs/runbooks.md"))
+	if !slices.Equal(alerts, sections) {
 		t.Errorf("the runbooks are %v, expected %v", sections, alerts)
 	}
 	for _, rule := range strings.Split(rules, "- alert: ")[1:] {
@@ -46,7 +47,8 @@ func TestEveryAlertHasARunbook(t *testing.T) {
 			t.Errorf("alert %s lacks the annotation %q", name, link)
 		}
 	}
-	if used, recorded := listMatches(t, `(\w+:\w+:\w+)`, rules), listMatches(t, `- record: (\S+)`, rules); !slices.Equal(used, recorded) {
+	used, recorded := listMatches(t, `(\w+:\w+:\w+)`, rules), listMatches(t, `- record: (\S+)`, rules)
+	if !slices.Equal(used, recorded) {
 		t.Errorf("the rules use the recorded series %v, expected %v", used, recorded)
 	}
 }
@@ -78,7 +80,8 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		path, unit := filepath.Join(t.TempDir(), name), readRepositoryFile(t, "deploy/systemd/"+name)
 		testcheck.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/local/bin", binaryDirectory)), 0o644))
 		// An unknown directive is only a warning.
-		if output, err := exec.Command(analyzer, "verify", path).CombinedOutput(); err != nil || strings.Contains(string(output), name) {
+		output, err := exec.Command(analyzer, "verify", path).CombinedOutput()
+		if err != nil || strings.Contains(string(output), name) {
 			t.Errorf("systemd-analyze verify %s: %v\n%s", name, err, output)
 		}
 	}

@@ -112,7 +112,10 @@ func TestMetricsAndDashboardDescribeARealCluster(t *testing.T) {
 				}
 			}
 			for name, expected := range map[string]float64{
-				"nimbara_shard_segments": objectCount, "nimbara_shard_segments_by_health": objectCount, "nimbara_nodes": nodeCount, "nimbara_repair_threshold": 52,
+				"nimbara_shard_segments":           objectCount,
+				"nimbara_shard_segments_by_health": objectCount,
+				"nimbara_nodes":                    nodeCount,
+				"nimbara_repair_threshold":         52,
 			} {
 				if sums[name] != expected {
 					return fmt.Errorf("the sum of %s over all coordinators is %g, expected %g", name, sums[name], expected)

@@ -28,8 +28,11 @@ type site struct {
 
 func newSite(t *testing.T) *site {
 	return &site{
-		t: t, binaryDirectory: devtest.Reserve(t).BinaryDirectory, directory: t.TempDir(), processes: map[string]*exec.Cmd{},
-		addressFormat: fmt.Sprintf("127.%d.%%d.%d", 1+rand.IntN(254), 1+rand.IntN(254)),
+		t:               t,
+		binaryDirectory: devtest.Reserve(t).BinaryDirectory,
+		directory:       t.TempDir(),
+		processes:       map[string]*exec.Cmd{},
+		addressFormat:   fmt.Sprintf("127.%d.%%d.%d", 1+rand.IntN(254), 1+rand.IntN(254)),
 	}
 }
 

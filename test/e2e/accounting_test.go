@@ -40,7 +40,10 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 	t.Parallel()
 	// Only the killed node becomes unpaid, also on a machine that stalls the others.
 	cluster := startAuditCluster(t, map[string]string{
-		"accounting.interval": "200ms", "accounting.node_pay_per_tb_month": "1000000000", "node.offline_timeout": "15s", "containment.overdue": "1h",
+		"accounting.interval":              "200ms",
+		"accounting.node_pay_per_tb_month": "1000000000",
+		"node.offline_timeout":             "15s",
+		"containment.overdue":              "1h",
 	})
 	first := decodeAdminOutput[ledgeradmin.Period](t, cluster.Cluster, "ledger", "close")
 	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[0].Name))
@@ -52,14 +55,16 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 	waitForLedgerIntervals(t, cluster.Cluster, 2)
 	period := decodeAdminOutput[ledgeradmin.Period](t, cluster.Cluster, "ledger", "close")
 	periodFlag := fmt.Sprint("--period=", period.Number)
-	if repeated := decodeAdminOutput[ledgeradmin.Period](t, cluster.Cluster, "ledger", "close", periodFlag); repeated != period || !period.Start.Equal(first.End) {
+	repeated := decodeAdminOutput[ledgeradmin.Period](t, cluster.Cluster, "ledger", "close", periodFlag)
+	if repeated != period || !period.Start.Equal(first.End) {
 		t.Fatalf("closed %+v, then %+v, then %+v; expected adjacent periods and an idempotent close", first, period, repeated)
 	}
 
 	// The holdings were constant, so each total is exactly the bytes times the period.
 	milliseconds := period.Milliseconds
 	accounts := decodeAdminOutput[ledgeradmin.Statement](t, cluster.Cluster, "ledger", "accounts", periodFlag)
-	if expected := big.NewInt(auditObjectCount * auditObjectSize * milliseconds); len(accounts.Lines) != 1 || accounts.Lines[0].ByteMilliseconds.Cmp(expected) != 0 {
+	expected := big.NewInt(auditObjectCount * auditObjectSize * milliseconds)
+	if len(accounts.Lines) != 1 || accounts.Lines[0].ByteMilliseconds.Cmp(expected) != 0 {
 		t.Fatalf("the account statement is %+v, expected one line of %d byte-milliseconds", accounts, expected)
 	}
 	pieceBytes := map[string]int64{}

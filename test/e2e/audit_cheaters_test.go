@@ -65,7 +65,9 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	for index, cheater := range cheaters {
 		report := cluster.waitForState(index, fleet.StateDisqualified)
 		t.Logf("the node that %s was disqualified within %s: %s", cheater.name, time.Since(startTime).Round(time.Second), report.Verdict.Reason)
-		if !slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool { return slices.Contains(cheater.expectedCauses, failure.Cause) }) {
+		if !slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool {
+			return slices.Contains(cheater.expectedCauses, failure.Cause)
+		}) {
 			t.Errorf("the node that %s has failures %+v, expected a cause in %v", cheater.name, report.Failures, cheater.expectedCauses)
 		}
 	}
@@ -73,12 +75,15 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	if err := <-overwriteResult; !errors.Is(err, context.Canceled) {
 		t.Errorf("overwriting objects during the audits: %v", err)
 	}
-	if output := string(cluster.Run(t, "nimbara", "admin", "node", "show", cluster.nodes[0].NodeID)); !strings.Contains(output, "not_found") {
+	output := string(cluster.Run(t, "nimbara", "admin", "node", "show", cluster.nodes[0].NodeID))
+	if !strings.Contains(output, "not_found") {
 		t.Errorf("admin node show printed no evidence:\n%s", output)
 	}
 
 	testcheck.RequireNoError(t, errors.Join(cluster.Start(killed), cluster.Resume(paused)))
 	cluster.requireNoPenalty(cheaterIndexes...)
 	testcheck.RequireNoError(t, cluster.Admin.SetSettings(t.Context(), map[string]string{"repair.threshold": "80"}))
-	cluster.WaitForStatus(t, "the cheaters' pieces to be rebuilt", func(status admin.Status) bool { return status.Segments.MinHealth == ids.TotalPieces })
+	cluster.WaitForStatus(t, "the cheaters' pieces to be rebuilt", func(status admin.Status) bool {
+		return status.Segments.MinHealth == ids.TotalPieces
+	})
 }

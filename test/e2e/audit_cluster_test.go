@@ -52,7 +52,9 @@ func fillAuditCluster(t *testing.T, empty *devtest.Cluster) *auditCluster {
 		uploads.Go(func() error { return cluster.putObject(t.Context(), index) })
 	}
 	testcheck.RequireNoError(t, uploads.Wait())
-	cluster.waitForAllNodes("pieces and a passed audit", nil, func(node admin.Node) bool { return node.PieceCount > 0 && node.AuditsPassed > 0 })
+	cluster.waitForAllNodes("pieces and a passed audit", nil, func(node admin.Node) bool {
+		return node.PieceCount > 0 && node.AuditsPassed > 0
+	})
 	return cluster
 }
 
@@ -107,7 +109,9 @@ func (cluster *auditCluster) waitForAllNodes(description string, cheaterIndexes 
 	devtest.WaitUntil(cluster.t, func(ctx context.Context) (err error) {
 		nodes, err = cluster.Admin.ListNodes(ctx)
 		nodes = slices.DeleteFunc(nodes, func(node admin.Node) bool {
-			return slices.ContainsFunc(cheaterIndexes, func(index int) bool { return cluster.nodes[index].NodeID == node.NodeID.String() })
+			return slices.ContainsFunc(cheaterIndexes, func(index int) bool {
+				return cluster.nodes[index].NodeID == node.NodeID.String()
+			})
 		})
 		for _, node := range nodes {
 			if !matches(node) {

@@ -21,13 +21,21 @@ func TestPendingChallengesSurviveFailover(t *testing.T) {
 	cluster := startAuditCluster(t, map[string]string{"containment.deadline": "1h", "containment.overdue": "5s"})
 	cluster.restartNode(hungIndex, "stall")
 	cluster.restartNode(wipedIndex, "stall-missing", "--drop", "1")
-	owed := cluster.waitForNode(wipedIndex, "a pending challenge", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 }).Owed[0]
+	owed := cluster.waitForNode(wipedIndex, "a pending challenge", func(report admin.NodeAudit) bool {
+		return len(report.Owed) > 0
+	}).Owed[0]
 	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[wipedIndex].Name))
-	status := cluster.WaitForStatus(t, "an offline node", func(status admin.Status) bool { return status.Nodes[fleet.StateOffline] > 0 })
-	leader := status.Coordinators[slices.IndexFunc(status.Coordinators, func(coordinator router.Coordinator) bool { return coordinator.LeadsControl })]
+	status := cluster.WaitForStatus(t, "an offline node", func(status admin.Status) bool {
+		return status.Nodes[fleet.StateOffline] > 0
+	})
+	leader := status.Coordinators[slices.IndexFunc(status.Coordinators, func(coordinator router.Coordinator) bool {
+		return coordinator.LeadsControl
+	})]
 	testcheck.RequireNoError(t, cluster.Kill(leader.Name))
 
-	hung := cluster.waitForNode(hungIndex, "an overdue pending challenge", func(report admin.NodeAudit) bool { return report.State == fleet.StateContained && !report.Paid })
+	hung := cluster.waitForNode(hungIndex, "an overdue pending challenge", func(report admin.NodeAudit) bool {
+		return report.State == fleet.StateContained && !report.Paid
+	})
 	testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount))
 	cluster.restartNode(wipedIndex, "")
 	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report admin.NodeAudit) bool {
@@ -37,21 +45,25 @@ func TestPendingChallengesSurviveFailover(t *testing.T) {
 	})
 	cluster.restartNode(hungIndex, "")
 	cluster.requireNoPenalty(wipedIndex)
-	if recovered := cluster.runNodeCommand("show", hungIndex); !recovered.Paid || recovered.PieceCount != hung.PieceCount {
+	recovered := cluster.runNodeCommand("show", hungIndex)
+	if !recovered.Paid || recovered.PieceCount != hung.PieceCount {
 		t.Errorf("the recovered node is %+v, expected it to be paid for %d pieces", recovered, hung.PieceCount)
 	}
 	for _, step := range []struct {
 		action      string
 		isSuspended bool
 	}{{"suspend", true}, {"reinstate", false}} {
-		if report := cluster.runNodeCommand(step.action, operatorIndex); (report.State == fleet.StateSuspended) != step.isSuspended {
+		report := cluster.runNodeCommand(step.action, operatorIndex)
+		if (report.State == fleet.StateSuspended) != step.isSuspended {
 			t.Errorf("state is %s after admin node %s", report.State, step.action)
 		}
 	}
 }
 
 func hasAlert(status admin.Status, text string) bool {
-	return slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool { return strings.Contains(alert.Message, text) })
+	return slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool {
+		return strings.Contains(alert.Message, text)
+	})
 }
 
 // The worker reaches only a tenth of the nodes, then dies. Later the whole cluster
@@ -70,9 +82,13 @@ func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
 
 	unreachable := cluster.listNames(auditNodeCount/10, auditNodeCount)
 	testcheck.RequireNoError(t, cluster.Pause(unreachable...))
-	cluster.WaitForStatus(t, "the circuit breaker alert", func(status admin.Status) bool { return hasAlert(status, "circuit breaker") })
+	cluster.WaitForStatus(t, "the circuit breaker alert", func(status admin.Status) bool {
+		return hasAlert(status, "circuit breaker")
+	})
 	testcheck.RequireNoError(t, cluster.Kill("worker-0"))
-	cluster.WaitForStatus(t, "the alert about workers", func(status admin.Status) bool { return hasAlert(status, "no worker") })
+	cluster.WaitForStatus(t, "the alert about workers", func(status admin.Status) bool {
+		return hasAlert(status, "no worker")
+	})
 	testcheck.RequireNoError(t, errors.Join(cluster.Resume(unreachable...), cluster.Start("worker-0")))
 	cluster.requireNoPenalty()
 	cluster.WaitForStatus(t, "no audit alert", func(status admin.Status) bool {
@@ -80,11 +96,15 @@ func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
 	})
 
 	testcheck.RequireNoError(t, cluster.Down())
-	services, err := cluster.ListNames(func(process devcluster.Process) bool { return process.Role != devcluster.RoleNode })
+	services, err := cluster.ListNames(func(process devcluster.Process) bool {
+		return process.Role != devcluster.RoleNode
+	})
 	testcheck.RequireNoError(t, errors.Join(err, cluster.Start(services...)))
 	const batchSize = 33
 	for firstIndex := 0; firstIndex < auditNodeCount; firstIndex += batchSize {
-		cluster.waitForNode(auditNodeCount-1, "a new pending challenge", func(report admin.NodeAudit) bool { return len(report.Owed) > firstIndex/batchSize })
+		cluster.waitForNode(auditNodeCount-1, "a new pending challenge", func(report admin.NodeAudit) bool {
+			return len(report.Owed) > firstIndex/batchSize
+		})
 		testcheck.RequireNoError(t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...))
 	}
 	if count := countPieces(); count != expectedCount {

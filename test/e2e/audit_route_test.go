@@ -52,22 +52,33 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 	t.Parallel()
 	const honestIndex, wipedIndex, stallingIndex = 0, 1, 2
 	cluster := startAuditCluster(t, map[string]string{
-		"containment.overdue": "2s", "containment.deadline": "4s", "reputation.disqualify_delay": "2s", "audit.timeout": "2s", "repair.paused": "true",
-		"service.interval": "300ms",
+		"containment.overdue":         "2s",
+		"containment.deadline":        "4s",
+		"reputation.disqualify_delay": "2s",
+		"audit.timeout":               "2s",
+		"repair.paused":               "true",
+		"service.interval":            "300ms",
 	})
 	restoreRoute := cluster.replaceWorker(honestIndex, wipedIndex, stallingIndex)
-	cluster.waitForNode(honestIndex, "a pending challenge", func(report admin.NodeAudit) bool { return len(report.Owed) > 0 })
+	cluster.waitForNode(honestIndex, "a pending challenge", func(report admin.NodeAudit) bool {
+		return len(report.Owed) > 0
+	})
 	cluster.restartNode(wipedIndex, "", "--drop", "1")
 	cluster.restartNode(stallingIndex, "stall-missing", "--drop", "1")
-	cluster.WaitForStatus(t, "the alert about the route", func(status admin.Status) bool { return hasAlert(status, "but not the workers") })
+	cluster.WaitForStatus(t, "the alert about the route", func(status admin.Status) bool {
+		return hasAlert(status, "but not the workers")
+	})
 
 	for index, cause := range map[int]string{wipedIndex: "not_found", stallingIndex: "deadline_exceeded"} {
 		report := cluster.waitForState(index, fleet.StateDisqualified)
-		if !slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool { return failure.Cause == cause }) {
+		if !slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool {
+			return failure.Cause == cause
+		}) {
 			t.Errorf("node %d has the failures %+v, expected the cause %s", index, report.Failures, cause)
 		}
 	}
-	if honest := cluster.runNodeCommand("show", honestIndex); honest.State != fleet.StateContained || honest.Paid || len(honest.Failures) > 0 {
+	honest := cluster.runNodeCommand("show", honestIndex)
+	if honest.State != fleet.StateContained || honest.Paid || len(honest.Failures) > 0 {
 		t.Errorf("the honest node is %+v, expected it to be contained and unpaid, without a failure", honest)
 	}
 	restoreRoute()

@@ -73,7 +73,9 @@ func TestOneWorkersBrokenRouteContainsNoNode(t *testing.T) {
 			})
 			cluster.requireNoPenalty()
 			restoreRoute()
-			cluster.WaitForStatus(t, "no alert", func(status admin.Status) bool { return !hasAlert(status, "failed to read") })
+			cluster.WaitForStatus(t, "no alert", func(status admin.Status) bool {
+				return !hasAlert(status, "failed to read")
+			})
 		})
 	}
 }

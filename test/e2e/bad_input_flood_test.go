@@ -127,7 +127,8 @@ func testCoordinatorSurvivesFlood(t *testing.T, cluster *smallCluster) {
 func floodCoordinator(t *testing.T, cluster *smallCluster) {
 	const connectionCount, requestsPerConnection = 16, 16
 	incomplete := append(binary.BigEndian.AppendUint32([]byte{0}, grpcserver.MaxCustomerMessageSize), make([]byte, grpcserver.MaxCustomerMessageSize-1)...)
-	initialHeap, initialResident := readLiveHeapSize(t, cluster.coordinator), readPeakResidentSize(t, cluster.coordinator)
+	initialHeap := readLiveHeapSize(t, cluster.coordinator)
+	initialResident := readPeakResidentSize(t, cluster.coordinator)
 	ctx, cancel := context.WithTimeout(t.Context(), devtest.WaitTimeout)
 	var requests sync.WaitGroup
 	defer requests.Wait()

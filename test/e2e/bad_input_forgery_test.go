@@ -48,9 +48,13 @@ func (cluster *smallCluster) listGrants(t *testing.T, segmentID []byte, orders *
 	}
 	for index, node := range resolved.GetNodes() {
 		grants = append(grants, grant{alias: node.GetAlias(), node: piecerpc.Node{ID: ids.NodeID(node.GetNodeId()), Address: node.GetAddress()}, order: order.Order{
-			Action: action, Piece: ids.PieceID{Segment: ids.SegmentID(segmentID), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
-			SizeLimit: orders.GetSizeLimit(), Expiry: clustertime.Time(orders.GetExpiry()), CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
-			KeyVersion: uint16(orders.GetKeyVersions()[index]), MAC: order.MAC(orders.GetMacs()[index*order.MACSize:]),
+			Action:         action,
+			Piece:          ids.PieceID{Segment: ids.SegmentID(segmentID), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
+			SizeLimit:      orders.GetSizeLimit(),
+			Expiry:         clustertime.Time(orders.GetExpiry()),
+			CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
+			KeyVersion:     uint16(orders.GetKeyVersions()[index]),
+			MAC:            order.MAC(orders.GetMacs()[index*order.MACSize:]),
 		}})
 	}
 	return grants
@@ -94,8 +98,10 @@ func (upload *manualUpload) storePieces(t *testing.T) *metadatapb.CommitObjectRe
 		if result.Status != piecerpc.StatusOK {
 			t.Fatalf("put of piece %s has status %s, expected %s", target.order.Piece, result.Status, piecerpc.StatusOK)
 		}
-		receipts.PieceNumbers, receipts.Aliases = append(receipts.PieceNumbers, byte(target.order.Piece.Number)), append(receipts.Aliases, target.alias)
-		receipts.KeyVersions, receipts.Macs = append(receipts.KeyVersions, uint32(result.Receipt.KeyVersion)), append(receipts.Macs, result.Receipt.MAC[:]...)
+		receipts.PieceNumbers = append(receipts.PieceNumbers, byte(target.order.Piece.Number))
+		receipts.Aliases = append(receipts.Aliases, target.alias)
+		receipts.KeyVersions = append(receipts.KeyVersions, uint32(result.Receipt.KeyVersion))
+		receipts.Macs = append(receipts.Macs, result.Receipt.MAC[:]...)
 	}
 	return &metadatapb.CommitObjectRequest{BucketId: upload.cluster.bucketID, Key: upload.key, Content: &metadatapb.Content{Segment: &metadatapb.UploadedSegment{
 		Ticket: upload.begin.GetTicket(), Size: uint32(upload.size), Root: upload.encoded.Root[:], Receipts: receipts,
@@ -109,16 +115,24 @@ func testForgedOrdersAreRefused(t *testing.T, cluster *smallCluster) {
 		modify   func(*piecerpc.PutItem)
 		expected piecerpc.Status
 	}{
-		"unmodified":            {func(*piecerpc.PutItem) {}, piecerpc.StatusOK},
-		"MAC":                   {func(item *piecerpc.PutItem) { item.Order.MAC[0]++ }, piecerpc.StatusInvalidOrder},
-		"segment":               {func(item *piecerpc.PutItem) { item.Order.Piece.Segment[15]++ }, piecerpc.StatusInvalidOrder},
-		"size limit":            {func(item *piecerpc.PutItem) { item.Order.SizeLimit++ }, piecerpc.StatusInvalidOrder},
-		"expiry":                {func(item *piecerpc.PutItem) { item.Order.Expiry++ }, piecerpc.StatusInvalidOrder},
-		"commit deadline":       {func(item *piecerpc.PutItem) { item.Order.CommitDeadline++ }, piecerpc.StatusInvalidOrder},
-		"order of another node": {func(item *piecerpc.PutItem) { *item = upload.newPutItem(upload.grants[1]) }, piecerpc.StatusInvalidOrder},
-		"data above the limit":  {func(item *piecerpc.PutItem) { item.Data = append(item.Data, item.Data...) }, piecerpc.StatusTooLarge},
-		"data":                  {func(item *piecerpc.PutItem) { item.Data[0]++ }, piecerpc.StatusInvalidPiece},
-		"share size":            {func(item *piecerpc.PutItem) { item.ShareSize = 0 }, piecerpc.StatusInvalidPiece},
+		"unmodified": {func(*piecerpc.PutItem) {}, piecerpc.StatusOK},
+		"MAC":        {func(item *piecerpc.PutItem) { item.Order.MAC[0]++ }, piecerpc.StatusInvalidOrder},
+		"segment": {func(item *piecerpc.PutItem) {
+			item.Order.Piece.Segment[15]++
+		}, piecerpc.StatusInvalidOrder},
+		"size limit": {func(item *piecerpc.PutItem) { item.Order.SizeLimit++ }, piecerpc.StatusInvalidOrder},
+		"expiry":     {func(item *piecerpc.PutItem) { item.Order.Expiry++ }, piecerpc.StatusInvalidOrder},
+		"commit deadline": {func(item *piecerpc.PutItem) {
+			item.Order.CommitDeadline++
+		}, piecerpc.StatusInvalidOrder},
+		"order of another node": {func(item *piecerpc.PutItem) {
+			*item = upload.newPutItem(upload.grants[1])
+		}, piecerpc.StatusInvalidOrder},
+		"data above the limit": {func(item *piecerpc.PutItem) {
+			item.Data = append(item.Data, item.Data...)
+		}, piecerpc.StatusTooLarge},
+		"data":       {func(item *piecerpc.PutItem) { item.Data[0]++ }, piecerpc.StatusInvalidPiece},
+		"share size": {func(item *piecerpc.PutItem) { item.ShareSize = 0 }, piecerpc.StatusInvalidPiece},
 	} {
 		item := upload.newPutItem(target)
 		test.modify(&item)
@@ -153,8 +167,12 @@ func testForgedAndReplayedWritesAreRefused(t *testing.T, cluster *smallCluster) 
 		modify   func(*metadatapb.CommitObjectRequest, *metadatapb.UploadedSegment)
 		expected error
 	}{
-		"ticket for another key": {func(request *metadatapb.CommitObjectRequest, _ *metadatapb.UploadedSegment) { request.Key = "other" }, objecterror.ErrInvalidTicket},
-		"modified ticket":        {func(_ *metadatapb.CommitObjectRequest, uploaded *metadatapb.UploadedSegment) { uploaded.Ticket[20]++ }, objecterror.ErrInvalidTicket},
+		"ticket for another key": {func(request *metadatapb.CommitObjectRequest, _ *metadatapb.UploadedSegment) {
+			request.Key = "other"
+		}, objecterror.ErrInvalidTicket},
+		"modified ticket": {func(_ *metadatapb.CommitObjectRequest, uploaded *metadatapb.UploadedSegment) {
+			uploaded.Ticket[20]++
+		}, objecterror.ErrInvalidTicket},
 		"forged receipts": {func(_ *metadatapb.CommitObjectRequest, uploaded *metadatapb.UploadedSegment) {
 			clear(uploaded.Receipts.Macs)
 		}, objecterror.ErrTooFewPieces},
@@ -199,7 +217,8 @@ func testExpiredWriteIsRefused(t *testing.T, cluster *smallCluster) {
 	commit := upload.storePieces(t)
 	applyAssignments(t, cluster.Cluster, "upload.commit_timeout=1m")
 	devtest.WaitUntil(t, func(context.Context) error {
-		if actual := cluster.putPiece(t, upload.grants[0].node, upload.newPutItem(upload.grants[0])).Status; actual != piecerpc.StatusExpiredOrder {
+		actual := cluster.putPiece(t, upload.grants[0].node, upload.newPutItem(upload.grants[0])).Status
+		if actual != piecerpc.StatusExpiredOrder {
 			return fmt.Errorf("status of the put is %s, expected %s", actual, piecerpc.StatusExpiredOrder)
 		}
 		_, err := cluster.metadata.SelectMoreNodes(cluster.newOwnerContext(t), &metadatapb.SelectMoreNodesRequest{BucketId: cluster.bucketID, Key: upload.key, Ticket: upload.begin.GetTicket()})

@@ -34,8 +34,13 @@ func TestLoadChecksEachOperation(t *testing.T) {
 		t.Run(string(operation), func(t *testing.T) {
 			t.Parallel()
 			result, err := load.Run(t.Context(), load.Options{
-				Options:   testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(40), Progress: t.Output()},
-				Operation: operation, UsesS3: true, ObjectSize: 1 << 10, MaxUploadBytes: 1 << 20, Concurrency: 2, Duration: time.Second,
+				Options:        testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(40), Progress: t.Output()},
+				Operation:      operation,
+				UsesS3:         true,
+				ObjectSize:     1 << 10,
+				MaxUploadBytes: 1 << 20,
+				Concurrency:    2,
+				Duration:       time.Second,
 			})
 			testcheck.RequireNoError(t, err)
 			if result.Operations == 0 || result.CPUMillisecondsPerOperation <= 0 {

@@ -60,10 +60,13 @@ func testClientConditions(t *testing.T, api *client.Client, bucket string) {
 	requireErrorIs(t, api.Delete(ctx, bucket, "key", client.Conditions{IfMatch: "other"}), client.ErrPreconditionFailed)
 
 	_, err = api.Update(ctx, bucket, "key", client.UpdateOptions{
-		ReplaceTags: true, Attributes: client.Attributes{Tags: map[string]string{"class": "cold"}}, Conditions: client.Conditions{IfVersion: first.Version},
+		ReplaceTags: true,
+		Attributes:  client.Attributes{Tags: map[string]string{"class": "cold"}},
+		Conditions:  client.Conditions{IfVersion: first.Version},
 	})
 	testcheck.RequireNoError(t, err)
-	if object, err := api.Head(ctx, bucket, "key"); err != nil || object.ETag != "first" || object.Attributes.Tags["class"] != "cold" {
+	object, err := api.Head(ctx, bucket, "key")
+	if err != nil || object.ETag != "first" || object.Attributes.Tags["class"] != "cold" {
 		t.Fatalf("Head returned %+v and %v, expected the first version with its new tag", object, err)
 	}
 	_, err = api.WithCredentials(client.Credentials{AccessKey: "unknown", SecretKey: "unknown"}).Head(ctx, bucket, "key")

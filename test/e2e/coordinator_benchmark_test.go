@@ -24,8 +24,12 @@ func TestCoordinatorBenchmarkCompletesEveryPhase(t *testing.T) {
 			Shape:      dataset.Shape{NodeCount: 200, SegmentCount: segmentCount, AccountCount: 10, MinHealth: 52},
 			ShardCount: 2, ReplicaCount: 3, Settings: map[string]string{"node.offline_timeout": "15s"},
 		},
-		CoordinatorCount: 3, Rates: coordinatorbench.Rates{Uploads: 10, Downloads: 30}, Duration: time.Second,
-		BinaryDirectory: binaryDirectory, ParentDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		CoordinatorCount: 3,
+		Rates:            coordinatorbench.Rates{Uploads: 10, Downloads: 30},
+		Duration:         time.Second,
+		BinaryDirectory:  binaryDirectory,
+		ParentDirectory:  t.TempDir(),
+		Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	testcheck.RequireNoError(t, err)
 	if result.RowCount != segmentCount || result.QueuedCount == 0 || result.PieceCount < 52*segmentCount || result.UploadsReadBack == 0 {

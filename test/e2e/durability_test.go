@@ -46,11 +46,13 @@ func TestReadsNeedExactly29GoodPieces(t *testing.T) {
 	testcheck.RequireNoError(t, cluster.Start("node-51"))
 	waitForOfflineCount(t, cluster, 51)
 	for _, bucket := range buckets {
-		if result := bucket.CheckAll(t.Context(), bucket.gateway, checkedConcurrency); result.LostCount != bucket.CountKeys() || result.WrongCount != 0 {
+		result := bucket.CheckAll(t.Context(), bucket.gateway, checkedConcurrency)
+		if result.LostCount != bucket.CountKeys() || result.WrongCount != 0 {
 			t.Errorf("with 28 good pieces, %d of %d reads failed and %d were wrong, expected all to fail", result.LostCount, bucket.CountKeys(), result.WrongCount)
 		}
 	}
-	if report := runVerify(t, cluster); report.Unrecoverable != 14 || report.MinVerifiedPieces != 28 || report.CorruptPieces != 14 {
+	report := runVerify(t, cluster)
+	if report.Unrecoverable != 14 || report.MinVerifiedPieces != 28 || report.CorruptPieces != 14 {
 		t.Errorf("admin verify reported %+v, expected 14 segments with 28 verified pieces and 1 corrupt piece each", report)
 	}
 
@@ -79,7 +81,8 @@ func TestUploadsNeedExactly35Nodes(t *testing.T) {
 	requireRefusal(client.ErrTooFewPieces)
 	waitForOfflineCount(t, cluster, 1)
 	requireRefusal(client.ErrTooFewNodes)
-	if err := bucket.gateway.Put(t.Context(), "minimum", "refused", []byte("content")); err == nil || !strings.Contains(err.Error(), "503") {
+	err := bucket.gateway.Put(t.Context(), "minimum", "refused", []byte("content"))
+	if err == nil || !strings.Contains(err.Error(), "503") {
 		t.Fatalf("S3 PUT with 34 usable nodes returned %v, expected status 503", err)
 	}
 
@@ -109,7 +112,8 @@ func finishRepair(t *testing.T, cluster *devtest.Cluster, segmentCount int) {
 	cluster.WaitForStatus(t, "an empty queue and the expected segment count", func(status admin.Status) bool {
 		return status.Segments.BelowThreshold == 0 && status.Repair.Queued == 0 && status.Segments.Total == uint64(segmentCount)
 	})
-	if report := runVerify(t, cluster); report.Segments != segmentCount || report.BelowThreshold != 0 || report.MissingPieces+report.CorruptPieces != 0 {
+	report := runVerify(t, cluster)
+	if report.Segments != segmentCount || report.BelowThreshold != 0 || report.MissingPieces+report.CorruptPieces != 0 {
 		t.Fatalf("admin verify reported %+v, expected %d segments at or above the threshold", report, segmentCount)
 	}
 }

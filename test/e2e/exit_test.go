@@ -98,7 +98,9 @@ func TestExitIsBlockedUntilThereIsASpareNode(t *testing.T) {
 		return status.State == string(fleet.StateExiting) && status.Exit.RemainingPieceCount == 20 && strings.Contains(status.Exit.Blocker, "no eligible node")
 	})
 	startAdditionalNode(t, nodes[0])
-	waitForOwnerStatus(t, cluster, nodes[0], "a completed exit", func(status *storagenode.NetworkStatus) bool { return status.State == string(fleet.StateExited) })
+	waitForOwnerStatus(t, cluster, nodes[0], "a completed exit", func(status *storagenode.NetworkStatus) bool {
+		return status.State == string(fleet.StateExited)
+	})
 	requireNoListedPiece(t, cluster, nodes[0].Name)
 	bucket.requireAllReadable(t)
 }
@@ -110,11 +112,14 @@ func TestExitOfWipedNodeEndsInDisqualification(t *testing.T) {
 	cluster.restartNode(0, "error", "--drop", "1")
 	waitForNodeListener(t, wiped.Address)
 	requestNodeExit(t, cluster.Cluster, wiped)
-	if status := waitForOwnerStatus(t, cluster.Cluster, wiped, "a final state", isFinalStatus); status.State != string(fleet.StateDisqualified) || status.AuditsFailed == 0 {
+	status := waitForOwnerStatus(t, cluster.Cluster, wiped, "a final state", isFinalStatus)
+	if status.State != string(fleet.StateDisqualified) || status.AuditsFailed == 0 {
 		t.Fatalf("the wiped node ended as %+v, expected failed audits and a disqualification", status)
 	}
 	// A disqualified node's slots are replaced only below the threshold.
 	applyAssignments(t, cluster.Cluster, "repair.threshold=80")
-	cluster.WaitForStatus(t, "complete segments", func(status admin.Status) bool { return status.Segments.MinHealth == ids.TotalPieces })
+	cluster.WaitForStatus(t, "complete segments", func(status admin.Status) bool {
+		return status.Segments.MinHealth == ids.TotalPieces
+	})
 	requireNoListedPiece(t, cluster.Cluster, wiped.Name)
 }

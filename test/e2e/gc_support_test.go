@@ -34,7 +34,11 @@ import (
 // purged within seconds, with overrides added.
 func getFastGCSettings(overrides map[string]string) map[string]string {
 	values := map[string]string{
-		"gc.interval": "1s", "gc.trash_retention": "1s", "gc.cpu_budget": "1", "gc.memory_budget": "1KiB", "upload.commit_timeout": "15s",
+		"gc.interval":           "1s",
+		"gc.trash_retention":    "1s",
+		"gc.cpu_budget":         "1",
+		"gc.memory_budget":      "1KiB",
+		"upload.commit_timeout": "15s",
 	}
 	maps.Copy(values, overrides)
 	return values

@@ -55,7 +55,8 @@ func TestGCFreesTheSpaceOfDeletedObjectsAndAbandonedUploads(t *testing.T) {
 	for _, pass := range status.Shards {
 		segmentCount += pass.Segments
 	}
-	if report := runVerify(t, cluster.Cluster); segmentCount != keptCount || report.Segments != keptCount || report.MissingPieces != 0 {
+	report := runVerify(t, cluster.Cluster)
+	if segmentCount != keptCount || report.Segments != keptCount || report.MissingPieces != 0 {
 		t.Fatalf("gc run saw %d segments and verify returned %+v, expected %d segments and no missing piece", segmentCount, report, keptCount)
 	}
 	requireAuditObjects(t, cluster.Cluster, 0, keptCount)
@@ -91,7 +92,9 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 
 	applyAssignments(t, cluster.Cluster, "repair.threshold=78", "repair.bandwidth_limit=4MB")
 	killRegions(t, cluster.Cluster, "region-0")
-	cluster.WaitForStatus(t, "a repair in progress", func(status admin.Status) bool { return status.Repair.SegmentsRepaired > 0 })
+	cluster.WaitForStatus(t, "a repair in progress", func(status admin.Status) bool {
+		return status.Repair.SegmentsRepaired > 0
+	})
 	restartControlLeader(t, cluster.Cluster)
 	cluster.WaitForStatus(t, "a finished repair", func(status admin.Status) bool {
 		return status.Nodes["offline"] == auditNodeCount/7 && status.Segments.BelowThreshold == 0
@@ -111,13 +114,17 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 func TestScrubReportRepairsDamageWithoutPenalty(t *testing.T) {
 	t.Parallel()
 	cluster := startAuditCluster(t, map[string]string{"repair.threshold": "80"})
-	cluster.WaitForStatus(t, "complete segments", func(status admin.Status) bool { return status.Segments.BelowThreshold == 0 })
+	cluster.WaitForStatus(t, "complete segments", func(status admin.Status) bool {
+		return status.Segments.BelowThreshold == 0
+	})
 	// With audits paused only the scrub, a minute after the node starts, finds the damage.
 	applyAssignments(t, cluster.Cluster, "audit.paused=true")
 	testcheck.RequireNoError(t, cluster.Kill(cluster.nodes[0].Name))
 	flipStoredBit(t, storagenode.GetPieceDirectory(cluster.nodes[0].DataDirectory))
 	testcheck.RequireNoError(t, cluster.Start(cluster.nodes[0].Name))
-	repairedBefore := cluster.WaitForStatus(t, "a status", func(admin.Status) bool { return true }).Repair.SegmentsRepaired
+	repairedBefore := cluster.WaitForStatus(t, "a status", func(admin.Status) bool {
+		return true
+	}).Repair.SegmentsRepaired
 	cluster.WaitForStatus(t, "a repair", func(status admin.Status) bool {
 		return status.Repair.SegmentsRepaired > repairedBefore && status.Segments.BelowThreshold == 0
 	})

@@ -96,8 +96,10 @@ func (cluster *smallCluster) moveFirstNodeInProcess(proxy *droppingProxy, afterS
 	run.Go(func() error { proxy.forwardConnections(public, nodeConfig.ListenAddress); return nil })
 	run.Go(func() error {
 		return storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{
-			Logger:      slog.New(slog.DiscardHandler),
-			WrapHandler: func(handler piecerpc.Handler) piecerpc.Handler { return observedHandler{handler, afterServe} },
+			Logger: slog.New(slog.DiscardHandler),
+			WrapHandler: func(handler piecerpc.Handler) piecerpc.Handler {
+				return observedHandler{handler, afterServe}
+			},
 		})
 	})
 	t.Cleanup(func() { testcheck.RequireNoError(t, errors.Join(public.Close(), run.Wait())) })
@@ -146,7 +148,10 @@ func TestCollectionBetweenSamplingAndVerdictCostsNoReputation(t *testing.T) {
 	t.Parallel()
 	const objectCount = 4
 	cluster := startSmallCluster(t, getFastGCSettings(map[string]string{
-		"node.offline_timeout": "30s", "containment.overdue": "1h", "containment.deadline": "1h", "gc.false_positive_rate": "0.001",
+		"node.offline_timeout":   "30s",
+		"containment.overdue":    "1h",
+		"containment.deadline":   "1h",
+		"gc.false_positive_rate": "0.001",
 	}))
 	var isDelaying atomic.Bool
 	cluster.moveFirstNodeInProcess(&droppingProxy{}, func(ctx context.Context, served order.Order) {

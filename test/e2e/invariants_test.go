@@ -213,7 +213,9 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(49), getFastGCSettings(map[string]string{"upload.stream_timeout": "20s", "repair.threshold": "45"}))
 	run := &invariantRun{caseCounts: map[string]int{}, incrementedValues: map[int]bool{}}
-	first, second, third := newStreamingClient(t, cluster), newStreamingClient(t, cluster), newStreamingClient(t, cluster)
+	first := newStreamingClient(t, cluster)
+	second := newStreamingClient(t, cluster)
+	third := newStreamingClient(t, cluster)
 	_, err := first.CreateBucket(t.Context(), invariantBucket)
 	testcheck.RequireNoError(t, errors.Join(err, putText(t.Context(), first, invariantBucket, "counter", "0", client.Conditions{}), run.overwriteStream(t.Context(), first, 1)))
 	for index := range 4 * listedPrefixCount {
@@ -277,7 +279,9 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 	// No overwrite, failed upload or bucket deletion leaves a segment behind.
 	waitForCoordinatorsReady(t, cluster)
 	testcheck.RequireNoError(t, emptyRecreatedBucket(t.Context(), second))
-	cluster.WaitForStatus(t, "only the segments of the counter and the stream", func(status admin.Status) bool { return status.Segments.Total == 1+streamSegmentCount })
+	cluster.WaitForStatus(t, "only the segments of the counter and the stream", func(status admin.Status) bool {
+		return status.Segments.Total == 1+streamSegmentCount
+	})
 	waitForGCCycles(t, cluster, 3)
 	if report := runVerify(t, cluster); report.MissingPieces+report.CorruptPieces != 0 || report.Unrecoverable != 0 {
 		t.Errorf("admin verify reported %+v, expected every listed piece", report)
@@ -318,7 +322,8 @@ func TestColdStartWithLateCoordinatorsDeletesNothing(t *testing.T) {
 		}
 	}
 	waitForGCCycles(t, cluster.Cluster, 3)
-	if actual := runVerify(t, cluster.Cluster); actual.VerifiedPieces < expected.VerifiedPieces || actual.MissingPieces != 0 {
+	actual := runVerify(t, cluster.Cluster)
+	if actual.VerifiedPieces < expected.VerifiedPieces || actual.MissingPieces != 0 {
 		t.Errorf("admin verify reported %+v, expected %d verified pieces", actual, expected.VerifiedPieces)
 	}
 }

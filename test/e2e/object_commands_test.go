@@ -35,7 +35,8 @@ func TestObjectCommands(t *testing.T) {
 	run := func(arguments ...string) []byte { return cluster.Run(t, "nimbara", arguments...) }
 	requireFailure := func(expectedMessage string, arguments ...string) {
 		t.Helper()
-		if output, err := cluster.NewCommand(t, "nimbara", arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expectedMessage) {
+		output, err := cluster.NewCommand(t, "nimbara", arguments...).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), expectedMessage) {
 			t.Fatalf("nimbara %v printed %q with error %v, expected a failure with %q", arguments, output, err, expectedMessage)
 		}
 	}
@@ -43,7 +44,9 @@ func TestObjectCommands(t *testing.T) {
 		t.Helper()
 		var entries []struct{ Name string }
 		testcheck.RequireNoError(t, json.Unmarshal(run(append([]string{"ls", "--json"}, arguments...)...), &entries))
-		if !slices.EqualFunc(entries, expected, func(entry struct{ Name string }, name string) bool { return entry.Name == name }) {
+		if !slices.EqualFunc(entries, expected, func(entry struct{ Name string }, name string) bool {
+			return entry.Name == name
+		}) {
 			t.Fatalf("ls %v printed %v, expected %v", arguments, entries, expected)
 		}
 	}
@@ -61,7 +64,8 @@ func TestObjectCommands(t *testing.T) {
 	run("cp", "-r", "nimbara://commands/tree", "nimbara://commands/tree-copy")
 	requireFailure("overlap", "cp", "-r", "nimbara://commands/tree", "nimbara://commands/tree/nested")
 	requireNames([]string{"tree/a b/", "tree/empty"}, "nimbara://commands/tree/")
-	if actual := run("cat", "--offset", "-100", "--length", "10", "nimbara://commands/tree/a b/c/large"); !bytes.Equal(actual, large[len(large)-100:][:10]) {
+	actual := run("cat", "--offset", "-100", "--length", "10", "nimbara://commands/tree/a b/c/large")
+	if !bytes.Equal(actual, large[len(large)-100:][:10]) {
 		t.Fatalf("cat printed %x, expected %x", actual, large[len(large)-100:][:10])
 	}
 
@@ -75,7 +79,8 @@ func TestObjectCommands(t *testing.T) {
 	testcheck.RequireNoError(t, upload.Run())
 	parent := t.TempDir()
 	requireFailure("1 of 4 files were not copied", "cp", "-r", "nimbara://commands/tree-copy", filepath.Join(parent, "restored"))
-	if restored := readFileTree(t, filepath.Join(parent, "restored")); !maps.Equal(restored, files) || len(readFileTree(t, parent)) != len(files) {
+	restored := readFileTree(t, filepath.Join(parent, "restored"))
+	if !maps.Equal(restored, files) || len(readFileTree(t, parent)) != len(files) {
 		t.Fatalf("download created %v, expected exactly the uploaded files", slices.Sorted(maps.Keys(readFileTree(t, parent))))
 	}
 

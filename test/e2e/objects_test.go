@@ -58,7 +58,9 @@ func formatNodeNames(firstIndex, endIndex int) (names []string) {
 
 func killRegions(t *testing.T, cluster *devtest.Cluster, regions ...string) (nodeCount int) {
 	t.Helper()
-	names, err := cluster.ListNames(func(process devcluster.Process) bool { return slices.Contains(regions, process.Region) })
+	names, err := cluster.ListNames(func(process devcluster.Process) bool {
+		return slices.Contains(regions, process.Region)
+	})
 	testcheck.RequireNoError(t, errors.Join(err, cluster.Kill(names...)))
 	return len(names)
 }
@@ -67,7 +69,9 @@ func waitForOfflineCount(t *testing.T, cluster *devtest.Cluster, expectedCount i
 	t.Helper()
 	devtest.WaitUntil(t, func(ctx context.Context) error {
 		members, err := cluster.Admin.ListMembers(ctx)
-		members = slices.DeleteFunc(members, func(member admin.Member) bool { return !member.Facts.HasAny(fleet.Offline) })
+		members = slices.DeleteFunc(members, func(member admin.Member) bool {
+			return !member.Facts.HasAny(fleet.Offline)
+		})
 		if err == nil && len(members) != expectedCount {
 			err = fmt.Errorf("%d nodes are offline, expected %d", len(members), expectedCount)
 		}

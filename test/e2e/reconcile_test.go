@@ -21,7 +21,9 @@ import (
 )
 
 func isReconciliationPending(status admin.Status) bool {
-	return slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool { return alert.Name == "reconciliation_pending" })
+	return slices.ContainsFunc(status.Alerts, func(alert admin.Alert) bool {
+		return alert.Name == "reconciliation_pending"
+	})
 }
 
 func TestReconcileAdoptsPiecesRebuiltAfterTheBackup(t *testing.T) {
@@ -64,13 +66,17 @@ func TestReconcileAdoptsPiecesRebuiltAfterTheBackup(t *testing.T) {
 	cluster.WaitForStatus(t, "an alert for the returned node", func(status admin.Status) bool {
 		return status.Nodes[fleet.StateOffline] == offlineCount-1 && isReconciliationPending(status)
 	})
-	if status := decodeAdminOutput[gcadmin.Status](t, cluster, "gc", "status"); int(status.WithheldNodes) < offlineCount {
+	status := decodeAdminOutput[gcadmin.Status](t, cluster, "gc", "status")
+	if int(status.WithheldNodes) < offlineCount {
 		t.Errorf("garbage collection is %+v, expected %d nodes without filters", status, offlineCount)
 	}
-	if result = decodeAdminOutput[backup.Reconciliation](t, cluster, "reconcile"); result.UnlistedNodes != offlineCount-1 {
+	result = decodeAdminOutput[backup.Reconciliation](t, cluster, "reconcile")
+	if result.UnlistedNodes != offlineCount-1 {
 		t.Errorf("reconcile returned %+v, expected %d unlisted nodes", result, offlineCount-1)
 	}
-	cluster.WaitForStatus(t, "no such alert", func(status admin.Status) bool { return !isReconciliationPending(status) })
+	cluster.WaitForStatus(t, "no such alert", func(status admin.Status) bool {
+		return !isReconciliationPending(status)
+	})
 }
 
 func TestNodeThatTheBackupLacksIsReconciledWheneverItRejoins(t *testing.T) {
@@ -117,13 +123,18 @@ func TestUnrecoverableUnfinishedUploadIsNamedAndAborted(t *testing.T) {
 	startUploadWithPart(t, cluster.Cluster, "multipart", []byte("content"))
 	commit := cluster.beginUpload(t, "stream", 1000).storePieces(t)
 	_, err := cluster.metadata.CommitSegment(cluster.newOwnerContext(t), &metadatapb.CommitSegmentRequest{
-		BucketId: cluster.bucketID, Key: "stream", StreamId: make([]byte, 16), Segment: commit.GetContent().GetSegment(),
+		BucketId: cluster.bucketID,
+		Key:      "stream",
+		StreamId: make([]byte, 16),
+		Segment:  commit.GetContent().GetSegment(),
 	})
 	testcheck.RequireNoError(t, err)
 	cluster.Run(t, "nimbara", "admin", "lost-uploads", "--abort") // Both are recoverable, and stay.
 
 	testcheck.RequireNoError(t, cluster.Kill(formatNodeNames(ids.RequiredPieces-1, smallClusterNodeCount)...))
-	cluster.WaitForStatus(t, "2 unrecoverable segments", func(status admin.Status) bool { return status.Segments.Unrecoverable == 2 })
+	cluster.WaitForStatus(t, "2 unrecoverable segments", func(status admin.Status) bool {
+		return status.Segments.Unrecoverable == 2
+	})
 	output := string(cluster.Run(t, "nimbara", "admin", "at-risk"))
 	for _, expected := range []string{"2 unfinished uploads", "lost-uploads --abort", auditBucket, `"multipart"`} {
 		if !strings.Contains(output, expected) {

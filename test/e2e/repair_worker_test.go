@@ -50,7 +50,8 @@ func TestWorkerThatReachesNoNodeLeavesRepairToItsPeerAndReturnsGradually(t *test
 	cluster.WaitForStatus(t, "the alert", func(status admin.Status) bool {
 		return hasAlert(status, "worker-1 takes no repair work, because it reaches no storage node")
 	})
-	if page, err := workers[1].FetchPage(t.Context(), "/ready"); err == nil || !strings.Contains(page, "no storage node") {
+	page, err := workers[1].FetchPage(t.Context(), "/ready")
+	if err == nil || !strings.Contains(page, "no storage node") {
 		t.Errorf("/ready returned %q and %v, expected a failure with its cause", page, err)
 	}
 

@@ -45,7 +45,11 @@ func TestClients(t *testing.T) {
 	for _, scheme := range gatewaytest.Schemes {
 		gateway := gatewaytest.Start(t, cluster, scheme, nil)
 		for name, exercise := range map[string]func(*session){
-			"aws": exerciseAWS, "boto3": exerciseBoto3, "rclone": exerciseRclone, "restic": exerciseRestic, "s3cmd": exerciseS3cmd,
+			"aws":    exerciseAWS,
+			"boto3":  exerciseBoto3,
+			"rclone": exerciseRclone,
+			"restic": exerciseRestic,
+			"s3cmd":  exerciseS3cmd,
 		} {
 			t.Run(name+"/"+scheme, func(t *testing.T) {
 				t.Parallel()
@@ -66,7 +70,12 @@ func newSession(t *testing.T, cluster *devtest.Cluster, gateway *gatewaytest.Gat
 		testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	}
 	return &session{
-		T: t, gateway: gateway, cluster: cluster, directory: directory, bucket: bucket, certificatePath: certificatePath,
+		T:               t,
+		gateway:         gateway,
+		cluster:         cluster,
+		directory:       directory,
+		bucket:          bucket,
+		certificatePath: certificatePath,
 		environment: []string{
 			"HOME=" + directory, "LANG=C.UTF-8", "PATH=" + os.Getenv(toolsVariable) + ":/usr/bin:/bin",
 			"AWS_ENDPOINT_URL=" + gateway.URL, "AWS_ACCESS_KEY_ID=" + key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + key.SecretKey,

@@ -96,7 +96,8 @@ func decodeFields(text string) (fields [3][]byte, err error) {
 		if size <= 0 || length > uint64(len(payload)-size) {
 			return fields, fmt.Errorf("field %d exceeds the payload", index)
 		}
-		fields[index], payload = payload[size:size+int(length)], payload[size+int(length):]
+		fields[index] = payload[size : size+int(length)]
+		payload = payload[size+int(length):]
 	}
 	return fields, nil
 }

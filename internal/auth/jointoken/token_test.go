@@ -24,7 +24,8 @@ func newToken(t testing.TB) Token {
 func TestParseAcceptsWrappedToken(t *testing.T) {
 	expected := newToken(t)
 	encoded := expected.Encode()
-	if actual, err := Parse(" " + encoded[:80] + "\r\n" + encoded[80:] + "\n"); err != nil || !reflect.DeepEqual(actual, expected) {
+	actual, err := Parse(" " + encoded[:80] + "\r\n" + encoded[80:] + "\n")
+	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("Parse returned %+v and error %v, expected %+v", actual, err, expected)
 	}
 }

@@ -47,7 +47,9 @@ func TestComputeHMACMatchesStandardLibrary(t *testing.T) {
 func TestCheckOrderClassifiesRejections(t *testing.T) {
 	keyring := newTestKeyring()
 	order := newSignedOrder(keyring)
-	key, rotatedKey, otherNodeKey := keyring.GetKey(testNode, 3), keyring.GetKey(testNode, 4), keyring.GetKey(ids.NodeID{1}, 3)
+	key := keyring.GetKey(testNode, 3)
+	rotatedKey := keyring.GetKey(testNode, 4)
+	otherNodeKey := keyring.GetKey(ids.NodeID{1}, 3)
 	otherClusterKey := NewKeyring(DeriveRootKey([32]byte{10})).GetKey(testNode, 3)
 	for name, testCase := range map[string]struct{ actual, expected error }{
 		"at expiry":         {key.CheckOrder(&order, ActionPut, 1000), nil},

@@ -43,7 +43,8 @@ func NewWriter(destination hash.Hash) *Writer {
 
 // Write does not retain data, and never fails.
 func (writer *Writer) Write(data []byte) (int, error) {
-	if writer.byteCount += int64(len(data)); writer.byteCount > inlineSize && len(data) <= maxChunkSize {
+	writer.byteCount += int64(len(data))
+	if writer.byteCount > inlineSize && len(data) <= maxChunkSize {
 		select {
 		case chunkSlots <- struct{}{}:
 			writer.enqueueCopy(data)

@@ -13,7 +13,9 @@ func TestDigestIsIndependentOfWriteSizesAndContention(t *testing.T) {
 	for seed := range 2 * maxChunkCount / maxQueueLength {
 		writers.Go(func() {
 			source := rand.NewChaCha8([32]byte{byte(seed)})
-			writer, expected, buffer := NewWriter(sha256.New()), sha256.New(), make([]byte, maxChunkSize+maxChunkSize/16)
+			writer := NewWriter(sha256.New())
+			expected := sha256.New()
+			buffer := make([]byte, maxChunkSize+maxChunkSize/16)
 			for range 100 {
 				data := buffer[:rand.New(source).IntN(len(buffer)+1)]
 				_, _ = source.Read(data)

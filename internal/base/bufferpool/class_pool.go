@@ -35,7 +35,8 @@ func (pool *classPool) takeBuffer(capacity int) *Buffer {
 	var buffer *Buffer
 	for buffer == nil && len(pool.largeBuffers) > 0 {
 		last := len(pool.largeBuffers) - 1
-		buffer, pool.largeBuffers = pool.largeBuffers[last].Value(), pool.largeBuffers[:last]
+		buffer = pool.largeBuffers[last].Value()
+		pool.largeBuffers = pool.largeBuffers[:last]
 	}
 	return buffer
 }

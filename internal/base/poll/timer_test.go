@@ -17,7 +17,8 @@ func TestSleepForEndsWithTheDurationOrTheContext(t *testing.T) {
 		if err := SleepFor(ctx, 2*time.Second); err != nil || time.Since(start) != 2*time.Second {
 			t.Errorf("first SleepFor returned %v at %s, expected nil at 2s", err, time.Since(start))
 		}
-		if err := SleepFor(ctx, 2*time.Second); !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != 3*time.Second {
+		err := SleepFor(ctx, 2*time.Second)
+		if !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != 3*time.Second {
 			t.Errorf("second SleepFor returned %v at %s, expected %v at 3s", err, time.Since(start), context.DeadlineExceeded)
 		}
 	})

@@ -15,7 +15,8 @@ func buildFieldTables() (exponentials [2 * groupOrder]byte, logarithms [256]byte
 	for power := range groupOrder {
 		exponentials[power], exponentials[power+groupOrder] = byte(element), byte(element)
 		logarithms[element] = byte(power)
-		if element <<= 1; element > 0xFF {
+		element <<= 1
+		if element > 0xFF {
 			element ^= fieldPolynomial
 		}
 	}

@@ -112,7 +112,8 @@ func multiplyPortable(rows []coefficientRow, inputs *Inputs, outputs [][]byte, s
 	for ; start < len(inputs[0]); start += portableChunkSize {
 		end := min(start+portableChunkSize, len(inputs[0]))
 		for rowIndex := range rows {
-			row, output := &rows[rowIndex], outputs[rowIndex][start:end]
+			row := &rows[rowIndex]
+			output := outputs[rowIndex][start:end]
 			kernel.GalMulSlice(row[0], inputs[0][start:end], output)
 			for index := 1; index < len(inputs); index++ {
 				kernel.GalMulSliceXor(row[index], inputs[index][start:end], output)

@@ -52,7 +52,9 @@ func LocateErrors(shares []Share) ([]ids.PieceNumber, error) {
 			return nil, fmt.Errorf("more than %d of %d shares are wrong: %w", maxErrorCount, len(shares), ErrUndecodable)
 		}
 		wrongNumbers = append(wrongNumbers, located...)
-		remaining = slices.DeleteFunc(remaining, func(share Share) bool { return slices.Contains(located, share.Number) })
+		remaining = slices.DeleteFunc(remaining, func(share Share) bool {
+			return slices.Contains(located, share.Number)
+		})
 	}
 }
 
@@ -78,15 +80,18 @@ func findInconsistentColumn(shares []Share) (column int, isInconsistent bool) {
 	var sources Sources
 	var inputs Inputs
 	for index, share := range shares[:ids.RequiredPieces] {
-		sources[index], inputs[index] = share.Number, share.Data
+		sources[index] = share.Number
+		inputs[index] = share.Data
 	}
-	redundant, length := shares[ids.RequiredPieces:], len(inputs[0])
+	redundant := shares[ids.RequiredPieces:]
+	length := len(inputs[0])
 	buffer := bufferpool.Get(len(redundant) * length)
 	defer buffer.Release()
 	var targets [maxSyndromeCount]ids.PieceNumber
 	var expected [maxSyndromeCount][]byte
 	for index, share := range redundant {
-		targets[index], expected[index] = share.Number, buffer.Bytes[index*length:][:length]
+		targets[index] = share.Number
+		expected[index] = buffer.Bytes[index*length:][:length]
 	}
 	var interpolator Interpolator
 	interpolator.Reset(&sources, targets[:len(redundant)])
@@ -150,7 +155,9 @@ func computeSyndromes(syndromes []byte, shares []Share, column int) {
 // the length of the shortest linear recurrence that generates syndromes.
 func runBerlekampMassey(syndromes []byte) (current [maxSyndromeCount + 1]byte, length int) {
 	current[0] = 1
-	previous, previousDiscrepancy, shift := current, byte(1), 0
+	previous := current
+	previousDiscrepancy := byte(1)
+	shift := 0
 	for step, discrepancy := range syndromes {
 		shift++
 		for degree := 1; degree <= length; degree++ {
@@ -159,12 +166,16 @@ func runBerlekampMassey(syndromes []byte) (current [maxSyndromeCount + 1]byte, l
 		if discrepancy == 0 {
 			continue
 		}
-		unmodified, scale := current, multiply(discrepancy, invert(previousDiscrepancy))
+		unmodified := current
+		scale := multiply(discrepancy, invert(previousDiscrepancy))
 		for degree := shift; degree <= step+1; degree++ {
 			current[degree] ^= multiply(scale, previous[degree-shift])
 		}
 		if 2*length <= step {
-			length, previous, previousDiscrepancy, shift = step+1-length, unmodified, discrepancy, 0
+			length = step + 1 - length
+			previous = unmodified
+			previousDiscrepancy = discrepancy
+			shift = 0
 		}
 	}
 	return current, length

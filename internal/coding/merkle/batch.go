@@ -26,7 +26,8 @@ func AppendStripeLeaves(leaves []byte, stripeIndex int, numbers []ids.PieceNumbe
 		for _, number := range batch {
 			prefixes = appendLeafPrefix(prefixes, number, stripeIndex)
 		}
-		leaves, shares = sha256batch.AppendDigests(leaves, prefixes, shares[:len(batch)]), shares[len(batch):]
+		leaves = sha256batch.AppendDigests(leaves, prefixes, shares[:len(batch)])
+		shares = shares[len(batch):]
 	}
 	return leaves
 }
@@ -41,9 +42,11 @@ func appendPieceLeaves(leaves []byte, number ids.PieceNumber, stripeIndex, share
 		count := max(1, min(len(data)/shareSize, laneCount))
 		for index := range count {
 			shares[index] = data[:min(shareSize, len(data))]
-			data, prefixes = data[len(shares[index]):], appendLeafPrefix(prefixes, number, stripeIndex+index)
+			data = data[len(shares[index]):]
+			prefixes = appendLeafPrefix(prefixes, number, stripeIndex+index)
 		}
-		leaves, stripeIndex = sha256batch.AppendDigests(leaves, prefixes, shares[:count]), stripeIndex+count
+		leaves = sha256batch.AppendDigests(leaves, prefixes, shares[:count])
+		stripeIndex = stripeIndex + count
 	}
 	return leaves
 }
@@ -72,7 +75,8 @@ func (storage *levelStorage) hashLevel(nodes []byte) []byte {
 		var pairs [laneCount][]byte
 		count := min(len(nodes)/(2*HashSize), laneCount)
 		for index := range count {
-			pairs[index], nodes = nodes[:2*HashSize], nodes[2*HashSize:]
+			pairs[index] = nodes[:2*HashSize]
+			nodes = nodes[2*HashSize:]
 		}
 		parents = sha256batch.AppendDigests(parents, pieceNodePrefixes[:count], pairs[:count])
 	}

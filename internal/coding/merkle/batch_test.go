@@ -25,7 +25,8 @@ func TestBatchedHashesEqualTheDefinitionForEveryStripeCount(t *testing.T) {
 		for _, length := range []int{stripeCount * shareSize, stripeCount*shareSize - shareSize/2} {
 			geometry := Geometry{PieceLength: length, ShareSize: shareSize}
 			expected := bindPieceRoot(geometry, number, hashSharesOneByOne(geometry, number, data, 0, stripeCount))
-			fromData, fromLeaves := HashPiece(geometry, number, data[:length]), HashLeaves(geometry, number, AppendLeaves(nil, geometry, number, data[:length]))
+			fromData := HashPiece(geometry, number, data[:length])
+			fromLeaves := HashLeaves(geometry, number, AppendLeaves(nil, geometry, number, data[:length]))
 			if fromData != expected || fromLeaves != expected {
 				t.Fatalf("roots of %+v are %s and %s, expected %s", geometry, fromData, fromLeaves, expected)
 			}

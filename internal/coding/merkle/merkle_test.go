@@ -125,7 +125,8 @@ func TestNonZeroPaddingIsRejected(t *testing.T) {
 	for level := range segmentTreeHeight {
 		root = hashParent((firstLeafNode+number)>>level, root, getHash(path, level))
 	}
-	if _, err := VerifyPiece(nil, root, segment.geometry, number, segment.pieces[number], path); !errors.Is(err, ErrInvalidProof) {
+	_, err := VerifyPiece(nil, root, segment.geometry, number, segment.pieces[number], path)
+	if !errors.Is(err, ErrInvalidProof) {
 		t.Fatalf("VerifyPiece returned %v, expected %v", err, ErrInvalidProof)
 	}
 }

@@ -57,7 +57,9 @@ func ProvePieceRoot(
 // AppendProof appends the proof of stripes to proof. leaves is the result of
 // VerifyPiece; it is not read, and may be nil, if stripes is the whole piece.
 func AppendProof(proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte) ([]byte, error) {
-	return appendOuterHashes(proof, geometry, stripes, leaves, path, func(start, end int) ids.Hash { return hashSubtree(leaves, start, end) })
+	return appendOuterHashes(proof, geometry, stripes, leaves, path, func(start, end int) ids.Hash {
+		return hashSubtree(leaves, start, end)
+	})
 }
 
 // appendOuterHashes is AppendProof with hashOuter as the source of each subtree's hash.

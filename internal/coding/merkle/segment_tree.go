@@ -36,7 +36,8 @@ func (tree *SegmentTree) Build(pieceRoots *PieceRoots) ids.Hash {
 // Reset replaces the tree with one of which only root is known.
 func (tree *SegmentTree) Reset(root ids.Hash) {
 	clear(tree.known[:])
-	tree.hashes[rootNode], tree.known[rootNode] = root, true
+	tree.hashes[rootNode] = root
+	tree.known[rootNode] = true
 }
 
 // AddPiece checks a whole piece and its path against the root, like VerifyPiece,
@@ -56,7 +57,9 @@ func (tree *SegmentTree) AddPiece(geometry Geometry, number ids.PieceNumber, dat
 // ids.TotalPieces, and path must have PathSize bytes.
 func (tree *SegmentTree) AddPieceRoot(number ids.PieceNumber, pieceRoot ids.Hash, path []byte) error {
 	leafNode := firstLeafNode + int(number)
-	hash, node, level := pieceRoot, leafNode, 0
+	hash := pieceRoot
+	node := leafNode
+	level := 0
 	for ; !tree.known[node]; node, level = node/2, level+1 {
 		sibling := getHash(path, level)
 		tree.hashes[node], tree.hashes[node^1] = hash, sibling

@@ -51,9 +51,11 @@ func (verification *Verification) canShareBatch(geometry Geometry) bool {
 // verifySingleShares reports whether every piece of batch is valid, and sets the results
 // only in that case.
 func verifySingleShares(batch []Verification) bool {
-	numbers, bodies := make([]ids.PieceNumber, 0, laneCount), make([][]byte, 0, laneCount)
+	numbers := make([]ids.PieceNumber, 0, laneCount)
+	bodies := make([][]byte, 0, laneCount)
 	for index := range batch {
-		numbers, bodies = append(numbers, batch[index].Number), append(bodies, batch[index].Data)
+		numbers = append(numbers, batch[index].Number)
+		bodies = append(bodies, batch[index].Data)
 	}
 	leaves := AppendStripeLeaves(make([]byte, 0, len(batch)*HashSize), 0, numbers, bodies)
 	hashes := make([]byte, 0, laneCount*HashSize)
@@ -65,7 +67,8 @@ func verifySingleShares(batch []Verification) bool {
 	var pairs [laneCount][2 * HashSize]byte
 	for level := range segmentTreeHeight {
 		for index, number := range numbers {
-			node, sibling := (firstLeafNode+int(number))>>level, getHash(batch[index].Path, level)
+			node := (firstLeafNode + int(number)) >> level
+			sibling := getHash(batch[index].Path, level)
 			if !isCanonical(node^1, sibling) {
 				return false
 			}

@@ -82,7 +82,8 @@ func selectSources(ranges *Ranges, expectedLength int) (sources erasure.Sources,
 			return sources, fmt.Errorf("range of piece %d has %d bytes, expected %d: %w", number, len(data), expectedLength, merkle.ErrInvalidGeometry)
 		}
 		sources[sourceCount] = ids.PieceNumber(number)
-		if sourceCount++; sourceCount == ids.RequiredPieces {
+		sourceCount++
+		if sourceCount == ids.RequiredPieces {
 			return sources, nil
 		}
 	}

@@ -81,7 +81,8 @@ func TestAnyRangeDecodesFromAny29Pieces(t *testing.T) {
 	for _, size := range []int{1, 1840, 1841, 29 << 10, StripePlaintextSize - 1, StripePlaintextSize, StripePlaintextSize + 1, 2 * StripePlaintextSize, 3 << 20} {
 		plaintext, encoded := encodeTestSegment(t, size)
 		for _, piece := range encoded.Pieces {
-			if _, err := merkle.VerifyPiece(nil, encoded.Root, encoded.Layout.Geometry, piece.Number, piece.Data, piece.Path); err != nil {
+			_, err := merkle.VerifyPiece(nil, encoded.Root, encoded.Layout.Geometry, piece.Number, piece.Data, piece.Path)
+			if err != nil {
 				t.Fatalf("size %d: %v", size, err)
 			}
 		}
@@ -119,7 +120,8 @@ func TestDecodeRejectsInvalidInput(t *testing.T) {
 		"other stripe":  {testKey, testID, merkle.StripeRange{First: 1, Count: 1}, valid, ErrAuthentication},
 		"short ranges":  {testKey, testID, merkle.StripeRange{Count: 2}, valid, merkle.ErrInvalidGeometry},
 	} {
-		if decoded, err := Decode(nil, test.key, test.id, encoded.Layout, test.stripes, test.ranges); len(decoded) != 0 || !errors.Is(err, test.expected) {
+		decoded, err := Decode(nil, test.key, test.id, encoded.Layout, test.stripes, test.ranges)
+		if len(decoded) != 0 || !errors.Is(err, test.expected) {
 			t.Errorf("%s: Decode returned %d bytes and %v, expected none and %v", name, len(decoded), err, test.expected)
 		}
 	}
@@ -199,7 +201,8 @@ func BenchmarkSegment(b *testing.B) {
 		})
 		runBenchmark("verify and decode", func() error {
 			for _, number := range numbers[:ids.RequiredPieces] {
-				if err := merkle.VerifyRange(encoded.Root, layout.Geometry, number, layout.GetFullRange(), ranges[number], encoded.Pieces[number].Path); err != nil {
+				err := merkle.VerifyRange(encoded.Root, layout.Geometry, number, layout.GetFullRange(), ranges[number], encoded.Pieces[number].Path)
+				if err != nil {
 					return err
 				}
 			}

@@ -195,11 +195,13 @@ func (state *State) getOpenPeriod() *ledgerpb.Period {
 func (state *State) FillNodeStatus(alias ids.NodeAlias, status *nodepb.GetStatusResponse) {
 	view, _ := state.core.GetView()
 	state.mutex.RLock()
-	meter, entry := state.meters[alias], state.entries[getNodeParty(alias)]
+	meter := state.meters[alias]
+	entry := state.entries[getNodeParty(alias)]
 	state.mutex.RUnlock()
 	status.ListedPieceCount = meter.GetPieceCount()
 	if view.Nodes.GetFacts(alias).IsPaid() {
-		status.PaidPieceCount, status.PaidBytes = meter.GetPieceCount(), meter.GetPieceBytes()
+		status.PaidPieceCount = meter.GetPieceCount()
+		status.PaidBytes = meter.GetPieceBytes()
 	}
 	byteMilliseconds := DecodeInteger(entry.GetByteMilliseconds())
 	byteHours, _ := new(big.Rat).SetFrac(byteMilliseconds, big.NewInt(MillisecondsPerHour)).Float64()

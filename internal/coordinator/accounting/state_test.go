@@ -78,12 +78,15 @@ func newFixture(t testing.TB, nodeCount, accountCount int) *fixture {
 		f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
 			NodeId: id[:], TokenDigest: digest, Address: fmt.Sprint("127.0.0.1:", index+1), ObservedIp: "127.0.0.1",
 		}}})
-		report.Nodes.PieceCounts, report.Nodes.PieceBytes = append(report.Nodes.PieceCounts, 500_000), append(report.Nodes.PieceBytes, bytesPerTerabyte/2)
+		report.Nodes.PieceCounts = append(report.Nodes.PieceCounts, 500_000)
+		report.Nodes.PieceBytes = append(report.Nodes.PieceBytes, bytesPerTerabyte/2)
 	}
 	for index := range uint64(accountCount) {
 		f.proposeOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateAccount{CreateAccount: &controlpb.CreateAccount{Name: fmt.Sprint("account-", index)}}})
 		usage := report.Accounts
-		usage.AccountIds, usage.SegmentCounts, usage.PlaintextBytes = append(usage.AccountIds, index+1), append(usage.SegmentCounts, 500_000), append(usage.PlaintextBytes, bytesPerTerabyte/2)
+		usage.AccountIds = append(usage.AccountIds, index+1)
+		usage.SegmentCounts = append(usage.SegmentCounts, 500_000)
+		usage.PlaintextBytes = append(usage.PlaintextBytes, bytesPerTerabyte/2)
 	}
 	f.recordAfter(0)
 	return f
@@ -141,10 +144,12 @@ func TestMonthAtChangingPricesIsExactAndClosesItself(t *testing.T) {
 	f.reloadState()
 	status := &nodepb.GetStatusResponse{}
 	f.config.State.FillNodeStatus(1, status)
-	if earnings := status.Earnings; earnings.ClosedMicrounits != 2_000_000 || earnings.PeriodMicrounits != 0 || status.PaidBytes != bytesPerTerabyte {
+	earnings := status.Earnings
+	if earnings.ClosedMicrounits != 2_000_000 || earnings.PeriodMicrounits != 0 || status.PaidBytes != bytesPerTerabyte {
 		t.Errorf("node status is %v, expected one terabyte and 2.00 in closed periods", status)
 	}
-	if charge := GetMicrounits(f.getFirstEntry(1, ledgerpb.PartyKind_PARTY_KIND_ACCOUNT)); charge.Int64() != 11_000_000 {
+	charge := GetMicrounits(f.getFirstEntry(1, ledgerpb.PartyKind_PARTY_KIND_ACCOUNT))
+	if charge.Int64() != 11_000_000 {
 		t.Errorf("the charge is %d microunits, expected 6.00 for bytes and 5.00 for segments", charge)
 	}
 	if usedBytes := f.config.State.core.GetAccount(1).UsedBytes; usedBytes != bytesPerTerabyte {

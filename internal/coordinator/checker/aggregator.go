@@ -110,7 +110,8 @@ func (aggregator *aggregator) observeSegment(segment record.View) {
 
 func (aggregator *aggregator) countBlockedExits(segment record.View) {
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		if alias := segment.GetSlot(number).Alias; ranking.IsExitInProgress(aggregator.summary.Fleet.Nodes.GetFacts(alias)) {
+		alias := segment.GetSlot(number).Alias
+		if ranking.IsExitInProgress(aggregator.summary.Fleet.Nodes.GetFacts(alias)) {
 			aggregator.nodes.usage[alias].BlockedCount++
 		}
 	}
@@ -125,7 +126,8 @@ func (aggregator *aggregator) completeSummary() *Summary {
 		}
 	}
 	aggregator.nodes.flushWords()
-	summary.Nodes, summary.Accounts = aggregator.nodes.usage, aggregator.accounts.listUsage()
+	summary.Nodes = aggregator.nodes.usage
+	summary.Accounts = aggregator.accounts.listUsage()
 	return &summary
 }
 

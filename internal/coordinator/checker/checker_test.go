@@ -77,7 +77,9 @@ func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 	const nodeCount = 300
 	random := rand.New(rand.NewPCG(1, 2))
 	factChoices := []fleet.Facts{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, fleet.Offline, fleet.Offline | fleet.OfflineBeyondGrace, fleet.Suspended, fleet.Exiting}
-	view := fleet.View{Nodes: newTable(nodeCount, func(int) fleet.Facts { return factChoices[random.IntN(len(factChoices))] })}
+	view := fleet.View{Nodes: newTable(nodeCount, func(int) fleet.Facts {
+		return factChoices[random.IntN(len(factChoices))]
+	})}
 	repairQueue, assessor := queue.New(10_000, time.Now()), ranking.NewAssessor(view)
 	counter := newAggregator(Scan{Fleet: view}, assessor, repairQueue)
 	expected := Summary{Nodes: make([]NodeUsage, nodeCount+1)}
@@ -140,7 +142,8 @@ func TestNodeCounterDoesNotOverflow(t *testing.T) {
 		counter.countSlots(pieceSize, &holders)
 	}
 	counter.flushWords()
-	if expected := []NodeUsage{{}, {PieceCount: rowCount, PieceBytes: rowCount * pieceSize}, {}}; !slices.Equal(counter.usage, expected) {
+	expected := []NodeUsage{{}, {PieceCount: rowCount, PieceBytes: rowCount * pieceSize}, {}}
+	if !slices.Equal(counter.usage, expected) {
 		t.Fatalf("usage is %v, expected %v", counter.usage, expected)
 	}
 }
@@ -270,7 +273,8 @@ func TestGetSummaryHonorsFreshness(t *testing.T) {
 			}
 		}
 		f.group.SetLeader(false)
-		if _, err := f.GetSummary(context.Background(), 0, Freshness{}); !errors.As(err, new(*replication.NotLeaderError)) {
+		_, err := f.GetSummary(context.Background(), 0, Freshness{})
+		if !errors.As(err, new(*replication.NotLeaderError)) {
 			t.Fatalf("GetSummary on a follower returned %v, expected NotLeaderError", err)
 		}
 	})
@@ -289,7 +293,8 @@ func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 		f.checkScans(1, 0)
 		repairQueue, err := f.GetQueue(0)
 		testcheck.RequireNoError(t, err)
-		if waiting := repairQueue.GetStatus().Waiting; f.failedCount != 1 || waiting[45].SegmentCount != 1 || waiting[60].SegmentCount != 0 {
+		waiting := repairQueue.GetStatus().Waiting
+		if f.failedCount != 1 || waiting[45].SegmentCount != 1 || waiting[60].SegmentCount != 0 {
 			t.Fatalf("%d scans failed and the queue is %v, expected 1 and one segment of health 45", f.failedCount, waiting)
 		}
 	})

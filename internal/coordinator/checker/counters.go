@@ -119,7 +119,8 @@ func (counter *accountCounter) flushRows() {
 			if counter.pages[index] == nil {
 				counter.pages[index] = new(accountPage)
 			}
-			recent.index, recent.page = index, counter.pages[index]
+			recent.index = index
+			recent.page = counter.pages[index]
 		}
 		totals := &recent.page[row.account%accountsPerPage]
 		totals.segmentCount++
@@ -134,7 +135,9 @@ func (counter *accountCounter) listUsage() (usage []AccountUsage) {
 		for offset, totals := range counter.pages[pageIndex] {
 			if totals.segmentCount > 0 {
 				usage = append(usage, AccountUsage{
-					Account: pageIndex*accountsPerPage + ids.AccountID(offset), SegmentCount: totals.segmentCount, PlaintextBytes: totals.plaintextBytes,
+					Account:        pageIndex*accountsPerPage + ids.AccountID(offset),
+					SegmentCount:   totals.segmentCount,
+					PlaintextBytes: totals.plaintextBytes,
 				})
 			}
 		}

@@ -15,7 +15,8 @@ import (
 const MaxBucketsPerAccount = 1000
 
 func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, error) {
-	state, accountID := change.state, ids.AccountID(command.AccountId)
+	state := change.state
+	accountID := ids.AccountID(command.AccountId)
 	if err := ValidateBucketName(command.Name); err != nil {
 		return 0, err
 	}
@@ -33,7 +34,10 @@ func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, err
 	}
 	state.counters.LastBucketId++
 	state.buckets.put(change.Store, &controlpb.Bucket{
-		Id: state.counters.LastBucketId, Name: command.Name, AccountId: command.AccountId, CreatedAt: int64(change.Time),
+		Id:        state.counters.LastBucketId,
+		Name:      command.Name,
+		AccountId: command.AccountId,
+		CreatedAt: int64(change.Time),
 	})
 	return state.counters.LastBucketId, nil
 }

@@ -34,8 +34,14 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		return 0, err
 	}
 	node := &controlpb.NodeRecord{
-		Alias: state.counters.LastAlias + 1, Id: id[:], Address: command.Address, AdvertisedAddress: command.AdvertisedAddress, AddressVersion: 1,
-		Facts: uint32(fleet.Unvetted), JoinedAt: int64(change.Time), TokenRegion: token.Region,
+		Alias:             state.counters.LastAlias + 1,
+		Id:                id[:],
+		Address:           command.Address,
+		AdvertisedAddress: command.AdvertisedAddress,
+		AddressVersion:    1,
+		Facts:             uint32(fleet.Unvetted),
+		JoinedAt:          int64(change.Time),
+		TokenRegion:       token.Region,
 	}
 	generation := order.Generation(state.GetOrderKeys().GetCurrent().GetGeneration())
 	node.KeyVersion = uint32(order.WithGeneration(1, generation))
@@ -80,7 +86,8 @@ func (change *Change) changeNodeAddress(command *controlpb.ChangeNodeAddress) er
 			node.Alias, node.AddressVersion, command.ExpectedVersion, controlerror.ErrConflict)
 	}
 	node = proto.CloneOf(node)
-	node.Address, node.AdvertisedAddress = command.Address, command.AdvertisedAddress
+	node.Address = command.Address
+	node.AdvertisedAddress = command.AdvertisedAddress
 	node.AddressVersion++
 	if err := change.locateNode(node, command.ObservedIp); err != nil {
 		return err

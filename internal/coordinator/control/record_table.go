@@ -48,7 +48,9 @@ func (table *recordTable[Key, Record]) encodeKey(key Key) []byte {
 func (table *recordTable[Key, Record]) load(store kv.Reader) error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.byKey, table.byName, table.byOwner = map[Key]Record{}, map[string]Record{}, map[uint64][]Key{}
+	table.byKey = map[Key]Record{}
+	table.byName = map[string]Record{}
+	table.byOwner = map[uint64][]Key{}
 	return kv.ScanPrefix(store, []byte{byte(TagCore), table.keyType}, func(key, value []byte) error {
 		var record Record
 		record = record.ProtoReflect().New().Interface().(Record)

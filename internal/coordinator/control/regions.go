@@ -29,7 +29,9 @@ func (change *Change) locateNode(node *controlpb.NodeRecord, observedIP string) 
 	if err := change.checkRegionLimit(name); err != nil {
 		return err
 	}
-	node.ObservedIp, node.Subnet, node.Region = observedIP, uint64(fleet.GetSubnet(address)), change.ensureRegion(name)
+	node.ObservedIp = observedIP
+	node.Subnet = uint64(fleet.GetSubnet(address))
+	node.Region = change.ensureRegion(name)
 	return nil
 }
 

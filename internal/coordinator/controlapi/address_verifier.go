@@ -125,7 +125,8 @@ func hasLocation(node *controlpb.NodeRecord, address string, observedIP netip.Ad
 // A recorded host name is resolved again once per offline timeout.
 // isReachable reports whether clients find the node at its recorded address.
 func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, address string, observedIP netip.Addr) (isReachable bool, err error) {
-	isAddressRecorded, isLocationRecorded := hasAdvertisedAddress(node, address), hasLocation(node, address, observedIP)
+	isAddressRecorded := hasAdvertisedAddress(node, address)
+	isLocationRecorded := hasLocation(node, address, observedIP)
 	if isLocationRecorded && !dialback.HasHostName(address) {
 		return true, nil
 	}
@@ -134,7 +135,8 @@ func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, addre
 	}
 	verifier.mutex.Lock()
 	defer verifier.mutex.Unlock()
-	values, alias := verifier.getSettings(), ids.NodeAlias(node.Alias)
+	values := verifier.getSettings()
+	alias := ids.NodeAlias(node.Alias)
 	change := verifier.changes[alias]
 	// A node has at most one attempt queued, and one per heartbeat interval.
 	attemptInterval := liveness.GetHeartbeatInterval(values) / 2
@@ -157,7 +159,8 @@ func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, addre
 	if canAttempt {
 		select {
 		case verifier.queue <- change:
-			change.isQueued, change.attemptedAt = true, time.Now()
+			change.isQueued = true
+			change.attemptedAt = time.Now()
 		default:
 		}
 	}
@@ -181,7 +184,9 @@ func (verifier *addressVerifier) verifyChanges(ctx context.Context) {
 				case change := <-verifier.queue:
 					isOldAddressAlive, err := verifier.attemptChange(ctx, change)
 					verifier.mutex.Lock()
-					change.isQueued, change.isOldAddressAlive, change.err = false, isOldAddressAlive, err
+					change.isQueued = false
+					change.isOldAddressAlive = isOldAddressAlive
+					change.err = err
 					verifier.mutex.Unlock()
 				case <-ctx.Done():
 					return
@@ -214,13 +219,17 @@ func (verifier *addressVerifier) attemptChange(ctx context.Context, change *addr
 	if err != nil {
 		return isOldAddressAlive, err
 	}
-	if timeout := settings.NodeOfflineTimeout.Get(verifier.getSettings()); isOldAddressAlive && time.Since(change.requestedAt) < timeout {
+	timeout := settings.NodeOfflineTimeout.Get(verifier.getSettings())
+	if isOldAddressAlive && time.Since(change.requestedAt) < timeout {
 		return true, fmt.Errorf("this identity still answers at %s; the change takes effect within %s", change.node.Address, timeout)
 	}
 	err = verifier.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeNodeAddress{
 		ChangeNodeAddress: &controlpb.ChangeNodeAddress{
-			Alias: change.node.Alias, ExpectedVersion: change.node.AddressVersion, ObservedIp: change.observedIP.String(),
-			Address: verified, AdvertisedAddress: encodeAdvertisedAddress(change.address, verified),
+			Alias:             change.node.Alias,
+			ExpectedVersion:   change.node.AddressVersion,
+			ObservedIp:        change.observedIP.String(),
+			Address:           verified,
+			AdvertisedAddress: encodeAdvertisedAddress(change.address, verified),
 		},
 	}})
 	return isOldAddressAlive, err

@@ -77,15 +77,19 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 	case controlpb.BucketPhase_BUCKET_PHASE_ACTIVE:
 		step = controlpb.DeletionStep_DELETION_STEP_BEGIN
 	case controlpb.BucketPhase_BUCKET_PHASE_SEALING:
-		step, err = controlpb.DeletionStep_DELETION_STEP_COMMIT, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_SEAL)
+		step = controlpb.DeletionStep_DELETION_STEP_COMMIT
+		err = deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_SEAL)
 		// One refusal decides, even if another shard is unreachable.
 		if errors.Is(err, objecterror.ErrBucketHasObjects) || errors.Is(err, objecterror.ErrStaleSealAttempt) {
-			step, err = controlpb.DeletionStep_DELETION_STEP_ABORT, nil
+			step = controlpb.DeletionStep_DELETION_STEP_ABORT
+			err = nil
 		}
 	case controlpb.BucketPhase_BUCKET_PHASE_UNSEALING:
-		step, err = controlpb.DeletionStep_DELETION_STEP_RESTORE, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_UNSEAL)
+		step = controlpb.DeletionStep_DELETION_STEP_RESTORE
+		err = deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_UNSEAL)
 	case controlpb.BucketPhase_BUCKET_PHASE_PURGING:
-		step, err = controlpb.DeletionStep_DELETION_STEP_REMOVE, deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_PURGE)
+		step = controlpb.DeletionStep_DELETION_STEP_REMOVE
+		err = deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_PURGE)
 	case controlpb.BucketPhase_BUCKET_PHASE_REMOVING:
 		step = controlpb.DeletionStep_DELETION_STEP_REMOVE
 		err = deleter.setSeals(ctx, bucket, shardpb.SetSeal_ACTION_REMOVE)

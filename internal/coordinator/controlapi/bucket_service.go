@@ -61,7 +61,8 @@ func (service *bucketService) CreateBucket(ctx context.Context, request *control
 		return nil, err
 	}
 	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
-	if err := cmp.Or(err, control.ValidateBucketName(request.Name), identity.checkAccess(request.Name, AccessWrite), service.checkChangeRate(identity)); err != nil {
+	err = cmp.Or(err, control.ValidateBucketName(request.Name), identity.checkAccess(request.Name, AccessWrite), service.checkChangeRate(identity))
+	if err != nil {
 		return nil, err
 	}
 	creation := &controlpb.CreateBucket{AccountId: identity.Account.Id, Name: request.Name}
@@ -90,7 +91,9 @@ func (service *bucketService) ListBuckets(ctx context.Context, _ *controlpb.List
 			response.Buckets = append(response.Buckets, service.newBucketInfo(bucket))
 		}
 	}
-	slices.SortFunc(response.Buckets, func(left, right *controlpb.BucketInfo) int { return cmp.Compare(left.Name, right.Name) })
+	slices.SortFunc(response.Buckets, func(left, right *controlpb.BucketInfo) int {
+		return cmp.Compare(left.Name, right.Name)
+	})
 	return response, nil
 }
 

@@ -28,8 +28,12 @@ func (service credentialService) GetCredential(ctx context.Context, request *con
 		return nil, err
 	}
 	return &controlpb.GetCredentialResponse{
-		SecretKey: service.authorizer.getSecret(identity.Key), ReadOnly: identity.Key.ReadOnly, BucketNames: identity.Key.BucketNames,
-		AccountId: identity.Account.Id, AccountName: identity.Account.Name, AccountSuspended: identity.Account.Suspended,
+		SecretKey:        service.authorizer.getSecret(identity.Key),
+		ReadOnly:         identity.Key.ReadOnly,
+		BucketNames:      identity.Key.BucketNames,
+		AccountId:        identity.Account.Id,
+		AccountName:      identity.Account.Name,
+		AccountSuspended: identity.Account.Suspended,
 	}, nil
 }
 
@@ -39,7 +43,8 @@ type fleetService struct {
 }
 
 func (service fleetService) WatchFleet(ctx context.Context, request *controlpb.WatchFleetRequest) (*controlpb.WatchFleetResponse, error) {
-	state, since := service.replica.state, fleet.Epoch(request.SinceEpoch)
+	state := service.replica.state
+	since := fleet.Epoch(request.SinceEpoch)
 	if err := service.replica.checkCurrent(); err != nil {
 		return nil, err
 	}

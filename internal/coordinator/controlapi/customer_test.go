@@ -99,7 +99,8 @@ func TestKeysAreConfinedToTheirScope(t *testing.T) {
 		expectError(t, "DeleteBucket", err, rpcerror.ErrPermissionDenied)
 	}
 	for expectedCount, key := range []admin.Key{other, reader, owner} {
-		if list := controltest.Must(f.buckets.ListBuckets(f.newContext(key), &controlpb.ListBucketsRequest{})); len(list.Buckets) != expectedCount {
+		list := controltest.Must(f.buckets.ListBuckets(f.newContext(key), &controlpb.ListBucketsRequest{}))
+		if len(list.Buckets) != expectedCount {
 			t.Fatalf("ListBuckets returned %v, expected %d buckets", list, expectedCount)
 		}
 	}
@@ -214,12 +215,15 @@ func TestBucketDeletionIsUndoneOrResumed(t *testing.T) {
 	f.Group.SetLeader(false)
 	shards.setConditions(false, false)
 	f.Group.SetLeader(true)
-	testcheck.WaitUntil(t, "the next term completes the deletion", func() bool { return f.Leader.State.FindBucket("photos") == nil })
+	testcheck.WaitUntil(t, "the next term completes the deletion", func() bool {
+		return f.Leader.State.FindBucket("photos") == nil
+	})
 	shards.expectAction(t, shardpb.SetSeal_ACTION_PURGE)
 
 	newID := f.createBucket(key, "photos", nil)
 	deleteBucket(nil)
-	if bucket := controltest.Must(f.buckets.ResolveBucket(f.newContext(key), &controlpb.ResolveBucketRequest{Name: "photos"})); bucket.Id != newID {
+	bucket := controltest.Must(f.buckets.ResolveBucket(f.newContext(key), &controlpb.ResolveBucketRequest{Name: "photos"}))
+	if bucket.Id != newID {
 		t.Fatalf("after a repeated deletion the name resolves to %d, expected %d", bucket.Id, newID)
 	}
 }
@@ -227,7 +231,9 @@ func TestBucketDeletionIsUndoneOrResumed(t *testing.T) {
 func BenchmarkAuthorizeBucket(b *testing.B) {
 	f := startFixture(b, controltest.Options{})
 	key := f.createCustomer("acme")
-	bucket, ctx, authorizer := ids.BucketID(f.createBucket(key, "photos", nil)), f.newContext(key), f.Follower.Server.GetAuthorizer()
+	bucket := ids.BucketID(f.createBucket(key, "photos", nil))
+	ctx := f.newContext(key)
+	authorizer := f.Follower.Server.GetAuthorizer()
 	for b.Loop() {
 		controltest.Must(authorizer.AuthorizeBucket(ctx, bucket, controlapi.AccessUpload))
 	}

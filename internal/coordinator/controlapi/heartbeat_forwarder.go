@@ -93,7 +93,8 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 
 		forwarder.mutex.Lock()
 		defer forwarder.mutex.Unlock()
-		if forwarder.isFailing = err != nil; forwarder.isFailing {
+		forwarder.isFailing = err != nil
+		if forwarder.isFailing {
 			return
 		}
 		for _, alias := range batch.Aliases {

@@ -73,7 +73,9 @@ func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
 	}
 
 	network.setAddresses("127.0.0.1", "127.0.0.1")
-	testcheck.WaitUntil(t, "the node is told of the refusal", func() bool { return strings.Contains(sendHeartbeat(), "private or loopback") })
+	testcheck.WaitUntil(t, "the node is told of the refusal", func() bool {
+		return strings.Contains(sendHeartbeat(), "private or loopback")
+	})
 	if address := getPublishedAddress(); address != "203.0.113.1:7777" {
 		t.Fatalf("address after a loopback DNS record is %s, expected 203.0.113.1:7777", address)
 	}

@@ -67,7 +67,8 @@ func (leader *livenessLeader) recordHeartbeats(batch *controlpb.ForwardHeartbeat
 	if err != nil {
 		return nil, err
 	}
-	if count := len(batch.Aliases); len(batch.FreeBytes) != count || len(batch.UsedBytes) != count || len(batch.InstanceIds) != count {
+	count := len(batch.Aliases)
+	if len(batch.FreeBytes) != count || len(batch.UsedBytes) != count || len(batch.InstanceIds) != count {
 		return nil, fmt.Errorf("heartbeat batch has arrays of different lengths, expected %d each: %w", count, rpcerror.ErrInvalidArgument)
 	}
 	view, _ := leader.replica.state.GetView()

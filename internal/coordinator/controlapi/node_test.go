@@ -123,7 +123,8 @@ func TestJoinNeedsTokenAndDialBack(t *testing.T) {
 	_, err = otherNode.Join(t.Context(), request)
 	expectCode(t, err, codes.FailedPrecondition, "another node identity")
 	for _, attempt := range []*nodepb.JoinRequest{request, {}} {
-		if response := controltest.Must(node.Join(t.Context(), attempt)); response.Alias != 1 || response.Region != "north" {
+		response := controltest.Must(node.Join(t.Context(), attempt))
+		if response.Alias != 1 || response.Region != "north" {
 			t.Fatalf("Join returned %v, expected alias 1 in region north", response)
 		}
 	}
@@ -154,7 +155,9 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 	}
 
 	_ = listener.Close()
-	testcheck.WaitUntil(t, "the node is offline", func() bool { return getFacts() == fleet.Offline|fleet.OfflineBeyondGrace })
+	testcheck.WaitUntil(t, "the node is offline", func() bool {
+		return getFacts() == fleet.Offline|fleet.OfflineBeyondGrace
+	})
 	testcheck.WaitUntil(t, "the node is online", func() bool {
 		_, _ = node.sendHeartbeat(t, listener, 1)
 		return getFacts() == 0
@@ -174,7 +177,8 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 
 	controltest.Must(node.ReportDamagedPieces(t.Context(), &nodepb.ReportDamagedPiecesRequest{PieceIds: make([]byte, 34)}))
 	controltest.Must(node.RequestExit(t.Context(), &nodepb.RequestExitRequest{}))
-	if reply := controltest.Must(node.GetStatus(t.Context(), &nodepb.GetStatusRequest{})); reply.State != "exiting" || reply.Exit == nil || damagedCount.Load() != 2 {
+	reply := controltest.Must(node.GetStatus(t.Context(), &nodepb.GetStatusRequest{}))
+	if reply.State != "exiting" || reply.Exit == nil || damagedCount.Load() != 2 {
 		t.Fatalf("status is %v with %d damaged pieces, expected exiting with 2", reply, damagedCount.Load())
 	}
 }
@@ -193,7 +197,8 @@ func TestAddressChangeIsDialedBack(t *testing.T) {
 		response, err := node.sendHeartbeat(t, newListener, 2)
 		return err == nil && response.AddressError == ""
 	})
-	if record := f.Leader.State.GetNode(1); record.Address != newListener.Addr().String() || record.AddressVersion != 2 {
+	record := f.Leader.State.GetNode(1)
+	if record.Address != newListener.Addr().String() || record.AddressVersion != 2 {
 		t.Fatalf("record is %v, expected address %s at version 2", record, newListener.Addr())
 	}
 }
@@ -241,7 +246,9 @@ func TestWorkerProbeOverridesLeaderThatReachesNobody(t *testing.T) {
 	isLeaderIsolated.Store(true)
 	f.allowLoopbackNodes("4s")
 	// The only node is the whole fleet. The third round starts after its timeout.
-	testcheck.WaitUntil(t, "the worker has probed three times", func() bool { return listener.handshakeCount.Load() >= 3 })
+	testcheck.WaitUntil(t, "the worker has probed three times", func() bool {
+		return listener.handshakeCount.Load() >= 3
+	})
 	if member := f.getMember(); member.State != fleet.StateOnline {
 		t.Fatalf("state of a silent node that a worker reaches is %s, expected online", member.State)
 	}

@@ -56,5 +56,6 @@ func (keyed *keyedLimiter[Key]) deleteFullBuckets(now time.Time) {
 			active[key] = limiter
 		}
 	}
-	keyed.limiters, keyed.sweepSize = active, max(2*len(active), minSweepSize)
+	keyed.limiters = active
+	keyed.sweepSize = max(2*len(active), minSweepSize)
 }

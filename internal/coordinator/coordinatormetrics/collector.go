@@ -42,7 +42,8 @@ func (*Collector) Describe(chan<- *prometheus.Desc) {}
 func (collector *Collector) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
 	defer cancel()
-	output, status := sink(metrics), collector.GetReplicationStatus()
+	output := sink(metrics)
+	status := collector.GetReplicationStatus()
 	collectReplication(output, status)
 	var groups sync.WaitGroup
 	for _, group := range status.Groups {

@@ -30,7 +30,10 @@ var (
 )
 
 var pauseSettings = map[string]settings.Setting[bool]{
-	"repair": settings.RepairPaused, "audit": settings.AuditPaused, "gc": settings.GCPaused, "accounting": settings.AccountingPaused,
+	"repair":     settings.RepairPaused,
+	"audit":      settings.AuditPaused,
+	"gc":         settings.GCPaused,
+	"accounting": settings.AccountingPaused,
 }
 
 func (collector *Collector) collectControl(ctx context.Context, output sink) {

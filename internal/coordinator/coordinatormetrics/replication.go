@@ -22,7 +22,8 @@ var (
 )
 
 func collectReplication(output sink, status replication.Status) {
-	counts, leaderlessCount := map[replication.ReplicaState]int{}, 0
+	counts := map[replication.ReplicaState]int{}
+	leaderlessCount := 0
 	for _, group := range status.Groups {
 		counts[group.State]++
 		if group.Leader == "" {

@@ -33,7 +33,8 @@ func (collector *Collector) collectShard(ctx context.Context, output sink, shard
 	if err != nil {
 		return
 	}
-	shard, lowestHealth := strconv.Itoa(int(shardID)), ids.TotalPieces
+	shard := strconv.Itoa(int(shardID))
+	lowestHealth := ids.TotalPieces
 	for health, count := range report.HealthHistogram {
 		if count > 0 {
 			output.addGauge(segmentsByHealth, float64(count), shard, strconv.Itoa(health))

@@ -86,7 +86,8 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 	if err != nil {
 		return err
 	}
-	minScanEpoch, isNamed := uint64(math.MaxUint64), map[ids.NodeAlias]bool{}
+	minScanEpoch := uint64(math.MaxUint64)
+	isNamed := map[ids.NodeAlias]bool{}
 	for _, report := range reports {
 		minScanEpoch = min(minScanEpoch, report.FleetEpoch)
 		for _, backlog := range report.Exits {

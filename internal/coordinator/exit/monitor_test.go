@@ -49,7 +49,10 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 				Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}},
 			}}},
 			{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-				NodeId: make([]byte, len(ids.NodeID{})), TokenDigest: digest, Address: "node.test:1", ObservedIp: "10.0.0.1",
+				NodeId:      make([]byte, len(ids.NodeID{})),
+				TokenDigest: digest,
+				Address:     "node.test:1",
+				ObservedIp:  "10.0.0.1",
 			}}},
 			{Operation: &controlpb.Command_RequestExit{RequestExit: &controlpb.RequestExit{Alias: exitingAlias}}},
 		} {
@@ -102,7 +105,8 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			{name: "nothing blocks", report: clean, isExited: true},
 		} {
 			hasOpenChallenge.Store(step.hasOpenChallenge)
-			if _, err := control.Propose(t.Context(), group, control.TagAudit, wrapperspb.UInt32(uint32(step.facts))); err != nil {
+			_, err := control.Propose(t.Context(), group, control.TagAudit, wrapperspb.UInt32(uint32(step.facts)))
+			if err != nil {
 				t.Fatal(err)
 			}
 			mutex.Lock()

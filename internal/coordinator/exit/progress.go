@@ -35,7 +35,9 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 	}
 	var progress Progress
 	for _, report := range reports {
-		index := slices.IndexFunc(report.Exits, func(backlog *repairpb.ExitBacklog) bool { return backlog.NodeAlias == uint32(alias) })
+		index := slices.IndexFunc(report.Exits, func(backlog *repairpb.ExitBacklog) bool {
+			return backlog.NodeAlias == uint32(alias)
+		})
 		if index >= 0 {
 			progress.RemainingPieces += report.Exits[index].RemainingPieces
 			progress.BlockedPieces += report.Exits[index].BlockedPieces
@@ -44,7 +46,8 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 			progress.RemainingPieces += pieceCounts[alias]
 		}
 	}
-	switch progress.BlockingReason = describeFactBlocker(facts); {
+	progress.BlockingReason = describeFactBlocker(facts)
+	switch {
 	case progress.BlockingReason != "":
 	case progress.BlockedPieces > 0:
 		progress.BlockingReason = fmt.Sprintf("%d pieces cannot be moved now: no eligible node can take them, or too few holders of their segments answer", progress.BlockedPieces)
@@ -84,7 +87,8 @@ func (monitor *Monitor) getProgressReports(ctx context.Context) ([]*repairpb.Sha
 		if err != nil {
 			return nil, err
 		}
-		monitor.progressReports, monitor.progressFetchedAt = reports, time.Now()
+		monitor.progressReports = reports
+		monitor.progressFetchedAt = time.Now()
 	}
 	return monitor.progressReports, nil
 }

@@ -99,7 +99,8 @@ func (service *Service) GetStatus(ctx context.Context, _ *gcpb.GetStatusRequest)
 	status := &gcpb.Status{IsRunning: service.isCycleRunning.Load()}
 	return status, service.getControlGroup().Read(ctx, func(_ kv.Reader, now clustertime.Time) error {
 		view, _ := service.config.Control.GetView()
-		status.LastCycle, status.IsPaused = service.config.State.lastCycle.Load(), settings.GCPaused.Get(view.Settings)
+		status.LastCycle = service.config.State.lastCycle.Load()
+		status.IsPaused = settings.GCPaused.Get(view.Settings)
 		nextCycleAt := max(now, getNextCycleTime(status.LastCycle, view.Settings))
 		status.NextCycleAt = service.config.Control.ToWallTime(int64(nextCycleAt))
 		if completedAt := status.LastCycle.GetCompletedAt(); completedAt != 0 {

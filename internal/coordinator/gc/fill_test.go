@@ -14,7 +14,8 @@ func TestBatchedFillEqualsAddingEachPiece(t *testing.T) {
 	const seed, nodeCount, firstAlias, filterCount, segmentCount = 7, 400, 100, 3 * filtersPerPartition, rowsPerBatch + 100
 	var actual, expected []*bloom.Filter
 	for range filterCount {
-		actual, expected = append(actual, bloom.New(seed, segmentCount, 0.03)), append(expected, bloom.New(seed, segmentCount, 0.03))
+		actual = append(actual, bloom.New(seed, segmentCount, 0.03))
+		expected = append(expected, bloom.New(seed, segmentCount, 0.03))
 	}
 	random, store := rand.New(rand.NewPCG(1, 1)), kv.NewMemory()
 	for range segmentCount {

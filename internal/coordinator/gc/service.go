@@ -76,8 +76,11 @@ type Service struct {
 // NewService returns a service, which needs both Register and Run.
 func NewService(config Config) *Service {
 	return &Service{
-		config: config, spools: make([]atomic.Pointer[spool], config.Groups.GetShardCount()),
-		buildLock: semaphore.NewWeighted(1), cycleLock: semaphore.NewWeighted(1), sendMemory: semaphore.NewWeighted(sendMemoryLimit),
+		config:     config,
+		spools:     make([]atomic.Pointer[spool], config.Groups.GetShardCount()),
+		buildLock:  semaphore.NewWeighted(1),
+		cycleLock:  semaphore.NewWeighted(1),
+		sendMemory: semaphore.NewWeighted(sendMemoryLimit),
 	}
 }
 

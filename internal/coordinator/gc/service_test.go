@@ -70,8 +70,17 @@ func newFixture(t *testing.T) *fixture {
 		return rowWriter{}
 	})}
 	f.Service = NewService(Config{
-		Groups: f.groups, Control: core, State: state, SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
-		SynchronizeControl: func(context.Context) error { return nil }, AllowsCollection: func(ids.NodeAlias) bool { return true },
+		Groups:         f.groups,
+		Control:        core,
+		State:          state,
+		SpoolDirectory: t.TempDir(),
+		Logger:         slog.New(slog.DiscardHandler),
+		SynchronizeControl: func(context.Context) error {
+			return nil
+		},
+		AllowsCollection: func(ids.NodeAlias) bool {
+			return true
+		},
 		Build: func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error) {
 			return f.BuildFilters(ctx, &gcpb.BuildFiltersRequest{Shard: uint32(shard)})
 		},
@@ -81,7 +90,10 @@ func newFixture(t *testing.T) *fixture {
 	for index := range byte(testNodeCount) {
 		id, address := ids.NodeID{index + 1}, netip.AddrFrom4([4]byte{127, 0, 0, 1})
 		f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-			NodeId: id[:], TokenDigest: digest, Address: netip.AddrPortFrom(address, 1+uint16(index)).String(), ObservedIp: address.String(),
+			NodeId:      id[:],
+			TokenDigest: digest,
+			Address:     netip.AddrPortFrom(address, 1+uint16(index)).String(),
+			ObservedIp:  address.String(),
 		}}})
 	}
 	random := rand.New(rand.NewPCG(2, 2))
@@ -133,7 +145,8 @@ func TestEachCycleSendsFreshlySeededFiltersOnce(t *testing.T) {
 	f.requireFilterCount(2, applied, 0)
 	f.groups.AdvanceTime(time.Second)
 	f.requireNoError(f.RunCycle(t.Context(), nil))
-	if second := f.requireFilterCount(2, applied, 2); second[0].Seed == first[0].Seed || f.config.State.GetFilterGeneration(2) != 2 {
+	second := f.requireFilterCount(2, applied, 2)
+	if second[0].Seed == first[0].Seed || f.config.State.GetFilterGeneration(2) != 2 {
 		t.Errorf("the second cycle has seed %x after %x and generation %d, expected a new seed and generation 2", second[0].Seed, first[0].Seed, f.config.State.GetFilterGeneration(2))
 	}
 	if _, err := f.fetchFilters(testNodeCount+1, nil); !errors.Is(err, rpcerror.ErrPermissionDenied) {
@@ -307,7 +320,8 @@ func TestScheduleKeepsToTheCPUBudget(t *testing.T) {
 		{&gcpb.Pass{DurationNanos: int64(2 * time.Hour)}, 40 * time.Hour},
 		{&gcpb.Pass{Error: "failed"}, failureRetryInterval},
 	} {
-		if actual := getNextCycleTime(&gcpb.Cycle{Passes: []*gcpb.Pass{test.pass}}, settings.Values{}).Sub(0); actual != test.expected {
+		actual := getNextCycleTime(&gcpb.Cycle{Passes: []*gcpb.Pass{test.pass}}, settings.Values{}).Sub(0)
+		if actual != test.expected {
 			t.Errorf("the cycle after %v is due in %s, expected %s", test.pass, actual, test.expected)
 		}
 	}
@@ -341,7 +355,10 @@ func TestLaggingCoordinatorCatchesUpBeforeItDeniesANode(t *testing.T) {
 	id := ids.NodeID{testNodeCount + 1}
 	f.config.SynchronizeControl = func(context.Context) error {
 		f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-			NodeId: id[:], TokenDigest: control.DigestJoinSecret(nil), Address: "127.0.0.1:9999", ObservedIp: "127.0.0.1",
+			NodeId:      id[:],
+			TokenDigest: control.DigestJoinSecret(nil),
+			Address:     "127.0.0.1:9999",
+			ObservedIp:  "127.0.0.1",
 		}}})
 		return nil
 	}

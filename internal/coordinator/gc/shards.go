@@ -66,8 +66,10 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	built.unlistedAliases = slices.Concat(unlistedAliases, service.config.Control.ListUnlistedNodes())
 	slices.Sort(built.unlistedAliases)
 	pass, err := buildFilters(ctx, snapshot, buildPlan{
-		aliasLimit: max(view.Nodes.GetAliasLimit(), 1), seed: rand.Uint64(),
-		falsePositiveRate: settings.GCFalsePositiveRate.Get(view.Settings), memoryBudget: settings.GCMemoryBudget.Get(view.Settings),
+		aliasLimit:        max(view.Nodes.GetAliasLimit(), 1),
+		seed:              rand.Uint64(),
+		falsePositiveRate: settings.GCFalsePositiveRate.Get(view.Settings),
+		memoryBudget:      settings.GCMemoryBudget.Get(view.Settings),
 	}, built.appendFilter)
 	if err = errors.Join(err, built.flushWrites()); err != nil {
 		built.closeFile()
@@ -77,7 +79,8 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	for range view.Nodes.AllNodes() {
 		pass.FilterCount++
 	}
-	pass.ShardTime, pass.DurationNanos = int64(snapshot.Time()), int64(time.Since(startedAt))
+	pass.ShardTime = int64(snapshot.Time())
+	pass.DurationNanos = int64(time.Since(startedAt))
 	return pass, nil
 }
 
@@ -95,7 +98,8 @@ func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream
 		if err := service.config.SynchronizeControl(stream.Context()); err != nil {
 			return err
 		}
-		if node = service.config.Control.FindNode(id); node == nil {
+		node = service.config.Control.FindNode(id)
+		if node == nil {
 			return fmt.Errorf("the caller is not a node of this cluster: %w", rpcerror.ErrPermissionDenied)
 		}
 	}
@@ -157,7 +161,8 @@ func (service *Service) dropOutdatedSpools() {
 		return
 	}
 	for shard, pass := range service.config.State.lastCycle.Load().GetPasses() {
-		if held := service.spools[shard].Load(); held != nil && int64(held.shardTime) < pass.ShardTime && service.spools[shard].CompareAndSwap(held, nil) {
+		held := service.spools[shard].Load()
+		if held != nil && int64(held.shardTime) < pass.ShardTime && service.spools[shard].CompareAndSwap(held, nil) {
 			held.closeFile()
 		}
 	}

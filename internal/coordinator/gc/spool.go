@@ -56,7 +56,11 @@ func newSpool(directory string, shard ids.ShardID, shardTime clustertime.Time) (
 func (s *spool) appendFilter(filter *bloom.Filter) error {
 	seed, hashCount, bitArray := filter.Encode()
 	s.filters = append(s.filters, spooledFilter{
-		offset: s.size, seed: seed, size: uint32(len(bitArray)), hashCount: hashCount, checksum: crc32.Checksum(bitArray, castagnoliTable),
+		offset:    s.size,
+		seed:      seed,
+		size:      uint32(len(bitArray)),
+		hashCount: hashCount,
+		checksum:  crc32.Checksum(bitArray, castagnoliTable),
 	})
 	s.size += int64(len(bitArray))
 	_, err := s.writer.Write(bitArray)

@@ -43,7 +43,8 @@ func (state *State) Load(store kv.Reader) error {
 
 // Apply implements control.Module. The command is a gcpb.Cycle.
 func (state *State) Apply(change *control.Change, cycle *gcpb.Cycle) (any, error) {
-	cycle.Generation, cycle.CompletedAt = state.lastCycle.Load().GetGeneration()+1, int64(change.Time)
+	cycle.Generation = state.lastCycle.Load().GetGeneration() + 1
+	cycle.CompletedAt = int64(change.Time)
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(cycle)
 	if err != nil {
 		return nil, err

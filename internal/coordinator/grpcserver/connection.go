@@ -67,7 +67,9 @@ func (c *connection) Close() error {
 	if c.memoryPool != nil {
 		c.memoryPool.removeMember(c, c.chargedSize)
 	}
-	c.isClosed, c.countPool, c.memoryPool = true, nil, nil
+	c.isClosed = true
+	c.countPool = nil
+	c.memoryPool = nil
 	c.mutex.Unlock()
 	return c.Conn.Close()
 }
@@ -87,7 +89,9 @@ func (c *connection) moveToPool(target *pool, origin source) {
 	if c.countPool != nil {
 		c.countPool.removeMember(c, 1)
 	}
-	c.countPool, c.source, c.lastRequestAt = target, origin, time.Since(clockOrigin)
+	c.countPool = target
+	c.source = origin
+	c.lastRequestAt = time.Since(clockOrigin)
 	if target == nil {
 		c.mutex.Unlock()
 		return
@@ -159,7 +163,8 @@ func (c *connection) recordReceivedFrame(frame frameHeader) {
 		delta := int64(frame.payloadSize + frameOverhead)
 		switch {
 		case frame.kind == frameHeaders && frame.streamID > c.lastStreamID:
-			c.lastStreamID, c.lastRequestAt = frame.streamID, time.Since(clockOrigin)
+			c.lastStreamID = frame.streamID
+			c.lastRequestAt = time.Since(clockOrigin)
 			current.progressAt = c.lastRequestAt
 			delta += requestOverhead
 		case isOpen && frame.kind == frameReset:
@@ -167,7 +172,8 @@ func (c *connection) recordReceivedFrame(frame frameHeader) {
 		case !isOpen || frame.kind != frameData && frame.kind != frameContinuation:
 			return 0
 		}
-		current.size, current.isReceived = current.size+delta, current.isReceived || frame.endsStream
+		current.size = current.size + delta
+		current.isReceived = current.isReceived || frame.endsStream
 		c.requests[frame.streamID] = current
 		return delta
 	})
@@ -195,8 +201,10 @@ func (c *connection) recordSentFrame(frame frameHeader) {
 // endRequest requires mutex, and returns the size that is no longer charged.
 func (c *connection) endRequest(streamID uint32) (releasedSize int64) {
 	releasedSize = c.requests[streamID].size
-	if delete(c.requests, streamID); len(c.requests) == 0 {
-		releasedSize, c.unsentSize = releasedSize+c.unsentSize, 0
+	delete(c.requests, streamID)
+	if len(c.requests) == 0 {
+		releasedSize = releasedSize + c.unsentSize
+		c.unsentSize = 0
 	}
 	return releasedSize
 }

@@ -36,7 +36,8 @@ func meterMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 			if err := receive(&envelope); err != nil {
 				return err
 			}
-			encoded, message := envelope.ProtoReflect().GetUnknown(), request.(proto.Message)
+			encoded := envelope.ProtoReflect().GetUnknown()
+			message := request.(proto.Message)
 			// An element of 2 bytes decodes to a struct of about 100.
 			elementCount := countElements(encoded, message.ProtoReflect().Descriptor())
 			if elementCount > MaxElementCount {

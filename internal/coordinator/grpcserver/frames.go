@@ -37,11 +37,13 @@ func (scanner *frameScanner) scanBytes(data []byte, visit func(frameHeader)) {
 		scanner.skipCount -= skipped
 		copied := copy(scanner.header[scanner.headerCount:], data[skipped:])
 		data = data[skipped+copied:]
-		if scanner.headerCount += copied; scanner.headerCount < frameHeaderSize {
+		scanner.headerCount += copied
+		if scanner.headerCount < frameHeaderSize {
 			continue
 		}
 		kind := scanner.header[3]
-		scanner.skipCount, scanner.headerCount = int(binary.BigEndian.Uint32(scanner.header[:])>>8), 0
+		scanner.skipCount = int(binary.BigEndian.Uint32(scanner.header[:]) >> 8)
+		scanner.headerCount = 0
 		visit(frameHeader{
 			payloadSize: scanner.skipCount,
 			kind:        kind,

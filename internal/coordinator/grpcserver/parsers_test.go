@@ -63,7 +63,8 @@ func FuzzCountElements(f *testing.F) {
 		count := countElements(encoded, request.ProtoReflect().Descriptor())
 		_ = proto.Unmarshal(encoded, request) // The elements before an error are allocated too.
 		attributes := request.GetAttributes()
-		if decodedCount := len(attributes.GetTags()) + len(attributes.GetUserMetadata()) + len(attributes.GetContentHeaders()); count < decodedCount {
+		decodedCount := len(attributes.GetTags()) + len(attributes.GetUserMetadata()) + len(attributes.GetContentHeaders())
+		if count < decodedCount {
 			t.Fatalf("counted %d elements, expected at least the %d that were decoded", count, decodedCount)
 		}
 	})

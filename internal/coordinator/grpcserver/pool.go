@@ -69,7 +69,10 @@ func (p *pool) removeMember(member *connection, usage int64) {
 	delete(p.members, member)
 	p.usage.Add(-usage)
 	node := member.source.node
-	if p.membersByNode[node] = slices.DeleteFunc(p.membersByNode[node], func(sibling *connection) bool { return sibling == member }); len(p.membersByNode[node]) == 0 {
+	p.membersByNode[node] = slices.DeleteFunc(p.membersByNode[node], func(sibling *connection) bool {
+		return sibling == member
+	})
+	if len(p.membersByNode[node]) == 0 {
 		delete(p.membersByNode, node)
 	}
 }

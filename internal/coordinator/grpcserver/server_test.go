@@ -73,7 +73,8 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 	t.Cleanup(func() {
 		testcheck.RequireNoError(t, serving.Wait())
 		for _, checked := range []*pool{f.handshakes, f.publicConnections, f.nodeConnections, f.requestMemory} {
-			if usage, memberCount := checked.usage.Load(), len(checked.listMembers())+len(checked.membersByNode); usage != 0 || memberCount != 0 {
+			usage, memberCount := checked.usage.Load(), len(checked.listMembers())+len(checked.membersByNode)
+			if usage != 0 || memberCount != 0 {
 				t.Errorf("pool %s has usage %d and %d members after Serve, expected none", checked.name, usage, memberCount)
 			}
 		}
@@ -168,7 +169,9 @@ func requireClosed(t *testing.T, stream net.Conn) {
 func TestMessageLimitsDependOnIdentity(t *testing.T) {
 	f := startServer(t, func(*Limits) {})
 	nodeCertificate, _ := f.newNodeCertificate()
-	node, customer, gateway := f.newClient(nodeCertificate), f.newClient(nil), f.newClient(f.issueCertificate(pki.RoleGateway))
+	node := f.newClient(nodeCertificate)
+	customer := f.newClient(nil)
+	gateway := f.newClient(f.issueCertificate(pki.RoleGateway))
 	newRequest := func(size int) *metadatapb.CompleteUploadRequest {
 		return &metadatapb.CompleteUploadRequest{Ticket: make([]byte, size)}
 	}
@@ -227,14 +230,19 @@ func TestIncompleteRequestTimesOut(t *testing.T) {
 }
 
 func TestUnreadResponseTimesOut(t *testing.T) {
-	f := startServer(t, func(limits *Limits) { limits.ReceiveTimeout, limits.ResponseTimeout = time.Second, time.Second })
+	f := startServer(t, func(limits *Limits) {
+		limits.ReceiveTimeout = time.Second
+		limits.ResponseTimeout = time.Second
+	})
 	requireClosed(t, f.sendFrames(largeResponseRequest))
 }
 
 func TestConnectionFloodKeepsJoinedNodesAndClusterProcesses(t *testing.T) {
 	const connectionLimit = 4
 	f := startServer(t, func(limits *Limits) {
-		limits.PublicConnectionCount, limits.HandshakeCount, limits.HandshakeTimeout = connectionLimit, connectionLimit, 2*testTimeout
+		limits.PublicConnectionCount = connectionLimit
+		limits.HandshakeCount = connectionLimit
+		limits.HandshakeTimeout = 2 * testTimeout
 	})
 	certificate, id := f.newNodeCertificate()
 	node := f.newClient(certificate)
@@ -287,7 +295,8 @@ func BenchmarkRequest(b *testing.B) {
 			b.SetParallelism(32)
 			b.RunParallel(func(iterations *testing.PB) {
 				for iterations.Next() {
-					if err := f.sendRequest(caller, &metadatapb.CompleteUploadRequest{Ticket: make([]byte, 2000), ExpectedSize: new(uint64(2000))}); err != nil {
+					err := f.sendRequest(caller, &metadatapb.CompleteUploadRequest{Ticket: make([]byte, 2000), ExpectedSize: new(uint64(2000))})
+					if err != nil {
 						b.Error(err)
 					}
 				}

@@ -35,7 +35,8 @@ func TestAdoptionChangesOnlyTheSlotThatItsProposerRead(t *testing.T) {
 	}
 	segment, err := ReadSegment(shard.CloneStore(), ids.SegmentID(put.GetId()))
 	shard.expectError(err, nil)
-	if slots := segment.Slots; !slots[0].IsEmpty() || slots[1].Alias != 2 || slots[50] != (record.Slot{Alias: 100, Generation: 1}) {
+	slots := segment.Slots
+	if !slots[0].IsEmpty() || slots[1].Alias != 2 || slots[50] != (record.Slot{Alias: 100, Generation: 1}) {
 		t.Errorf("the slots are %v, expected alias 100 in slot 50 only", slots)
 	}
 }

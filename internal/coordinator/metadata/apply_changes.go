@@ -46,7 +46,8 @@ func validateSegmentChange(change *shardpb.ChangeSegments_Segment) error {
 		return reject(shardpb.Rejection_REJECTION_MALFORMED, "slot changes have %d bytes, expected a multiple of %d", len(change.GetSlotChanges()), slotChangeSize)
 	}
 	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
-		if action, slot := decodeSlotChange(encoded); action < actionMarkLost || action > actionReplace || slot.Number >= ids.TotalPieces {
+		action, slot := decodeSlotChange(encoded)
+		if action < actionMarkLost || action > actionReplace || slot.Number >= ids.TotalPieces {
 			return reject(shardpb.Rejection_REJECTION_MALFORMED, "invalid action %d on piece number %d", action, slot.Number)
 		}
 	}
@@ -71,7 +72,8 @@ func (apply *applier) changeSegments(command *shardpb.ChangeSegments) (*shardpb.
 			counters.SegmentsRepaired++
 		}
 		if editor.isRepetition {
-			counters.BytesRead, counters.BytesWritten = 0, 0
+			counters.BytesRead = 0
+			counters.BytesWritten = 0
 		}
 	}
 	return result, apply.addRepairCounters(counters)
@@ -121,7 +123,8 @@ func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, 
 }
 
 func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
-	slot, flags := &editor.segment.Slots[reference.Number], &editor.segment.Flags
+	slot := &editor.segment.Slots[reference.Number]
+	flags := &editor.segment.Flags
 	if slot.IsEmpty() || reference != NewSlotRef(editor.segment, reference.Number) {
 		return SlotChanged
 	}

@@ -56,7 +56,8 @@ func (apply *applier) admitSegment(mutation *shardpb.Mutation, encoded []byte) (
 		}
 		receiptCount++
 		segment.Slots[number] = record.Slot{}
-		if node := apply.nodes.GetNode(slot.Alias); node != nil && facts[number].IsEligible() && occupancy.CheckRoom(node) == nil {
+		node := apply.nodes.GetNode(slot.Alias)
+		if node != nil && facts[number].IsEligible() && occupancy.CheckRoom(node) == nil {
 			occupancy.AddHolder(node)
 			segment.Slots[number].Alias = slot.Alias
 			pieceCount++

@@ -84,7 +84,8 @@ func (apply *applier) completeUpload(mutation *shardpb.Mutation, complete *shard
 		return nil, err
 	}
 	// S3 clients repeat a completion whose response was lost, with a new ticket.
-	if id := previous.GetContent().GetUploadId(); len(id) > 0 && bytes.Equal(id, uploadID) && previous.GetObject().GetEtag() == complete.GetEtag() {
+	id := previous.GetContent().GetUploadId()
+	if len(id) > 0 && bytes.Equal(id, uploadID) && previous.GetObject().GetEtag() == complete.GetEtag() {
 		previous.Object.Attributes = nil
 		return &shardpb.Result{Object: previous.GetObject()}, nil
 	}
@@ -109,9 +110,11 @@ func (apply *applier) completeUpload(mutation *shardpb.Mutation, complete *shard
 	var offset uint64
 	for index, row := range parts {
 		apply.store.Delete(makePartKey(tablePendingPart, uploadID, row.GetPart().GetNumber()))
-		row.Part.Number, row.Part.Offset = uint32(index+1), offset
+		row.Part.Number = uint32(index + 1)
+		row.Part.Offset = offset
 		offset += row.GetPart().GetSize()
-		if err := writeRow(apply.store, makePartKey(tableCompletedPart, uploadID, row.GetPart().GetNumber()), row); err != nil {
+		err := writeRow(apply.store, makePartKey(tableCompletedPart, uploadID, row.GetPart().GetNumber()), row)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -151,7 +154,9 @@ func (apply *applier) readListedParts(complete *shardpb.CompleteUpload) (parts [
 		if err != nil {
 			return nil, 0, err
 		}
-		parts, size, segmentCount = append(parts, row), size+row.GetPart().GetSize(), segmentCount+count
+		parts = append(parts, row)
+		size = size + row.GetPart().GetSize()
+		segmentCount = segmentCount + count
 	}
 	switch {
 	case len(parts) == 0:

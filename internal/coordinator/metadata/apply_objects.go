@@ -11,7 +11,9 @@ import (
 
 // checkConditions evaluates conditions on current, which is nil for an absent object.
 func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Object) error {
-	ifMatch, ifNoneMatch, ifVersion := conditions.GetIfMatch(), conditions.GetIfNoneMatch(), conditions.GetIfVersion()
+	ifMatch := conditions.GetIfMatch()
+	ifNoneMatch := conditions.GetIfNoneMatch()
+	ifVersion := conditions.GetIfVersion()
 	if current == nil {
 		if ifMatch != "" || len(ifVersion) > 0 {
 			return reject(shardpb.Rejection_REJECTION_OBJECT_NOT_FOUND, "the conditions require an existing object")

@@ -172,7 +172,8 @@ func (batch ChangeBatch) splitOutcomes(encoded []byte) []SegmentOutcome {
 		remaining[index] = SlotOutcome(outcome)
 	}
 	takeOutcomes := func(count int) (taken []SlotOutcome) {
-		taken, remaining = remaining[:count:count], remaining[count:]
+		taken = remaining[:count:count]
+		remaining = remaining[count:]
 		return taken
 	}
 	outcomes := make([]SegmentOutcome, len(batch.Segments))

@@ -94,9 +94,11 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 			for range 200 {
 				// Skewed regions and shared subnets and owners make every placement rule bind.
 				shard.changeNodes(fleet.Node{
-					Owner: fleet.OwnerID(random.IntN(4) / 3),
-					Alias: 1 + ids.NodeAlias(random.IntN(nodeCount)), Region: fleet.RegionID(random.IntN(2)), Subnet: fleet.SubnetID(random.IntN(nodeCount)),
-					Facts: []fleet.Facts{0, 0, fleet.Offline, fleet.Exiting, fleet.Contained}[random.IntN(5)],
+					Owner:  fleet.OwnerID(random.IntN(4) / 3),
+					Alias:  1 + ids.NodeAlias(random.IntN(nodeCount)),
+					Region: fleet.RegionID(random.IntN(2)),
+					Subnet: fleet.SubnetID(random.IntN(nodeCount)),
+					Facts:  []fleet.Facts{0, 0, fleet.Offline, fleet.Exiting, fleet.Contained}[random.IntN(5)],
 				})
 				stale := &history[len(history)-1-random.IntN(min(len(history), 10))]
 				pickSlot := func() SlotRef { return NewSlotRef(stale, ids.PieceNumber(random.IntN(ids.TotalPieces))) }
@@ -163,7 +165,9 @@ func TestPausedRepairCannotCommitAfterItsDeadlineOrADeletion(t *testing.T) {
 	expectOutcome := func(number ids.PieceNumber, expected SlotOutcome) {
 		t.Helper()
 		outcomes, err := ChangeSegments(t.Context(), shard, ChangeBatch{IsRepair: true, BytesRead: 10, Segments: []SegmentChange{{
-			Segment: segment.ID, Deadline: replicationtest.StartTime, Replacements: []Replacement{{NewSlotRef(segment, number), 50 + ids.NodeAlias(number)}},
+			Segment:      segment.ID,
+			Deadline:     replicationtest.StartTime,
+			Replacements: []Replacement{{NewSlotRef(segment, number), 50 + ids.NodeAlias(number)}},
 		}}})
 		if err != nil || outcomes[0].Replacements[0] != expected {
 			t.Fatalf("replacement of slot %d returned %v and %v, expected outcome %d", number, outcomes, err, expected)
@@ -171,7 +175,8 @@ func TestPausedRepairCannotCommitAfterItsDeadlineOrADeletion(t *testing.T) {
 	}
 	expectOutcome(40, SlotApplied)
 	expectOutcome(40, SlotAlreadyApplied)
-	if counters, err := ReadRepairCounters(shard.CloneStore()); err != nil || counters != (RepairCounters{SegmentsRepaired: 1, BytesRead: 10}) {
+	counters, err := ReadRepairCounters(shard.CloneStore())
+	if err != nil || counters != (RepairCounters{SegmentsRepaired: 1, BytesRead: 10}) {
 		t.Fatalf("counters are %+v with error %v, expected one repair of 10 bytes", counters, err)
 	}
 	expectOutcome(0, SlotHealthy)

@@ -79,7 +79,8 @@ func TestCompletionValidatesPartsAndHealth(t *testing.T) {
 	shard.expectMutation(shard.newCompletion("key", uploadID, 1, 3), objecterror.ErrTooFewPieces)
 	shard.setFacts(1, 0)
 	for range 2 {
-		if object := shard.expectMutation(shard.newCompletion("key", uploadID, 1, 3), nil).GetObject(); object.GetSize() != objectlimit.MinPartSize+1 {
+		object := shard.expectMutation(shard.newCompletion("key", uploadID, 1, 3), nil).GetObject()
+		if object.GetSize() != objectlimit.MinPartSize+1 {
 			t.Fatalf("object is %v, expected %d bytes", object, objectlimit.MinPartSize+1)
 		}
 	}

@@ -31,7 +31,8 @@ func ListObjects(store kv.Reader, query ListQuery) (*metadatapb.ListObjectsRespo
 	response.CommonPrefixes, response.IsTruncated, err = query.scanNames(store, start, func(key string, rowKey, value []byte) error {
 		row, err := decodeRow[shardpb.ObjectRow](rowKey, value)
 		if err == nil {
-			row.Object.Key, row.Object.Attributes = key, nil
+			row.Object.Key = key
+			row.Object.Attributes = nil
 			response.Objects = append(response.Objects, row.GetObject())
 		}
 		return err
@@ -51,7 +52,8 @@ func ListUploads(store kv.Reader, query ListQuery, startAfterUploadID []byte) (*
 	response.CommonPrefixes, response.IsTruncated, err = query.scanNames(store, start, func(key string, rowKey, value []byte) error {
 		row, err := decodeRow[shardpb.UploadRow](rowKey, value)
 		if err == nil {
-			row.Upload.Key, row.Upload.Attributes = key, nil
+			row.Upload.Key = key
+			row.Upload.Attributes = nil
 			response.Uploads = append(response.Uploads, row.GetUpload())
 		}
 		return err

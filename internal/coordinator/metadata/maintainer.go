@@ -63,7 +63,9 @@ func (maintainer *Maintainer) Run(ctx context.Context) error {
 		shard := ids.ShardID(index)
 		for _, loop := range []func(context.Context, ids.ShardID){maintainer.feedFleet, maintainer.sweepShard} {
 			loops.Go(func() {
-				maintainer.groups.GetGroup(shard.Group()).RunWhileLeader(ctx, func(leaderContext context.Context) { loop(leaderContext, shard) })
+				maintainer.groups.GetGroup(shard.Group()).RunWhileLeader(ctx, func(leaderContext context.Context) {
+					loop(leaderContext, shard)
+				})
 			})
 		}
 	}

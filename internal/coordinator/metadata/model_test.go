@@ -125,7 +125,10 @@ func (model *objectModel) checkObject(key string) {
 	}
 	model.expectError(err, nil)
 	var visited []ids.SegmentID
-	model.expectError(object.VisitSegments(func(view record.View) error { visited = append(visited, view.GetID()); return nil }), nil)
+	model.expectError(object.VisitSegments(func(view record.View) error {
+		visited = append(visited, view.GetID())
+		return nil
+	}), nil)
 	if !slices.Equal(visited, segments) || object.Info.GetSize() != uint64(len(segments))*modelSegmentSize {
 		model.t.Fatalf("key %q has %d bytes in %v, expected %v", key, object.Info.GetSize(), visited, segments)
 	}
@@ -194,7 +197,9 @@ func TestDelayedAndReplayedWritesMatchTheModel(t *testing.T) {
 				model.runStep()
 			}
 			model.sweepAfter(2 * idleTimeout)
-			if actual, expected := model.countRows(tableSegment), len(slices.Concat(slices.Collect(maps.Values(model.objects))...)); actual != expected {
+			actual := model.countRows(tableSegment)
+			expected := len(slices.Concat(slices.Collect(maps.Values(model.objects))...))
+			if actual != expected {
 				t.Fatalf("the shard has %d segments, expected the %d of its objects", actual, expected)
 			}
 			for _, key := range modelKeys {

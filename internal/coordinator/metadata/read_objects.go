@@ -109,7 +109,8 @@ func (object Object) FindSegment(offset uint64) (view record.View, segmentOffset
 		if err != nil {
 			return record.View{}, 0, err
 		}
-		content, segmentOffset = row.GetContent(), row.GetPart().GetOffset()
+		content = row.GetContent()
+		segmentOffset = row.GetPart().GetOffset()
 	}
 	if len(content.GetSegmentId()) > 0 {
 		view, err = ReadSegmentView(object.store, ids.SegmentID(content.GetSegmentId()))

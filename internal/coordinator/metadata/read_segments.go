@@ -43,7 +43,8 @@ func GetSegments(ctx context.Context, group replication.Group, segmentIDs []ids.
 	segments := make([]*record.Segment, len(segmentIDs))
 	return segments, group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
 		for index, id := range segmentIDs {
-			if segments[index], err = ReadSegment(store, id); err != nil && !errors.Is(err, objecterror.ErrSegmentNotFound) {
+			segments[index], err = ReadSegment(store, id)
+			if err != nil && !errors.Is(err, objecterror.ErrSegmentNotFound) {
 				return err
 			}
 		}

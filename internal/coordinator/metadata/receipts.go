@@ -29,7 +29,9 @@ func NewExpectedReceipt(segment *record.Segment, number ids.PieceNumber, node *f
 // its current or its previous key. The state machine checks the commit deadline.
 func VerifyReceipt(keys *order.Keyring, segment *record.Segment, node *fleet.Node, receipt *order.Receipt) error {
 	expected := NewExpectedReceipt(segment, receipt.Piece.Number, node)
-	expected.CommitDeadline, expected.KeyVersion, expected.MAC = receipt.CommitDeadline, receipt.KeyVersion, receipt.MAC
+	expected.CommitDeadline = receipt.CommitDeadline
+	expected.KeyVersion = receipt.KeyVersion
+	expected.MAC = receipt.MAC
 	// The next version is accepted because this process's fleet view may lag the issuer's.
 	// The distance omits the generation, which keys accepts or refuses.
 	versionDistance := int8(receipt.KeyVersion - node.KeyVersion)

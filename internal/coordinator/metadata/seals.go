@@ -24,7 +24,8 @@ func (machine *StateMachine) loadSeals(store kv.Reader) error {
 // setSeal orders seals and unseals by their attempt. Within one attempt an unseal
 // or a refused seal is final, so a delayed command cannot undo a later one.
 func (apply *applier) setSeal(command *shardpb.SetSeal) error {
-	bucket, attempt := ids.BucketID(command.GetBucketId()), command.GetAttempt()
+	bucket := ids.BucketID(command.GetBucketId())
+	attempt := command.GetAttempt()
 	row, err := readRow[shardpb.SealRow](apply.store, makeSealKey(bucket))
 	if err != nil {
 		return err

@@ -81,7 +81,9 @@ func (server *Server) SelectMoreNodes(ctx context.Context, request *metadatapb.S
 	if err != nil {
 		return nil, err
 	}
-	numbers, holders, excluded := request.GetPieceNumbers(), request.GetHolderAliases(), request.GetExcludedAliases()
+	numbers := request.GetPieceNumbers()
+	holders := request.GetHolderAliases()
+	excluded := request.GetExcludedAliases()
 	if len(holders) > ids.TotalPieces || len(excluded) > objectlimit.MaxExcludedAliases {
 		return nil, newArgumentError("request has %d holders and %d excluded nodes, expected at most %d and %d",
 			len(holders), len(excluded), ids.TotalPieces, objectlimit.MaxExcludedAliases)

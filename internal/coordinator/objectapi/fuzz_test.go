@@ -41,7 +41,9 @@ func FuzzCustomerRequest(f *testing.F) {
 	} {
 		encoded, err := proto.Marshal(request)
 		server.expectError(err, nil)
-		f.Add(uint8(slices.IndexFunc(methods, func(method grpc.MethodDesc) bool { return method.MethodName == name })), encoded)
+		f.Add(uint8(slices.IndexFunc(methods, func(method grpc.MethodDesc) bool {
+			return method.MethodName == name
+		})), encoded)
 	}
 	f.Fuzz(func(t *testing.T, methodIndex uint8, encoded []byte) {
 		method := methods[int(methodIndex)%len(methods)]

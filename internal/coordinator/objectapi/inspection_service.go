@@ -60,7 +60,8 @@ func (service *inspectionService) ScanSegments(ctx context.Context, request *sha
 	if err != nil {
 		return nil, err
 	}
-	bucket, fraction := ids.BucketID(request.GetBucketId()), request.GetSampleFraction()
+	bucket := ids.BucketID(request.GetBucketId())
+	fraction := request.GetSampleFraction()
 	if isInRange := fraction > 0 && fraction <= 1; !isInRange {
 		return nil, newArgumentError("sample_fraction is %v, expected above 0 and at most 1", fraction)
 	}
@@ -152,7 +153,8 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 		if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
 			catalog := service.server.config.Catalog
 			bucket := catalog.GetBucket(object.Bucket)
-			atRisk.Bucket, atRisk.Account = bucket.GetName(), catalog.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
+			atRisk.Bucket = bucket.GetName()
+			atRisk.Account = catalog.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
 			response.Objects = append(response.Objects, atRisk)
 		}
 		return err
@@ -174,7 +176,8 @@ func assessObject(object metadata.Object, assessor *ranking.Assessor, index risk
 		if entry == nil {
 			return nil, nil
 		}
-		assessed.MinHealth, assessed.MinRetrievable = uint32(entry.health), uint32(entry.retrievable)
+		assessed.MinHealth = uint32(entry.health)
+		assessed.MinRetrievable = uint32(entry.retrievable)
 		return assessed, nil
 	}
 	return assessed, object.VisitSegments(func(view record.View) error {

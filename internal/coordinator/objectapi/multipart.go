@@ -47,7 +47,8 @@ func (server *Server) CommitPart(ctx context.Context, request *metadatapb.Commit
 	if number := request.GetPartNumber(); number == 0 || number > objectlimit.MaxPartCount {
 		return nil, newArgumentError("part_number is %d, expected 1 to %d", number, objectlimit.MaxPartCount)
 	}
-	if err := cmp.Or(validateUploadID(request.GetUploadId()), validateDigests("etag", request.GetEtag()), validateChecksum(request.GetChecksum())); err != nil {
+	err = cmp.Or(validateUploadID(request.GetUploadId()), validateDigests("etag", request.GetEtag()), validateChecksum(request.GetChecksum()))
+	if err != nil {
 		return nil, err
 	}
 	issued, content, err := server.verifyContent(ctx, request.GetContent(), objectlimit.MaxPartSize, scope)
@@ -147,7 +148,9 @@ func (server *Server) ListParts(ctx context.Context, request *metadatapb.ListPar
 	if err != nil {
 		return nil, err
 	}
-	uploadID, startAfter, limit := request.GetUploadId(), request.GetStartAfterNumber(), clampListLimit(request.GetLimit())
+	uploadID := request.GetUploadId()
+	startAfter := request.GetStartAfterNumber()
+	limit := clampListLimit(request.GetLimit())
 	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.ListPartsResponse, error) {
 		if len(uploadID) == 0 {
 			object, err := metadata.ReadObject(store, scope.bucket, request.GetKey())

@@ -34,8 +34,12 @@ func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
 		node := f.nodes.GetNode(ids.NodeAlias(alias))
 		key := f.nodeKeys.keyring.GetKey(node.ID, node.KeyVersion)
 		f.expectError(key.CheckOrder(&order.Order{
-			Action: order.ActionGet, Piece: ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
-			SizeLimit: orders.GetSizeLimit(), Expiry: clustertime.Time(orders.GetExpiry()), KeyVersion: node.KeyVersion, MAC: order.MAC(orders.GetMacs()[index*order.MACSize:]),
+			Action:         order.ActionGet,
+			Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
+			SizeLimit:      orders.GetSizeLimit(),
+			Expiry:         clustertime.Time(orders.GetExpiry()),
+			KeyVersion:     node.KeyVersion,
+			MAC:            order.MAC(orders.GetMacs()[index*order.MACSize:]),
 			CommitDeadline: order.UnreportedRead,
 		}, order.ActionGet, f.getControlTime()), nil)
 	}

@@ -63,7 +63,8 @@ func (server *Server) ReportPieces(ctx context.Context, request *metadatapb.Repo
 	if err != nil {
 		return nil, err
 	}
-	numbers, aliases := request.GetPieceNumbers(), request.GetAliases()
+	numbers := request.GetPieceNumbers()
+	aliases := request.GetAliases()
 	if len(numbers) != len(aliases) {
 		return nil, newArgumentError("report has %d piece numbers and %d aliases, expected equal counts", len(numbers), len(aliases))
 	}
@@ -79,7 +80,8 @@ func (server *Server) ReportPieces(ctx context.Context, request *metadatapb.Repo
 	}
 	for index, number := range numbers {
 		piece := ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}
-		if slot := view.GetSlot(piece.Number); !slot.IsEmpty() && slot.Alias == ids.NodeAlias(aliases[index]) && server.config.ReportSuspect != nil {
+		slot := view.GetSlot(piece.Number)
+		if !slot.IsEmpty() && slot.Alias == ids.NodeAlias(aliases[index]) && server.config.ReportSuspect != nil {
 			server.config.ReportSuspect(slot.Alias, piece)
 		}
 	}

@@ -105,7 +105,9 @@ func (server *Server) authorizeSegment(ctx context.Context, request segmentReque
 
 // readBucketSegment reports a segment of another bucket as not found.
 func readBucketSegment(ctx context.Context, scope scope, id ids.SegmentID) (record.View, error) {
-	view, err := readGroup(ctx, scope.group, func(store kv.Reader) (record.View, error) { return metadata.ReadSegmentView(store, id) })
+	view, err := readGroup(ctx, scope.group, func(store kv.Reader) (record.View, error) {
+		return metadata.ReadSegmentView(store, id)
+	})
 	if err == nil && view.GetBucket() != scope.bucket {
 		return record.View{}, fmt.Errorf("segment %s: %w", id, objecterror.ErrSegmentNotFound)
 	}

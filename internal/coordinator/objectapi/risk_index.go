@@ -39,7 +39,9 @@ func buildRiskIndex(store kv.Reader, assessor *ranking.Assessor, threshold uint3
 
 // findEntry returns nil for a segment that was not at risk, or did not exist, in the scan.
 func (index riskIndex) findEntry(id ids.SegmentID) *riskEntry {
-	position, found := slices.BinarySearchFunc(index, id, func(entry riskEntry, id ids.SegmentID) int { return bytes.Compare(entry.id[:], id[:]) })
+	position, found := slices.BinarySearchFunc(index, id, func(entry riskEntry, id ids.SegmentID) int {
+		return bytes.Compare(entry.id[:], id[:])
+	})
 	if !found {
 		return nil
 	}

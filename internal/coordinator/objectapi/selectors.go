@@ -51,7 +51,9 @@ func (cache *selectorCache) getSelector(connectionLimit, seed uint32, now cluste
 
 	cache.mutex.Lock()
 	if cache.base != base || cache.step != step {
-		cache.base, cache.step, cache.subsets = base, step, map[subsetKey]func() *placement.Selector{}
+		cache.base = base
+		cache.step = step
+		cache.subsets = map[subsetKey]func() *placement.Selector{}
 	}
 	getSubset := cache.subsets[key]
 	if getSubset == nil {

@@ -89,7 +89,10 @@ func (f *fixture) storePieces(begun *metadatapb.BeginSegmentResponse, first, end
 	receipts := &metadatapb.Receipts{PieceNumbers: orders.GetPieceNumbers()[first:end], Aliases: orders.GetAliases()[first:end], KeyVersions: orders.GetKeyVersions()[first:end]}
 	for index, alias := range receipts.GetAliases() {
 		receipt := order.Receipt{
-			Node: f.nodes.GetNode(ids.NodeAlias(alias)).ID, Root: root, Length: uint32(layout.PieceLength), ShareSize: segment.ShareSize,
+			Node:           f.nodes.GetNode(ids.NodeAlias(alias)).ID,
+			Root:           root,
+			Length:         uint32(layout.PieceLength),
+			ShareSize:      segment.ShareSize,
 			Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(receipts.GetPieceNumbers()[index])},
 			CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
 		}
@@ -137,8 +140,11 @@ func TestUploadIsReadBackWithLateReceipts(t *testing.T) {
 	}
 	key := f.nodeKeys.keyring.GetKey(f.nodes.GetNode(ids.NodeAlias(orders.GetAliases()[0])).ID, 0)
 	f.expectError(key.CheckOrder(&order.Order{
-		Action: order.ActionGet, Piece: ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: 1},
-		SizeLimit: orders.GetSizeLimit(), Expiry: clustertime.Time(orders.GetExpiry()), MAC: order.MAC(orders.GetMacs()),
+		Action:         order.ActionGet,
+		Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: 1},
+		SizeLimit:      orders.GetSizeLimit(),
+		Expiry:         clustertime.Time(orders.GetExpiry()),
+		MAC:            order.MAC(orders.GetMacs()),
 		CommitDeadline: order.UnreportedRead,
 	}, order.ActionGet, f.getControlTime()), nil)
 	gatewayContext := peerauth.WithPeer(t.Context(), peerauth.Peer{Role: pki.RoleGateway})
@@ -161,22 +167,33 @@ func TestCommitRejectsAlteredRequests(t *testing.T) {
 		alter    func(*commit)
 		expected error
 	}{
-		"forged receipt":    {func(r *commit) { r.Content.Segment.Receipts.Macs[0] ^= 1 }, objecterror.ErrTooFewPieces},
-		"other node":        {func(r *commit) { aliases := r.Content.Segment.Receipts.Aliases; aliases[0] = aliases[1] }, objecterror.ErrTooFewPieces},
-		"other root":        {func(r *commit) { r.Content.Segment.Root[0]++ }, objecterror.ErrTooFewPieces},
-		"other length":      {func(r *commit) { r.Content.Segment.Size = 2000 }, objecterror.ErrTooFewPieces},
-		"replayed receipts": {func(r *commit) { r.Content.Segment.Ticket = f.beginSegment().GetTicket() }, objecterror.ErrTooFewPieces},
-		"repeated number":   {func(r *commit) { r.Content.Segment.Receipts.PieceNumbers[0] = 1 }, rpcerror.ErrInvalidArgument},
-		"short MACs":        {func(r *commit) { r.Content.Segment.Receipts.Macs = nil }, rpcerror.ErrInvalidArgument},
-		"above max size":    {func(r *commit) { r.Content.Segment.Size = 2001 }, rpcerror.ErrInvalidArgument},
-		"later deadline":    {func(r *commit) { r.Content.Segment.Ticket[ticketOffsetDeadline]++ }, objecterror.ErrInvalidTicket},
-		"other ticket kind": {func(r *commit) { r.Content.Segment.Ticket = f.beginMutation() }, objecterror.ErrInvalidTicket},
-		"other key":         {func(r *commit) { r.Key = "other" }, objecterror.ErrInvalidTicket},
-		"foreign bucket":    {func(r *commit) { r.BucketId = 2 }, rpcerror.ErrPermissionDenied},
-		"other account":     {func(r *commit) { r.BucketId, f.account = 2, 2 }, objecterror.ErrInvalidTicket},
-		"expired":           {func(*commit) { f.groups.AdvanceTime(time.Hour) }, objecterror.ErrTicketExpired},
-		"long key":          {func(r *commit) { r.Key = strings.Repeat("k", 1025) }, objecterror.ErrKeyTooLong},
-		"unknown field":     {func(r *commit) { r.Attributes = withUnknownField }, rpcerror.ErrInvalidArgument},
+		"forged receipt": {func(r *commit) { r.Content.Segment.Receipts.Macs[0] ^= 1 }, objecterror.ErrTooFewPieces},
+		"other node": {func(r *commit) {
+			aliases := r.Content.Segment.Receipts.Aliases
+			aliases[0] = aliases[1]
+		}, objecterror.ErrTooFewPieces},
+		"other root":   {func(r *commit) { r.Content.Segment.Root[0]++ }, objecterror.ErrTooFewPieces},
+		"other length": {func(r *commit) { r.Content.Segment.Size = 2000 }, objecterror.ErrTooFewPieces},
+		"replayed receipts": {func(r *commit) {
+			r.Content.Segment.Ticket = f.beginSegment().GetTicket()
+		}, objecterror.ErrTooFewPieces},
+		"repeated number": {func(r *commit) {
+			r.Content.Segment.Receipts.PieceNumbers[0] = 1
+		}, rpcerror.ErrInvalidArgument},
+		"short MACs":     {func(r *commit) { r.Content.Segment.Receipts.Macs = nil }, rpcerror.ErrInvalidArgument},
+		"above max size": {func(r *commit) { r.Content.Segment.Size = 2001 }, rpcerror.ErrInvalidArgument},
+		"later deadline": {func(r *commit) {
+			r.Content.Segment.Ticket[ticketOffsetDeadline]++
+		}, objecterror.ErrInvalidTicket},
+		"other ticket kind": {func(r *commit) {
+			r.Content.Segment.Ticket = f.beginMutation()
+		}, objecterror.ErrInvalidTicket},
+		"other key":      {func(r *commit) { r.Key = "other" }, objecterror.ErrInvalidTicket},
+		"foreign bucket": {func(r *commit) { r.BucketId = 2 }, rpcerror.ErrPermissionDenied},
+		"other account":  {func(r *commit) { r.BucketId, f.account = 2, 2 }, objecterror.ErrInvalidTicket},
+		"expired":        {func(*commit) { f.groups.AdvanceTime(time.Hour) }, objecterror.ErrTicketExpired},
+		"long key":       {func(r *commit) { r.Key = strings.Repeat("k", 1025) }, objecterror.ErrKeyTooLong},
+		"unknown field":  {func(r *commit) { r.Attributes = withUnknownField }, rpcerror.ErrInvalidArgument},
 		"large metadata": {func(r *commit) {
 			r.Attributes = &metadatapb.Attributes{UserMetadata: map[string]string{"k": strings.Repeat("v", 2048)}}
 		}, objecterror.ErrMetadataTooLarge},
@@ -247,17 +264,23 @@ func TestMultipartObjectIsReadByPartAndKeepsUpdatedTags(t *testing.T) {
 	})
 	f.expectError(err, nil)
 	for startAfterID, expectedCount := range map[string]int{string(make([]byte, idSize)): 1, string(upload.GetUploadId()): 0} {
-		if page, err := f.ListUploads(ctx, &metadatapb.ListUploadsRequest{BucketId: 1, StartAfter: "key", StartAfterUploadId: []byte(startAfterID)}); err != nil || len(page.GetUploads()) != expectedCount {
+		page, err := f.ListUploads(ctx, &metadatapb.ListUploadsRequest{BucketId: 1, StartAfter: "key", StartAfterUploadId: []byte(startAfterID)})
+		if err != nil || len(page.GetUploads()) != expectedCount {
 			t.Fatalf("uploads after %x are %v with error %v, expected %d", startAfterID, page, err, expectedCount)
 		}
 	}
 	for startAfter, expectedCount := range map[uint32]int{6: 1, 7: 0} {
-		if page, err := f.ListParts(ctx, &metadatapb.ListPartsRequest{BucketId: 1, Key: "key", UploadId: upload.GetUploadId(), StartAfterNumber: startAfter}); err != nil || len(page.GetParts()) != expectedCount {
+		page, err := f.ListParts(ctx, &metadatapb.ListPartsRequest{BucketId: 1, Key: "key", UploadId: upload.GetUploadId(), StartAfterNumber: startAfter})
+		if err != nil || len(page.GetParts()) != expectedCount {
 			t.Fatalf("parts after %d are %v with error %v, expected %d", startAfter, page, err, expectedCount)
 		}
 	}
 	_, err = f.CompleteUpload(ctx, &metadatapb.CompleteUploadRequest{
-		BucketId: 1, Key: "key", Ticket: f.beginMutation(), UploadId: upload.GetUploadId(), Parts: []*metadatapb.CompletedPart{{Number: 7, Etag: partETag}},
+		BucketId: 1,
+		Key:      "key",
+		Ticket:   f.beginMutation(),
+		UploadId: upload.GetUploadId(),
+		Parts:    []*metadatapb.CompletedPart{{Number: 7, Etag: partETag}},
 	})
 	f.expectError(err, nil)
 	attributes.Tags = map[string]string{"class": "b"}
@@ -267,7 +290,8 @@ func TestMultipartObjectIsReadByPartAndKeepsUpdatedTags(t *testing.T) {
 	response, err := f.GetObject(ctx, &metadatapb.GetObjectRequest{BucketId: 1, Key: "key", PartNumber: 1})
 	f.expectError(err, nil)
 	const expectedETag = "59adb24ef3cdbe0297f05b395827453f-1"
-	if object := response.GetObject(); object.GetEtag() != expectedETag || !proto.Equal(object.GetAttributes(), attributes) || !bytes.Equal(response.GetSegment().GetSegmentId(), begun.GetSegmentId()) {
+	object := response.GetObject()
+	if object.GetEtag() != expectedETag || !proto.Equal(object.GetAttributes(), attributes) || !bytes.Equal(response.GetSegment().GetSegmentId(), begun.GetSegmentId()) {
 		t.Fatalf("object is %v, expected ETag %s, attributes %v and segment %x", object, expectedETag, attributes, begun.GetSegmentId())
 	}
 	_, err = f.HeadObject(ctx, &metadatapb.HeadObjectRequest{BucketId: 1, Key: "key", PartNumber: 2})
@@ -287,7 +311,8 @@ func FuzzVerifyTicket(f *testing.F) {
 	f.Add(valid[1:])
 	scope := scope{account: 1, bucket: 1, keys: []string{"key"}, group: server.groups.GetGroup(1)}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if verified, err := server.tickets.verifyTicket(encoded, mutationTicket, scope); err == nil && !bytes.Equal(server.tickets.signTicket(verified, scope), encoded) {
+		verified, err := server.tickets.verifyTicket(encoded, mutationTicket, scope)
+		if err == nil && !bytes.Equal(server.tickets.signTicket(verified, scope), encoded) {
 			t.Fatalf("ticket %x verifies but differs from its signed form", encoded)
 		}
 	})

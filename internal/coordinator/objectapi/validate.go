@@ -77,7 +77,8 @@ func validateAttributes(attributes *metadatapb.Attributes) error {
 		return fmt.Errorf("object has %d tags, expected at most %d: %w", count, objectlimit.MaxTagCount, objecterror.ErrInvalidTags)
 	}
 	for name, value := range attributes.GetTags() {
-		nameLength, valueLength := utf8.RuneCountInString(name), utf8.RuneCountInString(value)
+		nameLength := utf8.RuneCountInString(name)
+		valueLength := utf8.RuneCountInString(value)
 		if nameLength == 0 || nameLength > objectlimit.MaxTagNameLength || valueLength > objectlimit.MaxTagValueLength {
 			return fmt.Errorf("tag has a name of %d and a value of %d characters, expected 1 to %d and at most %d: %w",
 				nameLength, valueLength, objectlimit.MaxTagNameLength, objectlimit.MaxTagValueLength, objecterror.ErrInvalidTags)

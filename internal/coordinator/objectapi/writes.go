@@ -13,8 +13,10 @@ import (
 
 // proposeMutation completes mutation, which has only its operation, and replicates it.
 func proposeMutation(ctx context.Context, scope scope, issued ticket, mutation *shardpb.Mutation) (*shardpb.Result, error) {
-	mutation.Id, mutation.Deadline = issued.ID[:], int64(issued.Deadline)
-	mutation.BucketId, mutation.WallUnixNanos = uint64(scope.bucket), scope.group.GetWallTime().UnixNano()
+	mutation.Id = issued.ID[:]
+	mutation.Deadline = int64(issued.Deadline)
+	mutation.BucketId = uint64(scope.bucket)
+	mutation.WallUnixNanos = scope.group.GetWallTime().UnixNano()
 	if mutation.GetDeleteObjects() == nil {
 		mutation.Key = scope.keys[0]
 	}
@@ -114,7 +116,8 @@ func (server *Server) UpdateObject(ctx context.Context, request *metadatapb.Upda
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(validateAttributes(request.GetAttributes()), validateChecksum(request.GetChecksum()), validateConditions(request.GetConditions())); err != nil {
+	err = cmp.Or(validateAttributes(request.GetAttributes()), validateChecksum(request.GetChecksum()), validateConditions(request.GetConditions()))
+	if err != nil {
 		return nil, err
 	}
 	operation := &shardpb.Mutation_UpdateObject{UpdateObject: &shardpb.UpdateObject{

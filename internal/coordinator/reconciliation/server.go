@@ -107,7 +107,8 @@ func parseSlots(slots *restorepb.SegmentSlots) (change metadata.SegmentChange, e
 	if change.Segment, err = ids.SegmentIDFromBytes(slots.SegmentId); err != nil {
 		return change, err
 	}
-	if count := len(slots.PieceNumbers); count > ids.TotalPieces || len(slots.Aliases) != count || len(slots.Generations) != count {
+	count := len(slots.PieceNumbers)
+	if count > ids.TotalPieces || len(slots.Aliases) != count || len(slots.Generations) != count {
 		return change, fmt.Errorf("segment %s has %d piece numbers, %d aliases and %d generations, expected equal counts of at most %d",
 			change.Segment, count, len(slots.Aliases), len(slots.Generations), ids.TotalPieces)
 	}
@@ -116,7 +117,9 @@ func parseSlots(slots *restorepb.SegmentSlots) (change metadata.SegmentChange, e
 			return change, fmt.Errorf("piece number %d or generation %d of segment %s is out of range", number, slots.Generations[index], change.Segment)
 		}
 		change.MarkLost = append(change.MarkLost, metadata.SlotRef{
-			Number: ids.PieceNumber(number), Holder: ids.NodeAlias(slots.Aliases[index]), Generation: record.Generation(slots.Generations[index]),
+			Number:     ids.PieceNumber(number),
+			Holder:     ids.NodeAlias(slots.Aliases[index]),
+			Generation: record.Generation(slots.Generations[index]),
 		})
 	}
 	return change, nil

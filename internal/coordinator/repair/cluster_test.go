@@ -92,12 +92,19 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 	logger := slog.New(slog.DiscardHandler)
 	var scanner *checker.Checker
 	cluster.groups = replicationtest.NewGroups(shardCount, func(ids.GroupID) replication.StateMachine {
-		return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(changed record.View) { scanner.RecordSegmentChange(changed) }})
+		return metadata.NewStateMachine(metadata.StateMachineConfig{OnSegmentChanged: func(changed record.View) {
+			scanner.RecordSegmentChange(changed)
+		}})
 	})
 	cluster.maintainer = metadata.NewMaintainer(cluster.groups, cluster, logger)
 	scanner = checker.New(checker.Config{Groups: cluster.groups, Fleet: cluster, QueueCapacity: queueCapacity, Logger: logger})
 	cluster.Service = repair.NewService(repair.Config{
-		Groups: cluster.groups, Fleet: cluster, Checker: scanner, Keys: cluster.keys, SyncFleet: cluster.maintainer.SyncFleet, Logger: logger,
+		Groups:    cluster.groups,
+		Fleet:     cluster,
+		Checker:   scanner,
+		Keys:      cluster.keys,
+		SyncFleet: cluster.maintainer.SyncFleet,
+		Logger:    logger,
 		ReportQueue: func(ctx context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
 			return cluster.ReportQueue(ctx, request)
 		},
@@ -169,7 +176,8 @@ func (cluster *testCluster) publishView(changes []fleet.Node, overrides map[stri
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	close(cluster.viewChanged)
-	cluster.view, cluster.viewChanged = fleet.View{Nodes: view.Nodes.WithChanges(epoch, changes), Settings: values}, make(chan struct{})
+	cluster.view = fleet.View{Nodes: view.Nodes.WithChanges(epoch, changes), Settings: values}
+	cluster.viewChanged = make(chan struct{})
 }
 
 func (cluster *testCluster) addNodes(count int) {
@@ -218,8 +226,12 @@ func (cluster *testCluster) encodeSegment(size int) *upload {
 func (cluster *testCluster) commitSegment(added *upload, health int) {
 	layout := added.encoded.Layout
 	stored := record.Segment{
-		ShareSize: uint32(layout.ShareSize), PlaintextSize: uint32(layout.PlaintextSize), PieceSize: uint32(layout.PieceLength),
-		Account: 1, Bucket: bucketID, Root: added.encoded.Root,
+		ShareSize:     uint32(layout.ShareSize),
+		PlaintextSize: uint32(layout.PlaintextSize),
+		PieceSize:     uint32(layout.PieceLength),
+		Account:       1,
+		Bucket:        bucketID,
+		Root:          added.encoded.Root,
 	}
 	for index, number := range rand.New(rand.NewPCG(uint64(len(cluster.uploads)), 0)).Perm(ids.TotalPieces)[:health] {
 		piece := added.encoded.Pieces[number]

@@ -109,7 +109,8 @@ func (entry *commitEntry) commit(ctx context.Context) error {
 	hasProgressed := make(map[ids.SegmentID]bool, len(batch.Segments))
 	if len(batch.Segments) > 0 {
 		traffic := entry.shard.traffic.takeUnreplicated()
-		batch.BytesRead, batch.BytesWritten = traffic.read, traffic.written
+		batch.BytesRead = traffic.read
+		batch.BytesWritten = traffic.written
 		outcomes, err := metadata.ChangeSegments(ctx, entry.shard.group, batch)
 		if err != nil {
 			return err
@@ -143,7 +144,9 @@ func (entry *commitEntry) reportLosses(
 // verifyResult omits the replacements whose receipts are invalid.
 func (entry *commitEntry) verifyResult(segment *record.Segment, result *repairpb.SegmentResult) (metadata.SegmentChange, error) {
 	change := metadata.SegmentChange{
-		Segment: segment.ID, Deadline: clustertime.Time(entry.request.CommitDeadline), FlagInconsistent: result.IsInconsistent,
+		Segment:          segment.ID,
+		Deadline:         clustertime.Time(entry.request.CommitDeadline),
+		FlagInconsistent: result.IsInconsistent,
 	}
 	lostSlots, err := workwire.ParseSlots(nil, result.LostSlots)
 	if err != nil {
@@ -162,7 +165,9 @@ func (entry *commitEntry) verifyResult(segment *record.Segment, result *repairpb
 			return change, fmt.Errorf("target alias %d is unknown at epoch %d", replacement.Target, entry.nodes.GetEpoch())
 		}
 		receipt := metadata.NewExpectedReceipt(segment, replacement.Number, target)
-		receipt.CommitDeadline, receipt.KeyVersion, receipt.MAC = change.Deadline, replacement.KeyVersion, replacement.MAC
+		receipt.CommitDeadline = change.Deadline
+		receipt.KeyVersion = replacement.KeyVersion
+		receipt.MAC = replacement.MAC
 		if err := metadata.VerifyReceipt(entry.service.config.Keys, segment, target, &receipt); err != nil {
 			entry.service.config.Logger.Warn("repair receipt rejected", "node", target.ID, "piece", receipt.Piece, "error", err)
 			continue
@@ -180,7 +185,8 @@ func convertSlot(slot workwire.Slot) metadata.SlotRef {
 // again if it gained a piece, and is deferred otherwise, so that a segment that cannot
 // be repaired does not occupy the workers.
 func (entry *commitEntry) updateQueue(ctx context.Context, hasProgressed map[ids.SegmentID]bool) error {
-	leaseID, now := queue.LeaseID(entry.request.Lease.GetLeaseId()), time.Now()
+	leaseID := queue.LeaseID(entry.request.Lease.GetLeaseId())
+	now := time.Now()
 	var finished []ids.SegmentID
 	for index, result := range entry.results {
 		if !result.IsPartial {

@@ -109,7 +109,8 @@ func (service *Service) reportQueue(ctx context.Context, current *shardTerm) {
 			current.isReportStale.Store(true)
 			continue
 		}
-		reported, reportedAt = waiting, time.Now()
+		reported = waiting
+		reportedAt = time.Now()
 	}
 }
 

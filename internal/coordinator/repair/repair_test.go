@@ -147,7 +147,9 @@ func TestInconsistentUploadIsFlaggedAndBlamesNoNode(t *testing.T) {
 	}
 	cluster.commitSegment(forged, 45)
 	cluster.startWorker()
-	cluster.waitUntil("the segment is flagged", func(sum totals) bool { return sum.inconsistent == 1 && sum.queued == 0 && sum.deferred == 1 })
+	cluster.waitUntil("the segment is flagged", func(sum totals) bool {
+		return sum.inconsistent == 1 && sum.queued == 0 && sum.deferred == 1
+	})
 	cluster.checkPieces(45)
 	if _, putCount, _ := cluster.countTransfers(); putCount != 0 {
 		t.Errorf("%d pieces were stored, expected 0", putCount)
@@ -172,7 +174,9 @@ func TestOfflineGraceAndReturningNodes(t *testing.T) {
 		{"the end of the grace queues", 9, offlineBeyondGrace, 4, 0},
 	} {
 		cluster.setFacts(step.lastAlias, step.facts)
-		cluster.waitUntil(step.description, func(sum totals) bool { return sum.queued == step.queued && sum.unrecoverable == step.unrecoverable })
+		cluster.waitUntil(step.description, func(sum totals) bool {
+			return sum.queued == step.queued && sum.unrecoverable == step.unrecoverable
+		})
 	}
 }
 
@@ -228,7 +232,8 @@ func TestStaleCommitChangesNothing(t *testing.T) {
 		_, err := cluster.CommitResults(t.Context(), request)
 		testcheck.RequireNoError(t, err)
 	}
-	if revived, slots := cluster.readSegment(deleted), cluster.readSegment(repaired).Slots; revived != nil || slots != expected {
+	revived, slots := cluster.readSegment(deleted), cluster.readSegment(repaired).Slots
+	if revived != nil || slots != expected {
 		t.Fatalf("deleted segment is %v and slots are %v, expected nil and %v", revived, slots, expected)
 	}
 }
@@ -288,7 +293,9 @@ func TestCappedRepairLeasesLowestHealthFirst(t *testing.T) {
 	})
 	cluster.startWorker()
 	pausedAt := time.Now()
-	if sum := cluster.waitUntil("a second has passed", func(totals) bool { return time.Since(pausedAt) > time.Second }); sum.queued != 16 || sum.bytesRead != 0 {
+	if sum := cluster.waitUntil("a second has passed", func(totals) bool {
+		return time.Since(pausedAt) > time.Second
+	}); sum.queued != 16 || sum.bytesRead != 0 {
 		t.Fatalf("totals while paused are %+v, expected 16 queued and no bytes", sum)
 	}
 	resumedAt := time.Now()
@@ -334,7 +341,9 @@ func TestExitIsBlockedUntilASpareNodeJoins(t *testing.T) {
 	cluster.addSegments(4, 100, 60)
 	cluster.setFacts(1, fleet.Exiting)
 	cluster.startWorker()
-	cluster.waitUntil("the exit is blocked", func(sum totals) bool { return sum.remainingExitPieces == 4 && sum.blockedExitPieces == 4 })
+	cluster.waitUntil("the exit is blocked", func(sum totals) bool {
+		return sum.remainingExitPieces == 4 && sum.blockedExitPieces == 4
+	})
 	cluster.addNodes(1)
 	cluster.waitUntilRepaired()
 	cluster.checkPieces(60)

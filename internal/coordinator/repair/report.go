@@ -57,10 +57,16 @@ func (service *Service) GetShardReport(ctx context.Context, request *repairpb.Ge
 
 func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRequest) *repairpb.ShardReport {
 	report := &repairpb.ShardReport{
-		Shard: uint32(summary.Shard), ScanTime: int64(summary.Time), FleetEpoch: uint64(summary.FleetEpoch),
-		ScanAgeMs: uint64(time.Since(summary.StartedAt).Milliseconds()), ScanDurationUs: uint64(summary.Duration.Microseconds()),
-		SegmentCount: summary.SegmentCount, HealthHistogram: slices.Clone(summary.HealthHistogram[:]),
-		BelowThreshold: summary.BelowThresholdCount, Unrecoverable: summary.UnrecoverableCount, Inconsistent: summary.InconsistentCount,
+		Shard:                   uint32(summary.Shard),
+		ScanTime:                int64(summary.Time),
+		FleetEpoch:              uint64(summary.FleetEpoch),
+		ScanAgeMs:               uint64(time.Since(summary.StartedAt).Milliseconds()),
+		ScanDurationUs:          uint64(summary.Duration.Microseconds()),
+		SegmentCount:            summary.SegmentCount,
+		HealthHistogram:         slices.Clone(summary.HealthHistogram[:]),
+		BelowThreshold:          summary.BelowThresholdCount,
+		Unrecoverable:           summary.UnrecoverableCount,
+		Inconsistent:            summary.InconsistentCount,
 		BelowTwoRegionGuarantee: summary.BelowGuaranteeCount,
 		WaitReasonCounts:        slices.Clone(summary.Workload.WaitReasonCounts[:]),
 		InjuredBytes:            summary.Workload.InjuredBytes,
@@ -79,7 +85,8 @@ func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRe
 	if request.IncludeNodes {
 		report.Nodes = &repairpb.NodeUsage{PieceCounts: make([]uint64, len(summary.Nodes)), PieceBytes: make([]uint64, len(summary.Nodes))}
 		for alias, usage := range summary.Nodes {
-			report.Nodes.PieceCounts[alias], report.Nodes.PieceBytes[alias] = usage.PieceCount, usage.PieceBytes
+			report.Nodes.PieceCounts[alias] = usage.PieceCount
+			report.Nodes.PieceBytes[alias] = usage.PieceBytes
 		}
 	}
 	if request.IncludeAccounts {

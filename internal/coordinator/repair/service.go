@@ -91,7 +91,9 @@ func (service *Service) Run(ctx context.Context) error {
 		shard := ids.ShardID(index)
 		group := service.config.Groups.GetGroup(shard.Group())
 		tasks.Go(func() {
-			group.RunWhileLeader(ctx, func(leaderContext context.Context) { service.leadShard(leaderContext, shard, group) })
+			group.RunWhileLeader(ctx, func(leaderContext context.Context) {
+				service.leadShard(leaderContext, shard, group)
+			})
 		})
 	}
 	tasks.Wait()

@@ -52,7 +52,8 @@ func (meter *trafficMeter) recordTraffic(traffic *repairpb.Traffic, now time.Tim
 func (meter *trafficMeter) takeUnreplicated() (counts byteCounts) {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	counts, meter.unreplicated = meter.unreplicated, byteCounts{}
+	counts = meter.unreplicated
+	meter.unreplicated = byteCounts{}
 	return counts
 }
 
@@ -65,5 +66,7 @@ func (meter *trafficMeter) getTotal() byteCounts {
 func (meter *trafficMeter) expireLeases(now time.Time) {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	maps.DeleteFunc(meter.leases, func(_ uint64, lease leaseTraffic) bool { return now.Sub(lease.updatedAt) > trafficRetention })
+	maps.DeleteFunc(meter.leases, func(_ uint64, lease leaseTraffic) bool {
+		return now.Sub(lease.updatedAt) > trafficRetention
+	})
 }

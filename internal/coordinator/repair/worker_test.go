@@ -31,7 +31,8 @@ func TestUrgentSegmentOvertakesJobsThatFillTheMemory(t *testing.T) {
 	cluster.waitUntil("large jobs are reading", func(sum totals) bool { return sum.bytesRead > 0 })
 	cluster.addSegments(1, smallSize, 36)
 	sum := cluster.waitUntil("a segment is repaired", func(sum totals) bool { return sum.repaired > 0 })
-	if health, err := cluster.verifySegment(cluster.uploads[12]); err != nil || health == 36 || sum.bytesRead > largeSize {
+	health, err := cluster.verifySegment(cluster.uploads[12])
+	if err != nil || health == 36 || sum.bytesRead > largeSize {
 		t.Errorf("the urgent segment has health %d and error %v after %d bytes were read, expected it to be first",
 			health, err, sum.bytesRead)
 	}
@@ -101,7 +102,9 @@ func TestJobsThatWaitForStalledHoldersLeaveTheLimitToOthers(t *testing.T) {
 		return nil
 	})
 	cluster.startWorker()
-	cluster.waitUntil("the readable segments are repaired", func(sum totals) bool { return sum.repaired == readableCount })
+	cluster.waitUntil("the readable segments are repaired", func(sum totals) bool {
+		return sum.repaired == readableCount
+	})
 	if hasStalledJobEnded.Load() {
 		t.Error("the readable segments were repaired only after a stalled job had timed out")
 	}

@@ -54,7 +54,9 @@ func Start(t *testing.T, cluster *devtest.Cluster, scheme string, adjust func(*g
 		settings.Certificate = &certificate
 	}
 	bound := make(chan net.Addr, 1)
-	settings.Address, settings.Domain, settings.OnListen = "127.0.0.1:0", Domain, func(address net.Addr) { bound <- address }
+	settings.Address = "127.0.0.1:0"
+	settings.Domain = Domain
+	settings.OnListen = func(address net.Addr) { bound <- address }
 	if adjust != nil {
 		adjust(&settings)
 	}
@@ -64,7 +66,8 @@ func Start(t *testing.T, cluster *devtest.Cluster, scheme string, adjust func(*g
 	started := &Gateway{CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})}
 	select {
 	case address := <-bound:
-		started.Address, started.URL = address.String(), scheme+"://"+address.String()
+		started.Address = address.String()
+		started.URL = scheme + "://" + address.String()
 	case err := <-stopped:
 		t.Fatalf("gateway stopped before listening: %v", err)
 	}

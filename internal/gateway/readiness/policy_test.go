@@ -47,7 +47,8 @@ func TestGatewayWithoutCoordinatorsAsksItsPeers(t *testing.T) {
 		"nothing answers":   {peers{{}}, false, false},
 	} {
 		monitor := monitor{hasReported: true, reportError: rpcerror.ErrUnavailable, peers: test.peers}
-		if isReady := isFaultShared(monitor.findPeerState(t.Context()), test.reachesNodes); isReady != test.expectsReady {
+		isReady := isFaultShared(monitor.findPeerState(t.Context()), test.reachesNodes)
+		if isReady != test.expectsReady {
 			t.Errorf("%s: readiness is %t, expected %t", name, isReady, test.expectsReady)
 		}
 	}

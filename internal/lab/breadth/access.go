@@ -78,7 +78,8 @@ func (via clientAccess) listNames(ctx context.Context, prefix, delimiter string,
 
 func (via clientAccess) deletePrefix(ctx context.Context, prefix string) error {
 	var deletions []client.Deletion
-	if err := via.listNames(ctx, prefix, "", func(key string) { deletions = append(deletions, client.Deletion{Key: key}) }); err != nil {
+	err := via.listNames(ctx, prefix, "", func(key string) { deletions = append(deletions, client.Deletion{Key: key}) })
+	if err != nil {
 		return err
 	}
 	results, err := via.cluster.DeleteMany(ctx, testbed.Bucket, deletions)
@@ -93,7 +94,8 @@ func newS3Access(bed *testbed.Testbed) (s3Access, error) {
 	if err != nil {
 		return s3Access{}, err
 	}
-	key, unsignedPayload := bed.GetCredentials(), s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
+	key := bed.GetCredentials()
+	unsignedPayload := s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 	return s3Access{s3client.NewSDKClient(endpoints[0], key.AccessKey, key.SecretKey, unsignedPayload)}, nil
 }
 
@@ -163,7 +165,9 @@ func (via commandAccess) runCommand(ctx context.Context, input io.Reader, output
 	var messages bytes.Buffer
 	command := exec.CommandContext(ctx, via.program, arguments...)
 	command.Env = append(os.Environ(), config.ClientVariable+"="+via.configPath)
-	command.Stdin, command.Stdout, command.Stderr = input, output, &messages
+	command.Stdin = input
+	command.Stdout = output
+	command.Stderr = &messages
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("nimbara %v: %w: %s", arguments, err, &messages)
 	}
@@ -180,7 +184,8 @@ func (via commandAccess) getRange(ctx context.Context, key string, offset, lengt
 
 func (via commandAccess) listNames(ctx context.Context, prefix, delimiter string, visit func(string)) error {
 	var output bytes.Buffer
-	if err := via.runCommand(ctx, nil, &output, "ls", "--recursive="+strconv.FormatBool(delimiter == ""), formatLocation(prefix)); err != nil {
+	err := via.runCommand(ctx, nil, &output, "ls", "--recursive="+strconv.FormatBool(delimiter == ""), formatLocation(prefix))
+	if err != nil {
 		return err
 	}
 	lines := bufio.NewScanner(&output)

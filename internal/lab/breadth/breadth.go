@@ -101,7 +101,9 @@ func (options Options) validate() error {
 	if len(options.Interfaces) == 0 || len(options.Interfaces) > len(interfaceNames) || options.GatewayCount < 1 {
 		return errors.New("--interfaces must have 1 to 3 names, and --gateways must be positive")
 	}
-	if slices.ContainsFunc(options.Sizes, func(size int64) bool { return size < 1 }) || (options.KeyCount != 0 && options.KeyCount < len(options.Interfaces)) {
+	if slices.ContainsFunc(options.Sizes, func(size int64) bool {
+		return size < 1
+	}) || (options.KeyCount != 0 && options.KeyCount < len(options.Interfaces)) {
 		return errors.New("--sizes must be positive, and --keys 0 or at least one per interface")
 	}
 	return nil
@@ -141,10 +143,13 @@ func Run(ctx context.Context, options Options) (Result, error) {
 }
 
 func (run *benchmark) measureTransfers(ctx context.Context, name string, size int64) error {
-	via, repeatCount := run.accesses[name], int(min(max(repeatedBytes/size, 1), maxRepeatCount))
+	via := run.accesses[name]
+	repeatCount := int(min(max(repeatedBytes/size, 1), maxRepeatCount))
 	formatKey := func(index int) string { return fmt.Sprintf("%s/%d/%d", name, size, index) }
 	checkRange := func(key string, offset, length int64) error {
-		return checkContent(key, offset, length, func(output io.Writer) error { return via.getRange(ctx, key, offset, length, output) })
+		return checkContent(key, offset, length, func(output io.Writer) error {
+			return via.getRange(ctx, key, offset, length, output)
+		})
 	}
 	err := run.measureRow(Row{Interface: name, Operation: "upload", Bytes: size}, repeatCount, func(index int) error {
 		return via.putObject(ctx, formatKey(index), newContentReader(formatKey(index), 0, size), size)
@@ -183,8 +188,10 @@ func (run *benchmark) measureRow(row Row, repeatCount int, operation func(index 
 		return err
 	}
 	_, row.CPUMillisecondsByRole = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(repeatCount)
-	row.Repetitions, row.Milliseconds = repeatCount, recorder.GetSamples().GetQuantileMilliseconds(0.5)
-	row.MiBPerSecond, row.EntriesPerSecond = float64(row.Bytes)/(1<<20)/row.Milliseconds*1000, float64(row.Entries)/row.Milliseconds*1000
+	row.Repetitions = repeatCount
+	row.Milliseconds = recorder.GetSamples().GetQuantileMilliseconds(0.5)
+	row.MiBPerSecond = float64(row.Bytes) / (1 << 20) / row.Milliseconds * 1000
+	row.EntriesPerSecond = float64(row.Entries) / row.Milliseconds * 1000
 	run.rows = append(run.rows, row)
 	amount := fmt.Sprintf("%d entries, %.0f/s", row.Entries, row.EntriesPerSecond)
 	if row.Bytes > 0 {

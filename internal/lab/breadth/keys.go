@@ -54,7 +54,9 @@ func (run *benchmark) measureKeys(ctx context.Context) error {
 	directoryCount := 0
 	for index := range run.Interfaces {
 		group := newKeyGroup(index, (run.KeyCount+index)/len(run.Interfaces))
-		groups, keys, directoryCount = append(groups, group), append(keys, group.keys...), directoryCount+len(group.directories)
+		groups = append(groups, group)
+		keys = append(keys, group.keys...)
+		directoryCount = directoryCount + len(group.directories)
 	}
 	err := run.measureRow(Row{Interface: "client", Operation: "create-empty", Entries: len(keys)}, 1, func(int) error {
 		return workload.ForEachIndex(len(keys), creationConcurrency, func(index int) error {
@@ -71,18 +73,20 @@ func (run *benchmark) measureKeys(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		if err := run.measureRow(Row{Interface: name, Operation: "list-delimiter", Entries: directoryCount}, 1, func(int) error {
+		err := run.measureRow(Row{Interface: name, Operation: "list-delimiter", Entries: directoryCount}, 1, func(int) error {
 			return workload.ForEachIndex(len(groups), 1, func(index int) error {
 				return checkListing(ctx, run.accesses[name], groups[index].prefix, "/", groups[index].directories)
 			})
-		}); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 	}
 	for index, name := range run.Interfaces {
-		if err := run.measureRow(Row{Interface: name, Operation: "delete", Entries: len(groups[index].keys)}, 1, func(int) error {
+		err := run.measureRow(Row{Interface: name, Operation: "delete", Entries: len(groups[index].keys)}, 1, func(int) error {
 			return run.accesses[name].deletePrefix(ctx, groups[index].prefix)
-		}); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -131,7 +131,9 @@ func newNodesCommand() *cobra.Command {
 		if config.First < 0 || config.Count < 1 {
 			return fmt.Errorf("--first is %d and --count is %d, expected at least 0 and 1", config.First, config.Count)
 		}
-		config.Dataset, config.Coordinators, config.Logger = deployment.Dataset, deployment.Addresses, cli.NewLogger()
+		config.Dataset = deployment.Dataset
+		config.Coordinators = deployment.Addresses
+		config.Logger = cli.NewLogger()
 		config.AuthorityPEM = []byte(deployment.authority.CertificatePEM)
 		return simulated.RunNodes(command.Context(), config)
 	})
@@ -160,7 +162,9 @@ func newMeasurementCommands() []*cobra.Command {
 	var rates Rates
 	var duration time.Duration
 	traffic := newSessionCommand("traffic", "Offer uploads and downloads, and answer audits", func(ctx context.Context, session *Session) (any, error) {
-		return session.MeasureTraffic(ctx, rates, func(ctx context.Context) error { return poll.SleepFor(ctx, duration) })
+		return session.MeasureTraffic(ctx, rates, func(ctx context.Context) error {
+			return poll.SleepFor(ctx, duration)
+		})
 	})
 	addTrafficFlags(traffic.Flags(), &rates, &duration)
 

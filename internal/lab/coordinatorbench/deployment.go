@@ -156,7 +156,8 @@ func (deployment *Deployment) LoadCoordinator(ctx context.Context, index int) er
 		return err
 	}
 	return replication.Restore(ctx, deployment.getDataDirectory(name), name, replication.RestoreConfig{
-		BootstrapConfig: deployment.authority.GetBootstrapConfig(), OpenDump: dataset.NewDumper(deployment.Dataset, deployment.Settings).OpenDump,
+		BootstrapConfig: deployment.authority.GetBootstrapConfig(),
+		OpenDump:        dataset.NewDumper(deployment.Dataset, deployment.Settings).OpenDump,
 	})
 }
 

@@ -173,7 +173,9 @@ func (run *localRun) measureSteadyState(ctx context.Context) (err error) {
 		return err
 	}
 	run.Logger.Info("measuring traffic")
-	run.result.TrafficResult, err = run.session.MeasureTraffic(ctx, run.Rates, func(ctx context.Context) error { return poll.SleepFor(ctx, run.Duration) })
+	run.result.TrafficResult, err = run.session.MeasureTraffic(ctx, run.Rates, func(ctx context.Context) error {
+		return poll.SleepFor(ctx, run.Duration)
+	})
 	return err
 }
 

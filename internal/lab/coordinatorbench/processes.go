@@ -24,7 +24,8 @@ func (processes *processSet) startProcess(name, program string, arguments ...str
 	}
 	defer log.Close()
 	command := exec.Command(filepath.Join(processes.binaryDirectory, program), arguments...)
-	command.Stdout, command.Stderr = log, log
+	command.Stdout = log
+	command.Stderr = log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", name, err)

@@ -37,7 +37,8 @@ func (session *Session) checkReplicas(ctx context.Context, name string) error {
 	}
 	for id, group := range status.Groups {
 		isCurrent := group.IsActiveVoter || slices.Contains(group.Learners, name) && group.State == replicationpb.ReplicaState_REPLICA_STATE_LEARNER
-		if hasReplica := slices.Contains(group.Voters, name) || slices.Contains(group.Learners, name); !group.IsSettled || hasReplica && !isCurrent {
+		hasReplica := slices.Contains(group.Voters, name) || slices.Contains(group.Learners, name)
+		if !group.IsSettled || hasReplica && !isCurrent {
 			return fmt.Errorf("its replica of group %s is in state %s, and the voters are %q", ids.GroupID(id), group.State, group.Voters)
 		}
 	}

@@ -72,7 +72,8 @@ func (session *Session) MeasureScans(ctx context.Context) (result ScanResult, er
 		}
 		return err
 	})
-	result.IdleCores, result.Seconds = idleCPU/idleSeconds, scanSeconds/scanRepeatCount
+	result.IdleCores = idleCPU / idleSeconds
+	result.Seconds = scanSeconds / scanRepeatCount
 	if netCPU := scanCPU - result.IdleCores*scanSeconds; netCPU > 0 {
 		result.RowsPerCPUSecond = float64(result.RowCount*scanRepeatCount) / netCPU
 	}
@@ -114,7 +115,9 @@ func (session *Session) MeasureQueue(ctx context.Context, injuredCount int) (Que
 		return result, err
 	}
 	firstDetection := time.Now()
-	if err := session.waitForFleet(ctx, func(_, offlineCount int) bool { return offlineCount >= result.LostNodeCount }); err != nil {
+	if err := session.waitForFleet(ctx, func(_, offlineCount int) bool {
+		return offlineCount >= result.LostNodeCount
+	}); err != nil {
 		return result, err
 	}
 	lastDetection := time.Now()
@@ -131,7 +134,8 @@ func (session *Session) MeasureQueue(ctx context.Context, injuredCount int) (Que
 		}
 		return err
 	})
-	result.DetectionSeconds, result.SecondsToQueue = lastDetection.Sub(firstDetection).Seconds(), time.Since(lastDetection).Seconds()
+	result.DetectionSeconds = lastDetection.Sub(firstDetection).Seconds()
+	result.SecondsToQueue = time.Since(lastDetection).Seconds()
 	return result, err
 }
 

@@ -153,7 +153,8 @@ func (run *trafficRun) offerOperations(ctx context.Context, stop <-chan struct{}
 			return
 		default:
 		}
-		isUpload, operationStart := rand.Float64()*totalRate < rates.Uploads, scheduledAt
+		isUpload := rand.Float64()*totalRate < rates.Uploads
+		operationStart := scheduledAt
 		if run.pendingCount.Load() >= maxPendingOperations {
 			run.recordOutcome(operationStart, isUpload, errTooManyPending)
 			continue
@@ -235,12 +236,18 @@ func summarizeSamples(samples measure.Samples, start, end time.Time) TrafficResu
 		window := sample.ScheduledAt.Sub(start) / worstWindow
 		windows[window] = append(windows[window], sample)
 	}
-	uploads, downloads := samples.SelectOperation(true), samples.SelectOperation(false)
+	uploads := samples.SelectOperation(true)
+	downloads := samples.SelectOperation(false)
 	result := TrafficResult{
-		Seconds: end.Sub(start).Seconds(), UploadsPerSecond: getRate(uploads), DownloadsPerSecond: getRate(downloads),
-		P50Milliseconds: samples.GetQuantileMilliseconds(0.5), P99Milliseconds: samples.GetQuantileMilliseconds(0.99),
-		UploadP99Milliseconds: uploads.GetQuantileMilliseconds(0.99), DownloadP99Milliseconds: downloads.GetQuantileMilliseconds(0.99),
-		MaxUploadMilliseconds: uploads.GetQuantileMilliseconds(1), ErrorCount: samples.CountFailures(),
+		Seconds:                 end.Sub(start).Seconds(),
+		UploadsPerSecond:        getRate(uploads),
+		DownloadsPerSecond:      getRate(downloads),
+		P50Milliseconds:         samples.GetQuantileMilliseconds(0.5),
+		P99Milliseconds:         samples.GetQuantileMilliseconds(0.99),
+		UploadP99Milliseconds:   uploads.GetQuantileMilliseconds(0.99),
+		DownloadP99Milliseconds: downloads.GetQuantileMilliseconds(0.99),
+		MaxUploadMilliseconds:   uploads.GetQuantileMilliseconds(1),
+		ErrorCount:              samples.CountFailures(),
 	}
 	for _, window := range windows {
 		result.WorstP99Milliseconds = max(result.WorstP99Milliseconds, window.GetQuantileMilliseconds(0.99))

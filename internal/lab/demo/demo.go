@@ -76,7 +76,8 @@ func (run *demo) runSteps(ctx context.Context) error {
 	var originals []record.View
 	var pieceBytes uint64
 	err := run.VisitSegments(ctx, func(segment record.View) {
-		originals, pieceBytes = append(originals, segment), pieceBytes+uint64(segment.GetPieceSize())
+		originals = append(originals, segment)
+		pieceBytes = pieceBytes + uint64(segment.GetPieceSize())
 	})
 	if err != nil {
 		return err
@@ -168,7 +169,8 @@ func (run *demo) checkOriginalsAreInsufficient(originals []record.View) error {
 	for _, segment := range originals {
 		survivorCount := 0
 		for number := range ids.PieceNumber(ids.TotalPieces) {
-			if node := view.Nodes.GetNode(segment.GetSlot(number).Alias); node != nil && !run.stoppedIDs[node.ID.String()] {
+			node := view.Nodes.GetNode(segment.GetSlot(number).Alias)
+			if node != nil && !run.stoppedIDs[node.ID.String()] {
 				survivorCount++
 			}
 		}

@@ -39,7 +39,8 @@ func listFiles(directory string) (*fileSet, error) {
 		}
 		info, err := entry.Info()
 		if err == nil && info.Size() <= maxFileSize {
-			files.paths, files.totalSize = append(files.paths, path), files.totalSize+info.Size()
+			files.paths = append(files.paths, path)
+			files.totalSize = files.totalSize + info.Size()
 		}
 		if len(files.paths) == maxFileCount {
 			return fs.SkipAll
@@ -72,7 +73,9 @@ func (files *fileSet) uploadObject(ctx context.Context, gateway *s3client.Client
 }
 
 func (files *fileSet) uploadAll(ctx context.Context, gateway *s3client.Client) error {
-	return workload.ForEachIndex(len(files.paths), concurrency, func(index int) error { return files.uploadObject(ctx, gateway, index) })
+	return workload.ForEachIndex(len(files.paths), concurrency, func(index int) error {
+		return files.uploadObject(ctx, gateway, index)
+	})
 }
 
 // startUploads uploads further copies until stop is called. stop returns the first failure.

@@ -41,7 +41,8 @@ func checkSuccessRates(collected *report, outcomes []callOutcome, faultsStartedA
 		callCount, successCount := 0, 0
 		for _, outcome := range outcomes {
 			if outcome.class == class && outcome.calledAt >= faultsStartedAt {
-				if callCount++; outcome.isSuccessful {
+				callCount++
+				if outcome.isSuccessful {
 					successCount++
 				}
 			}

@@ -54,7 +54,8 @@ func (r *run) checkHealth(ctx context.Context) error {
 	}
 	exitingNodes := r.schedule.ListTargets(schedule.KindExit)
 	for _, node := range nodes {
-		name, isRecovered := r.nodes[node.Alias].Name, node.State == fleet.StateOnline && node.AuditsPending == 0
+		name := r.nodes[node.Alias].Name
+		isRecovered := node.State == fleet.StateOnline && node.AuditsPending == 0
 		switch {
 		case slices.Contains(r.schedule.Cheaters, name):
 			r.recordCheater(name, node.Facts, node.PieceCount)
@@ -84,7 +85,8 @@ func (r *run) checkVerdicts(ctx context.Context) error {
 	defer cancel()
 	nodes, err := r.Admin.ListNodes(ctx)
 	for _, node := range nodes {
-		name, hasVerdict := r.nodes[node.Alias].Name, node.Facts.HasAny(verdictFacts)
+		name := r.nodes[node.Alias].Name
+		hasVerdict := node.Facts.HasAny(verdictFacts)
 		if slices.Contains(r.schedule.Cheaters, name) {
 			isCaught := r.isCaught(name, node.Facts)
 			r.report.expect(CheckCheaterCaught, isCaught, "the cheater %s", r.describeNode(ctx, node, !isCaught))

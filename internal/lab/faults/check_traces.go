@@ -68,10 +68,12 @@ func checkDurability(report *report, traces nodeTraces, segmentSizes map[ids.Seg
 		if !wasListed {
 			continue
 		}
-		nodes, numbers := map[string]bool{}, map[ids.PieceNumber]bool{}
+		nodes := map[string]bool{}
+		numbers := map[ids.PieceNumber]bool{}
 		for _, synced := range receipts[id] {
 			if synced.at <= acknowledged.at {
-				nodes[synced.node], numbers[synced.number] = true, true
+				nodes[synced.node] = true
+				numbers[synced.number] = true
 			}
 		}
 		pieceCount := min(len(nodes), len(numbers))
@@ -93,7 +95,9 @@ func listRepairTransfers(traces nodeTraces, end time.Duration, releases []releas
 			}
 		}
 	}
-	slices.SortFunc(transfers, func(first, second trace.Event) int { return cmp.Compare(first.ArrivedAt, second.ArrivedAt) })
+	slices.SortFunc(transfers, func(first, second trace.Event) int {
+		return cmp.Compare(first.ArrivedAt, second.ArrivedAt)
+	})
 	return transfers
 }
 
@@ -114,7 +118,9 @@ func checkRepairCap(report *report, transfers []trace.Event, bytesPerSecond floa
 // checkRepairOrder requires that no preloaded segment of highHealth starts before
 // three quarters of those of lowHealth. The rest may be in the workers' open batches.
 func checkRepairOrder(report *report, transfers []trace.Event, preloadedHealth map[ids.SegmentID]int) {
-	lowCount, startedLowCount, isStarted := 0, 0, map[ids.SegmentID]bool{}
+	lowCount := 0
+	startedLowCount := 0
+	isStarted := map[ids.SegmentID]bool{}
 	for _, health := range preloadedHealth {
 		if health == lowHealth {
 			lowCount++
@@ -125,7 +131,8 @@ func checkRepairOrder(report *report, transfers []trace.Event, preloadedHealth m
 		if preloadedHealth[id] == 0 || isStarted[id] {
 			continue
 		}
-		if isStarted[id] = true; preloadedHealth[id] == lowHealth {
+		isStarted[id] = true
+		if preloadedHealth[id] == lowHealth {
 			startedLowCount++
 		}
 		report.expect(CheckRepairOrder, preloadedHealth[id] == lowHealth || 4*startedLowCount >= 3*lowCount,

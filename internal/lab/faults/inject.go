@@ -72,7 +72,8 @@ func (r *run) targetLeader(ctx context.Context, fault *schedule.Fault) {
 		return
 	}
 	if index := slices.Index(fault.Peers, topology.Leaders[ids.ControlGroup]); index >= 0 {
-		fault.Targets, fault.Peers = slices.Clone(fault.Targets), slices.Clone(fault.Peers)
+		fault.Targets = slices.Clone(fault.Targets)
+		fault.Peers = slices.Clone(fault.Peers)
 		fault.Targets[0], fault.Peers[index] = fault.Peers[index], fault.Targets[0]
 	}
 }
@@ -83,7 +84,8 @@ func (r *run) injectFault(ctx context.Context, fault schedule.Fault) error {
 	update := func(change func(*host.Conditions)) step {
 		return func() error { return r.environment.updateConditions(fault.Targets, change) }
 	}
-	kill, start := onTargets(r.killProcesses), onTargets(r.Start)
+	kill := onTargets(r.killProcesses)
+	start := onTargets(r.Start)
 	switch fault.Kind {
 	case schedule.KindKill, schedule.KindKillAll:
 		return runSteps(kill, wait, start)
@@ -155,7 +157,9 @@ func (r *run) checkRunning(names ...string) error {
 		if err != nil {
 			return err
 		}
-		pid := processes[slices.IndexFunc(processes, func(process devcluster.Process) bool { return process.Name == name })].PID
+		pid := processes[slices.IndexFunc(processes, func(process devcluster.Process) bool {
+			return process.Name == name
+		})].PID
 		r.report.expect(CheckNoCrash, false, "%s (pid %d) ended outside the schedule, with %s", name, pid, describeExitStatus(pid))
 	}
 	return nil
@@ -176,7 +180,9 @@ func (r *run) partitionTargets(ctx context.Context, fault schedule.Fault) error 
 }
 
 func (r *run) loseReplies(ctx context.Context, fault schedule.Fault) error {
-	fault.Kind, fault.IsInbound, fault.Resets = schedule.KindOneWay, true, true
+	fault.Kind = schedule.KindOneWay
+	fault.IsInbound = true
+	fault.Resets = true
 	cycleCount := fault.Duration / (replyPassTime + replyHoldTime)
 	fault.Duration = replyHoldTime
 	for range cycleCount {
@@ -197,7 +203,8 @@ func (r *run) offerStaleQuorum(ctx context.Context, fault schedule.Fault) error 
 		return err
 	}
 	peersToCurrent := listFlowsBothWays(fault.Peers, current)
-	targetsToPeers, targetsToCurrent := listFlowsBothWays(fault.Targets, fault.Peers), listFlowsBothWays(fault.Targets, current)
+	targetsToPeers := listFlowsBothWays(fault.Targets, fault.Peers)
+	targetsToCurrent := listFlowsBothWays(fault.Targets, current)
 	wait := func() error { return poll.SleepFor(ctx, fault.Duration/2) }
 	return runSteps(
 		func() error { return r.saveDisks(fault.Targets...) },

@@ -63,7 +63,8 @@ func (observer *auditObserver) checkPendingChallenges(ctx context.Context) error
 			return err
 		}
 		observer.checkClosedChallenges(observer.run.nodes[alias].Name, observer.challengedNodes[alias], current)
-		if observer.challengedNodes[alias] = current; len(current.GetHistory().GetPendingChallenges()) == 0 {
+		observer.challengedNodes[alias] = current
+		if len(current.GetHistory().GetPendingChallenges()) == 0 {
 			delete(observer.challengedNodes, alias)
 		}
 	}
@@ -77,7 +78,9 @@ func (observer *auditObserver) checkClosedChallenges(name string, before, after 
 	passCount := after.GetCounters().GetPassed() - min(after.GetCounters().GetPassed(), before.GetCounters().GetPassed())
 	for _, entry := range before.GetHistory().GetPendingChallenges() {
 		challenge := entry.GetChallenge()
-		isOwed := slices.ContainsFunc(after.GetHistory().GetPendingChallenges(), func(other *auditpb.PendingChallenge) bool { return other.GetChallenge().GetId() == challenge.GetId() })
+		isOwed := slices.ContainsFunc(after.GetHistory().GetPendingChallenges(), func(other *auditpb.PendingChallenge) bool {
+			return other.GetChallenge().GetId() == challenge.GetId()
+		})
 		hasFailed := slices.ContainsFunc(after.GetHistory().GetFailures(), func(failure *auditpb.Failure) bool {
 			return getPieceID(failure.GetChallenge()) == getPieceID(challenge)
 		})

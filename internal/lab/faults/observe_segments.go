@@ -83,9 +83,11 @@ func (r *run) observeShard(ctx context.Context, shard ids.ShardID) {
 		}
 		r.shards[shard].checkScan(scan)
 		if firstScanAt.IsZero() {
-			firstShardTime, firstScanAt = scan.shardTime, time.Now()
+			firstShardTime = scan.shardTime
+			firstScanAt = time.Now()
 		}
-		advance, elapsed := scan.shardTime.Sub(firstShardTime), time.Since(firstScanAt)
+		advance := scan.shardTime.Sub(firstShardTime)
+		elapsed := time.Since(firstScanAt)
 		r.report.expect(CheckClusterTime, advance > -maxTimeLead && advance < elapsed+maxTimeLead,
 			"the time of shard %d advanced by %s in %s", shard, advance, elapsed)
 	}

@@ -66,7 +66,8 @@ func (c customer) recordCall(ctx context.Context, method string, kind history.Ki
 	defer cancel()
 	operation := history.Operation{Client: c.name, Method: method, Kind: kind, CalledAt: trace.GetTime()}
 	values, err := call(ctx)
-	if operation.ReturnedAt = trace.GetTime(); err != nil {
+	operation.ReturnedAt = trace.GetTime()
+	if err != nil {
 		operation.Error = err.Error()
 		c.run.report.expect(CheckNoWrongRefusal, isTransient(err), "%s of %s failed with %v", method, c.name, err)
 	}
@@ -112,9 +113,12 @@ func (c customer) runMultipart(ctx context.Context, key string, hasTwoParts bool
 	var parts [][]byte
 	content := generateContent(size)
 	for _, partSize := range partSizes {
-		parts, content = append(parts, content[:partSize]), content[partSize:]
+		parts = append(parts, content[:partSize])
+		content = content[partSize:]
 	}
-	return c.recordWrite(ctx, "multipart", key, size, partSizes, func(ctx context.Context) error { return c.putParts(ctx, key, parts) })
+	return c.recordWrite(ctx, "multipart", key, size, partSizes, func(ctx context.Context) error {
+		return c.putParts(ctx, key, parts)
+	})
 }
 
 // runGet reads the whole object if selected is nil.

@@ -66,8 +66,10 @@ var partialFaults = map[schedule.Kind]partialFault{
 		alertPattern: "coordinator_broken_link",
 	},
 	KindGatewayLink: {
-		role:         devcluster.RoleCoordinator,
-		begin:        newCut(func(r *run, _ partialTargets) []string { return r.listNames(devcluster.RoleGateway)[:1] }),
+		role: devcluster.RoleCoordinator,
+		begin: newCut(func(r *run, _ partialTargets) []string {
+			return r.listNames(devcluster.RoleGateway)[:1]
+		}),
 		alertPattern: "coordinator_caller_link", demotesTarget: true, makesTargetUnready: true,
 	},
 	KindWorkerLink: {

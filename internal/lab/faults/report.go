@@ -133,7 +133,10 @@ type report struct {
 
 func newReport(logf func(string, ...any)) *report {
 	collected := &report{logf: logf, Result: Result{
-		Violations: map[Check]Violation{}, Checked: map[Check]int{}, Faults: map[string]int{}, Operations: map[string]int{},
+		Violations:   map[Check]Violation{},
+		Checked:      map[Check]int{},
+		Faults:       map[string]int{},
+		Operations:   map[string]int{},
 		SuccessRates: map[callClass]float64{},
 	}}
 	for _, check := range allChecks {
@@ -151,7 +154,8 @@ func (r *report) expect(check Check, holds bool, format string, arguments ...any
 		return
 	}
 	violation := r.Violations[check]
-	if violation.Count++; violation.Count <= maxExamples {
+	violation.Count++
+	if violation.Count <= maxExamples {
 		message := fmt.Sprintf(format, arguments...)
 		violation.Examples = append(violation.Examples, message)
 		r.logf("VIOLATION of %s: %s", check, message)

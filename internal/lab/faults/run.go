@@ -152,7 +152,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	if err := wallclock.CheckSupport(); err != nil && len(options.Kinds) == 0 && !options.IsPartial {
 		_, _ = fmt.Fprintf(options.Progress, "Omitting clock jumps: %v\n", err)
-		options.Kinds = slices.DeleteFunc(schedule.ListKinds(), func(kind schedule.Kind) bool { return kind == schedule.KindClockJump })
+		options.Kinds = slices.DeleteFunc(schedule.ListKinds(), func(kind schedule.Kind) bool {
+			return kind == schedule.KindClockJump
+		})
 	}
 	directory, err := os.MkdirTemp(options.ParentDirectory, fmt.Sprintf("nimbara-faults-%d-", options.Seed))
 	if err == nil {
@@ -174,7 +176,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	startedAt := time.Now()
 	err = r.runInDirectory(ctx, directory)
 	result := r.report.Result
-	result.Seed, result.CoordinatorCount, result.Seconds = options.Seed, options.CoordinatorCount, time.Since(startedAt).Seconds()
+	result.Seed = options.Seed
+	result.CoordinatorCount = options.CoordinatorCount
+	result.Seconds = time.Since(startedAt).Seconds()
 	if ctx.Err() != nil || (err == nil && len(result.Violations) == 0 && !options.KeepDirectory) {
 		return result, errors.Join(ctx.Err(), os.RemoveAll(directory))
 	}
@@ -207,7 +211,9 @@ func (r *run) runInDirectory(ctx context.Context, directory string) error {
 		return err
 	}
 	options := r.options.Options
-	options.ParentDirectory, options.KeepDirectory, options.Progress = directory, true, io.MultiWriter(timeline, options.Progress)
+	options.ParentDirectory = directory
+	options.KeepDirectory = true
+	options.Progress = io.MultiWriter(timeline, options.Progress)
 	options.GetCommandLine = func(process devcluster.Process) []string {
 		return host.GetCommandLine(r.environment.directory, process)
 	}
@@ -221,16 +227,19 @@ func (r *run) runInDirectory(ctx context.Context, directory string) error {
 
 func (r *run) indexProcesses() error {
 	processes, err := r.ListProcesses()
-	r.environment.cluster, r.environment.processes = r.Cluster, map[string]devcluster.Process{}
+	r.environment.cluster = r.Cluster
+	r.environment.processes = map[string]devcluster.Process{}
 	byNodeID := map[string]devcluster.Process{}
 	for _, process := range processes {
-		r.environment.processes[process.Name], byNodeID[process.NodeID] = process, process
+		r.environment.processes[process.Name] = process
+		byNodeID[process.NodeID] = process
 		if process.Role == devcluster.RoleGateway {
 			r.gateways = append(r.gateways, "http://"+process.Address)
 		}
 	}
 	damagedNames := r.schedule.ListDamagedNodes()
-	r.nodes, r.isDamaged = map[ids.NodeAlias]devcluster.Process{}, map[ids.NodeAlias]bool{}
+	r.nodes = map[ids.NodeAlias]devcluster.Process{}
+	r.isDamaged = map[ids.NodeAlias]bool{}
 	view, _ := r.Fleet.GetView()
 	for node := range view.Nodes.AllNodes() {
 		r.nodes[node.Alias] = byNodeID[node.ID.String()]
@@ -323,10 +332,12 @@ func (r *run) checkRecords() error {
 	if err != nil {
 		return err
 	}
-	segmentSizes, preloadedHealth := map[ids.SegmentID]int{}, map[ids.SegmentID]int{}
+	segmentSizes := map[ids.SegmentID]int{}
+	preloadedHealth := map[ids.SegmentID]int{}
 	for _, shard := range r.shards {
 		for id, size := range shard.sizes {
-			segmentSizes[id], preloadedHealth[id] = size, r.preloadedHealth[size]
+			segmentSizes[id] = size
+			preloadedHealth[id] = r.preloadedHealth[size]
 		}
 	}
 	checkDurability(r.report, traces, segmentSizes, r.acknowledgements)

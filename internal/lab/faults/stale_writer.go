@@ -50,7 +50,8 @@ func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, credentials := piecerpc.NewPool(piecerpc.PoolConfig{}), r.GetCredentials()
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	credentials := r.GetCredentials()
 	engine := transfer.NewEngine(transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool}))
 	return &staleStore{
 		store: goStore{r.Client}, ctx: ctx, router: r.Router, pool: pool, engine: engine, report: r.report,
@@ -99,7 +100,8 @@ func (s *staleStore) putObject(ctx context.Context, key string, content []byte) 
 			return response.GetNodes(), err
 		},
 		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
-			request.BucketId, request.Key = bucketID, key
+			request.BucketId = bucketID
+			request.Key = key
 			response, err := callShard(ctx, s, key, metadatapb.MetadataClient.SelectMoreNodes, request)
 			return response.GetOrders(), err
 		},

@@ -63,7 +63,8 @@ func (r *run) preloadSegments(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(bulkConcurrency)
 	for index := range agedKeys.keyCount {
-		size, health := r.allocateSize(agedSize), []int{lowHealth, highHealth}[index%2]
+		size := r.allocateSize(agedSize)
+		health := []int{lowHealth, highHealth}[index%2]
 		r.preloadedHealth[size] = health
 		group.Go(func() error { return r.preloadSegment(ctx, agedKeys.getKey(index), size, health) })
 	}
@@ -92,7 +93,8 @@ func (r *run) preloadSegment(ctx context.Context, key string, size, pieceCount i
 // runCustomers makes calls until ctx ends. Failed calls are part of the history.
 func (r *run) runCustomers(ctx context.Context) {
 	stale, err := r.newStaleStore(ctx)
-	if r.report.expect(CheckLiveness, err == nil, "the bucket was not resolved before the first fault: %v", err); err != nil {
+	r.report.expect(CheckLiveness, err == nil, "the bucket was not resolved before the first fault: %v", err)
+	if err != nil {
 		return
 	}
 	defer stale.close()

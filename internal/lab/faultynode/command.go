@@ -30,7 +30,8 @@ func newDamageCommand() *cobra.Command {
 			verb := "Corrupted"
 			switch {
 			case command.Flags().Changed("drop"):
-				damage.Action, verb = Drop, "Dropped"
+				damage.Action = Drop
+				verb = "Dropped"
 			case onlyLastShare:
 				damage.Action = CorruptLastShare
 			default:
@@ -76,7 +77,11 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			return storagenode.Run(command.Context(), dataDirectory, storagenode.Options{
-				Logger: cli.NewLogger(), Version: cli.GetVersion(), ScrubInterval: -1, WrapHandler: wrapHandler, TuneRuntime: true,
+				Logger:        cli.NewLogger(),
+				Version:       cli.GetVersion(),
+				ScrubInterval: -1,
+				WrapHandler:   wrapHandler,
+				TuneRuntime:   true,
 			})
 		},
 	}

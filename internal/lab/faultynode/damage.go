@@ -133,12 +133,14 @@ func corruptPieces(ctx context.Context, store *piecestore.Store, selected []ids.
 			// Unlike XOR, a repeated addition with the same seed does not restore the byte.
 			share[random.IntN(len(share))]++
 		}
-		batch, batchBytes = append(batch, piece), batchBytes+len(piece.Data)
+		batch = append(batch, piece)
+		batchBytes = batchBytes + len(piece.Data)
 		if batchBytes >= rewriteBatchBytes || index == len(selected)-1 {
 			if err := cmp.Or(append(store.Put(batch), store.Compact(ctx))...); err != nil {
 				return err
 			}
-			batch, batchBytes = nil, 0
+			batch = nil
+			batchBytes = 0
 		}
 	}
 	return nil

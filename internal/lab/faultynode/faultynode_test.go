@@ -136,7 +136,9 @@ func TestBehaviors(t *testing.T) {
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
-				call, startedAt, actual := piecerpc.Call{Gets: []piecerpc.GetItem{node.NewGet(put)}}, time.Now(), stalled
+				call := piecerpc.Call{Gets: []piecerpc.GetItem{node.NewGet(put)}}
+				startedAt := time.Now()
+				actual := stalled
 				if err := node.SendCall(ctx, &call); !errors.Is(err, piecerpc.ErrTimeout) {
 					testcheck.RequireNoError(t, err)
 					if actual = call.GetResults[0].Status.String(); call.GetResults[0].Status == piecerpc.StatusOK &&
@@ -144,7 +146,8 @@ func TestBehaviors(t *testing.T) {
 						actual = "wrong bytes"
 					}
 				}
-				if elapsed := time.Since(startedAt); actual != expected[index] || (behavior == BehaviorSlow && elapsed < delay) {
+				elapsed := time.Since(startedAt)
+				if actual != expected[index] || (behavior == BehaviorSlow && elapsed < delay) {
 					t.Errorf("get %d ended as %q after %s, expected %q", index, actual, elapsed, expected[index])
 				}
 			}

@@ -28,9 +28,11 @@ func TestMergeMeasuresFromTheCalmUntilSafety(t *testing.T) {
 		reads, writes = append(reads, read), append(writes, write)
 	}
 	directory := t.TempDir()
-	observationPath, samplePaths := filepath.Join(directory, "observation"), []string{filepath.Join(directory, "reads"), filepath.Join(directory, "writes")}
+	observationPath := filepath.Join(directory, "observation")
+	samplePaths := []string{filepath.Join(directory, "reads"), filepath.Join(directory, "writes")}
 	encoded, err := json.Marshal(observation{DetectedAt: lostAt.Add(5 * time.Second), RepairFigures: storm.RepairFigures{SecondsToSafe: 25}})
-	if err = errors.Join(err, os.WriteFile(observationPath, encoded, 0o600), saveSamples(samplePaths[0], reads, 2), saveSamples(samplePaths[1], writes, 1)); err != nil {
+	err = errors.Join(err, os.WriteFile(observationPath, encoded, 0o600), saveSamples(samplePaths[0], reads, 2), saveSamples(samplePaths[1], writes, 1))
+	if err != nil {
 		t.Fatal(err)
 	}
 

@@ -48,9 +48,13 @@ func measureArithmetic(ctx context.Context, operation Operation, segmentSize, co
 		return nil, err
 	}
 	steps := map[Operation]map[string]func() error{
-		Upload:   {"encrypt_encode_hash": input.encodeSegment, "node_verify": func() error { return input.verifyAtNodes(ids.TotalPieces, 1) }},
+		Upload: {"encrypt_encode_hash": input.encodeSegment, "node_verify": func() error {
+			return input.verifyAtNodes(ids.TotalPieces, 1)
+		}},
 		Download: {"verify": input.verifySources, "decrypt": input.decodeDataPieces},
-		Repair:   {"verify_rebuild": input.rebuildPieces, "node_verify": func() error { return input.verifyAtNodes(repairedPieceCount, repairedPieceCount) }},
+		Repair: {"verify_rebuild": input.rebuildPieces, "node_verify": func() error {
+			return input.verifyAtNodes(repairedPieceCount, repairedPieceCount)
+		}},
 	}[operation]
 	milliseconds := map[string]float64{}
 	for name, step := range steps {
@@ -86,7 +90,8 @@ func (input sample) encodeSegment() error {
 
 // verifyAtNodes hashes and checksums one piece pieceCount times, in calls of batchSize.
 func (input sample) verifyAtNodes(pieceCount, batchSize int) (err error) {
-	piece, batch := input.Pieces[0], make([]merkle.Verification, batchSize)
+	piece := input.Pieces[0]
+	batch := make([]merkle.Verification, batchSize)
 	for range pieceCount / batchSize {
 		for index := range batch {
 			batch[index] = merkle.Verification{Root: input.Root, Geometry: input.Layout.Geometry, Data: piece.Data, Path: piece.Path}

@@ -69,7 +69,9 @@ func startNode(ctx context.Context, commandLine []string) (*connection, error) {
 	}
 	process := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
 	process.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1")
-	process.Stdin, process.Stderr, process.ExtraFiles = bytes.NewReader(privateKey.Seed()), os.Stderr, []*os.File{nodeEnd}
+	process.Stdin = bytes.NewReader(privateKey.Seed())
+	process.Stderr = os.Stderr
+	process.ExtraFiles = []*os.File{nodeEnd}
 	if err := errors.Join(process.Start(), nodeEnd.Close()); err != nil {
 		return nil, errors.Join(fmt.Errorf("start %s: %w", commandLine[0], err), clientEnd.Close())
 	}
@@ -78,7 +80,8 @@ func startNode(ctx context.Context, commandLine []string) (*connection, error) {
 	if err := started.stream.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("TLS handshake with process %d: %w", process.Process.Pid, err), started.stopNode())
 	}
-	started.socket.writer, started.plaintext = bufio.NewWriterSize(clientEnd, chunkSize), bufio.NewWriterSize(started.stream, 16<<10)
+	started.socket.writer = bufio.NewWriterSize(clientEnd, chunkSize)
+	started.plaintext = bufio.NewWriterSize(started.stream, 16<<10)
 	return started, nil
 }
 
@@ -111,7 +114,8 @@ func (connection *connection) stopNode() error {
 func (connection *connection) startCall(next call) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	if connection.queue = append(connection.queue, next); !connection.isBusy {
+	connection.queue = append(connection.queue, next)
+	if !connection.isBusy {
 		connection.writeQueue()
 	}
 }
@@ -119,7 +123,9 @@ func (connection *connection) startCall(next call) {
 // writeQueue is called with mutex held.
 func (connection *connection) writeQueue() {
 	batch := connection.queue
-	if connection.queue, connection.isBusy = nil, len(batch) > 0; !connection.isBusy {
+	connection.queue = nil
+	connection.isBusy = len(batch) > 0
+	if !connection.isBusy {
 		return
 	}
 	connection.batches <- batch

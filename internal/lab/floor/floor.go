@@ -143,7 +143,8 @@ func measurePieces(ctx context.Context, options Options, pieceSize int) (result 
 // callNodes sends one request of pieceCount pieces to each of nodeCount consecutive nodes
 // from a random one on, and waits for every answer.
 func (nodes *nodeSet) callNodes(nodeCount int, isPut bool, pieceCount int) (err error) {
-	firstNode, done := mathrand.IntN(len(nodes.connections)), make(chan error, nodeCount)
+	firstNode := mathrand.IntN(len(nodes.connections))
+	done := make(chan error, nodeCount)
 	startCalls := func(writerIndex int) {
 		for index := writerIndex; index < nodeCount; index += nodes.writerCount {
 			next := call{request: request{isPut: isPut, pieceCount: pieceCount, pieceSize: nodes.pieceSize}, done: done}

@@ -73,7 +73,8 @@ func transferAll(syscallNumber, descriptor uintptr, data []byte, offset int64) e
 		} else if count == 0 {
 			return io.ErrUnexpectedEOF
 		}
-		data, offset = data[count:], offset+int64(count)
+		data = data[count:]
+		offset = offset + int64(count)
 	}
 	return nil
 }
@@ -157,7 +158,8 @@ func (server *node) flushAnswers() error {
 	if err == nil {
 		err = transferAll(syscall.SYS_WRITE, server.socket, server.unsentRecords, 0)
 	}
-	server.unsentRecords, server.unsentAnswers = server.unsentRecords[:0], server.unsentAnswers[:0]
+	server.unsentRecords = server.unsentRecords[:0]
+	server.unsentAnswers = server.unsentAnswers[:0]
 	return err
 }
 
@@ -167,12 +169,14 @@ func (server *node) writeSmallPieces() error {
 		server.overwriteOffset = 0
 	}
 	offset := server.overwriteOffset
-	server.overwriteOffset, server.unwrittenPieces = offset+int64(len(pieces)), pieces[:0]
+	server.overwriteOffset = offset + int64(len(pieces))
+	server.unwrittenPieces = pieces[:0]
 	return transferAll(syscall.SYS_PWRITE64, server.log, pieces, offset)
 }
 
 func (server *node) serveRequests() error {
-	header, chunk := make([]byte, requestHeaderSize), make([]byte, chunkSize)
+	header := make([]byte, requestHeaderSize)
+	chunk := make([]byte, chunkSize)
 	for {
 		_, err := io.ReadFull(server.stream, header)
 		if next := parseRequest(header); err == nil && next.isPut {
@@ -201,7 +205,8 @@ func (server *node) servePut(size int, chunk []byte) error {
 		}
 		server.logSize += int64(len(chunk))
 	}
-	server.isSyncPending, server.unsentAnswers = true, append(server.unsentAnswers, 0)
+	server.isSyncPending = true
+	server.unsentAnswers = append(server.unsentAnswers, 0)
 	return nil
 }
 
@@ -210,7 +215,8 @@ func (server *node) serveGet(get request) error {
 	for range get.pieceCount {
 		offset := rand.N(max(1, server.logSize-int64(get.pieceSize)))
 		for end := offset + int64(get.pieceSize); offset < end; offset += chunkSize {
-			start, length := len(server.unsentAnswers), int(min(end-offset, chunkSize))
+			start := len(server.unsentAnswers)
+			length := int(min(end-offset, chunkSize))
 			server.unsentAnswers = slices.Grow(server.unsentAnswers, length)[:start+length]
 			err := transferAll(syscall.SYS_PREAD64, server.log, server.unsentAnswers[start:], offset)
 			if err == nil && len(server.unsentAnswers) >= chunkSize {

@@ -26,7 +26,8 @@ type stripeAudits struct {
 
 func newStripeAudits(ctx context.Context, bed *testbed.Testbed) (*stripeAudits, error) {
 	audits := &stripeAudits{bed: bed}
-	if err := bed.VisitSegments(ctx, func(view record.View) { audits.segments = append(audits.segments, view) }); err != nil {
+	err := bed.VisitSegments(ctx, func(view record.View) { audits.segments = append(audits.segments, view) })
+	if err != nil {
 		return nil, err
 	}
 	audits.pool = piecerpc.NewPool(piecerpc.PoolConfig{})

@@ -30,7 +30,8 @@ func NewCommand() *cobra.Command {
 		Short: "Measure uploads, downloads or stripe audits at saturation",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.UsesS3 = interfaceName == "s3"; !options.UsesS3 && interfaceName != "client" {
+			options.UsesS3 = interfaceName == "s3"
+			if !options.UsesS3 && interfaceName != "client" {
 				return fmt.Errorf("--interface is %q, expected client or s3", interfaceName)
 			}
 			result, err := Run(command.Context(), options)
@@ -79,7 +80,8 @@ func NewFloorCommand() *cobra.Command {
 
 // addWorkloadFlags binds the flags that "load" and "floor" share.
 func addWorkloadFlags(command *cobra.Command, options *Options, operations string) {
-	options.ObjectSize, options.MaxUploadBytes = 29<<10, 3<<30
+	options.ObjectSize = 29 << 10
+	options.MaxUploadBytes = 3 << 30
 	flags := command.Flags()
 	flags.StringVar((*string)(&options.Operation), "operation", string(Upload), operations)
 	flags.Var(&options.ObjectSize, "size", "size of every object, or \"mixed\" for a mean of 33 MB")

@@ -75,7 +75,8 @@ func TestClosedLoopEndsAtItsFirstLimit(t *testing.T) {
 		}
 		failure := errors.New("operation failed")
 		loop := ClosedLoop{Concurrency: 4, Duration: time.Hour, MaxOperationCount: 1000}
-		if samples, err := loop.RepeatOperation(1, func() error { return failure }); !errors.Is(err, failure) || len(samples) > 0 {
+		samples, err := loop.RepeatOperation(1, func() error { return failure })
+		if !errors.Is(err, failure) || len(samples) > 0 {
 			t.Errorf("failing operations gave %d samples and error %v, expected none and %v", len(samples), err, failure)
 		}
 	})

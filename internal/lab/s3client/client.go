@@ -81,7 +81,8 @@ func (client *Client) sendRequest(ctx context.Context, method, path string, body
 		return err
 	}
 	request.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
-	if err := client.signer.SignHTTP(ctx, client.credentials, request, unsignedPayload, "s3", config.DefaultRegion, time.Now()); err != nil {
+	err = client.signer.SignHTTP(ctx, client.credentials, request, unsignedPayload, "s3", config.DefaultRegion, time.Now())
+	if err != nil {
 		return err
 	}
 	response, err := client.transport.RoundTrip(request)

@@ -85,9 +85,13 @@ func newDetectionPlot(rows []DetectionRow) (*plot.Plot, error) {
 	} {
 		ticks = append(ticks, plot.Tick{Value: tick.duration.Seconds(), Label: tick.label})
 	}
-	figure.X.Scale, figure.X.Tick.Marker, figure.X.Max = plot.LogScale{}, ticks, 1.5*detection.NaiveTrialLimit.Seconds()
-	figure.Legend.Padding, figure.Legend.YOffs = 3, -1.8*vg.Inch
-	figure.Y.Min, figure.Y.Max = -0.6, float64(len(labels))-0.4
+	figure.X.Scale = plot.LogScale{}
+	figure.X.Tick.Marker = ticks
+	figure.X.Max = 1.5 * detection.NaiveTrialLimit.Seconds()
+	figure.Legend.Padding = 3
+	figure.Legend.YOffs = -1.8 * vg.Inch
+	figure.Y.Min = -0.6
+	figure.Y.Max = float64(len(labels)) - 0.4
 	return figure, err
 }
 
@@ -114,6 +118,8 @@ func newStormPlot(storm durability.Storm) (*plot.Plot, error) {
 	figure.Y.Tick.Marker = plot.ConstantTicks{
 		{Value: 29, Label: "29 required"}, {Value: 35, Label: "35 floor"}, {Value: 41, Label: "41"}, {Value: 52, Label: "52"}, {Value: 65, Label: "65"}, {Value: 80, Label: "80"},
 	}
-	figure.Y.Min, figure.Y.Max, figure.Legend.Top = min(figure.Y.Min, 27), 80, false
+	figure.Y.Min = min(figure.Y.Min, 27)
+	figure.Y.Max = 80
+	figure.Legend.Top = false
 	return figure, nil
 }

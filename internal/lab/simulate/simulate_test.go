@@ -60,7 +60,8 @@ func TestReportHasEveryPolicyAndPlot(t *testing.T) {
 		}
 	}
 	for _, name := range []string{"detection.svg", "storm.svg"} {
-		if content, err := os.ReadFile(filepath.Join(directory, name)); err != nil || !bytes.Contains(content, []byte("(simulated)")) {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		if err != nil || !bytes.Contains(content, []byte("(simulated)")) {
 			t.Errorf("%s has %d bytes and error %v, expected a plot labelled as simulated", name, len(content), err)
 		}
 	}

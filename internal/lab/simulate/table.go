@@ -31,7 +31,10 @@ func listDetectionRows(options Options) (rows []DetectionRow) {
 	addRows := func(percent int64, selection detection.Selection, response detection.Response) {
 		for index, name := range nodeNames {
 			rows = append(rows, DetectionRow{Node: name, TargetSeconds: detectionTargets[percent].Seconds(), Cheater: detection.Cheater{
-				PieceCount: max(pieceCounts[index], detection.NewNodePieceCount), DroppedPercent: percent, Selection: selection, Response: response,
+				PieceCount:     max(pieceCounts[index], detection.NewNodePieceCount),
+				DroppedPercent: percent,
+				Selection:      selection,
+				Response:       response,
 			}})
 		}
 	}

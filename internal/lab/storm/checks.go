@@ -57,16 +57,19 @@ func (result *NodeFigures) CheckNodes(ctx context.Context, session *testbed.Sess
 		if err != nil {
 			return poll.NewPermanentError(err)
 		}
-		result.CheatersCaught, result.HonestNodesPenalised = 0, 0
+		result.CheatersCaught = 0
+		result.HonestNodesPenalised = 0
 		for _, node := range nodes {
-			isCheater, hasVerdict := cheaterIDs[node.NodeID.String()], node.Facts.HasAny(fleet.Suspended|fleet.Disqualified)
+			isCheater := cheaterIDs[node.NodeID.String()]
+			hasVerdict := node.Facts.HasAny(fleet.Suspended | fleet.Disqualified)
 			if isCheater && hasVerdict {
 				result.CheatersCaught++
 			} else if !isCheater && (hasVerdict || node.AuditsFailed > 0) {
 				result.HonestNodesPenalised++
 			}
 		}
-		if result.CheatersMissed = len(cheaterIDs) - result.CheatersCaught; result.CheatersMissed > 0 {
+		result.CheatersMissed = len(cheaterIDs) - result.CheatersCaught
+		if result.CheatersMissed > 0 {
 			return errCheaterActive
 		}
 		return nil

@@ -38,7 +38,8 @@ func (storm *run) observeCalm(ctx context.Context) (calm calmPeriod, err error) 
 		}
 	}
 	after, err := storm.CPU.Read()
-	calm.end, calm.cpu = time.Now(), after.Subtract(before, 1)
+	calm.end = time.Now()
+	calm.cpu = after.Subtract(before, 1)
 	return calm, errors.Join(err, storm.readMeanPiecesAtAck(ctx))
 }
 
@@ -107,7 +108,8 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 	repairCPU := cpuAfter.Subtract(cpuBefore, 1).Subtract(calm.cpu, time.Since(frozenAt).Seconds()/calm.end.Sub(calm.start).Seconds())
 
 	result := &storm.result
-	result.RepairFigures, result.DetectionSeconds = observer.Figures, detectedAt.Sub(frozenAt).Seconds()
+	result.RepairFigures = observer.Figures
+	result.DetectionSeconds = detectedAt.Sub(frozenAt).Seconds()
 	result.CPUMillisecondsPerSegment, result.CPUMillisecondsByRole = repairCPU.DivideMilliseconds(result.InjuredSegments)
 	result.GrossCPUMillisecondsPerSegment, _ = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(result.InjuredSegments)
 	work, err := storm.measureWork(ctx, recordsBefore)

@@ -72,7 +72,8 @@ type TrafficFigures struct {
 // SummarizeTraffic computes the latencies of the calm and of the storm, and the error
 // fraction of all samples.
 func SummarizeTraffic(samples measure.Samples, calmStart, calmEnd, stormStart, stormEnd time.Time) TrafficFigures {
-	calmSamples, stormSamples := samples.SelectInterval(calmStart, calmEnd), samples.SelectInterval(stormStart, stormEnd)
+	calmSamples := samples.SelectInterval(calmStart, calmEnd)
+	stormSamples := samples.SelectInterval(stormStart, stormEnd)
 	return TrafficFigures{
 		CalmP99Milliseconds:  calmSamples.GetQuantileMilliseconds(0.99),
 		StormP99Milliseconds: stormSamples.GetWorstQuantileMilliseconds(0.99, stormStart, stormEnd, Window),

@@ -108,7 +108,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		}
 		storm.Testbed = bed
 		storm.nodes = nodes
-		storm.lostNodes, storm.secondLoss, storm.cheaters = nodes[:lostCount], nodes[lostCount:secondLossEnd], nodes[len(nodes)-options.CheaterCount:]
+		storm.lostNodes = nodes[:lostCount]
+		storm.secondLoss = nodes[lostCount:secondLossEnd]
+		storm.cheaters = nodes[len(nodes)-options.CheaterCount:]
 		for _, step := range []func(context.Context) error{
 			storm.preload, storm.preloadTrafficObjects, storm.startCheaters, storm.measure, storm.checkNodes, storm.checkData,
 		} {

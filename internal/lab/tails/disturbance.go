@@ -33,7 +33,11 @@ func prepareDisturbance(ctx context.Context, bed *testbed.Testbed, name string) 
 	switch name {
 	case frozenRegion:
 		names, err := bed.ListRegion("region-0")
-		return disturbance{func() error { return bed.Pause(names...) }, func() error { return bed.Resume(names...) }}, err
+		return disturbance{func() error {
+			return bed.Pause(names...)
+		}, func() error {
+			return bed.Resume(names...)
+		}}, err
 	case slowNodes:
 		return startSlowNodes(bed)
 	case deadLeader:
@@ -66,7 +70,11 @@ func prepareLeaderKill(ctx context.Context, bed *testbed.Testbed) (disturbance, 
 	}
 	for _, coordinator := range topology.Coordinators {
 		if coordinator.LeadsControl {
-			return disturbance{func() error { return bed.Kill(coordinator.Name) }, func() error { return bed.Start(coordinator.Name) }}, nil
+			return disturbance{func() error {
+				return bed.Kill(coordinator.Name)
+			}, func() error {
+				return bed.Start(coordinator.Name)
+			}}, nil
 		}
 	}
 	return disturbance{}, errors.New("no coordinator leads the control group")

@@ -95,7 +95,8 @@ func Run(ctx context.Context, options Options) (map[string]Result, error) {
 	err := testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) (err error) {
 		for index, name := range options.Scenarios {
 			bed.Logf("Running %s", name)
-			if results[name], err = runScenario(ctx, bed, options, name, fmt.Sprintf("scenario-%d", index)); err != nil {
+			results[name], err = runScenario(ctx, bed, options, name, fmt.Sprintf("scenario-%d", index))
+			if err != nil {
 				return fmt.Errorf("scenario %s: %w", name, err)
 			}
 		}
@@ -123,7 +124,9 @@ func runScenario(ctx context.Context, bed *testbed.Testbed, options Options, nam
 	traffic := workload.StartTraffic(ctx, objects, []workload.Store{store}, options.TrafficOptions)
 	time.Sleep(warmUpDuration)
 	cpuBefore, beforeError := bed.CPU.Read()
-	startedAt, putsBefore, piecesBefore := time.Now(), store.putCount.Load(), store.pieceCount.Load()
+	startedAt := time.Now()
+	putsBefore := store.putCount.Load()
+	piecesBefore := store.pieceCount.Load()
 	err = fault.begin()
 	time.Sleep(options.Duration)
 	cpuAfter, afterError := bed.CPU.Read()
@@ -141,7 +144,8 @@ func runScenario(ctx context.Context, bed *testbed.Testbed, options Options, nam
 	samples := traffic.GetSamples().SelectInterval(startedAt, endedAt)
 	cpuMilliseconds, _ := cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(1)
 	return Result{
-		Writes: summarizeLatencies(samples.SelectOperation(true)), Reads: summarizeLatencies(samples.SelectOperation(false)),
+		Writes:          summarizeLatencies(samples.SelectOperation(true)),
+		Reads:           summarizeLatencies(samples.SelectOperation(false)),
 		ErrorCount:      samples.CountFailures(),
 		MeanPiecesAtAck: float64(store.pieceCount.Load()-piecesBefore) / float64(max(store.putCount.Load()-putsBefore, 1)),
 		CPUCores:        cpuMilliseconds / measure.ToMilliseconds(endedAt.Sub(startedAt)),

@@ -89,7 +89,8 @@ func (objects *Objects) replayEvent(line string) error {
 		state.acknowledgedVersion = version
 		state.failedVersions = slices.Delete(state.failedVersions, len(state.failedVersions)-1, len(state.failedVersions))
 	case (event == putEvent || event == deleteEvent) && version == state.startedVersion+1:
-		state.startedVersion, state.failedVersions = version, append(state.failedVersions, version)
+		state.startedVersion = version
+		state.failedVersions = append(state.failedVersions, version)
 		if event == deleteEvent {
 			state.deleteVersions = append(state.deleteVersions, version)
 		}

@@ -23,7 +23,8 @@ func TestReplayedLogAcceptsOnlyAcknowledgedAndUncertainVersions(t *testing.T) {
 		t.Fatal(err)
 	}
 	store, index := &versionedStore{}, written.AddKey()
-	if err := errors.Join(written.Put(t.Context(), store, index), written.Put(t.Context(), store, index), written.Delete(t.Context(), store, index)); err != nil {
+	err = errors.Join(written.Put(t.Context(), store, index), written.Put(t.Context(), store, index), written.Delete(t.Context(), store, index))
+	if err != nil {
 		t.Fatal(err)
 	}
 	store.writeError = errors.New("timeout")

@@ -111,14 +111,18 @@ func (objects *Objects) useContent(index, version int, use func(content []byte))
 // Put stores the next version of the key index.
 func (objects *Objects) Put(ctx context.Context, store Store, index int) error {
 	return objects.writeVersion(index, false, func(version int) (err error) {
-		objects.useContent(index, version, func(content []byte) { err = store.Put(ctx, objects.bucket, formatKey(index), content) })
+		objects.useContent(index, version, func(content []byte) {
+			err = store.Put(ctx, objects.bucket, formatKey(index), content)
+		})
 		return err
 	})
 }
 
 // Delete removes the key index.
 func (objects *Objects) Delete(ctx context.Context, store Store, index int) error {
-	return objects.writeVersion(index, true, func(int) error { return store.Delete(ctx, objects.bucket, formatKey(index)) })
+	return objects.writeVersion(index, true, func(int) error {
+		return store.Delete(ctx, objects.bucket, formatKey(index))
+	})
 }
 
 func (objects *Objects) writeVersion(index int, isDelete bool, write func(version int) error) error {
@@ -133,7 +137,8 @@ func (objects *Objects) writeVersion(index int, isDelete bool, write func(versio
 	version := state.startedVersion
 	event := putEvent
 	if isDelete {
-		event, state.deleteVersions = deleteEvent, append(state.deleteVersions, version)
+		event = deleteEvent
+		state.deleteVersions = append(state.deleteVersions, version)
 	}
 	objects.mutex.Unlock()
 

@@ -59,8 +59,11 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 			if poll.SleepFor(arrivalContext, time.Until(nextArrival)) != nil {
 				return
 			}
-			scheduledAt, store, index := nextArrival, stores[random.IntN(len(stores))], drawKey()
-			isWrite, operation := random.Float64()*totalRate < options.WriteRate, objects.Get
+			scheduledAt := nextArrival
+			store := stores[random.IntN(len(stores))]
+			index := drawKey()
+			isWrite := random.Float64()*totalRate < options.WriteRate
+			operation := objects.Get
 			if isWrite {
 				operation = objects.Put
 				if kind := random.Float64(); kind < deleteShare {

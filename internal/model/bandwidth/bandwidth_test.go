@@ -45,7 +45,8 @@ func getPeakCount(times []time.Duration) (peak int64) {
 func TestLimitHoldsInEveryWindow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		limit := rapid.Int64Range(1000, 1e10).Draw(t, "limit")
-		leaseSize, termLength := GetLeaseSize(limit), time.Duration(rapid.IntRange(500, 30_000).Draw(t, "termMilliseconds"))*time.Millisecond
+		leaseSize := GetLeaseSize(limit)
+		termLength := time.Duration(rapid.IntRange(500, 30_000).Draw(t, "termMilliseconds")) * time.Millisecond
 		if rapid.Bool().Draw(t, "hasLargePieces") {
 			leaseSize, termLength = rapid.Int64Range(leaseSize, 10*limit).Draw(t, "pieceSize"), time.Hour
 		}
@@ -116,7 +117,8 @@ func TestPacerAdmitsOnlyUnderValidLeases(t *testing.T) {
 		checkBytes := func(expectedLeased, expectedAdmitted int64) {
 			t.Helper()
 			time.Sleep(time.Second)
-			if leased, admitted := leasedBytes.Load(), admittedBytes.Load(); leased != expectedLeased || admitted != expectedAdmitted {
+			leased, admitted := leasedBytes.Load(), admittedBytes.Load()
+			if leased != expectedLeased || admitted != expectedAdmitted {
 				t.Fatalf("%d bytes are leased and %d admitted, expected %d and %d", leased, admitted, expectedLeased, expectedAdmitted)
 			}
 		}

@@ -85,7 +85,8 @@ func (connection *Connection) loadFiles(directory string) (err error) {
 		return fmt.Errorf("certificate_file %s: %w", connection.CertificateFile, err)
 	}
 	// A coordinator would refuse such a certificate in the TLS handshake, without giving the cause.
-	if _, err := pki.IdentifyClient(authority, tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}}); err != nil {
+	_, err = pki.IdentifyClient(authority, tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}})
+	if err != nil {
 		return fmt.Errorf("certificate_file %s is expired or belongs to another cluster (\"nimbara cluster renew\" issues a new one): %w", connection.CertificateFile, err)
 	}
 	connection.Certificate = &certificate
@@ -127,7 +128,8 @@ func readFile(key, directory string, path *string) ([]byte, error) {
 // CheckAddress returns an error that names key unless address is HOST:PORT. HOST may be empty.
 func CheckAddress(key, address string) error {
 	_, port, splitErr := net.SplitHostPort(address)
-	if _, portErr := strconv.ParseUint(port, 10, 16); splitErr != nil || portErr != nil || strings.ContainsFunc(address, unicode.IsSpace) {
+	_, portErr := strconv.ParseUint(port, 10, 16)
+	if splitErr != nil || portErr != nil || strings.ContainsFunc(address, unicode.IsSpace) {
 		return fmt.Errorf("%s has the value %q, expected HOST:PORT", key, address)
 	}
 	return nil

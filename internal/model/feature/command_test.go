@@ -31,7 +31,8 @@ func TestCommandNeedsTheVersionOfItsNewestField(t *testing.T) {
 		"unknown enum value":   {newSeal(&shardpb.SetSeal{Action: 99}), never},
 	} {
 		for version := Version1; version <= Latest; version++ {
-			if err := CheckCommand(test.command, version); errors.Is(err, ErrUnsupported) != (version < test.firstVersion) {
+			err := CheckCommand(test.command, version)
+			if errors.Is(err, ErrUnsupported) != (version < test.firstVersion) {
 				t.Errorf("%s: CheckCommand returned %v at version %d, expected support from %d", name, err, version, test.firstVersion)
 			}
 		}

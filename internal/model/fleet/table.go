@@ -139,7 +139,8 @@ func (table *Table) WithChanges(epoch Epoch, changes []Node) *Table {
 			target = new(*target)
 			next.pages[index] = target
 		}
-		target.nodes[node.Alias%pageSize], target.changedAt = node, max(target.changedAt, node.ChangedAt)
+		target.nodes[node.Alias%pageSize] = node
+		target.changedAt = max(target.changedAt, node.ChangedAt)
 		target.knownMask |= 1 << (node.Alias % pageSize)
 	}
 	return next

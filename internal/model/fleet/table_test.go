@@ -28,7 +28,8 @@ func TestTablesKeepTheirContentAfterLaterChanges(t *testing.T) {
 		var expectedChanges []Node
 		for alias := range ids.NodeAlias(aliasLimit + pageSize) {
 			expected, exists := models[epoch][alias]
-			if actual := table.GetNode(alias); exists != (actual != nil) || exists && (*actual != expected || int(alias) >= table.GetAliasLimit()) {
+			actual := table.GetNode(alias)
+			if exists != (actual != nil) || exists && (*actual != expected || int(alias) >= table.GetAliasLimit()) {
 				t.Fatalf("epoch %d with alias limit %d: node %d is %+v, expected %+v", epoch, table.GetAliasLimit(), alias, actual, expected)
 			}
 			if expected.ChangedAt > since {

@@ -45,7 +45,8 @@ func (set *keySet) add(key uint64) {
 	case count != 0:
 		set.counts[index] = min(count, math.MaxUint8-1) + 1
 	case set.size < maxInlineKeys:
-		set.keys[index], set.counts[index] = key, 1
+		set.keys[index] = key
+		set.counts[index] = 1
 		set.size++
 	default:
 		if set.overflow == nil {

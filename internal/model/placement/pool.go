@@ -59,7 +59,8 @@ func (pool *pool) groupBySubnet() {
 		groupEnds[group]--
 		sorted[groupEnds[group]] = pool.candidates[index]
 	}
-	pool.candidates, pool.groupStarts = sorted, append(groupEnds, int32(len(sorted)))
+	pool.candidates = sorted
+	pool.groupStarts = append(groupEnds, int32(len(sorted)))
 }
 
 func (pool *pool) getGroupCount() int {

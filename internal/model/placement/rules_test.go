@@ -41,7 +41,9 @@ func TestOwnerCapRelaxesOnlyIfTheFleetNeedsIt(t *testing.T) {
 		getOwner    func(node *fleet.Node) fleet.OwnerID
 		expectedCap int
 	}{
-		"one owner of a tenth":   {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(node.Alias % 10 / 9) }, 6},
+		"one owner of a tenth": {func(node *fleet.Node) fleet.OwnerID {
+			return fleet.OwnerID(node.Alias % 10 / 9)
+		}, 6},
 		"25 owners":              {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(1 + node.Alias%25) }, 6},
 		"5 owners":               {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(1 + node.Alias%5) }, 16},
 		"one owner of 3 regions": {func(node *fleet.Node) fleet.OwnerID { return fleet.OwnerID(node.Region / 3) }, 40},

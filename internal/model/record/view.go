@@ -20,13 +20,16 @@ func NewView(id ids.SegmentID, encoded []byte) (View, error) {
 	if len(encoded) < offsetWrappedKey || len(encoded) != offsetWrappedKey+int(encoded[offsetWrappedKeySize]) {
 		return View{}, fmt.Errorf("segment %s: invalid record length %d: %w", id, len(encoded), ErrMalformed)
 	}
-	version, required, total := encoded[offsetVersion], encoded[offsetRequiredPieces], encoded[offsetTotalPieces]
+	version := encoded[offsetVersion]
+	required := encoded[offsetRequiredPieces]
+	total := encoded[offsetTotalPieces]
 	if version != FormatVersion || required != ids.RequiredPieces || total != ids.TotalPieces {
 		return View{}, fmt.Errorf("segment %s: format version %d with %d-of-%d coding, expected %d with %d-of-%d: %w",
 			id, version, required, total, FormatVersion, ids.RequiredPieces, ids.TotalPieces, ErrMalformed)
 	}
 	view := View{id: id, encoded: encoded}
-	if size := view.GetPlaintextSize(); size == 0 || size > ids.MaxSegmentSize || view.GetPieceSize() == 0 || view.GetShareSize() == 0 {
+	size := view.GetPlaintextSize()
+	if size == 0 || size > ids.MaxSegmentSize || view.GetPieceSize() == 0 || view.GetShareSize() == 0 {
 		return View{}, fmt.Errorf("segment %s: plaintext size %d, piece size %d or share size %d is out of range: %w",
 			id, size, view.GetPieceSize(), view.GetShareSize(), ErrMalformed)
 	}

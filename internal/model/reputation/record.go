@@ -57,7 +57,8 @@ type Record struct {
 // Clone returns a deep copy.
 func (record *Record) Clone() *Record {
 	clone := *record
-	clone.Pending, clone.Failures = slices.Clone(record.Pending), slices.Clone(record.Failures)
+	clone.Pending = slices.Clone(record.Pending)
+	clone.Failures = slices.Clone(record.Failures)
 	return &clone
 }
 
@@ -142,7 +143,8 @@ func (record *Record) RecordRepeat(policy *Policy, id ChallengeID, attempt Attem
 		record.advancePending(policy, pending, attempt)
 		return
 	}
-	challenge, passedNothing := pending.Challenge, pending.SelectiveAttempts == 0
+	challenge := pending.Challenge
+	passedNothing := pending.SelectiveAttempts == 0
 	record.Pending = slices.DeleteFunc(record.Pending, func(other PendingChallenge) bool { return other.ID == id })
 	record.closeChallenge(policy, challenge, attempt)
 	// Exit and repair can remove an unresponsive node's pieces before it owes enough
@@ -156,7 +158,8 @@ func (record *Record) RecordRepeat(policy *Policy, id ChallengeID, attempt Attem
 func (record *Record) advancePending(policy *Policy, pending *PendingChallenge, attempt Attempt) {
 	step := policy.limitClockStep(attempt.Time.Sub(pending.LastAttemptAt), attempt.NodeOnline)
 	passedOthers := record.Passed > pending.PassedAtLastAttempt
-	pending.LastAttemptAt, pending.PassedAtLastAttempt = attempt.Time, record.Passed
+	pending.LastAttemptAt = attempt.Time
+	pending.PassedAtLastAttempt = record.Passed
 	pending.MarkedLost = pending.MarkedLost || attempt.Outcome.IsFailure()
 	if !attempt.Attributable {
 		return

@@ -42,7 +42,9 @@ func (record *Record) findViolation(scoreLimit Score, windowEnd clustertime.Time
 }
 
 func (record *Record) setStatus(status Status, now clustertime.Time, reason string) {
-	record.Status, record.StatusChangedAt, record.StatusReason = status, now, reason
+	record.Status = status
+	record.StatusChangedAt = now
+	record.StatusReason = reason
 	for index := range record.Failures {
 		record.Failures[index].RecheckAttempts = 0
 	}
@@ -91,7 +93,9 @@ func (record *Record) recordRecheck(policy *Policy, id ChallengeID, attempt Atte
 	}
 	// Half the limit, so that producing one of eleven pieces does not clear a node.
 	switch reason := record.findViolation(ScoreLimit/2, record.StatusChangedAt); {
-	case !slices.ContainsFunc(record.Failures, func(failure Failure) bool { return failure.Cleared && failure.RecheckAttempts > 0 }):
+	case !slices.ContainsFunc(record.Failures, func(failure Failure) bool {
+		return failure.Cleared && failure.RecheckAttempts > 0
+	}):
 		record.Disqualify(attempt.Time, record.StatusReason+", and no piece passed the recheck")
 	case policy.FeatureVersion >= feature.Version2 && !record.hasClearedMostFailures():
 		record.Disqualify(attempt.Time, record.StatusReason+", and at most half of them passed the recheck")
@@ -203,7 +207,8 @@ func (record *Record) AcceptScrubReports(reportCount, pieceCount int64, now clus
 		return 0
 	}
 	if record.ScrubReportCount == 0 || now.Sub(record.ScrubWindowStart) > FailureWindow {
-		record.ScrubWindowStart, record.ScrubReportCount = now, 0
+		record.ScrubWindowStart = now
+		record.ScrubReportCount = 0
 	}
 	allowance := max(minimumScrubAllowance, pieceCount/scrubAllowanceDivisor)
 	acceptedCount := max(0, min(reportCount, allowance-record.ScrubReportCount))

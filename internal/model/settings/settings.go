@@ -89,7 +89,8 @@ func (values Values) WithOverrides(overrides map[string]string) (Values, error) 
 		if err != nil {
 			return Values{}, err
 		}
-		result.texts[name], result.parsed[name] = overrides[name], value
+		result.texts[name] = overrides[name]
+		result.parsed[name] = value
 	}
 	if urgent, threshold := RepairUrgentThreshold.Get(result), RepairThreshold.Get(result); urgent > threshold {
 		return Values{}, fmt.Errorf("%s is %d, expected at most %s (%d)",

@@ -11,7 +11,8 @@ func TestWithOverridesParsesAndKeepsReceiver(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if limit, grace := RepairBandwidthLimit.Get(values), RepairOfflineGrace.Get(values); limit != 50_000_000 || grace != 48*time.Hour {
+	limit, grace := RepairBandwidthLimit.Get(values), RepairOfflineGrace.Get(values)
+	if limit != 50_000_000 || grace != 48*time.Hour {
 		t.Errorf("limit and grace are %d and %s, expected 50000000 and 48h", limit, grace)
 	}
 	if grace := RepairOfflineGrace.Get(defaults); grace != 10*time.Minute {

@@ -46,9 +46,11 @@ func (store *Store) Put(pieces []Piece) []error {
 	var totalSize int
 	for index := range pieces {
 		piece, record := &pieces[index], &records[index]
-		record.header, record.body = newHeader(piece), [...][]byte{piece.Path, piece.LeafHashes, piece.Data}
+		record.header = newHeader(piece)
+		record.body = [...][]byte{piece.Path, piece.LeafHashes, piece.Data}
 		size := record.header.getRecordSize()
-		if totalSize += size; size > maxRecordSize || len(piece.Path) > maxPathSize || totalSize > maxGroupBytes {
+		totalSize += size
+		if size > maxRecordSize || len(piece.Path) > maxPathSize || totalSize > maxGroupBytes {
 			record.err = fmt.Errorf("%w: record has %d bytes, path %d, batch %d; limits are %d, %d and %d",
 				ErrTooLarge, size, len(piece.Path), totalSize, maxRecordSize, maxPathSize, maxGroupBytes)
 		}
@@ -138,7 +140,8 @@ func (store *Store) admitGroup(group []*commitRequest) (admitted, superseded []*
 	for _, request := range group {
 		for index := range request.records {
 			record := &request.records[index]
-			id, recordSize := record.header.ID, int64(record.header.getRecordSize())
+			id := record.header.ID
+			recordSize := int64(record.header.getRecordSize())
 			switch {
 			case record.err != nil:
 			case record.source != nil && latest[id] != nil:

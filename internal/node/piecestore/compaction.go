@@ -75,7 +75,9 @@ func (store *Store) listCompactionCandidates() []*logFile {
 		isDue := garbageBytes*divisor >= log.size
 		return isDue && !log.isRetained && (garbageBytes > 0 || log != store.activeLog)
 	})
-	slices.SortStableFunc(candidates, func(left, right *logFile) int { return cmp.Compare(liveBytes[left], liveBytes[right]) })
+	slices.SortStableFunc(candidates, func(left, right *logFile) int {
+		return cmp.Compare(liveBytes[left], liveBytes[right])
+	})
 	return candidates
 }
 

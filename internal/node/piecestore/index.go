@@ -104,7 +104,8 @@ func (index *pieceIndex) setEntry(value entry) (previous entry, replaced bool) {
 		index.resizeSlots(max(2*len(index.slots), minSlotCount))
 	}
 	slot, tag := index.findSlot(value.getID())
-	if replaced = index.slots[slot] != 0; !replaced {
+	replaced = index.slots[slot] != 0
+	if !replaced {
 		if index.count == len(index.chunks)*chunkLength {
 			index.chunks = append(index.chunks, new([chunkLength]entry))
 		}
@@ -112,7 +113,8 @@ func (index *pieceIndex) setEntry(value entry) (previous entry, replaced bool) {
 		index.slots[slot] = tag | uint32(index.count)
 	}
 	target := index.getSlotEntry(slot)
-	previous, *target = *target, value
+	previous = *target
+	*target = value
 	return previous, replaced
 }
 
@@ -133,7 +135,8 @@ func (index *pieceIndex) removeEntry(id ids.PieceID) {
 	for slot := (vacant + 1) & mask; index.slots[slot] != 0; slot = (slot + 1) & mask {
 		home, _ := index.hashPiece(index.getSlotEntry(slot).getID())
 		if (slot-home)&mask >= (slot-vacant)&mask {
-			index.slots[vacant], vacant = index.slots[slot], slot
+			index.slots[vacant] = index.slots[slot]
+			vacant = slot
 		}
 	}
 	index.slots[vacant] = 0

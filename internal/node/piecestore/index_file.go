@@ -27,7 +27,9 @@ func (store *Store) writeIndexFile(log *logFile) error {
 	}
 	entries := store.listLogEntries(log)
 	// Rows in shard order let Open fill one shard's index at a time, within the CPU cache.
-	slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.segment.Shard(), right.segment.Shard()) })
+	slices.SortFunc(entries, func(left, right entry) int {
+		return cmp.Compare(left.segment.Shard(), right.segment.Shard())
+	})
 	content := make([]byte, 0, indexHeaderSize+len(entries)*indexRowSize+checksumSize)
 	content = binary.LittleEndian.AppendUint64(append(content, indexMagic...), uint64(log.size))
 	for index := range entries {

@@ -22,7 +22,8 @@ func TestIndexMatchesMap(t *testing.T) {
 		// Phases of growth and of removal exercise both directions of resizing.
 		if isGrowing := step/20_000%2 == 0; isGrowing && random.IntN(4) > 0 {
 			expected[id] = newEntry(id, location{offset: uint32(step)}, random.IntN(maxRecordSize), testDeadline)
-			if previous, replaced := index.setEntry(expected[id]); replaced != isPresent || (replaced && previous != value) {
+			previous, replaced := index.setEntry(expected[id])
+			if replaced != isPresent || (replaced && previous != value) {
 				t.Fatalf("step %d: setEntry returned %v, %t, expected %v, %t", step, previous, replaced, value, isPresent)
 			}
 		} else if isPresent {

@@ -108,7 +108,8 @@ func (cache *fileCache) acquireFile(log *logFile, mayBlock bool) (File, error) {
 func (cache *fileCache) releaseFile(log *logFile) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if log.userCount--; log.removed {
+	log.userCount--
+	if log.removed {
 		cache.evictFiles(maxCachedFiles)
 	}
 }

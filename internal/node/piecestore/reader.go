@@ -155,7 +155,8 @@ func (reader *Reader) getDataOffset() int {
 
 // ReadHashes returns the path and the leaf hashes, which are valid until Close.
 func (reader *Reader) ReadHashes() (path, leafHashes []byte, err error) {
-	pathEnd, end := headerSize+reader.header.pathSize, reader.getDataOffset()
+	pathEnd := headerSize + reader.header.pathSize
+	end := reader.getDataOffset()
 	if err := reader.extendPrefix(end); err != nil {
 		return nil, nil, err
 	}
@@ -206,6 +207,7 @@ func (store *Store) ReadPiece(id ids.PieceID) (Piece, error) {
 	if !reader.header.matchesBody(body) {
 		return Piece{}, reader.wrapError(ErrCorrupt)
 	}
-	pathEnd, dataStart := reader.header.pathSize, len(body)-reader.header.dataSize
+	pathEnd := reader.header.pathSize
+	dataStart := len(body) - reader.header.dataSize
 	return Piece{Metadata: reader.header.Metadata, Path: body[:pathEnd], LeafHashes: body[pathEnd:dataStart], Data: body[dataStart:]}, nil
 }

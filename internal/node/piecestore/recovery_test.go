@@ -206,7 +206,8 @@ func TestDiskFillsDuringPut(t *testing.T) {
 	requireStored(t, store, stored...)
 	// The first log holds three pieces. The trash file cannot be written, but the
 	// log's removal needs no space, and makes room for copying the second log.
-	if err := store.Purge([]ids.PieceID{pieces[0].ID, pieces[1].ID, pieces[2].ID, pieces[3].ID}); !errors.Is(err, syscall.ENOSPC) {
+	err := store.Purge([]ids.PieceID{pieces[0].ID, pieces[1].ID, pieces[2].ID, pieces[3].ID})
+	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Purge on a full disk returned %v, expected %v", err, syscall.ENOSPC)
 	}
 	testcheck.RequireNoError(t, store.Compact(t.Context()))

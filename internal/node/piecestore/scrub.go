@@ -39,7 +39,8 @@ func (store *Store) Scrub(ctx context.Context, position ScrubPosition, byteLimit
 		if stored.location.offset < position.Offset || stored.trashEpoch != 0 {
 			continue
 		}
-		if position.Offset = stored.location.offset; byteCount >= byteLimit || ctx.Err() != nil {
+		position.Offset = stored.location.offset
+		if byteCount >= byteLimit || ctx.Err() != nil {
 			return position, byteCount, ctx.Err()
 		}
 		byteCount += stored.getRecordSize()

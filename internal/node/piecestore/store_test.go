@@ -301,7 +301,8 @@ func TestReadsAndRewritesDuringCompaction(t *testing.T) {
 	background.Go(func() { store.RunMaintenance(ctx) })
 	background.Go(func() {
 		for index := 0; ctx.Err() == nil; index++ {
-			if actual, err := store.ReadPiece(pieces[index%len(pieces)].ID); err != nil || !bytes.Equal(actual.Data, pieces[index%len(pieces)].Data) {
+			actual, err := store.ReadPiece(pieces[index%len(pieces)].ID)
+			if err != nil || !bytes.Equal(actual.Data, pieces[index%len(pieces)].Data) {
 				t.Errorf("read of piece %d returned other bytes or error %v", index%len(pieces), err)
 				return
 			}
@@ -338,7 +339,9 @@ func TestScrubFindsDamagedPiecesInSteps(t *testing.T) {
 	var position ScrubPosition
 	var totalBytes, pacedBytes int64
 	for stepCount := 0; stepCount == 0 || position != (ScrubPosition{}); stepCount++ {
-		next, byteCount, err := store.Scrub(t.Context(), position, 20_000, func(byteCount int64) { pacedBytes += byteCount })
+		next, byteCount, err := store.Scrub(t.Context(), position, 20_000, func(byteCount int64) {
+			pacedBytes += byteCount
+		})
 		if err != nil || byteCount > 26_000 || stepCount > len(pieces) {
 			t.Fatalf("step %d read %d bytes and returned %v, expected about 20000 bytes", stepCount, byteCount, err)
 		}
@@ -348,7 +351,8 @@ func TestScrubFindsDamagedPiecesInSteps(t *testing.T) {
 		t.Errorf("scrub paced %d bytes, expected %d", pacedBytes, totalBytes)
 	}
 	expected := []ids.PieceID{pieces[3].ID, pieces[50].ID, pieces[99].ID}
-	if actual := store.TakeDamagedPieces(); !slices.Equal(actual, expected) || totalBytes != store.GetUsage().PieceBytes {
+	actual := store.TakeDamagedPieces()
+	if !slices.Equal(actual, expected) || totalBytes != store.GetUsage().PieceBytes {
 		t.Fatalf("scrub read %d bytes and found %v, expected %d bytes and %v", totalBytes, actual, store.GetUsage().PieceBytes, expected)
 	}
 	putEachPiece(t, store, pieces[3], pieces[99])

@@ -76,7 +76,8 @@ func (store *Store) ApplyFilter(filter Filter) (result FilterResult, err error) 
 	isSameHistory := filter.HistoryID != 0 && filter.HistoryID == shard.historyID
 	matchCounts := map[ids.PieceID]int{}
 	store.visitShard(shard, func(stored *entry) {
-		isListed, isTrashed := filter.Contains(stored.getID()), stored.trashEpoch != 0
+		isListed := filter.Contains(stored.getID())
+		isTrashed := stored.trashEpoch != 0
 		switch {
 		case isListed && isTrashed:
 			matchCount := shard.matchCounts[stored.getID()] + 1

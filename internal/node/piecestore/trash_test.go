@@ -113,7 +113,8 @@ func TestFullStoreCompactsWithinItsAllocation(t *testing.T) {
 	requireFilterResult(t, store, newFilter(200, kept...), FilterResult{TrashedCount: len(deleted)})
 	requireFilterResult(t, store, newFilter(5000, kept...), FilterResult{PurgedCount: len(deleted)})
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
-	if usage := store.GetUsage(); root.getUsedBytes() > smallAllocation*55/100 || usage.DiskBytes != root.getUsedBytes() {
+	usage := store.GetUsage()
+	if root.getUsedBytes() > smallAllocation*55/100 || usage.DiskBytes != root.getUsedBytes() {
 		t.Fatalf("compacted store has usage %+v and %d bytes of files, expected equal sizes of about half the allocation", usage, root.getUsedBytes())
 	}
 	store = restartAfterPowerLoss(t, store)

@@ -76,7 +76,8 @@ func (store *Store) startLog() error {
 	}
 	store.detachWriter()
 	store.mutex.Lock()
-	store.logs[log.number], store.activeLog = log, log
+	store.logs[log.number] = log
+	store.activeLog = log
 	store.mutex.Unlock()
 	store.requestMaintenance()
 	return store.attachWriter(log)
@@ -138,10 +139,12 @@ func (writer *logWriter) recordAppend(size, end int64) (step int64) {
 		if writer.hasLargeAppend && writer.smallAppendBytes > 0 {
 			step = writer.getInterleavedStep()
 		}
-		writer.hasLargeAppend, writer.smallAppendBytes = true, 0
+		writer.hasLargeAppend = true
+		writer.smallAppendBytes = 0
 		return step
 	}
-	if writer.smallAppendBytes += size; writer.hasLargeAppend && writer.smallAppendBytes < minPreallocation {
+	writer.smallAppendBytes += size
+	if writer.hasLargeAppend && writer.smallAppendBytes < minPreallocation {
 		return writer.getInterleavedStep()
 	}
 	return min(max(end/4, minPreallocation), maxPreallocation)
@@ -198,7 +201,8 @@ func writeRecords(handle File, log *logFile, records []*pendingRecord, buffer []
 		record.location = location{log: log.number, offset: uint32(recordOffset)}
 		buffer = record.header.appendEncoding(buffer, log.salt, recordOffset)
 		for _, part := range record.body {
-			if reserveSpace(len(part)); len(part) > maxGatheredPartSize {
+			reserveSpace(len(part))
+			if len(part) > maxGatheredPartSize {
 				writeBytes(part)
 			} else {
 				buffer = append(buffer, part...)

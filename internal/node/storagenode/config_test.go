@@ -58,7 +58,8 @@ func TestConfigAcceptsWindowsTextAndNamesUnknownKeys(t *testing.T) {
 		t.Fatalf("address is %q with error %v, expected %q", config.Address, err, node.Address)
 	}
 	testcheck.RequireNoError(t, os.WriteFile(path, []byte(edited+"capacity = '2TB'\r\n"), 0o600))
-	if _, err := storagenode.LoadConfig(node.DataDirectory); err == nil || !strings.Contains(err.Error(), `"capacity"`) {
+	_, err = storagenode.LoadConfig(node.DataDirectory)
+	if err == nil || !strings.Contains(err.Error(), `"capacity"`) {
 		t.Fatalf("LoadConfig returned %v, expected an error that names the key", err)
 	}
 }

@@ -108,7 +108,8 @@ func (client *coordinatorClient) callAny(ctx context.Context, current *session, 
 		if err = call(callContext, nodepb.NewNodeServiceClient(client.connection)); err != nil {
 			err = &coordinatorError{address: client.address, cause: err}
 		}
-		if isFinal = err == nil || isRefusal(err) || ctx.Err() != nil; !isFinal {
+		isFinal = err == nil || isRefusal(err) || ctx.Err() != nil
+		if !isFinal {
 			client.closeConnection()
 		}
 		return isFinal
@@ -134,7 +135,8 @@ func (client *coordinatorClient) callAny(ctx context.Context, current *session, 
 		if address == failedAddress {
 			continue
 		}
-		client.address, client.expiresAt = address, time.Now().Add(meanConnectionLifetime/2+rand.N(meanConnectionLifetime))
+		client.address = address
+		client.expiresAt = time.Now().Add(meanConnectionLifetime/2 + rand.N(meanConnectionLifetime))
 		if client.connection, err = client.member.dialCoordinator(address); err == nil && attemptCall() {
 			return err
 		}

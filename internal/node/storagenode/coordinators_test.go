@@ -21,7 +21,9 @@ func TestExpiredConnectionsSpreadOverAllCoordinators(t *testing.T) {
 			used := map[string]bool{}
 			for range 64 {
 				// The call sends nothing, so no connection is dialed.
-				testcheck.RequireNoError(t, client.callAny(t.Context(), current, time.Second, func(context.Context, nodepb.NodeServiceClient) error { return nil }))
+				testcheck.RequireNoError(t, client.callAny(t.Context(), current, time.Second, func(context.Context, nodepb.NodeServiceClient) error {
+					return nil
+				}))
 				used[client.address] = true
 				time.Sleep(interval)
 			}

@@ -37,8 +37,14 @@ func TestStoredPiecesHaveReceiptsAndProofs(t *testing.T) {
 		put := node.NewPut(t, stripeCount*segment.StripePlaintextSize-5000)
 		receipt := node.PutPieces(t, put)[0].Receipt
 		expected := order.Receipt{
-			Node: node.ID, Piece: put.Order.Piece, Root: put.Root, Length: uint32(len(put.Data)), ShareSize: put.ShareSize,
-			CommitDeadline: nodetest.CommitDeadline, KeyVersion: 1, MAC: receipt.MAC,
+			Node:           node.ID,
+			Piece:          put.Order.Piece,
+			Root:           put.Root,
+			Length:         uint32(len(put.Data)),
+			ShareSize:      put.ShareSize,
+			CommitDeadline: nodetest.CommitDeadline,
+			KeyVersion:     1,
+			MAC:            receipt.MAC,
 		}
 		if receipt != expected || !node.Network.Keyring.VerifyReceipt(&receipt) {
 			t.Fatalf("receipt is %+v, expected %+v with a valid MAC", receipt, expected)
@@ -76,9 +82,13 @@ func TestBatchPutJudgesEachItem(t *testing.T) {
 		{"other share size", func(item *piecerpc.PutItem) { item.ShareSize /= 2 }, piecerpc.StatusInvalidPiece},
 		{"zero share size", func(item *piecerpc.PutItem) { item.ShareSize = 0 }, piecerpc.StatusInvalidPiece},
 		{"other piece number", changeOrder(func(o *order.Order) { o.Piece.Number++ }), piecerpc.StatusInvalidPiece},
-		{"other root", func(item *piecerpc.PutItem) { *item = node.NewSegmentPut(t, existing.Order.Piece.Segment, 1000) }, piecerpc.StatusConflict},
+		{"other root", func(item *piecerpc.PutItem) {
+			*item = node.NewSegmentPut(t, existing.Order.Piece.Segment, 1000)
+		}, piecerpc.StatusConflict},
 		{"changed MAC", func(item *piecerpc.PutItem) { item.Order.MAC[0]++ }, piecerpc.StatusInvalidOrder},
-		{"expired", changeOrder(func(o *order.Order) { o.Expiry = nodetest.StartTime.Add(-time.Second) }), piecerpc.StatusExpiredOrder},
+		{"expired", changeOrder(func(o *order.Order) {
+			o.Expiry = nodetest.StartTime.Add(-time.Second)
+		}), piecerpc.StatusExpiredOrder},
 		{"future key", changeOrder(func(o *order.Order) { o.KeyVersion++ }), piecerpc.StatusUnavailable},
 		{"retired key", changeOrder(func(o *order.Order) { o.KeyVersion-- }), piecerpc.StatusInvalidOrder},
 		{"above the size limit", changeOrder(func(o *order.Order) { o.SizeLimit-- }), piecerpc.StatusTooLarge},

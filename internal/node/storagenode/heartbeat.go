@@ -63,7 +63,8 @@ func (n *node) runHeartbeats(ctx context.Context) error {
 		loop.publishResult(err)
 		current := n.session.Load()
 		if status.Code(err) == codes.PermissionDenied && len(current.OrderKeys) == 0 {
-			if refusalCount++; refusalCount == maxTokenRefusals {
+			refusalCount++
+			if refusalCount == maxTokenRefusals {
 				return fmt.Errorf("%w; set another token with \"nimbara-node configure --token\"", err)
 			}
 		}
@@ -162,7 +163,8 @@ func (loop *heartbeatLoop) publishResult(err error) {
 		problem = err.Error()
 		// A refusal is logged at once, also after a warning about a transient error.
 		if time.Since(loop.loggedAt) >= problemLogInterval || (isRefusal(err) && problem != *n.heartbeatProblem.Load()) {
-			loop.loggedAt, loop.hasWarned = time.Now(), true
+			loop.loggedAt = time.Now()
+			loop.hasWarned = true
 			n.logger.Warn("heartbeat not accepted", "error", err)
 		}
 	case loop.hasWarned:

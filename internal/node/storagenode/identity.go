@@ -52,7 +52,8 @@ func Init(dataDirectory string, config Config) (ids.NodeID, error) {
 		return ids.NodeID{}, fmt.Errorf("encode identity: %w", err)
 	}
 	// The identity is written last, so an interrupted Init can be repeated.
-	if err := atomicfile.Write(identityPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded})); err != nil {
+	err = atomicfile.Write(identityPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}))
+	if err != nil {
 		return ids.NodeID{}, err
 	}
 	return ids.NodeID(publicKey), nil

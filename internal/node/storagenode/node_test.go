@@ -58,7 +58,9 @@ func TestHeartbeatsMoveToAnotherCoordinator(t *testing.T) {
 	node, stop := startJoinedNode(t, 2)
 	first, second := node.Network.Coordinators[0], node.Network.Coordinators[1]
 	first.IsFrozen.Store(true)
-	testcheck.WaitUntil(t, "a heartbeat at the second coordinator", func() bool { return second.HeartbeatCount.Load() > 0 })
+	testcheck.WaitUntil(t, "a heartbeat at the second coordinator", func() bool {
+		return second.HeartbeatCount.Load() > 0
+	})
 	stop()
 
 	// The token names only the first coordinator, so the node must have saved the second.
@@ -75,18 +77,25 @@ func TestFailedDialBackIsShownAndRetried(t *testing.T) {
 	t.Parallel()
 	const reason = "dial-back timed out"
 	node := nodetest.NewNetwork(t, 1).InitNode(t)
-	node.Network.AccessState(func(state *nodetest.State) { state.JoinError = status.Error(codes.FailedPrecondition, reason) })
+	node.Network.AccessState(func(state *nodetest.State) {
+		state.JoinError = status.Error(codes.FailedPrecondition, reason)
+	})
 	node.Start(t, storagenode.Options{})
-	waitForOwnerStatus(t, node, "the reason is shown", func(actual storagenode.Status) bool { return strings.Contains(actual.String(), reason) })
+	waitForOwnerStatus(t, node, "the reason is shown", func(actual storagenode.Status) bool {
+		return strings.Contains(actual.String(), reason)
+	})
 	node.Network.AccessState(func(state *nodetest.State) { state.JoinError = nil })
-	waitForOwnerStatus(t, node, "the problem is cleared", func(actual storagenode.Status) bool { return actual.HeartbeatProblem == "" })
+	waitForOwnerStatus(t, node, "the problem is cleared", func(actual storagenode.Status) bool {
+		return actual.HeartbeatProblem == ""
+	})
 }
 
 func TestRefusedTokenEndsRun(t *testing.T) {
 	t.Parallel()
 	node := nodetest.NewNetwork(t, 1).InitNode(t)
 	node.Network.AccessState(func(state *nodetest.State) { state.JoinSecret = []byte("another secret") })
-	if err := storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{}); err == nil || !strings.Contains(err.Error(), "unknown join token") {
+	err := storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{})
+	if err == nil || !strings.Contains(err.Error(), "unknown join token") {
 		t.Fatalf("Run returned %v, expected the coordinator's refusal", err)
 	}
 }
@@ -94,14 +103,16 @@ func TestRefusedTokenEndsRun(t *testing.T) {
 func TestRunRefusesUnusableDirectories(t *testing.T) {
 	t.Parallel()
 	mountPoint := t.TempDir()
-	if err := storagenode.Run(t.Context(), mountPoint, storagenode.Options{}); !errors.Is(err, storagenode.ErrNotInitialized) {
+	err := storagenode.Run(t.Context(), mountPoint, storagenode.Options{})
+	if !errors.Is(err, storagenode.ErrNotInitialized) {
 		t.Fatalf("Run in an empty directory returned %v, expected %v", err, storagenode.ErrNotInitialized)
 	}
 	if entries, _ := os.ReadDir(mountPoint); len(entries) != 0 {
 		t.Fatalf("Run created %v in an empty directory", entries)
 	}
 	node, _ := startJoinedNode(t, 1)
-	if err := storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{}); !errors.Is(err, piecestore.ErrLocked) {
+	err = storagenode.Run(t.Context(), node.DataDirectory, storagenode.Options{})
+	if !errors.Is(err, piecestore.ErrLocked) {
 		t.Fatalf("second Run returned %v, expected %v", err, piecestore.ErrLocked)
 	}
 }
@@ -126,7 +137,9 @@ func TestFiltersFromAnyCoordinatorTrashAndThenPurge(t *testing.T) {
 		})
 	}
 	publishFilter(int64(nodetest.CommitDeadline) + 1)
-	waitForOwnerStatus(t, node, "one piece is in the trash", func(actual storagenode.Status) bool { return actual.Space.TrashCount == 1 })
+	waitForOwnerStatus(t, node, "one piece is in the trash", func(actual storagenode.Status) bool {
+		return actual.Space.TrashCount == 1
+	})
 	testcheck.RequireNoError(t, node.VerifyStripes(t, garbage, merkle.StripeRange{}))
 	publishFilter(int64(nodetest.CommitDeadline) + 1 + retention)
 	waitForOwnerStatus(t, node, "compaction has returned the space", func(actual storagenode.Status) bool {
@@ -150,12 +163,16 @@ func TestScrubReportsDamageUntilAccepted(t *testing.T) {
 	content[bytes.Index(content, damaged.Data)]++
 	testcheck.RequireNoError(t, os.WriteFile(logs[0], content, 0o600))
 
-	node.Network.AccessState(func(state *nodetest.State) { state.ReportError = status.Error(codes.ResourceExhausted, "deferred") })
+	node.Network.AccessState(func(state *nodetest.State) {
+		state.ReportError = status.Error(codes.ResourceExhausted, "deferred")
+	})
 	node.Start(t, storagenode.Options{ScrubInterval: 10 * time.Millisecond})
 	node.Network.WaitForState(t, "a refused report", func(state *nodetest.State) bool { return state.ReportCount > 0 })
 	node.Network.AccessState(func(state *nodetest.State) { state.ReportError = nil })
 	expected := append(damaged.Order.Piece.Segment[:], byte(damaged.Order.Piece.Number))
-	node.Network.WaitForState(t, "a report of only the damaged piece", func(state *nodetest.State) bool { return bytes.Equal(state.DamagedPieceIDs, expected) })
+	node.Network.WaitForState(t, "a report of only the damaged piece", func(state *nodetest.State) bool {
+		return bytes.Equal(state.DamagedPieceIDs, expected)
+	})
 }
 
 func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {

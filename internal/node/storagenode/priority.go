@@ -68,7 +68,8 @@ func (gate *priorityGate) leaveRequest(priority piecerpc.Priority) {
 	}
 	gate.mutex.Lock()
 	defer gate.mutex.Unlock()
-	if gate.foregroundCount--; gate.foregroundCount == 0 && gate.foregroundIdle != nil {
+	gate.foregroundCount--
+	if gate.foregroundCount == 0 && gate.foregroundIdle != nil {
 		close(gate.foregroundIdle)
 		gate.foregroundIdle = nil
 	}

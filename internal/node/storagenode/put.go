@@ -71,8 +71,13 @@ func (h *handler) newPutResult(item *piecerpc.PutItem, orderError error) piecerp
 		return piecerpc.PutResult{Status: piecerpc.StatusTooLarge}
 	}
 	return piecerpc.PutResult{Status: piecerpc.StatusOK, Receipt: order.Receipt{
-		Node: h.nodeID, Piece: item.Order.Piece, Root: item.Root, Length: uint32(len(item.Data)), ShareSize: item.ShareSize,
-		CommitDeadline: item.Order.CommitDeadline, KeyVersion: item.Order.KeyVersion,
+		Node:           h.nodeID,
+		Piece:          item.Order.Piece,
+		Root:           item.Root,
+		Length:         uint32(len(item.Data)),
+		ShareSize:      item.ShareSize,
+		CommitDeadline: item.Order.CommitDeadline,
+		KeyVersion:     item.Order.KeyVersion,
 	}}
 }
 
@@ -96,7 +101,8 @@ func appendVerifiedPieces(pieces []piecestore.Piece, items []piecerpc.PutItem, r
 			continue
 		}
 		item, verified := &items[index], &verifications[0]
-		if verifications = verifications[1:]; verified.Err != nil {
+		verifications = verifications[1:]
+		if verified.Err != nil {
 			results[index] = piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
 			continue
 		}

@@ -124,7 +124,8 @@ func (recorder *stateRecorder) saveSnapshot(refresh bool) error {
 	current := recorder.node.takeSnapshot()
 	// Other users of the disk change FreeBytes constantly, also on an idle node.
 	compared := current
-	compared.UpdatedAt, compared.Usage.FreeBytes = recorder.savedSnapshot.UpdatedAt, recorder.savedSnapshot.Usage.FreeBytes
+	compared.UpdatedAt = recorder.savedSnapshot.UpdatedAt
+	compared.Usage.FreeBytes = recorder.savedSnapshot.Usage.FreeBytes
 	if time.Since(recorder.usageSavedAt) < minUsageInterval {
 		compared.Usage = recorder.savedSnapshot.Usage
 	}

@@ -30,16 +30,19 @@ func (n *node) runTuning(ctx context.Context) {
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var allocatedAtRelease uint64
 	var processors processorTuner
-	gcPercent, isGCPercentFixed := int64(defaultGCPercent), os.Getenv("GOGC") != ""
+	gcPercent := int64(defaultGCPercent)
+	isGCPercentFixed := os.Getenv("GOGC") != ""
 	for {
 		indexBytes := max(n.store.GetUsage().PieceCount*indexBytesPerPiece, maxIndexHeadroom)
-		if percent := max(defaultGCPercent*maxIndexHeadroom/indexBytes, minGCPercent); percent != gcPercent && !isGCPercentFixed {
+		percent := max(defaultGCPercent*maxIndexHeadroom/indexBytes, minGCPercent)
+		if percent != gcPercent && !isGCPercentFixed {
 			gcPercent = percent
 			debug.SetGCPercent(int(percent))
 		}
 		processors.adjustCount()
 		metrics.Read(allocated)
-		if total := allocated[0].Value.Uint64(); !n.handler.hasServed.Swap(false) && total-allocatedAtRelease >= idleGarbageLimit {
+		total := allocated[0].Value.Uint64()
+		if !n.handler.hasServed.Swap(false) && total-allocatedAtRelease >= idleGarbageLimit {
 			allocatedAtRelease = total
 			runtime.GC() // A sync.Pool is empty only after two collections.
 			debug.FreeOSMemory()

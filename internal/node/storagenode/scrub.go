@@ -59,7 +59,8 @@ func (n *node) runScrub(ctx context.Context) {
 func newScrubPacer(ctx context.Context, stepBytes int64, duration time.Duration) func(byteCount int64) {
 	var burstBytes int64
 	return func(byteCount int64) {
-		if burstBytes += byteCount; burstBytes >= scrubBurstBytes {
+		burstBytes += byteCount
+		if burstBytes >= scrubBurstBytes {
 			meanPause := float64(duration) * float64(burstBytes) / float64(stepBytes)
 			_ = poll.SleepFor(ctx, time.Duration(2*rand.Float64()*meanPause)) // Scrub checks ctx.
 			burstBytes = 0
@@ -74,7 +75,8 @@ func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition
 	pace := newScrubPacer(ctx, stepBytes, duration)
 	for remainingBytes := stepBytes; remainingBytes > 0; {
 		next, byteCount, err := n.store.Scrub(ctx, *position, remainingBytes, pace)
-		*position, remainingBytes = next, remainingBytes-byteCount
+		*position = next
+		remainingBytes = remainingBytes - byteCount
 		if err != nil {
 			return err
 		}
@@ -126,5 +128,6 @@ func (reporter *damageReporter) reportStep(ctx context.Context) {
 			return
 		}
 	}
-	reporter.unreported, reporter.retrySteps = reporter.unreported[len(batch):], 0
+	reporter.unreported = reporter.unreported[len(batch):]
+	reporter.retrySteps = 0
 }

@@ -60,7 +60,8 @@ func loadSession(path string) (*session, error) {
 		saved = session{OfflineTimeout: defaultOfflineTimeout}
 	}
 	saved.receivedAt = time.Now()
-	saved.heartbeatInterval, saved.filterPollInterval = saved.OfflineTimeout/3, defaultFilterPollInterval
+	saved.heartbeatInterval = saved.OfflineTimeout / 3
+	saved.filterPollInterval = defaultFilterPollInterval
 	return &saved, err
 }
 
@@ -114,7 +115,8 @@ func (current *session) checkOrder(request *order.Order, action order.Action) pi
 
 // findKey returns the key of version, or nil and the status of an order that names it.
 func (current *session) findKey(version uint16) (*order.Key, piecerpc.Status) {
-	if index := slices.IndexFunc(current.OrderKeys, func(key orderKey) bool { return key.Version == version }); index >= 0 {
+	index := slices.IndexFunc(current.OrderKeys, func(key orderKey) bool { return key.Version == version })
+	if index >= 0 {
 		return &current.OrderKeys[index].Key, piecerpc.StatusOK
 	}
 	// The next heartbeat may bring the key, so the order is not known to be invalid.

@@ -147,15 +147,21 @@ func (m *member) buildStatus(ctx context.Context, current *session, local snapsh
 }
 
 func convertNetworkStatus(reply *nodepb.GetStatusResponse) *NetworkStatus {
-	vetting, earnings := reply.GetVetting(), reply.GetEarnings()
+	vetting := reply.GetVetting()
+	earnings := reply.GetEarnings()
 	result := &NetworkStatus{
-		State: reply.GetState(), Region: reply.GetRegion(),
-		Serving: !fleet.Facts(reply.GetFacts()).HasAny(fleet.Unserving),
-		Vetted:  vetting.GetVetted(), VettingRequiredPasses: vetting.GetRequiredPasses(),
+		State:                   reply.GetState(),
+		Region:                  reply.GetRegion(),
+		Serving:                 !fleet.Facts(reply.GetFacts()).HasAny(fleet.Unserving),
+		Vetted:                  vetting.GetVetted(),
+		VettingRequiredPasses:   vetting.GetRequiredPasses(),
 		VettingRemainingSeconds: vetting.GetRemainingNanos() / int64(time.Second),
-		AuditsPassed:            reply.GetAuditsPassed(), AuditsFailed: reply.GetAuditsFailed(),
-		OwedAudits: convertAuditRecords(reply.GetOwedAudits()), FailedAudits: convertAuditRecords(reply.GetFailedAudits()),
-		PaidPieceCount: reply.GetPaidPieceCount(), PaidBytes: reply.GetPaidBytes(),
+		AuditsPassed:            reply.GetAuditsPassed(),
+		AuditsFailed:            reply.GetAuditsFailed(),
+		OwedAudits:              convertAuditRecords(reply.GetOwedAudits()),
+		FailedAudits:            convertAuditRecords(reply.GetFailedAudits()),
+		PaidPieceCount:          reply.GetPaidPieceCount(),
+		PaidBytes:               reply.GetPaidBytes(),
 		Earnings: Earnings{
 			PeriodByteHours: earnings.GetPeriodByteHours(), PeriodMicrounits: earnings.GetPeriodMicrounits(),
 			ClosedMicrounits: earnings.GetClosedMicrounits(), Currency: earnings.GetCurrency(),
@@ -177,8 +183,11 @@ func convertAuditRecords(records []*nodepb.AuditRecord) []AuditRecord {
 	converted := make([]AuditRecord, len(records))
 	for index, record := range records {
 		converted[index] = AuditRecord{
-			SegmentID: fmt.Sprintf("%x", record.GetSegmentId()), PieceNumber: record.GetPieceNumber(), StripeIndex: record.GetStripeIndex(),
-			Time: clustertime.Time(record.GetTime()).ToUTC(), Cause: record.GetCause(),
+			SegmentID:   fmt.Sprintf("%x", record.GetSegmentId()),
+			PieceNumber: record.GetPieceNumber(),
+			StripeIndex: record.GetStripeIndex(),
+			Time:        clustertime.Time(record.GetTime()).ToUTC(),
+			Cause:       record.GetCause(),
 		}
 	}
 	return converted

@@ -126,10 +126,16 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 		observedIP, _ := netip.ParseAddr(status.Record.ObservedIp) // The control group has validated it.
 		maintenance := time.Duration(status.Record.MaintenanceUntil - response.ControlTime)
 		members[index] = Member{
-			NodeID: node.ID, Alias: node.Alias, State: node.Facts.Summarize(), Facts: node.Facts, Region: regionNames[status.Record.Region],
-			Vetted: !node.Facts.HasAny(fleet.Unvetted), Full: node.Facts.HasAny(fleet.Full),
-			Serving: !node.Facts.HasAny(fleet.Unserving),
-			Owner:   status.Record.Owner, Address: node.Address,
+			NodeID:             node.ID,
+			Alias:              node.Alias,
+			State:              node.Facts.Summarize(),
+			Facts:              node.Facts,
+			Region:             regionNames[status.Record.Region],
+			Vetted:             !node.Facts.HasAny(fleet.Unvetted),
+			Full:               node.Facts.HasAny(fleet.Full),
+			Serving:            !node.Facts.HasAny(fleet.Unserving),
+			Owner:              status.Record.Owner,
+			Address:            node.Address,
 			Profile:            convertProfile(status.Record),
 			JoinedAt:           convertTime(cmp.Or(status.JoinedUnixNanos, status.Record.JoinedAt)),
 			Offline:            node.Facts.HasAny(fleet.Offline),
@@ -190,7 +196,8 @@ func composeNodes(members []Member, reports []*repairpb.ShardReport, audits *aud
 		node := Node{Member: member, AuditsPassed: audit.GetPassed(), AuditsFailed: audit.GetFailed(), AuditsPending: audit.GetPending()}
 		node.LastAuditPassedAt = convertPassTime(clustertime.Time(audit.GetLastPassAt()))
 		for _, report := range reports {
-			if usage := report.GetNodes(); int(member.Alias) < min(len(usage.GetPieceCounts()), len(usage.GetPieceBytes())) {
+			usage := report.GetNodes()
+			if int(member.Alias) < min(len(usage.GetPieceCounts()), len(usage.GetPieceBytes())) {
 				node.PieceCount += usage.PieceCounts[member.Alias]
 				node.PieceBytes += usage.PieceBytes[member.Alias]
 			}

@@ -31,7 +31,8 @@ func Execute(root *cobra.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	root.Version = GetVersion()
-	root.SilenceUsage, root.SilenceErrors = true, true
+	root.SilenceUsage = true
+	root.SilenceErrors = true
 	root.SetOut(os.Stdout)
 	explainUsageErrors(root)
 	if err := root.ExecuteContext(ctx); err != nil {

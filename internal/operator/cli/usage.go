@@ -25,7 +25,8 @@ func explainUsageErrors(root *cobra.Command) {
 func wrapArgumentChecks(command *cobra.Command) {
 	switch check := command.Args; {
 	case command.HasSubCommands() && !command.Runnable():
-		command.Args, command.SuggestionsMinimumDistance = checkSubcommand, suggestionDistance
+		command.Args = checkSubcommand
+		command.SuggestionsMinimumDistance = suggestionDistance
 		command.Run = func(*cobra.Command, []string) {} // cobra checks Args only of a runnable command.
 	case check != nil:
 		command.Args = func(command *cobra.Command, arguments []string) error {

@@ -67,9 +67,13 @@ func NewAuthority(members map[string]string, shardCount, replicaCount int) (*Aut
 	var masterKey [32]byte
 	_, _ = rand.Read(masterKey[:]) // crypto/rand.Read never returns an error.
 	authority := &Authority{
-		ShardCount: shardCount, ReplicaCount: replicaCount, StartTime: clustertime.Time(now.UnixNano()),
-		MasterKey: hex.EncodeToString(masterKey[:]), CertificatePEM: string(pair.CertificatePEM), KeyPEM: string(pair.KeyPEM),
-		Members: map[string]string{},
+		ShardCount:     shardCount,
+		ReplicaCount:   replicaCount,
+		StartTime:      clustertime.Time(now.UnixNano()),
+		MasterKey:      hex.EncodeToString(masterKey[:]),
+		CertificatePEM: string(pair.CertificatePEM),
+		KeyPEM:         string(pair.KeyPEM),
+		Members:        map[string]string{},
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		if err := authority.SetMember(name, members[name]); err != nil {

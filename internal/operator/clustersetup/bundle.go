@@ -71,7 +71,8 @@ func (authority *Authority) WriteBundle(directory string, bundle Bundle) error {
 	case pki.RoleGateway:
 		gateway := config.Gateway{Service: service, Listen: bundle.Listen, Region: config.DefaultRegion, Domain: bundle.Domain}
 		if bundle.HTTPS != nil {
-			gateway.TLSCertificateFile, gateway.TLSKeyFile = httpsChainFileName, httpsKeyFileName
+			gateway.TLSCertificateFile = httpsChainFileName
+			gateway.TLSKeyFile = httpsKeyFileName
 			err = errors.Join(atomicfile.Write(filepath.Join(directory, httpsChainFileName), bundle.HTTPS.CertificatePEM),
 				atomicfile.Write(filepath.Join(directory, httpsKeyFileName), bundle.HTTPS.KeyPEM))
 		}

@@ -78,7 +78,9 @@ func TestBrowserRendersPagesAndKeepsMarkupAsText(t *testing.T) {
 		}
 	}
 	for name, barColor := range map[severity]color.RGBA{
-		severityNone: {0x3e, 0xcf, 0x8e, 0xff}, severityWarning: {0xf2, 0xc9, 0x4c, 0xff}, severityUrgent: {0xff, 0x92, 0x47, 0xff},
+		severityNone:    {0x3e, 0xcf, 0x8e, 0xff},
+		severityWarning: {0xf2, 0xc9, 0x4c, 0xff},
+		severityUrgent:  {0xff, 0x92, 0x47, 0xff},
 	} {
 		if pixelCounts[barColor] < 100 {
 			t.Errorf("the screenshot has %d pixels of severity %s, expected at least 100", pixelCounts[barColor], name)

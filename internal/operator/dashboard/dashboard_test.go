@@ -66,8 +66,12 @@ func newEmptyDashboard(t testing.TB) *Dashboard {
 			return admin.NodeAudit{}, fmt.Errorf("node %s: %w", node, controlerror.ErrNotFound)
 		}
 		return admin.NodeAudit{
-			State: fleet.StateSuspended, Address: markupText, Region: markupText, Verdict: &admin.AuditVerdict{Reason: markupText},
-			Failures: []admin.AuditFailure{{Cause: "wrong share"}}, Owed: []admin.PendingAudit{{OnlineSeconds: 700, Overdue: true}},
+			State:    fleet.StateSuspended,
+			Address:  markupText,
+			Region:   markupText,
+			Verdict:  &admin.AuditVerdict{Reason: markupText},
+			Failures: []admin.AuditFailure{{Cause: "wrong share"}},
+			Owed:     []admin.PendingAudit{{OnlineSeconds: 700, Overdue: true}},
 		}, nil
 	}})
 	if err != nil {
@@ -122,7 +126,8 @@ func TestEveryPathRequiresThePassword(t *testing.T) {
 	dashboard := newStormDashboard(t, 16)
 	for _, path := range []string{"/", "/nodes", "/nodes/000000", "/unknown"} {
 		for _, password := range []string{"", testPassword[1:], testPassword + "0"} {
-			if response := requestPage(dashboard, path, password); response.Code != http.StatusUnauthorized || strings.Contains(response.Body.String(), "region") {
+			response := requestPage(dashboard, path, password)
+			if response.Code != http.StatusUnauthorized || strings.Contains(response.Body.String(), "region") {
 				t.Errorf("%s with password %q returned status %d, expected 401 without data", path, password, response.Code)
 			}
 		}

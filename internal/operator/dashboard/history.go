@@ -52,7 +52,9 @@ func (samples history) withOverview(overview admin.Overview, now time.Time) hist
 			added.conditions.bandwidthLimit = settings.RepairBandwidthLimit.Get(*overview.Settings)
 		}
 	}
-	recent := slices.DeleteFunc(slices.Clone(samples), func(old sample) bool { return now.Sub(old.time) > historyWindow })
+	recent := slices.DeleteFunc(slices.Clone(samples), func(old sample) bool {
+		return now.Sub(old.time) > historyWindow
+	})
 	return append(recent, added)
 }
 
@@ -104,7 +106,9 @@ func (samples history) getRate() float64 {
 // It excludes the time before the present backlog, pause or bandwidth limit.
 func (samples history) predictRepairRate() (bytesPerSecond float64, basis string) {
 	conditions := samples[len(samples)-1].conditions
-	steady := samples.getSuffix(estimateWindow, func(candidate sample) bool { return candidate.conditions == conditions })
+	steady := samples.getSuffix(estimateWindow, func(candidate sample) bool {
+		return candidate.conditions == conditions
+	})
 	// Workers report their first bytes some time after the work is queued.
 	for len(steady) > 1 && steady[1].repairBytes == steady[0].repairBytes && steady.getRate() > 0 {
 		steady = steady[1:]

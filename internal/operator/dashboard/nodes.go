@@ -41,9 +41,12 @@ type nodeListView struct {
 }
 
 func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request *http.Request) {
-	latest, query := dashboard.latest.Load(), request.URL.Query()
+	latest := dashboard.latest.Load()
+	query := request.URL.Query()
 	view := nodeListView{States: fleet.States, Regions: listRegions(latest.overview.Members), nodeFilter: nodeFilter{
-		Region: query.Get("region"), State: fleet.State(query.Get("state")), Search: strings.ToLower(strings.TrimSpace(query.Get("search"))),
+		Region: query.Get("region"),
+		State:  fleet.State(query.Get("state")),
+		Search: strings.ToLower(strings.TrimSpace(query.Get("search"))),
 	}}
 	var matches []admin.Member
 	for _, member := range latest.overview.Members {
@@ -51,7 +54,8 @@ func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request 
 			matches = append(matches, member)
 		}
 	}
-	view.MatchCount, view.PageCount = len(matches), max(1, (len(matches)+nodesPerPage-1)/nodesPerPage)
+	view.MatchCount = len(matches)
+	view.PageCount = max(1, (len(matches)+nodesPerPage-1)/nodesPerPage)
 	requestedPage, _ := strconv.Atoi(query.Get("page")) // An invalid number selects the nearest page.
 	view.Page = min(max(requestedPage, 1), view.PageCount)
 	view.PreviousPage = view.Page - 1

@@ -214,7 +214,8 @@ func listExits(overview admin.Overview) []exitRow {
 		}
 	}
 	slices.SortStableFunc(rows, func(leftRow, rightRow exitRow) int {
-		left, right := overview.ExitBacklogs[leftRow.Alias], overview.ExitBacklogs[rightRow.Alias]
+		left := overview.ExitBacklogs[leftRow.Alias]
+		right := overview.ExitBacklogs[rightRow.Alias]
 		return cmp.Or(cmp.Compare(right.BlockedPieces, left.BlockedPieces), cmp.Compare(right.RemainingPieces, left.RemainingPieces))
 	})
 	return rows[:min(len(rows), maxExitRows)]

@@ -43,7 +43,11 @@ func (dashboard *Dashboard) Serve(ctx context.Context, listener net.Listener) er
 	poller.Go(func() { dashboard.Run(ctx) })
 
 	server := &http.Server{
-		Handler: dashboard, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
+		Handler:        dashboard,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderSize,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

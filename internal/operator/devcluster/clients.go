@@ -94,7 +94,8 @@ func (cluster *Cluster) writeClientFiles() error {
 	if err := tomlfile.Load(cluster.GetClientConfigPath(), &clientConfig); err != nil {
 		return err
 	}
-	clientConfig.AccessKey, clientConfig.SecretKey = cluster.state.AccessKey, cluster.state.SecretKey
+	clientConfig.AccessKey = cluster.state.AccessKey
+	clientConfig.SecretKey = cluster.state.SecretKey
 	variables, err := cluster.ListEnvironment()
 	var script strings.Builder
 	for _, variable := range variables {

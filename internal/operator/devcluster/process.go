@@ -101,7 +101,8 @@ func (cluster *Cluster) startProcess(process *Process, commandLine []string) err
 	defer log.Close()
 	command := exec.Command(filepath.Join(cluster.binaryDirectory, commandLine[0]), commandLine[1:]...)
 	command.Dir = cluster.Directory
-	command.Stdout, command.Stderr = log, log
+	command.Stdout = log
+	command.Stderr = log
 	command.ExtraFiles = []*os.File{cluster.portLock}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !cluster.isDetached {

@@ -200,7 +200,8 @@ func (cluster *Cluster) populate(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	cluster.state.AccessKey, cluster.state.SecretKey = key.AccessKey, key.SecretKey
+	cluster.state.AccessKey = key.AccessKey
+	cluster.state.SecretKey = key.SecretKey
 	if err := cluster.initNodes(ctx, clients, options); err != nil {
 		return err
 	}

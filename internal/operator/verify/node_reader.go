@@ -85,9 +85,12 @@ func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []
 		if errors.Is(err, piecerpc.ErrLocal) {
 			return fmt.Errorf("read from node %s: %w", node.ID, err)
 		}
-		state.isFailing, state.skipUntil, state.lastError = err != nil, time.Time{}, cmp.Or(err, state.lastError)
+		state.isFailing = err != nil
+		state.skipUntil = time.Time{}
+		state.lastError = cmp.Or(err, state.lastError)
 		if err != nil && !errors.Is(err, errRefused) {
-			state.skipUntil, state.wasUnreachable = time.Now().Add(skipFactor*run.config.RetryDelay), true
+			state.skipUntil = time.Now().Add(skipFactor * run.config.RetryDelay)
+			state.wasUnreachable = true
 		}
 		reads = reads[count:]
 	}

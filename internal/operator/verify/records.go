@@ -81,7 +81,10 @@ func ScanShard(ctx context.Context, coordinators *router.Router, shard ids.Shard
 	var cursor []byte
 	for {
 		response, err := CallInspection(ctx, coordinators, shard.Group(), shardpb.InspectionClient.ScanSegments, &shardpb.ScanSegmentsRequest{
-			Shard: uint32(shard), Cursor: cursor, BucketId: uint64(scope.Bucket), SampleFraction: cmp.Or(scope.SampleFraction, 1),
+			Shard:          uint32(shard),
+			Cursor:         cursor,
+			BucketId:       uint64(scope.Bucket),
+			SampleFraction: cmp.Or(scope.SampleFraction, 1),
 		})
 		if err != nil {
 			return err

@@ -139,7 +139,8 @@ func (run *verifier) addDefect(node *fleet.Node, outcome pieceOutcome, isUnexpec
 		nodeReport = &NodeReport{ID: node.ID}
 		run.nodeReports[node.Alias] = nodeReport
 	}
-	nodeReport.Address, nodeReport.State = node.Address, node.Facts.Summarize()
+	nodeReport.Address = node.Address
+	nodeReport.State = node.Facts.Summarize()
 	nodeReport.addOutcome(outcome)
 	if isUnexpected {
 		run.report.Unexpected.addOutcome(outcome)

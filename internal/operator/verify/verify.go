@@ -104,7 +104,8 @@ type verifier struct {
 // their number. A segment that is repaired meanwhile may be reported with its
 // earlier pieces.
 func VerifySegments(ctx context.Context, config Config, source PageSource) (Report, error) {
-	config.NodeTimeout, config.RetryDelay = cmp.Or(config.NodeTimeout, DefaultNodeTimeout), cmp.Or(config.RetryDelay, defaultRetryDelay)
+	config.NodeTimeout = cmp.Or(config.NodeTimeout, DefaultNodeTimeout)
+	config.RetryDelay = cmp.Or(config.RetryDelay, defaultRetryDelay)
 	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{
 		Pool:           config.Pool,
 		Keys:           config.Cluster.GetKeyring(),

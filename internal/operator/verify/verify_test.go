@@ -111,10 +111,16 @@ func TestReportCountsOnlyVerifiedPieces(t *testing.T) {
 	actual, err := verify.VerifySegments(t.Context(), config, newRepeatingSource(page, pageCount))
 	testcheck.RequireNoError(t, err)
 	const segmentCount = 4 * pageCount
-	missing, corrupt := verify.DefectCounts{MissingPieces: segmentCount}, verify.DefectCounts{CorruptPieces: segmentCount}
+	missing := verify.DefectCounts{MissingPieces: segmentCount}
+	corrupt := verify.DefectCounts{CorruptPieces: segmentCount}
 	expected := verify.Report{
-		Segments: segmentCount, BelowThreshold: 3 * pageCount, Unrecoverable: pageCount, MinVerifiedPieces: 28, UnreachableNodes: 1,
-		Causes: verify.Causes{AwaitingRepair: 2 * pageCount, Invalid: pageCount}, VerifiedPieces: 160 * pageCount,
+		Segments:              segmentCount,
+		BelowThreshold:        3 * pageCount,
+		Unrecoverable:         pageCount,
+		MinVerifiedPieces:     28,
+		UnreachableNodes:      1,
+		Causes:                verify.Causes{AwaitingRepair: 2 * pageCount, Invalid: pageCount},
+		VerifiedPieces:        160 * pageCount,
 		DefectCounts:          verify.DefectCounts{MissingPieces: segmentCount, CorruptPieces: segmentCount, UnreadPieces: segmentCount},
 		Unexpected:            verify.DefectCounts{MissingPieces: segmentCount, CorruptPieces: segmentCount},
 		UnrecoverableSegments: slices.Repeat([]ids.SegmentID{page[3].GetID()}, pageCount),
@@ -171,7 +177,8 @@ func TestOnlineNodeIsRetried(t *testing.T) {
 			refuse(t, &config, maxAttempts)
 			report, err := verify.VerifySegments(t.Context(), config, source)
 			testcheck.RequireNoError(t, err)
-			if node := report.Nodes[2]; report.Causes != (verify.Causes{Unread: 1}) || node.ID != getHolder(config, refusedPiece).ID ||
+			node := report.Nodes[2]
+			if report.Causes != (verify.Causes{Unread: 1}) || node.ID != getHolder(config, refusedPiece).ID ||
 				node.Unexpected.UnreadPieces != 1 || !strings.Contains(node.LastError, expectedError) {
 				t.Errorf("report is %+v, expected one segment below the threshold by the unread piece %d", report, refusedPiece)
 			}
@@ -202,7 +209,8 @@ func BenchmarkVerify100000Segments(b *testing.B) {
 	config := startCluster(b)
 	page := slices.Repeat([]record.View{newRecord(b, config, ids.TotalPieces)}, 2000)
 	for b.Loop() {
-		if report, err := verify.VerifySegments(b.Context(), config, newRepeatingSource(page, 50)); err != nil || report.MinVerifiedPieces != ids.TotalPieces-faultyPieceCount {
+		report, err := verify.VerifySegments(b.Context(), config, newRepeatingSource(page, 50))
+		if err != nil || report.MinVerifiedPieces != ids.TotalPieces-faultyPieceCount {
 			b.Fatalf("report is %+v with error %v, expected %d verified pieces per segment", report, err, ids.TotalPieces-faultyPieceCount)
 		}
 	}

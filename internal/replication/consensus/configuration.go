@@ -20,7 +20,9 @@ func findReplica(configuration *pb.Configuration, id uint64) *pb.Replica {
 }
 
 func hasMember(configuration *pb.Configuration, member string) bool {
-	return slices.ContainsFunc(configuration.GetReplicas(), func(replica *pb.Replica) bool { return replica.Member == member })
+	return slices.ContainsFunc(configuration.GetReplicas(), func(replica *pb.Replica) bool {
+		return replica.Member == member
+	})
 }
 
 func isNewerConfiguration(candidate, other *pb.Configuration) bool {

@@ -90,7 +90,8 @@ func (g *group) tickElection() {
 	if g.leaderID == raft.None && len(g.pendingWrites) > 0 && g.pendingWrites[len(g.pendingWrites)-1].responses != nil {
 		return // A vote or a vote request is waiting for the disk.
 	}
-	if g.election.remainingTicks--; g.election.remainingTicks <= 0 {
+	g.election.remainingTicks--
+	if g.election.remainingTicks <= 0 {
 		g.campaign()
 	}
 }

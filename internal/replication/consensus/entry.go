@@ -71,14 +71,16 @@ func isConfigurationEntry(entry *raftpb.Entry) bool {
 }
 
 func decodeConfigurationEntry(entry *raftpb.Entry) (*pb.Configuration, error) {
-	change, configuration := &raftpb.ConfChangeV2{}, &pb.Configuration{}
+	change := &raftpb.ConfChangeV2{}
+	configuration := &pb.Configuration{}
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
 		return nil, fmt.Errorf("decode configuration change: %w", err)
 	}
 	if err := proto.Unmarshal(change.Context, configuration); err != nil {
 		return nil, fmt.Errorf("decode configuration: %w", err)
 	}
-	configuration.Index, configuration.Term = entry.GetIndex(), entry.GetTerm()
+	configuration.Index = entry.GetIndex()
+	configuration.Term = entry.GetTerm()
 	return configuration, nil
 }
 
@@ -136,7 +138,8 @@ func (r *ApplyResult) applyEntry(entry *raftpb.Entry, execute ExecuteCommand) er
 	if entry.GetIndex() != state.Index+1 {
 		return fmt.Errorf("expected index %d", state.Index+1)
 	}
-	state.Index, state.Term = entry.GetIndex(), entry.GetTerm()
+	state.Index = entry.GetIndex()
+	state.Term = entry.GetTerm()
 	switch {
 	case isConfigurationEntry(entry):
 		return r.applyConfiguration(entry)

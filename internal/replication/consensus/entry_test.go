@@ -19,8 +19,11 @@ func FuzzApplyEntries(f *testing.F) {
 			entry.Type = raftpb.EntryConfChangeV2.Enum()
 		}
 		previous := &pb.AppliedState{Index: 1, Time: 100, FeatureVersion: 1}
-		result, err := ApplyEntries(previous, []*raftpb.Entry{entry}, 1, func(*pb.AppliedState, []byte) (any, error) { return nil, nil })
-		if state := result.State; err == nil && (state.Index != 2 || state.Time < previous.Time || state.FeatureVersion != 1) {
+		result, err := ApplyEntries(previous, []*raftpb.Entry{entry}, 1, func(*pb.AppliedState, []byte) (any, error) {
+			return nil, nil
+		})
+		state := result.State
+		if err == nil && (state.Index != 2 || state.Time < previous.Time || state.FeatureVersion != 1) {
 			t.Errorf("state is %v, expected index 2, a time of at least %d and feature version 1", state, previous.Time)
 		}
 	})

@@ -88,7 +88,9 @@ func (g *group) buildReport() *pb.GroupReport {
 		for _, progress := range g.getProgress() {
 			g.replicatedIndex = min(g.replicatedIndex, max(progress.Match, progress.PendingSnapshot))
 		}
-		report.Term, report.CommitIndex, report.ReplicatedIndex = g.term, g.commitIndex, g.replicatedIndex
+		report.Term = g.term
+		report.CommitIndex = g.commitIndex
+		report.ReplicatedIndex = g.replicatedIndex
 		report.Configuration = g.applied.Configuration
 	}
 	return report
@@ -105,10 +107,13 @@ func (n *Node) receiveGossip(member string, gossip *pb.Gossip) {
 	}
 	if !isSameProcess || n.getGossip(member) == nil {
 		known = &peer{gossip: gossip, lastGossipTick: n.tickCount, reachableSinceTick: n.tickCount}
-		n.peers[member], n.isGossipDue = known, true
+		n.peers[member] = known
+		n.isGossipDue = true
 		n.reopenLink(member, !isSameProcess)
 	}
-	known.gossip, known.lastGossipTick, known.isSuspected = gossip, n.tickCount, false
+	known.gossip = gossip
+	known.lastGossipTick = n.tickCount
+	known.isSuspected = false
 	n.adoptMembership(gossip.Membership)
 	for id, report := range gossip.Groups {
 		n.groups[id].receiveReport(member, report)
@@ -221,7 +226,8 @@ func (g *group) publishView() {
 		g.node.environment.Publish(g.id, view)
 	}
 	if state := g.getState(); state != g.reportedState {
-		g.reportedState, g.node.isGossipDue = state, true
+		g.reportedState = state
+		g.node.isGossipDue = true
 		if g.role == raft.StateCandidate || g.role == raft.StateLeader {
 			g.node.acceptsLoadTick = g.node.tickCount + loadPauseTicks
 		}

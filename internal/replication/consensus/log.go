@@ -107,7 +107,8 @@ func (l *memoryLog) Entries(low, high, byteLimit uint64) ([]*raftpb.Entry, error
 	entries := l.getRange(low-1, high-1)
 	var byteCount uint64
 	for index, entry := range entries {
-		if byteCount += uint64(getEntrySize(entry)); byteCount > byteLimit && index > 0 {
+		byteCount += uint64(getEntrySize(entry))
+		if byteCount > byteLimit && index > 0 {
 			return slices.Clip(entries[:index]), nil
 		}
 	}

@@ -111,7 +111,8 @@ func RemoveMember(name string, allowFewerReplicas bool) MembershipChange {
 // names are equal, it only changes the address.
 func ReplaceMember(oldName, newName, address string) MembershipChange {
 	return func(membership *pb.Membership) error {
-		old, existing := FindMember(membership, oldName), FindMember(membership, newName)
+		old := FindMember(membership, oldName)
+		existing := FindMember(membership, newName)
 		switch {
 		case existing != nil && existing.Address == address && (old == nil || old.IsLeaving):
 			return nil
@@ -157,7 +158,8 @@ func setMember(membership *pb.Membership, name, address string) error {
 		member = &pb.Member{Name: name}
 		membership.Members = append(membership.Members, member)
 	}
-	member.Address, member.OverridesConfiguredAddress = address, true
+	member.Address = address
+	member.OverridesConfiguredAddress = true
 	return nil
 }
 
@@ -178,10 +180,14 @@ func rebalanceAssignments(membership *pb.Membership) {
 	counts := map[string]int{}
 	compareCounts := func(left, right string) int { return counts[left] - counts[right] }
 	findLeastLoaded := func(excluded []string) string {
-		return slices.MinFunc(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) }), compareCounts)
+		return slices.MinFunc(slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return slices.Contains(excluded, name)
+		}), compareCounts)
 	}
 	for _, assignment := range membership.Assignments {
-		assignment.Voters = slices.DeleteFunc(assignment.Voters, func(name string) bool { return !slices.Contains(names, name) })
+		assignment.Voters = slices.DeleteFunc(assignment.Voters, func(name string) bool {
+			return !slices.Contains(names, name)
+		})
 		assignment.Voters = assignment.Voters[:min(len(assignment.Voters), voterCount)]
 		for _, name := range assignment.Voters {
 			counts[name]++
@@ -197,7 +203,8 @@ func rebalanceAssignments(membership *pb.Membership) {
 	for hasMoved := voterCount < len(names); hasMoved; {
 		hasMoved = false
 		for _, assignment := range slices.Backward(membership.Assignments) {
-			source, target := slices.MaxFunc(assignment.Voters, compareCounts), findLeastLoaded(assignment.Voters)
+			source := slices.MaxFunc(assignment.Voters, compareCounts)
+			target := findLeastLoaded(assignment.Voters)
 			if counts[source] >= counts[target]+2 {
 				assignment.Voters[slices.Index(assignment.Voters, source)] = target
 				counts[source]--
@@ -242,7 +249,9 @@ func (n *Node) dropDepartedMembers() {
 		return
 	}
 	for _, member := range n.membership.Members {
-		if member.IsLeaving && !slices.ContainsFunc(n.groups, func(g *group) bool { return g.mayInvolve(member.Name) }) {
+		if member.IsLeaving && !slices.ContainsFunc(n.groups, func(g *group) bool {
+			return g.mayInvolve(member.Name)
+		}) {
 			n.ChangeMembership(func(membership *pb.Membership) error {
 				membership.Members = slices.DeleteFunc(membership.Members, func(other *pb.Member) bool {
 					return other.Name == member.Name && other.IsLeaving

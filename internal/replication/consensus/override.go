@@ -101,8 +101,10 @@ func (g *group) forceConfiguration(configuration *pb.Configuration, replies map[
 		Epoch: g.epoch, NextReplicaId: g.epoch << epochShift,
 		Replicas: []*pb.Replica{{Id: g.replicaID, Member: g.node.name, IsVoter: true}},
 	})
-	g.term, g.commitIndex = highestTerm+1, g.log.getLast().index+1
-	entry.Term, entry.Index = new(g.term), new(g.commitIndex)
+	g.term = highestTerm + 1
+	g.commitIndex = g.log.getLast().index + 1
+	entry.Term = new(g.term)
+	entry.Index = new(g.commitIndex)
 	g.appendToLog([]*raftpb.Entry{entry})
 	g.recovery = g.newRecovery(phasePolled)
 	g.startRaft(g.term)

@@ -55,7 +55,8 @@ func (g *group) queueApply(next pendingApply) {
 		return
 	}
 	next.task.Entries = slices.Clip(next.task.Entries)
-	if g.pendingApplies = append(g.pendingApplies, next); len(g.pendingApplies) == 1 {
+	g.pendingApplies = append(g.pendingApplies, next)
+	if len(g.pendingApplies) == 1 {
 		g.node.environment.Apply(next.task)
 	}
 }

@@ -116,7 +116,8 @@ func (g *group) receivePoll(member string, poll *pb.Poll) {
 	}
 	g.processReady()
 	reply := g.describeLog()
-	reply.Nonce, reply.Round = poll.Nonce, poll.Round
+	reply.Nonce = poll.Nonce
+	reply.Round = poll.Round
 	g.sendSignal(member, &pb.Signal{Kind: &pb.Signal_PollReply{PollReply: reply}})
 	if poll.NeedsGrant && g.leadership != nil {
 		g.admitRestart(member, poll)
@@ -166,7 +167,9 @@ func (g *group) evaluatePoll() {
 	}
 	replies := r.replies
 	isComplete := r.previousReplies != nil && len(g.listUnanswered(configuration, r.previousReplies)) == 0
-	r.round, r.replies, r.previousReplies = r.round+1, map[string]*pb.PollReply{}, replies
+	r.round = r.round + 1
+	r.replies = map[string]*pb.PollReply{}
+	r.previousReplies = replies
 	if isComplete {
 		replies[g.node.name] = g.describeLog()
 		g.completePoll(configuration, replies)
@@ -196,7 +199,8 @@ func (g *group) completePoll(configuration *pb.Configuration, replies map[string
 		g.forceConfiguration(configuration, replies, highestTerm)
 		return
 	}
-	r.phase, r.bestLog = phasePolled, bestLog
+	r.phase = phasePolled
+	r.bestLog = bestLog
 	// The replica with the best log may not know yet that it was promoted.
 	isCommitBehind := g.commitIndex < configuration.Index && g.log.contains(position{configuration.Term, configuration.Index})
 	if g.raft != nil && !isCommitBehind {

@@ -60,11 +60,13 @@ func (g *group) receiveGrant(grant *pb.Grant) {
 	isIntact := grant.MatchIndex <= g.commitIndex || g.log.contains(position{grant.MatchTerm, grant.MatchIndex}) ||
 		grant.MatchIndex <= last.index && last.term >= grant.Term
 	if isIntact {
-		r.phase, r.grantIndex = phaseGranted, grant.Index
+		r.phase = phaseGranted
+		r.grantIndex = grant.Index
 		g.startRaft(grant.Term)
 	} else if grant.Term > r.lostEntriesTerm {
 		g.logger.Warn("the log lacks acknowledged entries; rejoining under a new replica ID", "last_index", last.index, "acknowledged_index", grant.MatchIndex)
-		r.lostEntriesTerm, g.node.isGossipDue = grant.Term, true
+		r.lostEntriesTerm = grant.Term
+		g.node.isGossipDue = true
 	}
 }
 

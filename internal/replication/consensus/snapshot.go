@@ -58,7 +58,9 @@ func (g *group) requestSnapshot(member string, envelope Message) {
 	case raftpb.MsgHeartbeat:
 		response.Type = raftpb.MsgHeartbeatResp.Enum()
 	case raftpb.MsgApp:
-		response.Type, response.Index, response.Reject = raftpb.MsgAppResp.Enum(), message.Index, new(true)
+		response.Type = raftpb.MsgAppResp.Enum()
+		response.Index = message.Index
+		response.Reject = new(true)
 	default:
 		return
 	}
@@ -111,7 +113,8 @@ func (g *group) startInstallation(pending *installation, install *Install) {
 
 // finishInstallation runs after the store is durable, and only then resets the log.
 func (g *group) finishInstallation() {
-	header, member := g.installation.header, g.installation.member
+	header := g.installation.header
+	member := g.installation.member
 	g.installation = nil
 	g.adoptState(header.GetToReplicaId(), header.GetState())
 	if header == nil {

@@ -42,7 +42,8 @@ func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 
 func (g *group) isAsIntended(configuration *pb.Configuration) bool {
 	for _, replica := range configuration.GetReplicas() {
-		if role := g.getIntendedRole(replica.Member); role == roleNone || replica.IsVoter != (role == roleVoter) || !g.isCreated(replica) {
+		role := g.getIntendedRole(replica.Member)
+		if role == roleNone || replica.IsVoter != (role == roleVoter) || !g.isCreated(replica) {
 			return false
 		}
 	}
@@ -58,7 +59,8 @@ func (g *group) isCreated(replica *pb.Replica) bool {
 }
 
 func (g *group) getKnownConfiguration() *pb.Configuration {
-	if announced := g.announcement.report.GetConfiguration(); isNewerConfiguration(announced, g.applied.GetConfiguration()) {
+	announced := g.announcement.report.GetConfiguration()
+	if isNewerConfiguration(announced, g.applied.GetConfiguration()) {
 		return announced
 	}
 	return g.applied.GetConfiguration()
@@ -68,7 +70,8 @@ func (g *group) isActive(replica *pb.Replica) bool {
 	replicaID, state := g.replicaID, g.getState()
 	if replica.Member != g.node.name {
 		report := g.node.getReport(replica.Member, g.id)
-		replicaID, state = report.GetReplicaId(), report.GetState()
+		replicaID = report.GetReplicaId()
+		state = report.GetState()
 	}
 	return replicaID == replica.Id && state != pb.ReplicaState_REPLICA_STATE_PASSIVE
 }

@@ -75,7 +75,8 @@ func (i *memoryIterator) seek(key []byte, isInclusive bool) bool {
 		if !isInclusive && bytes.Equal(row.key, key) {
 			return true
 		}
-		i.row, i.isValid = row, i.upper == nil || bytes.Compare(row.key, i.upper) < 0
+		i.row = row
+		i.isValid = i.upper == nil || bytes.Compare(row.key, i.upper) < 0
 		return false
 	})
 	return i.isValid

@@ -23,7 +23,9 @@ func TestKilledLeaderIsReplacedWithoutElectionTimeout(t *testing.T) {
 				s.advance(s.drawDelay(5 * time.Millisecond))
 				s.injectKill(killed, time.Hour)
 				s.waitUntil("every group has a leader", 125*time.Millisecond, func() bool {
-					return !slices.ContainsFunc(s.histories, func(h *history) bool { return len(s.listLeaders(h.group)) == 0 })
+					return !slices.ContainsFunc(s.histories, func(h *history) bool {
+						return len(s.listLeaders(h.group)) == 0
+					})
 				})
 			})
 		})
@@ -87,7 +89,9 @@ func TestGroupsOfAKilledLeaderSpreadOverItsFollowers(t *testing.T) {
 	runScenario(t, 6, 3, 48, func(s *simulation) {
 		s.expectEvenLeaders()
 		killed := s.members[1]
-		orphans := slices.DeleteFunc(slices.Clone(s.histories), func(h *history) bool { return !slices.Contains(s.listLeaders(h.group), killed.process) })
+		orphans := slices.DeleteFunc(slices.Clone(s.histories), func(h *history) bool {
+			return !slices.Contains(s.listLeaders(h.group), killed.process)
+		})
 		s.injectKill(killed, time.Hour)
 		s.waitUntil("every group has a leader", 125*time.Millisecond, func() bool {
 			return !slices.ContainsFunc(orphans, func(h *history) bool { return len(s.listLeaders(h.group)) == 0 })

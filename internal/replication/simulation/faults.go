@@ -159,7 +159,8 @@ func (s *simulation) injectRollback(target *member, duration time.Duration) bool
 func (s *simulation) clearDamage() {
 	for _, member := range s.members {
 		member.isDamaged = member.isDamaged && slices.ContainsFunc(s.histories, func(h *history) bool {
-			configuration, voterCount := h.current.state.Configuration, 0
+			configuration := h.current.state.Configuration
+			voterCount := 0
 			for _, replica := range configuration.Replicas {
 				if replica.Member == member.name && !member.hasRecovered(h.group, replica) {
 					return true

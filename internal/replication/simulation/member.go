@@ -59,7 +59,9 @@ func (d disk) writeLog(writes []consensus.LogWrite) {
 			log.entries = map[uint64]*raftpb.Entry{}
 		}
 		if write.DeleteThrough > 0 {
-			maps.DeleteFunc(log.entries, func(index uint64, _ *raftpb.Entry) bool { return index <= write.DeleteThrough })
+			maps.DeleteFunc(log.entries, func(index uint64, _ *raftpb.Entry) bool {
+				return index <= write.DeleteThrough
+			})
 		}
 		for _, entry := range write.Entries {
 			log.entries[entry.GetIndex()] = entry

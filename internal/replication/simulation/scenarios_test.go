@@ -21,8 +21,13 @@ func runScenarioSeeds(t *testing.T, seedCount uint64, memberCount, replicaCount,
 	return runSeeds(t, seedCount, func(config Config) (Report, error) {
 		s := newSimulation(config)
 		s.parameters = parameters{
-			replicaCount: replicaCount, groupCount: groupCount, retainedLogBytes: 1 << 20, requestInterval: 20 * time.Millisecond,
-			syncLatency: 2 * time.Millisecond, applyLatency: time.Millisecond, flushInterval: 5 * time.Second,
+			replicaCount:     replicaCount,
+			groupCount:       groupCount,
+			retainedLogBytes: 1 << 20,
+			requestInterval:  20 * time.Millisecond,
+			syncLatency:      2 * time.Millisecond,
+			applyLatency:     time.Millisecond,
+			flushInterval:    5 * time.Second,
 		}
 		s.network = network{latency: time.Millisecond, blockedUntil: s.network.blockedUntil}
 		return s.execute(func() {
@@ -71,7 +76,9 @@ func (s *simulation) changeMembership(change consensus.MembershipChange) {
 		for _, leader := range s.listLeaders(ids.ControlGroup) {
 			if !isCommitted {
 				leader.run(func() {
-					leader.node.ChangeMembership(change, func(result any, err error) { isCommitted = isCommitted || result == nil && err == nil })
+					leader.node.ChangeMembership(change, func(result any, err error) {
+						isCommitted = isCommitted || result == nil && err == nil
+					})
 				})
 			}
 		}
@@ -97,7 +104,9 @@ func TestWritesResumeWithinTwoSecondsOfLeaderFreeze(t *testing.T) {
 		s.injectPause(s.members[0], time.Hour)
 		for _, history := range s.histories {
 			s.waitUntil("another member leads", 2*time.Second, func() bool {
-				return slices.ContainsFunc(s.listLeaders(history.group), func(leader *process) bool { return !leader.isPaused })
+				return slices.ContainsFunc(s.listLeaders(history.group), func(leader *process) bool {
+					return !leader.isPaused
+				})
 			})
 		}
 		if stall := s.now - frozenAt; stall > 2*time.Second {
@@ -135,7 +144,9 @@ func TestDrainMovesLeadersWithoutElectionTimeout(t *testing.T) {
 		draining := s.members[0].process
 		s.advance(time.Second)
 		draining.run(draining.node.Drain)
-		s.waitUntil("the node has handed over", 300*time.Millisecond, func() bool { return !draining.node.CanHandOver() })
+		s.waitUntil("the node has handed over", 300*time.Millisecond, func() bool {
+			return !draining.node.CanHandOver()
+		})
 		s.members[0].crash()
 		s.waitUntilAllServed(300 * time.Millisecond)
 	})

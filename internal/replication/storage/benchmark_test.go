@@ -74,7 +74,8 @@ func BenchmarkState(b *testing.B) {
 	})
 	b.Run("get", func(b *testing.B) {
 		measureCPU(b, 1, func() {
-			if _, found, err := view.Get(encodeBenchmarkKey(int(random.Uint64() % uint64(*benchmarkRowCount)))); err != nil || !found {
+			_, found, err := view.Get(encodeBenchmarkKey(int(random.Uint64() % uint64(*benchmarkRowCount))))
+			if err != nil || !found {
 				b.Fatalf("Get returned found=%t and error %v", found, err)
 			}
 		})

@@ -49,7 +49,8 @@ func WriteDump(destination io.Writer, header *pb.SnapshotHeader, store kv.Reader
 	var checksum uint32
 	buffer := appendRecord([]byte(dumpMagic), tagHeader, nil, encodedHeader)
 	err = kv.ScanPrefix(store, nil, func(key, value []byte) error {
-		if buffer = appendRecord(buffer, tagRow, key, value); len(buffer) < dumpBufferSize {
+		buffer = appendRecord(buffer, tagRow, key, value)
+		if len(buffer) < dumpBufferSize {
 			return nil
 		}
 		checksum = crc32.Update(checksum, castagnoliTable, buffer)
@@ -125,14 +126,16 @@ func (r *DumpReader) readRecord() (tag byte, err error) {
 		return 0, err
 	}
 	tag = r.record[0]
-	keySize, valueSize := int64(binary.BigEndian.Uint32(r.record[1:])), int64(binary.BigEndian.Uint32(r.record[5:]))
+	keySize := int64(binary.BigEndian.Uint32(r.record[1:]))
+	valueSize := int64(binary.BigEndian.Uint32(r.record[5:]))
 	if keySize+valueSize > maxRecordSize {
 		return 0, fmt.Errorf("%w: a record has %d bytes, the limit is %d", ErrCorruptDump, keySize+valueSize, maxRecordSize)
 	}
 	if err := r.readBytes(int(keySize + valueSize)); err != nil {
 		return 0, err
 	}
-	r.key, r.value = r.record[:keySize], r.record[keySize:]
+	r.key = r.record[:keySize]
+	r.value = r.record[keySize:]
 	return tag, nil
 }
 

@@ -41,7 +41,8 @@ func (s *GroupStore) replaceRecord(record *pb.ReplicaRecord) (previous *pb.Repli
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.shared.Swap(nil).release()
-	previous, s.record = s.record, record
+	previous = s.record
+	s.record = record
 	return previous
 }
 
@@ -57,7 +58,8 @@ type Transaction struct {
 
 // Begin starts a transaction, which the caller must close.
 func (s *GroupStore) Begin() *Transaction {
-	batch, record := s.database.NewIndexedBatch(), s.GetRecord()
+	batch := s.database.NewIndexedBatch()
+	record := s.GetRecord()
 	return &Transaction{rowReader: s.state.newRowReader(batch, record.Generation), store: s, record: record, batch: batch}
 }
 

@@ -102,7 +102,8 @@ func (l *Log) commitBatch(batch *pebble.Batch) (err error) {
 func addEntries(batch *pebble.Batch, write consensus.LogWrite) error {
 	if write.DeleteThrough > 0 {
 		end := min(write.DeleteThrough, math.MaxUint64-1) + 1
-		if err := batch.DeleteRange(appendEntryKey(nil, write.Group, 0), appendEntryKey(nil, write.Group, end), nil); err != nil {
+		err := batch.DeleteRange(appendEntryKey(nil, write.Group, 0), appendEntryKey(nil, write.Group, end), nil)
+		if err != nil {
 			return err
 		}
 	}
@@ -129,7 +130,8 @@ func (l *Log) Load(group ids.GroupID) (*pb.LogHeader, []*raftpb.Entry, error) {
 		return nil, nil, fmt.Errorf("log of group %s is corrupt: its last index is %d, expected at least the base index %d", group, header.LastIndex, header.BaseIndex)
 	}
 	iterator, err := l.database.NewIter(&pebble.IterOptions{
-		LowerBound: appendEntryKey(nil, group, header.BaseIndex+1), UpperBound: appendEntryKey(nil, group, header.LastIndex+1),
+		LowerBound: appendEntryKey(nil, group, header.BaseIndex+1),
+		UpperBound: appendEntryKey(nil, group, header.LastIndex+1),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -138,8 +140,10 @@ func (l *Log) Load(group ids.GroupID) (*pb.LogHeader, []*raftpb.Entry, error) {
 	for iterator.First(); iterator.Valid() && len(iterator.Value()) >= entryValueHeaderSize; iterator.Next() {
 		value := iterator.Value()
 		entries = append(entries, &raftpb.Entry{
-			Index: new(binary.BigEndian.Uint64(iterator.Key()[entryKeySize-8:])), Term: new(binary.BigEndian.Uint64(value)),
-			Type: raftpb.EntryType(value[entryValueHeaderSize-1]).Enum(), Data: bytes.Clone(value[entryValueHeaderSize:]),
+			Index: new(binary.BigEndian.Uint64(iterator.Key()[entryKeySize-8:])),
+			Term:  new(binary.BigEndian.Uint64(value)),
+			Type:  raftpb.EntryType(value[entryValueHeaderSize-1]).Enum(),
+			Data:  bytes.Clone(value[entryValueHeaderSize:]),
 		})
 	}
 	if err := iterator.Close(); err != nil {

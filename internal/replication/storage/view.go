@@ -77,7 +77,8 @@ func (s *GroupStore) OpenView() *View {
 	shared := s.shared.Load()
 	if !shared.tryAcquire() {
 		s.mutex.Lock()
-		if shared = s.shared.Load(); shared == nil {
+		shared = s.shared.Load()
+		if shared == nil {
 			shared = s.newSnapshot()
 			s.shared.Store(shared)
 		}

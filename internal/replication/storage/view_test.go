@@ -29,7 +29,8 @@ func TestConcurrentViewsHaveEveryReturnedCommit(t *testing.T) {
 				minIndex = committedIndex.Load()
 				view := store.OpenView()
 				value, _, err := view.Get([]byte("key"))
-				if index := view.Record.State.GetIndex(); err != nil || index < minIndex || string(value) != strconv.FormatUint(index, 10) {
+				index := view.Record.State.GetIndex()
+				if err != nil || index < minIndex || string(value) != strconv.FormatUint(index, 10) {
 					t.Errorf("view has index %d, value %q and error %v, expected equal numbers of at least %d", index, value, err, minIndex)
 				}
 				_ = view.Close()

@@ -26,7 +26,8 @@ func FuzzBatchDecoder(f *testing.F) {
 			messageCount += len(messages)
 		}
 		whole := &pb.MessageBatch{}
-		if err := proto.Unmarshal(encoded, whole); err != nil || messageCount != len(whole.Envelopes) || decoder.byteCount != 0 {
+		err := proto.Unmarshal(encoded, whole)
+		if err != nil || messageCount != len(whole.Envelopes) || decoder.byteCount != 0 {
 			t.Fatalf("decoded %d messages and retained %d bytes, expected %d messages and error %v", messageCount, decoder.byteCount, len(whole.Envelopes), err)
 		}
 	})

@@ -111,10 +111,12 @@ func (d *batchDecoder) reassemble(batch *pb.MessageBatch) ([]*pb.Envelope, error
 	if len(batch.Fragment) == 0 {
 		return nil, nil
 	}
-	if d.byteCount += len(batch.Fragment); d.byteCount > maxReassembledBytes {
+	d.byteCount += len(batch.Fragment)
+	if d.byteCount > maxReassembledBytes {
 		return nil, fmt.Errorf("fragmented batch exceeds %d bytes", maxReassembledBytes)
 	}
-	if d.fragments = append(d.fragments, batch.Fragment); !batch.IsLastFragment {
+	d.fragments = append(d.fragments, batch.Fragment)
+	if !batch.IsLastFragment {
 		return nil, nil
 	}
 	large := &pb.MessageBatch{}

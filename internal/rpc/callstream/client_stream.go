@@ -120,7 +120,9 @@ func (stream *clientStream) run(connection grpc.ClientConnInterface) {
 	goroutines.Go(stream.detectStall)
 	goroutines.Go(func() {
 		// A failed Send ends the stream, and Recv reports the cause.
-		_ = stream.events.Consume(stream.ctx, func(events []callEvent) error { return stream.sendEvents(exchange, events) })
+		_ = stream.events.Consume(stream.ctx, func(events []callEvent) error {
+			return stream.sendEvents(exchange, events)
+		})
 	})
 	stream.fail(stream.receiveReplies(exchange))
 }

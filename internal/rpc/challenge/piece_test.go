@@ -74,7 +74,8 @@ func FuzzParsePieceChallenge(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, byteCount := read.geometry.GetByteRange(read.stripes); byteCount <= 0 || byteCount > int(challenge.PieceSize) {
+		_, byteCount := read.geometry.GetByteRange(read.stripes)
+		if byteCount <= 0 || byteCount > int(challenge.PieceSize) {
 			t.Fatalf("%v reads %d bytes, expected 1 to its piece size", challenge, byteCount)
 		}
 	})

@@ -22,7 +22,8 @@ func TestCheckIP(t *testing.T) {
 	} {
 		for text := range strings.FieldsSeq(test.addresses) {
 			address := netip.MustParseAddr(text)
-			if strict, relaxed := CheckIP(address, false), CheckIP(address, true); (strict == nil) != test.isPublic || (relaxed == nil) != test.isEverAllowed {
+			strict, relaxed := CheckIP(address, false), CheckIP(address, true)
+			if (strict == nil) != test.isPublic || (relaxed == nil) != test.isEverAllowed {
 				t.Errorf("CheckIP(%s) returned %v, and %v with allowPrivate; expected %+v", text, strict, relaxed, test)
 			}
 		}

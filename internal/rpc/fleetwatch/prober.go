@@ -23,7 +23,8 @@ func (watcher *Watcher) RunProbes(ctx context.Context) error {
 		defer cancel()
 		view, _ := watcher.GetView()
 		report = &controlpb.ExchangeProbeRequest{
-			RoundId: round.RoundId, ReachableAliases: dialback.ListReachable(dialContext, dialback.Dial, view, round.Aliases),
+			RoundId:          round.RoundId,
+			ReachableAliases: dialback.ListReachable(dialContext, dialback.Dial, view, round.Aliases),
 		}
 		return nil
 	})

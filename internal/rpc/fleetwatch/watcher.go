@@ -180,9 +180,11 @@ func (watcher *Watcher) applyChanges(response *controlpb.WatchFleetResponse, inc
 		return err
 	}
 	baseTable := watcher.getBaseTable(incarnation)
-	epoch, currentEpoch := fleet.Epoch(response.Epoch), baseTable.GetEpoch()
+	epoch := fleet.Epoch(response.Epoch)
+	currentEpoch := baseTable.GetEpoch()
 	if epoch >= currentEpoch {
-		watcher.controlTime, watcher.receivedAt = clustertime.Time(response.ControlTime), time.Now()
+		watcher.controlTime = clustertime.Time(response.ControlTime)
+		watcher.receivedAt = time.Now()
 	}
 	if epoch <= currentEpoch {
 		return nil

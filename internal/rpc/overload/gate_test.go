@@ -21,7 +21,8 @@ func newFullGate(t *testing.T) (gate *Gate, releasePermits func()) {
 func expectRefusal(t *testing.T, gate *Gate, expectedWait time.Duration) {
 	t.Helper()
 	start := time.Now()
-	if _, err := gate.AcquirePermit(t.Context(), true); !errors.Is(err, ErrRefused) || time.Since(start) != expectedWait {
+	_, err := gate.AcquirePermit(t.Context(), true)
+	if !errors.Is(err, ErrRefused) || time.Since(start) != expectedWait {
 		t.Errorf("AcquirePermit returned %v after %s, expected %v after %s", err, time.Since(start), ErrRefused, expectedWait)
 	}
 }

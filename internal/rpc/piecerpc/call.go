@@ -84,8 +84,11 @@ func (call *Call) Release() {
 	call.response.release()
 	call.pooledGetResults.Release()
 	call.pooledPutResults.Release()
-	call.response, call.pooledGetResults, call.pooledPutResults = nil, nil, nil
-	call.GetResults, call.PutResults = nil, nil
+	call.response = nil
+	call.pooledGetResults = nil
+	call.pooledPutResults = nil
+	call.GetResults = nil
+	call.PutResults = nil
 }
 
 func (call *Call) encodeRequest() error {
@@ -115,14 +118,18 @@ func (call *Call) encodeGets() {
 	}
 	call.responseLimit = int(min(responseLimit, MaxMessageSize))
 	call.request.parts = append(call.inlineParts[:0], encoded)
-	call.request.header.kind, call.request.header.size = frameGet, len(encoded)
+	call.request.header.kind = frameGet
+	call.request.header.size = len(encoded)
 }
 
 func (call *Call) encodePuts() error {
-	headers, parts := call.inlineEncoding[:0], call.inlineParts[:0]
+	headers := call.inlineEncoding[:0]
+	parts := call.inlineParts[:0]
 	if len(call.Puts) > 1 {
-		call.pooledEncoding, call.pooledParts = bufferpool.Get(len(call.Puts)*putItemHeaderSize), partSlices.Get(3*len(call.Puts))
-		headers, parts = call.pooledEncoding.Bytes[:0], call.pooledParts.Items[:0]
+		call.pooledEncoding = bufferpool.Get(len(call.Puts) * putItemHeaderSize)
+		call.pooledParts = partSlices.Get(3 * len(call.Puts))
+		headers = call.pooledEncoding.Bytes[:0]
+		parts = call.pooledParts.Items[:0]
 	}
 	size := 0
 	for index := range call.Puts {
@@ -138,7 +145,8 @@ func (call *Call) encodePuts() error {
 	}
 	call.responseLimit = len(call.Puts) * maxPutResultSize
 	call.request.parts = parts
-	call.request.header.kind, call.request.header.size = framePut, size
+	call.request.header.kind = framePut
+	call.request.header.size = size
 	return nil
 }
 
@@ -212,13 +220,17 @@ func (call *Call) fail(err error) {
 
 // complete is called with mutex held, once.
 func (call *Call) complete(err error) {
-	call.isComplete, call.connection, call.request.parts = true, nil, nil
+	call.isComplete = true
+	call.connection = nil
+	call.request.parts = nil
 	clear(call.inlineParts[:])
 	call.pooledEncoding.Release()
 	call.pooledParts.Release()
-	call.pooledEncoding, call.pooledParts = nil, nil
+	call.pooledEncoding = nil
+	call.pooledParts = nil
 	if err != nil {
-		call.GetResults, call.PutResults = nil, nil
+		call.GetResults = nil
+		call.PutResults = nil
 		call.Err = &callError{address: call.Node.Address, cause: err}
 	}
 	if call.stopContext != nil {

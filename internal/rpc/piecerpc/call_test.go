@@ -86,7 +86,8 @@ func TestItemsHaveIndependentStatuses(t *testing.T) {
 	for _, result := range call.GetResults {
 		actual = append(actual, result.Status)
 	}
-	if expected := []Status{StatusNotFound, StatusOK, StatusTooLarge, StatusOK, StatusTooLarge, StatusOK}; !slices.Equal(actual, expected) {
+	expected := []Status{StatusNotFound, StatusOK, StatusTooLarge, StatusOK, StatusTooLarge, StatusOK}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("statuses are %v, expected %v", actual, expected)
 	}
 	if !bytes.Equal(call.GetResults[5].Data, item.Data[128:320]) {
@@ -156,7 +157,9 @@ func TestConcurrentCallsSurviveRandomCancellation(t *testing.T) {
 	workers.Wait()
 
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
-	testcheck.WaitUntil(t, "every request is answered", func() bool { return !pool.listConnections()[0].isStalledFor(0) })
+	testcheck.WaitUntil(t, "every request is answered", func() bool {
+		return !pool.listConnections()[0].isStalledFor(0)
+	})
 	node.pieces.Range(func(_, value any) bool {
 		if data := value.(PutItem).Data; len(data) >= 16 && bytes.HasSuffix(data, make([]byte, 16)) {
 			t.Errorf("a piece of %d bytes was sent from a buffer after its call completed", len(data))

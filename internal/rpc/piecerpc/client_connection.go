@@ -70,7 +70,8 @@ func (connection *clientConnection) enqueue(call *Call) (callCount int, err erro
 		connection.lastCallID++
 		_, isUsed = connection.calls[connection.lastCallID]
 	}
-	call.connection, call.request.header.callID = connection, connection.lastCallID
+	call.connection = connection
+	call.request.header.callID = connection.lastCallID
 	connection.calls[connection.lastCallID] = call
 	connection.activeCount++
 	connection.sender.enqueue(&call.request)
@@ -253,7 +254,9 @@ func (connection *clientConnection) close(err error) {
 		return
 	}
 	calls, socket := connection.calls, connection.socket
-	connection.closeError, connection.calls, connection.activeCount = err, nil, 0
+	connection.closeError = err
+	connection.calls = nil
+	connection.activeCount = 0
 	connection.sender.close()
 	connection.mutex.Unlock()
 

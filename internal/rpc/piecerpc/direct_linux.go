@@ -84,7 +84,8 @@ func (direct *directIO) initialize(connection net.Conn) {
 
 // read is equivalent to net.Conn.Read.
 func (direct *directIO) read(destination []byte) (int, error) {
-	if direct.rawReadCount++; direct.raw == nil || len(destination) == 0 || direct.rawReadCount > maxRawReadCount {
+	direct.rawReadCount++
+	if direct.raw == nil || len(destination) == 0 || direct.rawReadCount > maxRawReadCount {
 		direct.rawReadCount = 0
 		return direct.connection.Read(destination)
 	}
@@ -110,7 +111,8 @@ func (direct *directIO) tryWrite(data []byte) int {
 		return 0
 	}
 	call := &direct.writing
-	call.data, call.byteCount = data, 0
+	call.data = data
+	call.byteCount = 0
 	_ = direct.raw.Write(call.callback)
 	call.data = nil
 	return call.byteCount

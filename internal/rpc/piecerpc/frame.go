@@ -47,7 +47,9 @@ func (header frameHeader) append(destination []byte) []byte {
 }
 
 func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
-	kind, priority, size := frameKind(encoded[0]), Priority(encoded[1]), binary.BigEndian.Uint32(encoded[6:])
+	kind := frameKind(encoded[0])
+	priority := Priority(encoded[1])
+	size := binary.BigEndian.Uint32(encoded[6:])
 	hasPayload := kind == frameGet || kind == framePut || kind == frameResponse || kind == frameContinuation
 	if kind < frameGet || kind > frameAbort || priority > Background || size > MaxMessageSize || hasPayload != (size > 0) {
 		return frameHeader{}, fmt.Errorf("frame has kind %d, priority %d and size %d: %w", kind, priority, size, ErrProtocol)

@@ -65,7 +65,8 @@ func parseGetResults(results []GetResult, message []byte, items []GetItem) ([]Ge
 				index, result.Status, dataSize, proofSize, len(message), ErrProtocol)
 		}
 		if result.Status == StatusOK {
-			result.Data, result.Proof = message[:dataSize:dataSize], message[dataSize:end:end]
+			result.Data = message[:dataSize:dataSize]
+			result.Proof = message[dataSize:end:end]
 		}
 		results = append(results, result)
 		message = message[end:]

@@ -92,7 +92,8 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 			return receiver.readFragment()
 		}
 		receiver.incomplete.payload.release()
-		message, receiver.incomplete = incomingMessage{header: receiver.incomplete.header, isAborted: true}, incomingMessage{}
+		message = incomingMessage{header: receiver.incomplete.header, isAborted: true}
+		receiver.incomplete = incomingMessage{}
 		return message, true, nil
 	}
 	if header.size > maxFramePayload && isInProgress {
@@ -113,7 +114,8 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 		copy(message.payload.Bytes, prefix)
 	}
 	if header.size > maxFramePayload {
-		receiver.incomplete, receiver.receivedCount = message, len(prefix)
+		receiver.incomplete = message
+		receiver.receivedCount = len(prefix)
 		receiver.messageDeadline = now + frameTimeout + time.Duration(header.size)*time.Second/minBytesPerSecond
 		return receiver.readFragment()
 	}
@@ -129,10 +131,12 @@ func (receiver *receiver) readFragment() (message incomingMessage, isComplete bo
 	if err := receiver.readPayload(receiver.incomplete.payload, receiver.receivedCount, size); err != nil {
 		return message, false, err
 	}
-	if receiver.receivedCount += size; receiver.receivedCount < receiver.incomplete.header.size {
+	receiver.receivedCount += size
+	if receiver.receivedCount < receiver.incomplete.header.size {
 		return message, false, nil
 	}
-	message, receiver.incomplete = receiver.incomplete, incomingMessage{}
+	message = receiver.incomplete
+	receiver.incomplete = incomingMessage{}
 	return message, true, nil
 }
 

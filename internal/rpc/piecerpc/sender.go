@@ -52,7 +52,8 @@ func (message *outgoingMessage) appendFrame(batch []byte) ([]byte, bool) {
 		}
 		batch = append(batch, part...)
 		remaining -= len(part)
-		message.partIndex, message.partOffset = message.partIndex+1, 0
+		message.partIndex = message.partIndex + 1
+		message.partOffset = 0
 	}
 	return batch, message.sentCount == header.size
 }
@@ -100,7 +101,8 @@ type sender struct {
 func (sender *sender) start(socket *socket, stream io.Writer) {
 	socket.startBuffering()
 	sender.mutex.Lock()
-	sender.socket, sender.stream = socket, stream
+	sender.socket = socket
+	sender.stream = stream
 	sender.mutex.Unlock()
 	sender.flush()
 }
@@ -109,7 +111,10 @@ func (sender *sender) start(socket *socket, stream io.Writer) {
 func (sender *sender) enqueue(message *outgoingMessage) {
 	sender.mutex.Lock()
 	defer sender.mutex.Unlock()
-	message.isQueued, message.sentCount, message.partIndex, message.partOffset = true, 0, 0, 0
+	message.isQueued = true
+	message.sentCount = 0
+	message.partIndex = 0
+	message.partOffset = 0
 	if sender.isClosed {
 		message.finish()
 		return
@@ -172,7 +177,10 @@ func (sender *sender) close() {
 	if sender.current != nil {
 		sender.current.finish()
 	}
-	sender.isClosed, sender.current, sender.small, sender.control = true, nil, nil, nil
+	sender.isClosed = true
+	sender.current = nil
+	sender.small = nil
+	sender.control = nil
 	clear(sender.fragmented[:])
 	for _, transfer := range sender.transfers {
 		transfer.release()

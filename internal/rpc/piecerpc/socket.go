@@ -120,7 +120,8 @@ func (socket *socket) Write(record []byte) (int, error) {
 // blocking. If it returns false, the next call must be finishFlush.
 func (socket *socket) tryFlush() bool {
 	socket.mutex.Lock()
-	socket.flushing, socket.pending = socket.pending, nil
+	socket.flushing = socket.pending
+	socket.pending = nil
 	socket.mutex.Unlock()
 	if socket.flushing == nil {
 		return true
@@ -170,5 +171,6 @@ func (socket *socket) writeUnsent() (size int, err error) {
 
 func (socket *socket) releaseFlushing() {
 	socket.flushing.Release()
-	socket.flushing, socket.unsent = nil, nil
+	socket.flushing = nil
+	socket.unsent = nil
 }

@@ -29,11 +29,16 @@ func TestWarmConnectionsArePacedAndEvictedLast(t *testing.T) {
 	const retainedCount, dialsPerSecond = 9, 40
 	nodes, pool := startNodes(t, 20), newTestPool(t, PoolConfig{MaxConnections: 10})
 	startedAt, passedCount := time.Now(), 0
-	testcheck.RequireNoError(t, pool.WarmConnections(t.Context(), nodes, dialsPerSecond, func(nodeCount int) { passedCount = nodeCount }))
-	if elapsed, minimum := time.Since(startedAt), (retainedCount-1)*time.Second/dialsPerSecond; passedCount != retainedCount || elapsed < minimum {
+	testcheck.RequireNoError(t, pool.WarmConnections(t.Context(), nodes, dialsPerSecond, func(nodeCount int) {
+		passedCount = nodeCount
+	}))
+	elapsed, minimum := time.Since(startedAt), (retainedCount-1)*time.Second/dialsPerSecond
+	if passedCount != retainedCount || elapsed < minimum {
 		t.Errorf("%d nodes were passed in %s, expected %d in at least %s", passedCount, elapsed, retainedCount, minimum)
 	}
-	testcheck.WaitUntil(t, "the retained nodes are connected", func() bool { return countConnected(pool, nodes) == retainedCount })
+	testcheck.WaitUntil(t, "the retained nodes are connected", func() bool {
+		return countConnected(pool, nodes) == retainedCount
+	})
 	for _, node := range nodes[retainedCount:] {
 		testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node)))
 	}
@@ -49,7 +54,9 @@ func TestWarmConnectionsArePacedAndEvictedLast(t *testing.T) {
 		pool.mutex.Unlock()
 	}
 	testcheck.RequireNoError(t, pool.WarmConnections(t.Context(), replacements, 1000, nil))
-	testcheck.WaitUntil(t, "the other nodes are connected", func() bool { return countConnected(pool, replacements) == retainedCount })
+	testcheck.WaitUntil(t, "the other nodes are connected", func() bool {
+		return countConnected(pool, replacements) == retainedCount
+	})
 }
 
 func TestRetainedConnectionIsEvictedIfAllOthersAreActive(t *testing.T) {
@@ -85,7 +92,8 @@ func TestOnlyRetainedConnectionsOutlastTheIdleTimeout(t *testing.T) {
 		t.Errorf("the idle retained connection sent %+v, expected a cancel frame", header)
 	}
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(retained.Node)))
-	if state, resumedCount := pool.GetConnectionStatus(other.ID).State, retained.resumedCount.Load(); state != Disconnected || resumedCount != 0 {
+	state, resumedCount := pool.GetConnectionStatus(other.ID).State, retained.resumedCount.Load()
+	if state != Disconnected || resumedCount != 0 {
 		t.Errorf("the other node has state %d and the retained one was redialed %d times, expected %d and 0", state, resumedCount, Disconnected)
 	}
 }

@@ -34,7 +34,8 @@ func TestOverloadIsRetriedWithinTheBudget(t *testing.T) {
 	var calls sync.WaitGroup
 	for range callCount {
 		calls.Go(func() {
-			if err := callWithRefusals(2 * maxOverloadRetries); !errors.Is(err, ErrOverloaded) || !errors.Is(err, rpcerror.ErrResourceExhausted) {
+			err := callWithRefusals(2 * maxOverloadRetries)
+			if !errors.Is(err, ErrOverloaded) || !errors.Is(err, rpcerror.ErrResourceExhausted) {
 				t.Errorf("Call returned %v, expected both %v and %v", err, ErrOverloaded, rpcerror.ErrResourceExhausted)
 			}
 		})

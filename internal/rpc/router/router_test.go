@@ -83,7 +83,10 @@ func (coordinator *fakeCoordinator) GetTopology(ctx context.Context, _ *clusterp
 		return nil, ctx.Err()
 	}
 	return &clusterpb.GetTopologyResponse{
-		Name: coordinator.name, Current: true, Members: coordinator.cluster.members, Groups: []*clusterpb.Leadership{leadership, leadership},
+		Name:    coordinator.name,
+		Current: true,
+		Members: coordinator.cluster.members,
+		Groups:  []*clusterpb.Leadership{leadership, leadership},
 	}, nil
 }
 
@@ -150,7 +153,8 @@ func TestCallDiscoversAndFollowsLeader(t *testing.T) {
 		cluster.setState(leader, "")
 		testcheck.RequireNoError(t, callLeader(t.Context(), router, "", time.Minute))
 	}
-	if err := callLeader(t.Context(), router, "x", time.Minute); !errors.Is(err, errTestRejected) || err.Error() != "service x: rejected" {
+	err := callLeader(t.Context(), router, "x", time.Minute)
+	if !errors.Is(err, errTestRejected) || err.Error() != "service x: rejected" {
 		t.Errorf("Call returned %v, expected the handler's message and sentinel", err)
 	}
 }

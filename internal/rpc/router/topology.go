@@ -60,7 +60,9 @@ type Topology struct {
 func (router *Router) GetShardCount(ctx context.Context) (int, error) {
 	for {
 		router.mutex.RLock()
-		groupCount, updated, pollError := len(router.leaders), router.updated, router.pollError
+		groupCount := len(router.leaders)
+		updated := router.updated
+		pollError := router.pollError
 		router.mutex.RUnlock()
 		if groupCount > 0 {
 			return groupCount - 1, nil
@@ -103,7 +105,8 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 	for _, answer := range answers {
 		for group, leadership := range answer.GetGroups() {
 			if group < len(terms) && leadership.GetLeader() == answer.GetName() && leadership.GetTerm() >= terms[group] {
-				topology.Leaders[group], terms[group] = leadership.GetLeader(), leadership.GetTerm()
+				topology.Leaders[group] = leadership.GetLeader()
+				terms[group] = leadership.GetTerm()
 			}
 		}
 	}

@@ -77,7 +77,9 @@ func (sums *downloadSums) addDelivery(account ids.AccountID, delivery Delivery) 
 func (recorder *Recorder) TakeDownloads() *ledgerpb.Downloads {
 	sums := &recorder.downloads
 	sums.mutex.Lock()
-	served, delivered, charged := sums.served, sums.delivered, sums.charged
+	served := sums.served
+	delivered := sums.delivered
+	charged := sums.charged
 	sums.served = nil
 	sums.delivered = nil
 	sums.charged = nil

@@ -9,7 +9,9 @@ import (
 
 func BenchmarkRecordDelivery(b *testing.B) {
 	recorder := &Recorder{}
-	ctx := WithRecipient(b.Context(), Recipient{Account: 1, DeferUntilReceived: func(_ int, record func()) { record() }})
+	ctx := WithRecipient(b.Context(), Recipient{Account: 1, DeferUntilReceived: func(_ int, record func()) {
+		record()
+	}})
 	b.RunParallel(func(iterations *testing.PB) {
 		var nodes [ids.RequiredPieces]ids.NodeAlias
 		for iterations.Next() {

@@ -99,7 +99,8 @@ func (engine *Engine) attachNodes(holders []Holder, orders *metadatapb.Orders) (
 
 // AddNodes stores addresses in advance of their transfers, and returns their endpoints.
 func (engine *Engine) AddNodes(addresses []*metadatapb.NodeAddress) ([]piecerpc.Node, error) {
-	aliases, endpoints := make([]uint32, len(addresses)), make([]piecerpc.Node, len(addresses))
+	aliases := make([]uint32, len(addresses))
+	endpoints := make([]piecerpc.Node, len(addresses))
 	for index, address := range addresses {
 		aliases[index] = address.GetAlias()
 	}

@@ -49,7 +49,10 @@ func TestReadsFollowChangingRates(t *testing.T) {
 
 func TestFaultyHoldersAreReplacedAndThenAvoided(t *testing.T) {
 	for name, behavior := range map[string]piecetest.Behavior{
-		"frozen": piecetest.Frozen, "corrupting": piecetest.Corrupting, "missing": piecetest.Missing, "failing": piecetest.Failing,
+		"frozen":     piecetest.Frozen,
+		"corrupting": piecetest.Corrupting,
+		"missing":    piecetest.Missing,
+		"failing":    piecetest.Failing,
 	} {
 		for _, size := range []int{1000, 4 << 20} {
 			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
@@ -109,7 +112,9 @@ func TestManyProcessesShareSlowLinks(t *testing.T) {
 						scheduler := cluster.newScheduler(nil)
 						for range readCount / processCount {
 							readers.Go(
-								func() { timeReads(t, scheduler, config, stored.newReads(cluster.holders, requiredCount)...) },
+								func() {
+									timeReads(t, scheduler, config, stored.newReads(cluster.holders, requiredCount)...)
+								},
 							)
 						}
 					}

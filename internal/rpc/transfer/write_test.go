@@ -54,9 +54,10 @@ func TestOnlySilentTargetsStraggle(t *testing.T) {
 		requireOutcome(t, writes[1:2], transfer.OutcomeCorrupt)
 		requireOutcome(t, writes[2:3], transfer.OutcomeRejected)
 		requireOutcome(t, writes[3:], transfer.OutcomeOK)
-		if actual := slices.Sorted(
+		actual := slices.Sorted(
 			slices.Values(scheduler.ListFailingNodes()),
-		); !slices.Equal(
+		)
+		if !slices.Equal(
 			actual,
 			[]ids.NodeAlias{1, 2, 3},
 		) {

@@ -128,7 +128,9 @@ func (worker *Worker) ListPreferredSources() []piecerpc.Node {
 		}
 	}
 	getPosition := func(node *fleet.Node) uint32 { return (uint32(node.Alias) ^ worker.connectionSeed) * 0x9e3779b1 }
-	slices.SortFunc(nodes, func(left, right *fleet.Node) int { return cmp.Compare(getPosition(left), getPosition(right)) })
+	slices.SortFunc(nodes, func(left, right *fleet.Node) int {
+		return cmp.Compare(getPosition(left), getPosition(right))
+	})
 	sources := make([]piecerpc.Node, len(nodes))
 	for index, node := range nodes {
 		sources[index] = piecerpc.Node{ID: node.ID, Address: node.Address}

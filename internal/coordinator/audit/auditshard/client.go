@@ -51,7 +51,8 @@ func (client Client) FetchUsage(ctx context.Context) ([]*repairpb.NodeUsage, err
 	reports, err := checker.FetchReports(ctx, client.Router, &repairpb.GetShardReportRequest{IncludeNodes: true})
 	usage := make([]*repairpb.NodeUsage, len(reports))
 	for shard, report := range reports {
-		if usage[shard] = report.GetNodes(); report != nil && usage[shard] == nil {
+		usage[shard] = report.GetNodes()
+		if report != nil && usage[shard] == nil {
 			usage[shard] = &repairpb.NodeUsage{}
 		}
 	}

@@ -62,7 +62,8 @@ func (pass *samplingPass) ObserveSegment(segment record.View, holders []ids.Node
 func (pass *samplingPass) Complete() {
 	pass.shard.mutex.Lock()
 	defer pass.shard.mutex.Unlock()
-	pass.shard.samples, pass.shard.sampledAt = pass.samples, pass.time
+	pass.shard.samples = pass.samples
+	pass.shard.sampledAt = pass.time
 }
 
 // Fail keeps the previous samples: those of a partial scan lack the newest segments.

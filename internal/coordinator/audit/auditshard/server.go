@@ -263,7 +263,8 @@ func collectChanges(request *auditpb.MarkPiecesRequest) ([]metadata.SegmentChang
 			return nil, err
 		}
 		change := changes[id]
-		change.Segment, change.FlagInconsistent = id, true
+		change.Segment = id
+		change.FlagInconsistent = true
 		changes[id] = change
 	}
 	return slices.Collect(maps.Values(changes)), nil

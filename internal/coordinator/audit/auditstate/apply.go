@@ -196,10 +196,15 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 	update.closedRound = update.state.GetRound(roundID)
 	recorded := make(map[reputation.ChallengeID]bool, count)
 	for index := range count {
-		alias, id := ids.NodeAlias(command.Aliases[index]), reputation.ChallengeID(command.ChallengeIds[index])
+		alias := ids.NodeAlias(command.Aliases[index])
+		id := reputation.ChallengeID(command.ChallengeIds[index])
 		attempt := reputation.Attempt{
-			Outcome: reputation.Outcome(command.Outcomes[index]), Time: update.change.Time, NodeOnline: command.Online[index],
-			Attributable: command.Attributable[index], BreakerOpen: command.BreakerOpen, PieceCount: command.PieceCounts[index],
+			Outcome:      reputation.Outcome(command.Outcomes[index]),
+			Time:         update.change.Time,
+			NodeOnline:   command.Online[index],
+			Attributable: command.Attributable[index],
+			BreakerOpen:  command.BreakerOpen,
+			PieceCount:   command.PieceCounts[index],
 		}
 		if recorded[id] || attempt.Outcome == reputation.OutcomeVoid || !update.isMember(alias) {
 			continue

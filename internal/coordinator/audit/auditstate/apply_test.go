@@ -46,15 +46,17 @@ func newStripes(alias ids.NodeAlias, count int) (stripes []*auditpb.Stripe) {
 func TestIssueRoundEnforcesTheLimitOfOpenChallenges(t *testing.T) {
 	group, state := newTestGroup(t)
 	for range 3 {
-		if _, err := (Proposer{group}).IssueRound(
+		_, err := (Proposer{group}).IssueRound(
 			t.Context(), append(newStripes(testAlias, 20), newStripes(testAlias+1, 1)...),
-		); err != nil {
+		)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	_, issuedCount := state.GetNode(testAlias)
 	_, unknownCount := state.GetNode(testAlias + 1)
-	if rounds := state.ListRounds(); issuedCount != reputation.MaxOpenChallenges || unknownCount != 0 || len(rounds) != 2 {
+	rounds := state.ListRounds()
+	if issuedCount != reputation.MaxOpenChallenges || unknownCount != 0 || len(rounds) != 2 {
 		t.Fatalf("%d and %d challenges in rounds %v, expected %d and 0 in two rounds", issuedCount, unknownCount, rounds,
 			reputation.MaxOpenChallenges)
 	}

@@ -135,7 +135,8 @@ func (state *State) addRound(round *Round) {
 func (state *State) removeRound(round *Round) {
 	delete(state.rounds, round.ID)
 	for _, issued := range round.challenges {
-		if state.issuedCounts[issued.alias]--; state.issuedCounts[issued.alias] == 0 {
+		state.issuedCounts[issued.alias]--
+		if state.issuedCounts[issued.alias] == 0 {
 			delete(state.issuedCounts, issued.alias)
 		}
 	}
@@ -151,7 +152,8 @@ func (state *State) GetReputation(alias ids.NodeAlias) *reputation.Record {
 func (state *State) GetNode(alias ids.NodeAlias) (record *reputation.Record, issuedCount int) {
 	state.mutex.RLock()
 	defer state.mutex.RUnlock()
-	if record = state.reputations[alias]; record == nil {
+	record = state.reputations[alias]
+	if record == nil {
 		record = newReputation
 	}
 	return record, state.issuedCounts[alias]

@@ -96,7 +96,8 @@ func NewSet(random *rand.Rand, aliasLimit int, normalCapacity uint16, escalated 
 			size += uint32(capacity)
 		}
 	}
-	set.levels, set.entryIndexes = make([]uint8, size), make([]uint32, size)
+	set.levels = make([]uint8, size)
+	set.entryIndexes = make([]uint32, size)
 	return set
 }
 
@@ -161,7 +162,8 @@ func (set *Set) AddSegment(id ids.SegmentID, pieceSize uint32, holders []ids.Nod
 // the difference keeps its top bit exactly if the level is at least the threshold.
 func (set *Set) reachesAnyThreshold(drawn levels, holders []ids.NodeAlias) bool {
 	const topBits = 0x8080
-	thresholds, minuend := set.thresholds, binary.LittleEndian.Uint16(drawn[:])|topBits
+	thresholds := set.thresholds
+	minuend := binary.LittleEndian.Uint16(drawn[:]) | topBits
 	union := minuend - binary.LittleEndian.Uint16(thresholds[AnyNode][:])
 	for _, alias := range holders {
 		if int(alias) < len(thresholds) {
@@ -172,7 +174,8 @@ func (set *Set) reachesAnyThreshold(drawn levels, holders []ids.NodeAlias) bool 
 }
 
 func (set *Set) insertEntry(alias ids.NodeAlias, weighting int, entryIndex uint32, level uint8) {
-	threshold, sample := &set.thresholds[alias][weighting], &set.windows[alias][weighting]
+	threshold := &set.thresholds[alias][weighting]
+	sample := &set.windows[alias][weighting]
 	for level >= *threshold && sample.count == sample.capacity {
 		// The lowest level skips the thresholds that would remove nothing.
 		lowest := min(level, slices.Min(set.levels[sample.start:][:sample.count]))
@@ -181,7 +184,8 @@ func (set *Set) insertEntry(alias ids.NodeAlias, weighting int, entryIndex uint3
 	}
 	if level >= *threshold {
 		member := sample.start + uint32(sample.count)
-		set.levels[member], set.entryIndexes[member] = level, entryIndex
+		set.levels[member] = level
+		set.entryIndexes[member] = entryIndex
 		sample.count++
 	}
 }
@@ -190,7 +194,8 @@ func (set *Set) removeMembers(sample *window, isRemoved func(member uint32) bool
 	end := sample.start
 	for member := sample.start; member < sample.start+uint32(sample.count); member++ {
 		isKept := !isRemoved(member)
-		set.levels[end], set.entryIndexes[end] = set.levels[member], set.entryIndexes[member]
+		set.levels[end] = set.levels[member]
+		set.entryIndexes[end] = set.entryIndexes[member]
 		if isKept {
 			end++
 		}
@@ -236,7 +241,8 @@ func DrawIndex(random *rand.Rand, count int, getWeight func(index int) float64) 
 	remaining, chosen := random.Float64()*total, -1
 	for index := 0; index < count && remaining >= 0; index++ {
 		if weight := getWeight(index); weight > 0 {
-			remaining, chosen = remaining-weight, index
+			remaining = remaining - weight
+			chosen = index
 		}
 	}
 	return chosen

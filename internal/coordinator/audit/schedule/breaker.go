@@ -55,7 +55,8 @@ func (breaker *CircuitBreaker) InheritPass(alias ids.NodeAlias, now clustertime.
 	if breaker.inherited == nil {
 		breaker.inherited = map[ids.NodeAlias]bool{}
 	}
-	breaker.inherited[alias], breaker.inheritedAt = true, now
+	breaker.inherited[alias] = true
+	breaker.inheritedAt = now
 }
 
 // RecordOutcome records an attempt. wasSuspect is whether the node had a pending challenge or a

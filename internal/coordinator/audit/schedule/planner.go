@@ -102,7 +102,8 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 	}
 	visitNodes(func(node *Node, timer *nodeTimer) {
 		if timer.jitter == 0 && node.PieceCount > 0 {
-			timer.lastChallengeAt, timer.jitter = now, 1-planner.random.Float64()
+			timer.lastChallengeAt = now
+			timer.jitter = 1 - planner.random.Float64()
 		}
 		if timer.needsExitAudit || node.Facts.HasAny(fleet.Exiting) && !timer.hadExitAudit {
 			planner.startExitAudit(&round, node, now)
@@ -219,7 +220,8 @@ func (planner *Planner) addControlDraws(round *Round, nodes []Node, now clustert
 // does so for its draws; the caller does for the holders of a stripe audit.
 func (planner *Planner) RecordChallenge(alias ids.NodeAlias, now clustertime.Time) {
 	timer := planner.getTimer(alias)
-	timer.lastChallengeAt, timer.jitter = now, DrawJitter(planner.random)
+	timer.lastChallengeAt = now
+	timer.jitter = DrawJitter(planner.random)
 	timer.probeCount = max(0, timer.probeCount-1)
 }
 
@@ -232,7 +234,8 @@ func (planner *Planner) CancelDraw(alias ids.NodeAlias) { planner.getTimer(alias
 // once in ten coverage intervals.
 func (planner *Planner) StartProbe(policy *reputation.Policy, alias ids.NodeAlias, now clustertime.Time) {
 	if timer := planner.getTimer(alias); now >= timer.nextProbeAt {
-		timer.probeCount, timer.nextProbeAt = ProbeChallengeCount, now.Add(10*policy.CoverageInterval)
+		timer.probeCount = ProbeChallengeCount
+		timer.nextProbeAt = now.Add(10 * policy.CoverageInterval)
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 // region is too small to show in the CircuitBreaker. It uses only replicated facts, so the result
 // survives a failover.
 func ListUnreachableRegions(nodes *fleet.Table) (regions []fleet.RegionID) {
-	onlineCounts, containedCounts := map[fleet.RegionID]int{}, map[fleet.RegionID]int{}
+	onlineCounts := map[fleet.RegionID]int{}
+	containedCounts := map[fleet.RegionID]int{}
 	for node := range nodes.AllNodes() {
 		if node.Facts.IsFinal() || !node.Facts.IsReachable() {
 			continue

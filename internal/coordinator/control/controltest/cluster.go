@@ -79,7 +79,8 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	if err := cluster.Follower.State.Load(cluster.log.followerStore); err != nil {
 		t.Fatal(err)
 	}
-	leaderListener, followerListener := Must(net.Listen("tcp", "127.0.0.1:0")), Must(net.Listen("tcp", "127.0.0.1:0"))
+	leaderListener := Must(net.Listen("tcp", "127.0.0.1:0"))
+	followerListener := Must(net.Listen("tcp", "127.0.0.1:0"))
 	cluster.Leader.Address, cluster.Follower.Address = leaderListener.Addr().String(), followerListener.Addr().String()
 	cluster.startCoordinator("leader", &cluster.Leader, leaderListener, cluster.Group, options)
 	cluster.startCoordinator("follower", &cluster.Follower, followerListener, followerGroup{cluster.Group}, options)
@@ -88,8 +89,14 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 
 func (cluster *Cluster) startCoordinator(name string, coordinator *Coordinator, listener net.Listener, group replication.Group, options Options) {
 	coordinator.Server = controlapi.New(controlapi.Config{
-		State: coordinator.State, Groups: singleGroup{group}, Router: cluster.NewRouter(pki.RoleCoordinator),
-		MasterKey: cluster.MasterKey, Logger: slog.New(slog.DiscardHandler), SetSeal: options.SetSeal, Dial: options.Dial, Resolver: options.Resolver,
+		State:     coordinator.State,
+		Groups:    singleGroup{group},
+		Router:    cluster.NewRouter(pki.RoleCoordinator),
+		MasterKey: cluster.MasterKey,
+		Logger:    slog.New(slog.DiscardHandler),
+		SetSeal:   options.SetSeal,
+		Dial:      options.Dial,
+		Resolver:  options.Resolver,
 	})
 	coordinator.Server.NodeHooks = options.NodeHooks
 	credentials := Must(peerauth.NewServerCredentials(cluster.Authority.CertificatePEM, *cluster.issueCertificate(pki.RoleCoordinator, name)))

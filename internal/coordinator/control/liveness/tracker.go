@@ -113,9 +113,12 @@ func (tracker *Tracker) RecordHeartbeat(heartbeat Heartbeat, values settings.Val
 		if instance == node.olderInstance || instance == node.newerInstance {
 			node.reversals = min(node.reversals+1, duplicateReversals)
 		} else {
-			node.olderInstance, node.newerInstance, node.reversals = node.lastInstance, instance, 0
+			node.olderInstance = node.lastInstance
+			node.newerInstance = instance
+			node.reversals = 0
 		}
-		node.lastInstance, node.switchedAt = instance, now
+		node.lastInstance = instance
+		node.switchedAt = now
 	}
 	node.HasHeartbeat, node.LastContactAt, node.failedProbe = true, now, false
 	node.IsDuplicated = node.reversals >= duplicateReversals
@@ -137,9 +140,11 @@ func (tracker *Tracker) RecordHeartbeat(heartbeat Heartbeat, values settings.Val
 // are suspect, only a probe lets them become offline. The probe therefore runs during
 // the second half of the timeout and does not delay the detection of a real outage.
 func (tracker *Tracker) Evaluate(view fleet.View, now time.Duration, random *rand.Rand) (update *controlpb.UpdateLiveness, probeSample []uint32) {
-	timeout, minimumFreeBytes := settings.NodeOfflineTimeout.Get(view.Settings), settings.NodeMinimumFreeSpace.Get(view.Settings)
+	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
+	minimumFreeBytes := settings.NodeMinimumFreeSpace.Get(view.Settings)
 	if now-tracker.evaluatedAt > timeout/3 {
-		tracker.listeningSince, tracker.confirmedUntil = now, 0
+		tracker.listeningSince = now
+		tracker.confirmedUntil = 0
 	}
 	tracker.evaluatedAt = now
 
@@ -147,7 +152,8 @@ func (tracker *Tracker) Evaluate(view fleet.View, now time.Duration, random *ran
 	var suspects []uint32
 	onlineCount := 0
 	for row := range view.Nodes.AllNodes() {
-		node, alias := tracker.getNode(row.Alias, now), uint32(row.Alias)
+		node := tracker.getNode(row.Alias, now)
+		alias := uint32(row.Alias)
 		if row.Facts.HasAny(fleet.Offline) {
 			if node.HasHeartbeat && now-node.LastContactAt < timeout/2 {
 				update.Online = append(update.Online, alias)
@@ -173,10 +179,15 @@ func (tracker *Tracker) Evaluate(view fleet.View, now time.Duration, random *ran
 	}
 
 	if 3*len(suspects) <= onlineCount {
-		tracker.isContradicted, tracker.confirmedUntil = false, 0
+		tracker.isContradicted = false
+		tracker.confirmedUntil = 0
 	} else if now >= tracker.confirmedUntil {
-		update.Offline = slices.DeleteFunc(update.Offline, func(alias uint32) bool { return !tracker.nodes[alias].failedProbe })
-		random.Shuffle(len(suspects), func(left, right int) { suspects[left], suspects[right] = suspects[right], suspects[left] })
+		update.Offline = slices.DeleteFunc(update.Offline, func(alias uint32) bool {
+			return !tracker.nodes[alias].failedProbe
+		})
+		random.Shuffle(len(suspects), func(left, right int) {
+			suspects[left], suspects[right] = suspects[right], suspects[left]
+		})
 		probeSample = suspects[:min(len(suspects), ProbeSampleSize)]
 	}
 	return update, probeSample

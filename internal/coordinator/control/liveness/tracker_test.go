@@ -62,7 +62,9 @@ func (s *simulation) advanceTime(duration time.Duration) {
 			}
 		}
 		if s.sample != nil && s.now-s.sampledAt >= probeTime {
-			reachable := slices.DeleteFunc(slices.Clone(s.sample), func(alias uint32) bool { return ids.NodeAlias(alias) <= s.lastDead })
+			reachable := slices.DeleteFunc(slices.Clone(s.sample), func(alias uint32) bool {
+				return ids.NodeAlias(alias) <= s.lastDead
+			})
 			s.tracker.RecordProbe(s.sample, reachable, s.view.Settings, s.now)
 			s.sample = nil
 			s.probeCount++
@@ -146,7 +148,8 @@ func TestDuplicateInstanceDetection(t *testing.T) {
 		if isDuplicated != expected || (expected && duplicate != 'b') {
 			t.Errorf("instances %s gave duplicate %c, %t; expected %t", instances, rune(duplicate), isDuplicated, expected)
 		}
-		if _, isDuplicated = tracker.RecordHeartbeat(Heartbeat{Alias: 1, InstanceID: 'b'}, settings.Values{}, 2*timeout); isDuplicated {
+		_, isDuplicated = tracker.RecordHeartbeat(Heartbeat{Alias: 1, InstanceID: 'b'}, settings.Values{}, 2*timeout)
+		if isDuplicated {
 			t.Errorf("after instances %s the only remaining one is refused", instances)
 		}
 	}

@@ -109,7 +109,8 @@ func (queue *Queue) Defer(id LeaseID, item Item, now time.Time) {
 	if index, found := queue.findLeased(id, item.ID); found {
 		current := &queue.arena.entries[index]
 		current.failureCount = min(current.failureCount+1, maxFailureCount)
-		current.deferredAt, current.isRetryEarly = int64(now.Sub(queue.origin)), false
+		current.deferredAt = int64(now.Sub(queue.origin))
+		current.isRetryEarly = false
 		current.scanGeneration = queue.scanGeneration
 		queue.updateEntry(index, item, stateDeferred)
 	}

@@ -67,7 +67,8 @@ func (arena *arena) releaseEntry(index entryIndex) {
 
 func (arena *arena) appendEntry(target *list, index entryIndex) {
 	added := &arena.entries[index]
-	added.previous, added.next = target.tail, 0
+	added.previous = target.tail
+	added.next = 0
 	if target.tail == 0 {
 		target.head = index
 	} else {

@@ -84,7 +84,8 @@ func (queue *Queue) BeginScan() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	queue.scanGeneration++
-	queue.hasDiscardedRepair, queue.hasDiscardedMove = false, false
+	queue.hasDiscardedRepair = false
+	queue.hasDiscardedMove = false
 }
 
 // CompleteScan removes the segments that are not leased and were not offered since
@@ -101,7 +102,8 @@ func (queue *Queue) CompleteScan() {
 	}
 	if len(queue.indexes) == 0 && len(queue.arena.entries) > 0 {
 		// A map never shrinks, so return the memory of a past storm.
-		queue.arena, queue.indexes = arena{}, map[ids.SegmentID]entryIndex{}
+		queue.arena = arena{}
+		queue.indexes = map[ids.SegmentID]entryIndex{}
 	}
 }
 
@@ -166,7 +168,8 @@ func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 	if item.Rank < current.rank {
 		current.failureCount = min(current.failureCount, 1) // Earlier failures were of less urgent work.
 	}
-	current.rank, current.byteCount = item.Rank, item.ByteCount
+	current.rank = item.Rank
+	current.byteCount = item.ByteCount
 	if (next == stateWaiting && !queue.makeRoom(item.Rank)) ||
 		(next == stateDeferred && queue.deferred.load.SegmentCount >= queue.capacity) {
 		queue.deleteEntry(index)

@@ -49,7 +49,8 @@ func TestFullQueueKeepsLowestRanks(t *testing.T) {
 		for _, id := range queue.Lease(1, allRepairs, origin) {
 			leasedRanks = append(leasedRanks, rankByID[id])
 		}
-		if expected := slices.Sorted(slices.Values(ranks))[:min(capacity, len(ranks))]; !slices.Equal(leasedRanks, expected) {
+		expected := slices.Sorted(slices.Values(ranks))[:min(capacity, len(ranks))]
+		if !slices.Equal(leasedRanks, expected) {
 			t.Fatalf("leased ranks are %v, expected %v", leasedRanks, expected)
 		}
 		if needsRefill, expected := queue.NeedsRefill(), len(ranks) > capacity; needsRefill != expected {
@@ -122,7 +123,9 @@ func TestQueueMatchesModel(t *testing.T) {
 			"scan": func(*rapid.T) {
 				queue.CompleteScan()
 				queue.BeginScan()
-				maps.DeleteFunc(model, func(_ ids.SegmentID, entry modelEntry) bool { return !entry.isOffered && entry.lease == 0 })
+				maps.DeleteFunc(model, func(_ ids.SegmentID, entry modelEntry) bool {
+					return !entry.isOffered && entry.lease == 0
+				})
 				for id, entry := range model {
 					entry.isOffered = false
 					model[id] = entry

@@ -154,12 +154,14 @@ func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Lo
 			remaining.SegmentCount -= taken.SegmentCount
 			remaining.ByteCount -= taken.ByteCount
 			assignment := &perShard[shard]
-			assignment.Shard, assignment.MaxRank = ids.ShardID(shard), rank
+			assignment.Shard = ids.ShardID(shard)
+			assignment.MaxRank = rank
 			assignment.Load.SegmentCount += taken.SegmentCount
 			assignment.Load.ByteCount += taken.ByteCount
 		}
 		if isExhausted {
-			rank, hasProgress = rank+1, true
+			rank = rank + 1
+			hasProgress = true
 		}
 	}
 	for _, assignment := range perShard {

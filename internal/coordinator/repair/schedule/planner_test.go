@@ -44,7 +44,8 @@ func TestPlannerServesLowestRankFirstAcrossShards(t *testing.T) {
 					count -= taken
 				}
 			}
-			if expected := min(remainingCount, limit.SegmentCount, max(1, limit.ByteCount/segmentSize)); plannedCount != expected {
+			expected := min(remainingCount, limit.SegmentCount, max(1, limit.ByteCount/segmentSize))
+			if plannedCount != expected {
 				t.Fatalf("batch has %d segments, expected %d", plannedCount, expected)
 			}
 			remainingCount -= plannedCount
@@ -82,11 +83,13 @@ func TestMovesGetTheirShareUnlessRepairIsUrgent(t *testing.T) {
 
 func TestSilentShardDoesNotBlockOthers(t *testing.T) {
 	var silent, active ranking.Histogram
-	silent[30], active[50] = ranking.Load{SegmentCount: 100, ByteCount: 100}, ranking.Load{SegmentCount: 1, ByteCount: 1}
+	silent[30] = ranking.Load{SegmentCount: 100, ByteCount: 100}
+	active[50] = ranking.Load{SegmentCount: 1, ByteCount: 1}
 	planner, now := NewPlanner(2), origin.Add(ReportLifetime+time.Millisecond)
 	planner.SetHistogram(0, silent, origin)
 	planner.SetHistogram(1, active, now)
-	if assignments := planner.PlanBatch(ranking.Load{SegmentCount: 1, ByteCount: 1}, defaultBounds, now); len(assignments) != 1 || assignments[0].Shard != 1 {
+	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 1, ByteCount: 1}, defaultBounds, now)
+	if len(assignments) != 1 || assignments[0].Shard != 1 {
 		t.Fatalf("assignments are %v, expected one for shard 1", assignments)
 	}
 }
@@ -100,7 +103,9 @@ func TestBatchIsDividedAmongShardsOfEqualRank(t *testing.T) {
 		planner.SetHistogram(shard, waiting, origin)
 	}
 	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerQuantum, ByteCount: 1e6}, defaultBounds, origin)
-	if len(assignments) != shardCount || slices.ContainsFunc(assignments, func(next Assignment) bool { return next.Load.SegmentCount != 2*SegmentsPerQuantum }) {
+	if len(assignments) != shardCount || slices.ContainsFunc(assignments, func(next Assignment) bool {
+		return next.Load.SegmentCount != 2*SegmentsPerQuantum
+	}) {
 		t.Fatalf("assignments are %v, expected %d segments from each of %d shards", assignments, 2*SegmentsPerQuantum, shardCount)
 	}
 }

@@ -22,7 +22,8 @@ func readShard(t *testing.T, dumper *Dumper, shard ids.ShardID) kv.Reader {
 	}
 	defer dump.Close()
 	store := kv.NewMemory()
-	if _, err := replication.ReadDump(dump, func(key, value []byte) error { store.Set(key, value); return nil }); err != nil {
+	_, err = replication.ReadDump(dump, func(key, value []byte) error { store.Set(key, value); return nil })
+	if err != nil {
 		t.Fatalf("read the dump of shard %d: %v", shard, err)
 	}
 	return store
@@ -45,7 +46,9 @@ func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
 			nodes[nodeIndex].Facts = fleet.Offline
 		}
 	}
-	table, threshold, injuredCount := new(fleet.Table).WithChanges(1, nodes), settings.RepairThreshold.Get(settings.Values{}), 0
+	table := new(fleet.Table).WithChanges(1, nodes)
+	threshold := settings.RepairThreshold.Get(settings.Values{})
+	injuredCount := 0
 	assessor := ranking.NewAssessor(fleet.View{Nodes: table})
 	for objectIndex := range data.SegmentCount {
 		shard := data.LocateObject(objectIndex)
@@ -55,10 +58,12 @@ func TestDumpsHoldEveryObjectWithinThePlacementRules(t *testing.T) {
 			t.Fatalf("read object %d: %v", objectIndex, err)
 		}
 		view, _, err := object.FindSegment(0)
-		if expected := data.GetContent(shard, objectIndex); err != nil || view.GetID() != expected.ID || view.GetRoot() != expected.Root {
+		expected := data.GetContent(shard, objectIndex)
+		if err != nil || view.GetID() != expected.ID || view.GetRoot() != expected.Root {
 			t.Fatalf("the segment of object %d differs from %s, or cannot be read: %v", objectIndex, expected.ID, err)
 		}
-		stored, occupancy := view.ToSegment(), placement.Rules{RegionCap: settings.PlacementRegionCap.Get(settings.Values{})}.NewOccupancy()
+		stored := view.ToSegment()
+		occupancy := placement.Rules{RegionCap: settings.PlacementRegionCap.Get(settings.Values{})}.NewOccupancy()
 		for _, slot := range stored.Slots {
 			if slot.IsEmpty() {
 				continue

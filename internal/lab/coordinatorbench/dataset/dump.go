@@ -69,7 +69,8 @@ func (dumper *Dumper) buildControlStore() (kv.Reader, error) {
 	addOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: &controlpb.SetSettings{Overrides: dumper.settings}}})
 	for region := range RegionCount {
 		addOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{
-			Digest: control.DigestJoinSecret(dumper.data.GetJoinSecret(region)), Region: fmt.Sprintf("region-%d", region),
+			Digest: control.DigestJoinSecret(dumper.data.GetJoinSecret(region)),
+			Region: fmt.Sprintf("region-%d", region),
 		}}})
 	}
 	for id := uint64(1); id <= uint64(dumper.data.AccountCount); id++ {

@@ -31,8 +31,11 @@ type Generator struct {
 // NewGenerator returns a generator of the records of data.
 func NewGenerator(data Dataset) *Generator {
 	generator := &Generator{
-		data: data, keyWrapper: segment.NewKeyWrapper(data.MasterKey), regionCap: settings.PlacementRegionCap.Get(settings.Values{}),
-		regions: make([]uint8, data.NodeCount), selectedIn: make([]uint32, data.NodeCount),
+		data:       data,
+		keyWrapper: segment.NewKeyWrapper(data.MasterKey),
+		regionCap:  settings.PlacementRegionCap.Get(settings.Values{}),
+		regions:    make([]uint8, data.NodeCount),
+		selectedIn: make([]uint32, data.NodeCount),
 	}
 	generator.random = rand.New(&generator.source)
 	for nodeIndex := range generator.regions {
@@ -99,8 +102,14 @@ func (generator *Generator) encodeRecord(content Content, objectIndex int) ([]by
 	bucket, _ := generator.data.GetObjectName(objectIndex)
 	wrappedKey := generator.keyWrapper.Wrap(content.ID, content.Key)
 	generated := record.Segment{
-		ID: content.ID, ShareSize: uint32(layout.ShareSize), PlaintextSize: content.Size, PieceSize: uint32(layout.PieceLength),
-		Account: ids.AccountID(bucket), Bucket: bucket, Root: content.Root, WrappedKey: wrappedKey[:],
+		ID:            content.ID,
+		ShareSize:     uint32(layout.ShareSize),
+		PlaintextSize: content.Size,
+		PieceSize:     uint32(layout.PieceLength),
+		Account:       ids.AccountID(bucket),
+		Bucket:        bucket,
+		Root:          content.Root,
+		WrappedKey:    wrappedKey[:],
 	}
 	generator.selectHolders(objectIndex, &generated.Slots)
 	return generated.Encode()
@@ -113,7 +122,8 @@ func (data Dataset) CountInjured(threshold int) (injuredCount int) {
 		generator := NewGenerator(data)
 		var slots record.Slots
 		for objectIndex := first; objectIndex < end; objectIndex++ {
-			regionCounts, health := generator.selectHolders(objectIndex, &slots), 0
+			regionCounts := generator.selectHolders(objectIndex, &slots)
+			health := 0
 			for _, pieceCount := range regionCounts[1:] {
 				health += pieceCount
 			}

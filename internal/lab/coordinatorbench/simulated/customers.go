@@ -42,7 +42,8 @@ func NewCustomers(data dataset.Dataset, fleet *fleetwatch.Watcher, routers []*ro
 	for index := range data.AccountCount {
 		accessKey := dataset.GetAccessKey(ids.BucketID(index + 1))
 		customers.credentials = append(customers.credentials, grpcmetadata.MD{
-			controlapi.AccessKeyHeader: {accessKey}, controlapi.SecretKeyHeader: {controlapi.DeriveSecretKey(data.MasterKey, accessKey)},
+			controlapi.AccessKeyHeader: {accessKey},
+			controlapi.SecretKeyHeader: {controlapi.DeriveSecretKey(data.MasterKey, accessKey)},
 		})
 	}
 	return customers
@@ -105,14 +106,19 @@ func (customers *Customers) signReceipts(ctx context.Context, orders *metadatapb
 		if node == nil {
 			err := customers.fleet.Refresh(ctx)
 			view, _ = customers.fleet.GetView()
-			if node = view.Nodes.GetNode(ids.NodeAlias(alias)); node == nil {
+			node = view.Nodes.GetNode(ids.NodeAlias(alias))
+			if node == nil {
 				return nil, errors.Join(err, fmt.Errorf("an order names the unknown alias %d", alias))
 			}
 		}
 		receipt := order.Receipt{
-			Node: node.ID, Piece: ids.PieceID{Segment: content.ID, Number: ids.PieceNumber(orders.PieceNumbers[index])}, Root: content.Root,
-			Length: uint32(layout.PieceLength), ShareSize: uint32(layout.ShareSize),
-			CommitDeadline: clustertime.Time(orders.CommitDeadline), KeyVersion: uint16(orders.KeyVersions[index]),
+			Node:           node.ID,
+			Piece:          ids.PieceID{Segment: content.ID, Number: ids.PieceNumber(orders.PieceNumbers[index])},
+			Root:           content.Root,
+			Length:         uint32(layout.PieceLength),
+			ShareSize:      uint32(layout.ShareSize),
+			CommitDeadline: clustertime.Time(orders.CommitDeadline),
+			KeyVersion:     uint16(orders.KeyVersions[index]),
 		}
 		key := customers.fleet.GetKeyring().GetKey(node.ID, receipt.KeyVersion)
 		key.SignReceipt(&receipt)
@@ -133,9 +139,13 @@ func (customers *Customers) checkRandomOrder(orders *metadatapb.Orders, action o
 		return nil // The node joined after this process's view.
 	}
 	received := order.Order{
-		Action: action, Piece: ids.PieceID{Segment: id, Number: ids.PieceNumber(orders.PieceNumbers[index])}, SizeLimit: orders.SizeLimit,
-		Expiry: clustertime.Time(orders.Expiry), CommitDeadline: clustertime.Time(orders.CommitDeadline),
-		KeyVersion: uint16(orders.KeyVersions[index]), MAC: order.MAC(orders.Macs[index*order.MACSize:]),
+		Action:         action,
+		Piece:          ids.PieceID{Segment: id, Number: ids.PieceNumber(orders.PieceNumbers[index])},
+		SizeLimit:      orders.SizeLimit,
+		Expiry:         clustertime.Time(orders.Expiry),
+		CommitDeadline: clustertime.Time(orders.CommitDeadline),
+		KeyVersion:     uint16(orders.KeyVersions[index]),
+		MAC:            order.MAC(orders.Macs[index*order.MACSize:]),
 	}
 	key := customers.fleet.GetKeyring().GetKey(node.ID, received.KeyVersion)
 	if err := key.CheckOrder(&received, action, customers.fleet.GetControlTime()); err != nil {

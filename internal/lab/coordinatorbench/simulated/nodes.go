@@ -235,7 +235,8 @@ func (n *node) sendHeartbeats(ctx context.Context, address string) {
 		delay := rand.N(retryDelay)
 		if err == nil {
 			delay = time.Duration(reply.HeartbeatIntervalNanos)
-			if delay -= rand.N(delay / 10); isFirst {
+			delay -= rand.N(delay / 10)
+			if isFirst {
 				delay = rand.N(delay) // Real nodes do not start together.
 			}
 			if reply.FilterGeneration != filterGeneration {

@@ -62,7 +62,10 @@ func (repairer *Repairer) repairBatch(ctx context.Context, shard ids.ShardID, ba
 	lease, err := router.CallMethod(ctx, repairer.coordinators, shard.Group(),
 		repairpb.NewWorkServiceClient, repairpb.WorkServiceClient.LeaseSegments,
 		&repairpb.LeaseSegmentsRequest{
-			Shard: uint32(shard), MaxRank: uint32(ranking.RankSalvage - 1), MaxSegments: batchSize, MaxBytes: math.MaxInt64,
+			Shard:       uint32(shard),
+			MaxRank:     uint32(ranking.RankSalvage - 1),
+			MaxSegments: batchSize,
+			MaxBytes:    math.MaxInt64,
 		})
 	if err != nil || len(lease.Records) == 0 {
 		return err

@@ -113,7 +113,8 @@ func CheckOperations(operations []Operation, timeout time.Duration) (verdict Ver
 	// that was never read can be ordered last, where it constrains nothing.
 	firstReadAt := map[int]time.Duration{}
 	for _, operation := range operations {
-		if at, found := firstReadAt[operation.Value]; operation.Kind == KindRead && operation.Error == "" && (!found || operation.ReturnedAt < at) {
+		at, found := firstReadAt[operation.Value]
+		if operation.Kind == KindRead && operation.Error == "" && (!found || operation.ReturnedAt < at) {
 			firstReadAt[operation.Value] = operation.ReturnedAt
 		}
 	}

@@ -35,7 +35,8 @@ func TestCheckOperationsSeparatesLegalFromIllegalHistories(t *testing.T) {
 		for index := range test.operations {
 			test.operations[index].CalledAt, test.operations[index].ReturnedAt = time.Duration(2*index), time.Duration(2*index+1)
 		}
-		if verdict := CheckOperations(test.operations, time.Minute); (len(verdict.IllegalKeys) == 0) != test.isLegal || len(verdict.UndecidedKeys) > 0 {
+		verdict := CheckOperations(test.operations, time.Minute)
+		if (len(verdict.IllegalKeys) == 0) != test.isLegal || len(verdict.UndecidedKeys) > 0 {
 			t.Errorf("%s: the verdict is %+v, expected legal to be %t", test.name, verdict, test.isLegal)
 		}
 	}

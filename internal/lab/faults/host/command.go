@@ -31,7 +31,10 @@ func GetCommandLine(directory string, process devcluster.Process) []string {
 // NewCommand returns the command of GetCommandLine.
 func NewCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "host CONDITIONS_DIR ROLE NAME", Short: "Run one process of a fault test", Hidden: true, Args: cobra.ExactArgs(3),
+		Use:    "host CONDITIONS_DIR ROLE NAME",
+		Short:  "Run one process of a fault test",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			process := &hostedProcess{directory: arguments[0], role: devcluster.Role(arguments[1]), name: arguments[2], network: newNetwork()}
 			return process.run(command.Context())

@@ -105,7 +105,9 @@ func (file *pieceFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer file.mutex.RUnlock()
 	count, err := file.File.ReadAt(buffer, offset)
 	for _, write := range file.writes {
-		if start, end := max(offset, write.offset), min(offset+int64(count), write.offset+int64(len(write.content))); start < end {
+		start := max(offset, write.offset)
+		end := min(offset+int64(count), write.offset+int64(len(write.content)))
+		if start < end {
 			copy(buffer[start-offset:end-offset], write.content[start-write.offset:])
 		}
 	}

@@ -52,7 +52,8 @@ func TestPieceFileStoresOnlySyncedBytes(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	expectStoredContent(t, handle.Name(), "one\x00\x00\x00")
 	buffer := make([]byte, 4)
-	if _, err := volatile.wrapPieceFile("log", osPieceFile{handle: handle}).ReadAt(buffer, 1); err != nil || string(buffer) != "netw" {
+	_, err = volatile.wrapPieceFile("log", osPieceFile{handle: handle}).ReadAt(buffer, 1)
+	if err != nil || string(buffer) != "netw" {
 		t.Errorf("a second handle read %q (%v), expected \"netw\"", buffer, err)
 	}
 	volatile.conditions.Store(&Conditions{WriteError: syscall.ENOSPC})

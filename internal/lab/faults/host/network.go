@@ -62,7 +62,8 @@ func (n *network) getProxyAddress(address string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		n.proxyAddresses[address], n.connections[address] = listener.Addr().String(), map[net.Conn]bool{}
+		n.proxyAddresses[address] = listener.Addr().String()
+		n.connections[address] = map[net.Conn]bool{}
 		go func() {
 			for {
 				accepted, err := listener.Accept()

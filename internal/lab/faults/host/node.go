@@ -80,7 +80,8 @@ func (h *tracingHandler) recordSyncedBytes(content []byte) {
 }
 
 func (h *tracingHandler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
-	put, arrivedAt := &activePut{items: items, isSynced: make([]bool, len(items))}, trace.GetTime()
+	put := &activePut{items: items, isSynced: make([]bool, len(items))}
+	arrivedAt := trace.GetTime()
 	h.mutex.Lock()
 	h.activePuts[put] = true
 	h.mutex.Unlock()
@@ -108,12 +109,18 @@ func (h *tracingHandler) Put(ctx context.Context, priority piecerpc.Priority, it
 }
 
 func (h *tracingHandler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
-	measured, arrivedAt := &measuringOutput{output: output}, trace.GetTime()
+	measured := &measuringOutput{output: output}
+	arrivedAt := trace.GetTime()
 	status := h.handler.Get(ctx, priority, item, measured)
 	if status == piecerpc.StatusOK {
 		h.appendEvents(trace.Event{
-			Kind: trace.KindGet, IsBackground: priority == piecerpc.Background, Piece: item.Order.Piece, FirstStripe: item.FirstStripe,
-			ByteCount: uint32(measured.dataSize), ArrivedAt: arrivedAt, AnsweredAt: trace.GetTime(),
+			Kind:         trace.KindGet,
+			IsBackground: priority == piecerpc.Background,
+			Piece:        item.Order.Piece,
+			FirstStripe:  item.FirstStripe,
+			ByteCount:    uint32(measured.dataSize),
+			ArrivedAt:    arrivedAt,
+			AnsweredAt:   trace.GetTime(),
 		})
 	}
 	return status

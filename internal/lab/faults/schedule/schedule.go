@@ -189,7 +189,8 @@ type generator struct {
 func Generate(options Options) (schedule Schedule) {
 	g := &generator{Options: options, Rand: rand.New(rand.NewPCG(options.Seed, 0))}
 	g.coordinators, g.nodes = g.shuffleNames(devcluster.RoleCoordinator, g.Shape.CoordinatorCount), g.shuffleNames(devcluster.RoleNode, g.Shape.NodeCount)
-	schedule.Cheaters, g.damageableNodes = g.nodes[:CheaterCount], g.nodes[CheaterCount:MaxDamagedNodes]
+	schedule.Cheaters = g.nodes[:CheaterCount]
+	g.damageableNodes = g.nodes[CheaterCount:MaxDamagedNodes]
 	schedule.Lanes = [][]Fault{
 		g.generateLane(devcluster.RoleCoordinator, g.coordinators),
 		g.generateLane(devcluster.RoleWorker, g.shuffleNames(devcluster.RoleWorker, g.Shape.WorkerCount)),
@@ -228,15 +229,21 @@ func (g *generator) chooseDuration(low, high time.Duration) time.Duration {
 
 // generateLane draws kinds without replacement, so that a short run has many kinds.
 func (g *generator) generateLane(role devcluster.Role, names []string) (lane []Fault) {
-	kinds := slices.DeleteFunc(slices.Clone(kindsByRole[role]), func(kind Kind) bool { return len(g.Kinds) > 0 && !slices.Contains(g.Kinds, kind) })
+	kinds := slices.DeleteFunc(slices.Clone(kindsByRole[role]), func(kind Kind) bool {
+		return len(g.Kinds) > 0 && !slices.Contains(g.Kinds, kind)
+	})
 	var order []int
 	for elapsed := time.Duration(0); elapsed < g.Duration && len(kinds) > 0; order = order[1:] {
 		if len(order) == 0 {
 			order = g.Perm(len(kinds))
 		}
 		fault := Fault{
-			Kind: kinds[order[0]], Role: role, Gap: g.chooseDuration(0, maxGap), Duration: g.chooseDuration(minDuration, maxDuration),
-			IsInbound: g.IntN(2) == 0, Resets: g.IntN(2) == 0,
+			Kind:      kinds[order[0]],
+			Role:      role,
+			Gap:       g.chooseDuration(0, maxGap),
+			Duration:  g.chooseDuration(minDuration, maxDuration),
+			IsInbound: g.IntN(2) == 0,
+			Resets:    g.IntN(2) == 0,
 		}
 		if fault.Kind == KindClockJump {
 			fault.ClockOffset = clockOffsets[g.IntN(len(clockOffsets))]
@@ -247,12 +254,14 @@ func (g *generator) generateLane(role devcluster.Role, names []string) (lane []F
 		case devcluster.RoleNode:
 			g.targetNodes(&fault, names)
 		default:
-			fault.Targets, fault.Peers = g.chooseNames(names, 1), g.coordinators
+			fault.Targets = g.chooseNames(names, 1)
+			fault.Peers = g.coordinators
 			if role == devcluster.RoleWorker && fault.Kind != KindLoseReplies && g.IntN(2) == 0 {
 				fault.Peers = g.chooseNames(g.nodes, 1+g.IntN(len(g.nodes)))
 			}
 		}
-		if elapsed += fault.Gap + fault.Duration; len(fault.Targets) > 0 {
+		elapsed += fault.Gap + fault.Duration
+		if len(fault.Targets) > 0 {
 			lane = append(lane, fault)
 		}
 	}
@@ -263,15 +272,20 @@ func (g *generator) targetCoordinators(fault *Fault) {
 	minority := (len(g.coordinators) - 1) / 2
 	switch fault.Kind {
 	case KindKillAll:
-		fault.Targets, fault.Duration = g.coordinators, minDuration
+		fault.Targets = g.coordinators
+		fault.Duration = minDuration
 	case KindWipe, KindRollBack:
 		fault.Targets = g.chooseNames(g.coordinators[:minority], 1+g.IntN(minority))
 	case KindStaleQuorum:
-		fault.Targets, fault.Duration = g.chooseNames(g.coordinators[:minority], 1), maxDuration
+		fault.Targets = g.chooseNames(g.coordinators[:minority], 1)
+		fault.Duration = maxDuration
 		fault.Peers = g.chooseNames(g.coordinators[minority:], minority)
 	default:
-		shuffled, count := g.chooseNames(g.coordinators, len(g.coordinators)), 1+g.IntN(minority)
-		fault.Targets, fault.Peers, fault.TargetsLeader = shuffled[:count], shuffled[count:], g.IntN(3) > 0
+		shuffled := g.chooseNames(g.coordinators, len(g.coordinators))
+		count := 1 + g.IntN(minority)
+		fault.Targets = shuffled[:count]
+		fault.Peers = shuffled[count:]
+		fault.TargetsLeader = g.IntN(3) > 0
 		if fault.Kind == KindPartition && g.IntN(3) == 0 {
 			fault.Peers = fault.Peers[:1] // The others reach both sides.
 		}
@@ -281,14 +295,17 @@ func (g *generator) targetCoordinators(fault *Fault) {
 func (g *generator) targetNodes(fault *Fault, names []string) {
 	switch fault.Kind {
 	case KindKillAll:
-		fault.Targets, fault.Duration = names, minDuration
+		fault.Targets = names
+		fault.Duration = minDuration
 	case KindMissingMount:
 		fault.Targets = g.chooseNames(names, 1)
 	case KindWipe, KindRollBack, KindUnreadableDisk:
 		count := min(1, len(g.damageableNodes))
-		fault.Targets, g.damageableNodes = g.damageableNodes[:count], g.damageableNodes[count:]
+		fault.Targets = g.damageableNodes[:count]
+		g.damageableNodes = g.damageableNodes[count:]
 	default:
 		// Two lanes together can leave fewer nodes than an upload needs.
-		fault.Targets, fault.Peers = g.chooseNames(names, 1+g.IntN(len(names)*3/4)), g.coordinators
+		fault.Targets = g.chooseNames(names, 1+g.IntN(len(names)*3/4))
+		fault.Peers = g.coordinators
 	}
 }

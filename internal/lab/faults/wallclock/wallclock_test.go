@@ -17,7 +17,8 @@ func TestOffsetShiftsOnlyTheWallClock(t *testing.T) {
 		if err = errors.Join(err, SetOffset(0)); err != nil {
 			t.Fatal(err)
 		}
-		if wall, monotonic := after.Round(0).Sub(before), after.Sub(before); (wall-offset).Abs() > tolerance || monotonic.Abs() > tolerance {
+		wall, monotonic := after.Round(0).Sub(before), after.Sub(before)
+		if (wall-offset).Abs() > tolerance || monotonic.Abs() > tolerance {
 			t.Errorf("the wall clock advanced by %s and the monotonic clock by %s, expected %s and 0", wall, monotonic, offset)
 		}
 	}

@@ -115,7 +115,8 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 			now = next
 		}
 		suspension := min(now.Sub(0)+reportDelay, TrialLimit)
-		suspensionSeconds, paidSeconds = append(suspensionSeconds, suspension.Seconds()), append(paidSeconds, paid.Seconds())
+		suspensionSeconds = append(suspensionSeconds, suspension.Seconds())
+		paidSeconds = append(paidSeconds, paid.Seconds())
 		challengeCounts = append(challengeCounts, float64(record.Passed+record.Failed))
 	}
 	return Detection{computeQuantiles(suspensionSeconds), computeQuantiles(paidSeconds), computeQuantiles(challengeCounts)}

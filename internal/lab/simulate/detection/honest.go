@@ -41,19 +41,22 @@ func (model *Model) SimulateHonestNode(
 	drawPassCount := func() int64 { return int64(random.ExpFloat64() / bitRotFraction) }
 	passesUntilFailure := drawPassCount()
 	node := &modelNode{response: RespondNotFound, drawPiece: func(schedule.Weighting) bool {
-		if passesUntilFailure--; passesUntilFailure >= 0 {
+		passesUntilFailure--
+		if passesUntilFailure >= 0 {
 			return false
 		}
 		passesUntilFailure = drawPassCount()
 		return true
 	}}
 	audits := model.newSingleAuditor(node, model.drawPieceCount(random), random)
-	record, end := audits.nodes[0].Reputation, clustertime.Time(duration)
+	record := audits.nodes[0].Reputation
+	end := clustertime.Time(duration)
 	var now clustertime.Time
 	for ; now < end && record.Status != reputation.StatusDisqualified; now = audits.getNextRoundTime(now) {
 		if now >= node.silentUntil {
 			delay, outageDuration := population.DrawOutage(random)
-			node.silentFrom, node.silentUntil = now.Add(delay), now.Add(delay+outageDuration)
+			node.silentFrom = now.Add(delay)
+			node.silentUntil = now.Add(delay + outageDuration)
 			result.Outages++
 		}
 		if record.Score == 0 && len(record.Pending) == 0 && !record.IsSuspended() && now < node.silentFrom {
@@ -72,6 +75,7 @@ func (model *Model) SimulateHonestNode(
 	if record.Status == reputation.StatusDisqualified {
 		result.Disqualifications++
 	}
-	result.NodeYears, result.FailedChallenges = float64(min(now, end))/float64(population.Year), record.Failed
+	result.NodeYears = float64(min(now, end)) / float64(population.Year)
+	result.FailedChallenges = record.Failed
 	return result
 }

@@ -55,7 +55,8 @@ func (node *modelNode) answerChallenge(challenge *reputation.Challenge, now clus
 		return reputation.OutcomeNotFound
 	case node.response == RespondOffline:
 		// The other requests of this round are still answered.
-		node.silentFrom, node.silentUntil = now+1, now.Add(evasionDuration)
+		node.silentFrom = now + 1
+		node.silentUntil = now.Add(evasionDuration)
 	}
 	return reputation.OutcomeUnanswered
 }
@@ -102,7 +103,8 @@ func (audits *auditor) runRound(now clustertime.Time) []schedule.Weighting {
 	}
 	for index := range round.Repeats {
 		repeat := &round.Repeats[index]
-		record, attempt := audits.nodes[repeat.Alias].Reputation, audits.makeAttempt(repeat.Alias, &repeat.Challenge, now)
+		record := audits.nodes[repeat.Alias].Reputation
+		attempt := audits.makeAttempt(repeat.Alias, &repeat.Challenge, now)
 		attempt.Outcome = record.ClassifyRetry(audits.policy, repeat.Challenge.ID, attempt)
 		record.RecordRepeat(audits.policy, repeat.Challenge.ID, attempt)
 	}

@@ -40,8 +40,14 @@ func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	result, err := Run(t.Context(), Options{
-		Settings: values, NodeCount: 1000, SampleCount: 5000, SegmentCount: 5000, PieceBytes: pieceBytes, Duration: 24 * time.Hour,
-		HasIdealNodes: true, DrawInitialHealth: func(*rand.Rand) int { return 52 },
+		Settings:          values,
+		NodeCount:         1000,
+		SampleCount:       5000,
+		SegmentCount:      5000,
+		PieceBytes:        pieceBytes,
+		Duration:          24 * time.Hour,
+		HasIdealNodes:     true,
+		DrawInitialHealth: func(*rand.Rand) int { return 52 },
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -170,7 +170,8 @@ func (run *comparison) measureStorm(ctx context.Context) error {
 		histogram[assessor.AssessRecord(segment).Counts.Health]++
 		run.pieceBytes = float64(segment.GetPieceSize())
 	})
-	if err = errors.Join(err, run.Admin.SetSettings(ctx, map[string]string{settings.RepairPaused.GetName(): "false"})); err != nil {
+	err = errors.Join(err, run.Admin.SetSettings(ctx, map[string]string{settings.RepairPaused.GetName(): "false"}))
+	if err != nil {
 		return err
 	}
 	return poll.WaitUntil(ctx, time.Second, func() error {
@@ -190,8 +191,15 @@ func (run *comparison) measureStorm(ctx context.Context) error {
 func (run *comparison) simulateStorm(ctx context.Context) error {
 	view, _ := run.Fleet.GetView()
 	simulated, err := durability.Run(ctx, durability.Options{
-		Seed: 1, Settings: view.Settings, NodeCount: len(run.nodes), SampleCount: segmentCount, SegmentCount: segmentCount,
-		PieceBytes: run.pieceBytes, Duration: time.Hour, HasIdealNodes: true, DrawInitialHealth: drawHealth,
+		Seed:              1,
+		Settings:          view.Settings,
+		NodeCount:         len(run.nodes),
+		SampleCount:       segmentCount,
+		SegmentCount:      segmentCount,
+		PieceBytes:        run.pieceBytes,
+		Duration:          time.Hour,
+		HasIdealNodes:     true,
+		DrawInitialHealth: drawHealth,
 	})
 	if err != nil {
 		return err
@@ -233,13 +241,17 @@ func (run *comparison) compareDetection(ctx context.Context) error {
 	view, _ := run.Fleet.GetView()
 	random := rand.New(rand.NewPCG(1, 0))
 	run.result.SimulatedChallenges = detection.NewModel(view.Settings, len(run.nodes), segmentCount, random).MeasureDetection(detection.Cheater{
-		PieceCount: totalPieceCount / cheaterCount, DroppedPercent: droppedPercent, Selection: detection.SelectRandom, Response: detection.RespondNotFound,
+		PieceCount:     totalPieceCount / cheaterCount,
+		DroppedPercent: droppedPercent,
+		Selection:      detection.SelectRandom,
+		Response:       detection.RespondNotFound,
 	}, modelTrialCount, random).Challenges
 	// A suspended node gets no new challenges, so the time of the poll does not matter.
 	return poll.WaitUntil(ctx, time.Second, func() error {
 		nodes, err := run.Admin.ListNodes(ctx)
 		for _, node := range nodes {
-			if initialCount, found := initialCounts[node.NodeID.String()]; found && node.Facts.HasAny(fleet.Suspended|fleet.Disqualified) {
+			initialCount, found := initialCounts[node.NodeID.String()]
+			if found && node.Facts.HasAny(fleet.Suspended|fleet.Disqualified) {
 				run.result.RealChallenges = append(run.result.RealChallenges, node.AuditsPassed+node.AuditsFailed-initialCount)
 				delete(initialCounts, node.NodeID.String())
 			}

@@ -104,7 +104,9 @@ func NewNetwork(t testing.TB, coordinatorCount int) *Network {
 		t.Cleanup(coordinator.Stop)
 	}
 	network.Token = jointoken.Token{
-		CoordinatorAddresses: []string{network.Coordinators[0].address}, AuthorityPEM: authority.CertificatePEM, Secret: network.state.JoinSecret,
+		CoordinatorAddresses: []string{network.Coordinators[0].address},
+		AuthorityPEM:         authority.CertificatePEM,
+		Secret:               network.state.JoinSecret,
 	}.Encode()
 	return network
 }

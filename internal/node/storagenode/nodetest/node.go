@@ -82,7 +82,9 @@ func (node *Node) Start(t testing.TB, options storagenode.Options) (stop func())
 	t.Cleanup(stop)
 	node.pool.Close()
 	node.pool = piecerpc.NewPool(piecerpc.PoolConfig{})
-	testcheck.WaitUntil(t, "the node accepts connections", func() bool { return t.Failed() || node.pool.Connect(ctx, node.Node) == nil })
+	testcheck.WaitUntil(t, "the node accepts connections", func() bool {
+		return t.Failed() || node.pool.Connect(ctx, node.Node) == nil
+	})
 	return stop
 }
 
@@ -123,8 +125,12 @@ func (node *Node) NewSegmentPut(t testing.TB, id ids.SegmentID, plaintextSize in
 	piece := encoded.Pieces[pieceNumber]
 	return piecerpc.PutItem{
 		Order: node.SignOrder(order.Order{
-			Action: order.ActionPut, Piece: ids.PieceID{Segment: id, Number: pieceNumber}, SizeLimit: uint32(len(piece.Data)),
-			Expiry: StartTime.Add(orderLifetime), CommitDeadline: CommitDeadline, KeyVersion: 1,
+			Action:         order.ActionPut,
+			Piece:          ids.PieceID{Segment: id, Number: pieceNumber},
+			SizeLimit:      uint32(len(piece.Data)),
+			Expiry:         StartTime.Add(orderLifetime),
+			CommitDeadline: CommitDeadline,
+			KeyVersion:     1,
 		}),
 		Root: encoded.Root, ShareSize: segment.ShareSize, Path: piece.Path, Data: piece.Data,
 	}
@@ -132,7 +138,8 @@ func (node *Node) NewSegmentPut(t testing.TB, id ids.SegmentID, plaintextSize in
 
 // NewGet returns a valid get of the whole piece of put.
 func (node *Node) NewGet(put piecerpc.PutItem) piecerpc.GetItem {
-	put.Order.Action, put.Order.CommitDeadline = order.ActionGet, 0
+	put.Order.Action = order.ActionGet
+	put.Order.CommitDeadline = 0
 	return piecerpc.GetItem{Order: node.SignOrder(put.Order)}
 }
 
@@ -173,7 +180,8 @@ func (node *Node) GetPiece(t testing.TB, item piecerpc.GetItem) piecerpc.GetResu
 func (node *Node) VerifyStripes(t testing.TB, put piecerpc.PutItem, stripes merkle.StripeRange) error {
 	t.Helper()
 	item := node.NewGet(put)
-	item.FirstStripe, item.StripeCount = uint32(stripes.First), uint32(stripes.Count)
+	item.FirstStripe = uint32(stripes.First)
+	item.StripeCount = uint32(stripes.Count)
 	result := node.GetPiece(t, item)
 	if result.Status != piecerpc.StatusOK {
 		return fmt.Errorf("get of piece %s has status %q", put.Order.Piece, result.Status)

@@ -40,8 +40,11 @@ func (reports *fakeReports) GetShardReport(_ context.Context, request *repairpb.
 	histogram := make([]uint64, 81)
 	histogram[50+request.Shard], histogram[80] = 1, 9
 	return &repairpb.ShardReport{
-		SegmentCount: 10, BelowThreshold: 1, HealthHistogram: histogram, Repair: &repairpb.RepairStatus{Queued: 1, SegmentsRepaired: 2},
-		Nodes: &repairpb.NodeUsage{PieceCounts: []uint64{0, 10}, PieceBytes: []uint64{0, 100}},
+		SegmentCount:    10,
+		BelowThreshold:  1,
+		HealthHistogram: histogram,
+		Repair:          &repairpb.RepairStatus{Queued: 1, SegmentsRepaired: 2},
+		Nodes:           &repairpb.NodeUsage{PieceCounts: []uint64{0, 10}, PieceBytes: []uint64{0, 100}},
 	}, nil
 }
 
@@ -59,7 +62,8 @@ func startCluster(t *testing.T) (*controltest.Cluster, *fakeReports) {
 		repairpb.RegisterReportServiceServer(registrar, reports)
 		auditpb.RegisterAuditAdminServer(registrar, reports)
 	}})
-	identity, directory := controltest.Must(pki.IssueCertificate(cluster.Authority, pki.RoleAdmin, "admin", time.Now())), t.TempDir()
+	identity := controltest.Must(pki.IssueCertificate(cluster.Authority, pki.RoleAdmin, "admin", time.Now()))
+	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"ca.pem":     string(cluster.Authority.CertificatePEM),
 		"admin.pem":  string(identity.CertificatePEM) + string(identity.KeyPEM),
@@ -108,7 +112,10 @@ func TestStatusAndNodesSumAllShardsOrNone(t *testing.T) {
 	cluster, reports := startCluster(t)
 	token := controltest.Must(jointoken.Parse(expectOutput(t, "token create --region north")))
 	controltest.Must(control.ProposeCore(t.Context(), cluster.Group, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-		NodeId: make([]byte, 32), TokenDigest: control.DigestJoinSecret(token.Secret), Address: cluster.Leader.Address, ObservedIp: "127.0.0.1",
+		NodeId:      make([]byte, 32),
+		TokenDigest: control.DigestJoinSecret(token.Secret),
+		Address:     cluster.Leader.Address,
+		ObservedIp:  "127.0.0.1",
 	}}}))
 	expectOutput(t, "status --json", `"total": 30`, `"below_threshold": 3`, `"unrecoverable": 0`, `"min_health": 50`, `"health_histogram"`,
 		`"online": 1`, `"exited": 0`, `"queued": 3`, `"segments_repaired": 6`, `"leads_control": true`, `"shards_led": 3`)
@@ -138,7 +145,8 @@ func TestManagementCommands(t *testing.T) {
 	expectOutput(t, "account list --json", `"quota_bytes": 5000000000`)
 
 	var key admin.Key
-	if err := json.Unmarshal([]byte(expectOutput(t, "key create acme --read-only --bucket photos --json")), &key); err != nil || len(key.SecretKey) != 40 {
+	err := json.Unmarshal([]byte(expectOutput(t, "key create acme --read-only --bucket photos --json")), &key)
+	if err != nil || len(key.SecretKey) != 40 {
 		t.Fatalf("key has a secret of %d characters and error %v, expected 40", len(key.SecretKey), err)
 	}
 	expectOutput(t, "key rotate --grace 0s "+key.AccessKey, "Secret key:")

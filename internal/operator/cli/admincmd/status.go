@@ -42,7 +42,9 @@ func newStatusCommand() *cobra.Command {
 }
 
 func writeStatus(output io.Writer, status admin.Status) {
-	segments, nodes, repair := "unknown", "unknown", "unknown"
+	segments := "unknown"
+	nodes := "unknown"
+	repair := "unknown"
 	if summary := status.Segments; summary != nil {
 		segments = fmt.Sprintf("%d total, %d below the threshold, %d unrecoverable, lowest health %d",
 			summary.Total, summary.BelowThreshold, summary.Unrecoverable, summary.MinHealth)

@@ -18,7 +18,9 @@ import (
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
 	command := adminaction.Bind(&cobra.Command{
-		Use: "backup DIR", Short: "Copy the metadata of the running cluster to an empty or new directory", Args: cobra.ExactArgs(1),
+		Use:   "backup DIR",
+		Short: "Copy the metadata of the running cluster to an empty or new directory",
+		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, invocation adminaction.Invocation) (backup.Manifest, error) {
 		return backup.Create(ctx, invocation.Router, invocation.AuthorityPEM, invocation.Arguments[0])
 	}, func(output io.Writer, manifest backup.Manifest) {

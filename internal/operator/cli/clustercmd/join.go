@@ -79,7 +79,8 @@ func (options joinOptions) planBundle(authority *clustersetup.Authority) (cluste
 		bundle.Listen = defaultHTTPSListen
 		bundle.HTTPS, err = readKeyPair(options.certificateFile, options.keyFile)
 	}
-	bundle.Listen, bundle.MetricsListen = cmp.Or(options.listen, bundle.Listen), cmp.Or(options.metricsListen, bundle.MetricsListen)
+	bundle.Listen = cmp.Or(options.listen, bundle.Listen)
+	bundle.MetricsListen = cmp.Or(options.metricsListen, bundle.MetricsListen)
 	bundle.Domain = options.domain
 	return bundle, err
 }

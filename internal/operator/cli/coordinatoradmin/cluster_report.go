@@ -72,7 +72,9 @@ func newClusterReport(answers []*pb.ReplicationStatus) clusterReport {
 
 func (cluster clusterReport) checkMembers(names []string) error {
 	for _, name := range names {
-		if !slices.ContainsFunc(cluster.membership.Members, func(member *pb.Member) bool { return member.Name == name }) {
+		if !slices.ContainsFunc(cluster.membership.Members, func(member *pb.Member) bool {
+			return member.Name == name
+		}) {
 			return fmt.Errorf("coordinator %q is not a member", name)
 		}
 	}
@@ -102,7 +104,9 @@ func (cluster clusterReport) checkSafeToStop(names []string) error {
 		return err
 	}
 	for id, group := range cluster.groups {
-		remaining := slices.DeleteFunc(cluster.listActiveVoters(id), func(name string) bool { return slices.Contains(names, name) })
+		remaining := slices.DeleteFunc(cluster.listActiveVoters(id), func(name string) bool {
+			return slices.Contains(names, name)
+		})
 		if quorumSize := len(group.Voters)/2 + 1; len(remaining) < quorumSize {
 			return fmt.Errorf("group %s needs %d of its voters (%s), and would keep %d",
 				ids.GroupID(id), quorumSize, strings.Join(group.Voters, ", "), len(remaining))

@@ -51,7 +51,9 @@ func newRemoveCommand() *cobra.Command {
 
 func newReplaceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "replace OLD NEW HOST:PORT", Short: "Give the replicas of OLD to NEW; with equal names, change the address", Args: cobra.ExactArgs(3),
+		Use:   "replace OLD NEW HOST:PORT",
+		Short: "Give the replicas of OLD to NEW; with equal names, change the address",
+		Args:  cobra.ExactArgs(3),
 	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Replace_{

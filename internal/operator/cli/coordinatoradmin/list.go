@@ -72,8 +72,14 @@ func buildListing(current clusterReport) listing {
 	}
 	for id, group := range current.groups {
 		result.Groups = append(result.Groups, groupRow{
-			Name: ids.GroupID(id).String(), Leader: group.Leader, Term: group.Term, AppliedIndex: group.AppliedIndex,
-			Voters: append([]string{}, group.Voters...), ActiveVoters: current.listActiveVoters(id), Learners: group.Learners, WaitReason: group.WaitReason,
+			Name:         ids.GroupID(id).String(),
+			Leader:       group.Leader,
+			Term:         group.Term,
+			AppliedIndex: group.AppliedIndex,
+			Voters:       append([]string{}, group.Voters...),
+			ActiveVoters: current.listActiveVoters(id),
+			Learners:     group.Learners,
+			WaitReason:   group.WaitReason,
 		})
 	}
 	return result
@@ -83,7 +89,8 @@ func buildCoordinatorRow(current clusterReport, member *pb.Member) coordinatorRo
 	row := coordinatorRow{Name: member.Name, Address: member.Address, IsSafeToStop: current.checkSafeToStop([]string{member.Name}) == nil}
 	report := current.reports[member.Name]
 	if report != nil {
-		row.FeatureVersion, row.WaitReason = report.FeatureVersion, findWaitReason(report)
+		row.FeatureVersion = report.FeatureVersion
+		row.WaitReason = findWaitReason(report)
 		row.Problems = report.Problems
 	}
 	switch {

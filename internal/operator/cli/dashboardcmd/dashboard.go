@@ -57,7 +57,8 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 		if err != nil {
 			return fmt.Errorf("load --tls-certificate %s and --tls-key %s: %w", flags.certificateFile, flags.keyFile, err)
 		}
-		scheme, certificate = "https", &loaded
+		scheme = "https"
+		certificate = &loaded
 	}
 	listener, err := dashboard.Listen(flags.listenAddress, certificate)
 	if err != nil {

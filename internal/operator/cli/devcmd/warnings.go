@@ -18,7 +18,8 @@ func listWarnings(flags *pflag.FlagSet, processes []devcluster.Process) (warning
 	}
 	for _, role := range []devcluster.Role{devcluster.RoleNode, devcluster.RoleCoordinator, devcluster.RoleWorker, devcluster.RoleGateway} {
 		name := string(role) + "s"
-		if requestedCount, err := flags.GetInt(name); err == nil && flags.Changed(name) && requestedCount != processCounts[role] {
+		requestedCount, err := flags.GetInt(name)
+		if err == nil && flags.Changed(name) && requestedCount != processCounts[role] {
 			warnings = append(warnings, fmt.Sprintf("--%s %d is ignored, because the existing cluster has %d; use another --dir for a new size",
 				name, requestedCount, processCounts[role]))
 		}

@@ -46,7 +46,9 @@ type Pass struct {
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
 	run := adminaction.Bind(&cobra.Command{
-		Use: "run", Short: "Build the filters of every shard now; nodes then fetch them within a few heartbeats", Args: cobra.NoArgs,
+		Use:   "run",
+		Short: "Build the filters of every shard now; nodes then fetch them within a few heartbeats",
+		Args:  cobra.NoArgs,
 	}, runCycle, writeStatus)
 	adminaction.SetDefaultTimeout(run, 24*time.Hour)
 	status := adminaction.Bind(&cobra.Command{Use: "status", Short: "Show the last cycle and when the next is due", Args: cobra.NoArgs},
@@ -74,16 +76,26 @@ func callLeader[Request any](ctx context.Context, coordinators *router.Router, r
 		return Status{}, err
 	}
 	status := Status{
-		Paused: response.IsPaused, Running: response.IsRunning, Generation: response.LastCycle.GetGeneration(),
-		NextCycleAt: clustertime.Time(response.NextCycleAt).ToUTC(), WithheldNodes: response.WithheldNodeCount, Shards: []Pass{},
+		Paused:        response.IsPaused,
+		Running:       response.IsRunning,
+		Generation:    response.LastCycle.GetGeneration(),
+		NextCycleAt:   clustertime.Time(response.NextCycleAt).ToUTC(),
+		WithheldNodes: response.WithheldNodeCount,
+		Shards:        []Pass{},
 	}
 	if status.Generation > 0 {
 		status.CompletedAt = clustertime.Time(response.LastCycle.CompletedAt).ToUTC()
 	}
 	for shard, pass := range response.LastCycle.GetPasses() {
 		status.Shards = append(status.Shards, Pass{
-			Shard: shard, Segments: pass.SegmentCount, Pieces: pass.PieceCount, Filters: pass.FilterCount, FilterBytes: pass.FilterBytes,
-			Ranges: pass.RangeCount, DurationSeconds: time.Duration(pass.DurationNanos).Seconds(), Error: pass.Error,
+			Shard:           shard,
+			Segments:        pass.SegmentCount,
+			Pieces:          pass.PieceCount,
+			Filters:         pass.FilterCount,
+			FilterBytes:     pass.FilterBytes,
+			Ranges:          pass.RangeCount,
+			DurationSeconds: time.Duration(pass.DurationNanos).Seconds(),
+			Error:           pass.Error,
 		})
 	}
 	return status, nil

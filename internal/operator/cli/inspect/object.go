@@ -76,7 +76,10 @@ func inspectObject(ctx context.Context, cluster cluster, arguments []string) (ob
 			location.group,
 			shardpb.InspectionClient.GetObjectSegments,
 			&shardpb.GetObjectSegmentsRequest{
-				BucketId: uint64(location.bucket), Key: location.key, Offset: page.GetNextOffset(), Version: page.GetVersion(),
+				BucketId: uint64(location.bucket),
+				Key:      location.key,
+				Offset:   page.GetNextOffset(),
+				Version:  page.GetVersion(),
 			},
 		)
 		if err != nil {

@@ -24,7 +24,8 @@ func newReconcileCommand() *cobra.Command {
 	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
 		config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
 		defer stop()
-		if result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread); err == nil && result.UncheckedPieces > 0 {
+		result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread)
+		if err == nil && result.UncheckedPieces > 0 {
 			err = fmt.Errorf("%d pieces were adopted and %d marked lost, but %d could not be read, "+
 				"and their nodes may fail audits: repeat when they are online, or pass --mark-unread",
 				result.AdoptedPieces, result.MarkedPieces, result.UncheckedPieces)

@@ -62,7 +62,9 @@ func (selected selection) setSuspensions(
 	if suspends {
 		verb = "Suspended"
 		// This includes nodes that a verdict has suspended, whose disqualification it prevents.
-		members = admin.FilterMembers(selected.members, func(member admin.Member) bool { return !member.Facts.IsFinal() })
+		members = admin.FilterMembers(selected.members, func(member admin.Member) bool {
+			return !member.Facts.IsFinal()
+		})
 	}
 	var changedCount atomic.Int64
 	var calls errgroup.Group

@@ -50,7 +50,9 @@ func newBucketCommand(name, description string, operation func(context.Context, 
 			if err != nil {
 				return err
 			}
-			return withClient(func(cluster *client.Client) error { return operation(command.Context(), cluster, bucket) })
+			return withClient(func(cluster *client.Client) error {
+				return operation(command.Context(), cluster, bucket)
+			})
 		},
 	}
 }

@@ -128,14 +128,18 @@ func (copier *copier) uploadDirectory(ctx context.Context, directory string, des
 	if _, err := copier.cluster.GetBucket(ctx, destination.bucket); err != nil {
 		return err
 	}
-	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) { return measureDirectory(ctx, directory) })
+	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) {
+		return measureDirectory(ctx, directory)
+	})
 	return copier.finishTransfers(fs.WalkDir(os.DirFS(directory), ".", func(name string, file fs.DirEntry, err error) error {
 		path := filepath.Join(directory, filepath.FromSlash(name))
 		switch {
 		case err != nil:
 			copier.progress.reportFailure(fmt.Errorf("read %s: %w", path, err))
 		case file.Type().IsRegular():
-			copier.startTransfer(ctx, func() error { return copier.uploadFile(ctx, path, destination.appendName(name)) })
+			copier.startTransfer(ctx, func() error {
+				return copier.uploadFile(ctx, path, destination.appendName(name))
+			})
 		case !file.IsDir():
 			copier.progress.printLine(fmt.Sprintf("skipped %s: not a regular file", path))
 		}
@@ -158,7 +162,9 @@ func (copier *copier) copyPrefix(ctx context.Context, source, destination remote
 
 // transferObjects runs transfer for each object under prefix, with the rest of its key.
 func (copier *copier) transferObjects(ctx context.Context, prefix remotePath, transfer func(name string, object client.Object) error) error {
-	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) { return measurePrefix(ctx, copier.cluster, prefix) })
+	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) {
+		return measurePrefix(ctx, copier.cluster, prefix)
+	})
 	objectCount := 0
 	for page, err := range copier.cluster.ListPages(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}) {
 		if err != nil {
@@ -166,7 +172,9 @@ func (copier *copier) transferObjects(ctx context.Context, prefix remotePath, tr
 		}
 		objectCount += len(page.Objects)
 		for _, object := range page.Objects {
-			copier.startTransfer(ctx, func() error { return transfer(strings.TrimPrefix(object.Key, prefix.key), object) })
+			copier.startTransfer(ctx, func() error {
+				return transfer(strings.TrimPrefix(object.Key, prefix.key), object)
+			})
 		}
 	}
 	if objectCount == 0 && prefix.key != "" {

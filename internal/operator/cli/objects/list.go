@@ -139,7 +139,8 @@ func (printer *entryPrinter) finish() error {
 }
 
 func (listed entry) formatLine() string {
-	name, modifiedAt := quoteIfUnprintable(listed.Name), listed.ModifiedAt.Local().Format(time.DateTime)
+	name := quoteIfUnprintable(listed.Name)
+	modifiedAt := listed.ModifiedAt.Local().Format(time.DateTime)
 	switch listed.Type {
 	case bucketEntry:
 		return fmt.Sprintf("%s  %s", modifiedAt, name)

@@ -20,7 +20,8 @@ func requireEntryCount(t *testing.T, directory string, expected int) {
 func TestWriteFileStaysInsideDirectory(t *testing.T) {
 	parent := t.TempDir()
 	directory, sibling := filepath.Join(parent, "target"), filepath.Join(parent, "sibling")
-	if err := errors.Join(os.Mkdir(directory, 0o700), os.Mkdir(sibling, 0o700), os.Symlink(sibling, filepath.Join(directory, "link"))); err != nil {
+	err := errors.Join(os.Mkdir(directory, 0o700), os.Mkdir(sibling, 0o700), os.Symlink(sibling, filepath.Join(directory, "link")))
+	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range []string{"../sibling/file", "a/../../file", filepath.Join(sibling, "file"), "link/file", "link/a/file", "a//b", ".", "..", ""} {
@@ -39,7 +40,8 @@ func TestWriteFileStaysInsideDirectory(t *testing.T) {
 func TestWriteFileReplacesAtomically(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "a", "file")
-	if err := errors.Join(writeFile(directory, "a/file", strings.NewReader("first")), os.Chmod(path, 0o600)); err != nil {
+	err := errors.Join(writeFile(directory, "a/file", strings.NewReader("first")), os.Chmod(path, 0o600))
+	if err != nil {
 		t.Fatal(err)
 	}
 	failing := io.MultiReader(strings.NewReader("partial"), iotest.ErrReader(io.ErrUnexpectedEOF))

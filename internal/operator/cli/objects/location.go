@@ -62,7 +62,9 @@ func (path remotePath) getBaseName() string { return path.key[strings.LastIndex(
 
 // quoteIfUnprintable keeps control characters in a key from reaching the terminal.
 func quoteIfUnprintable(text string) string {
-	if strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) }) {
+	if strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(character rune) bool {
+		return !unicode.IsPrint(character)
+	}) {
 		return strconv.Quote(text)
 	}
 	return text

@@ -140,8 +140,10 @@ func (progress *progress) runRenderLoop() {
 }
 
 func (progress *progress) formatStatus() string {
-	byteCount, elapsed := progress.byteCount.Load(), time.Since(progress.startedAt)
-	files, size := fmt.Sprint(progress.fileCount.Load()), humanize.Bytes(uint64(byteCount))
+	byteCount := progress.byteCount.Load()
+	elapsed := time.Since(progress.startedAt)
+	files := fmt.Sprint(progress.fileCount.Load())
+	size := humanize.Bytes(uint64(byteCount))
 	if total := progress.total.Load(); total != nil && total.byteCount > 0 {
 		files += fmt.Sprintf(" of %d", total.fileCount)
 		size += fmt.Sprintf(" of %s (%d%%)", humanize.Bytes(uint64(total.byteCount)), 100*byteCount/total.byteCount)

@@ -24,7 +24,8 @@ func TestProgressShowsTheFractionOfADirectory(t *testing.T) {
 	progress.total.Store(&total)
 	progress.fileCount.Add(1)
 	progress.byteCount.Add(1000)
-	if actual, expected := progress.formatStatus(), "Files copied: 1 of 2, 1.0 kB of 4.0 kB (25%)"; !strings.HasPrefix(actual, expected) {
+	actual, expected := progress.formatStatus(), "Files copied: 1 of 2, 1.0 kB of 4.0 kB (25%)"
+	if !strings.HasPrefix(actual, expected) {
 		t.Errorf("status is %q, expected the prefix %q", actual, expected)
 	}
 }

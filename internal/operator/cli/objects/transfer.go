@@ -82,12 +82,14 @@ func (copier *copier) downloadToPath(ctx context.Context, source remotePath, des
 		return err
 	case err != nil && strings.HasSuffix(filepath.ToSlash(destination), "/"), err == nil && info.IsDir():
 	case err != nil:
-		directory, name = filepath.Dir(destination), filepath.Base(destination)
+		directory = filepath.Dir(destination)
+		name = filepath.Base(destination)
 	case info.Mode().IsRegular():
 		if destination, err = filepath.EvalSymlinks(destination); err != nil {
 			return err
 		}
-		directory, name = filepath.Dir(destination), filepath.Base(destination)
+		directory = filepath.Dir(destination)
+		name = filepath.Base(destination)
 	default:
 		device, err := os.OpenFile(destination, os.O_WRONLY, 0)
 		if err != nil {

@@ -79,7 +79,8 @@ func GetBinaryDirectory(t testing.TB) string {
 // NewShape returns the default shape with nodeCount nodes and 4 shards.
 func NewShape(nodeCount int) devcluster.Shape {
 	shape := devcluster.DefaultShape
-	shape.NodeCount, shape.ShardCount = nodeCount, 4
+	shape.NodeCount = nodeCount
+	shape.ShardCount = 4
 	return shape
 }
 

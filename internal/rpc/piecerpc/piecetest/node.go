@@ -222,14 +222,15 @@ func (node *Node) putItem(item *piecerpc.PutItem, behavior Behavior) piecerpc.Pu
 		return piecerpc.PutResult{Status: piecerpc.StatusInvalidOrder}
 	}
 	geometry := merkle.Geometry{PieceLength: len(item.Data), ShareSize: int(item.ShareSize)}
-	if _, err := merkle.VerifyPiece(
+	_, err := merkle.VerifyPiece(
 		nil,
 		item.Root,
 		geometry,
 		item.Order.Piece.Number,
 		item.Data,
 		item.Path,
-	); err != nil {
+	)
+	if err != nil {
 		return piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
 	}
 	result := piecerpc.PutResult{Status: piecerpc.StatusOK, Receipt: order.Receipt{
