@@ -26,7 +26,7 @@ func (a hostAdapter) WriteLog(write consensus.LogWrite) {
 	a.host.newLogWrites = append(a.host.newLogWrites, write)
 }
 
-func (a hostAdapter) Apply(task consensus.ApplyTask) { a.host.groups[task.Group].applyTasks <- task }
+func (a hostAdapter) Apply(task consensus.ApplyTask) { a.host.queueApply(task) }
 
 func (a hostAdapter) SendSnapshot(member string, header *pb.SnapshotHeader) {
 	a.host.snapshotSends.Push(snapshotSend{member, header})

@@ -1,45 +1,15 @@
 package replication
 
 import (
-	"context"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
-
-// followerApplyInterval lets a shard's follower, which nothing reads, apply several entries
-// in one transaction. It adds at most twice this time to a failover.
-const followerApplyInterval = 20 * time.Millisecond
-
-func (g *hostedGroup) runApply(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case task := <-g.applyTasks:
-			if g.isShardFollower() {
-				time.Sleep(followerApplyInterval)
-			}
-			result, err := g.executeTask(task)
-			if err != nil {
-				return fmt.Errorf("group %s: %w", g.id, err)
-			}
-			g.host.updateNode(func(node *consensus.Node) { node.FinishApply(g.id, result) })
-		}
-	}
-}
-
-func (g *hostedGroup) isShardFollower() bool {
-	leader := g.view.Load().Leader
-	return g.id != ids.ControlGroup && leader != "" && leader != g.host.config.Name
-}
 
 func (g *hostedGroup) executeTask(task consensus.ApplyTask) (consensus.ApplyResult, error) {
 	if task.Install != nil {

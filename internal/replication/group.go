@@ -25,8 +25,8 @@ type hostedGroup struct {
 	id           ids.GroupID
 	store        *storage.GroupStore
 	stateMachine StateMachine
-	// applyTasks never blocks the node, which issues one task at a time.
-	applyTasks   chan consensus.ApplyTask
+	// applyBatches receives the batches that start with a task of this group.
+	applyBatches chan []consensus.ApplyTask
 	leadership   *Leadership
 	view         atomic.Pointer[consensus.View]
 	appliedState atomic.Pointer[pb.AppliedState]
@@ -55,7 +55,7 @@ func (f *future) complete(result any, err error) {
 func newHostedGroup(host *Host, id ids.GroupID) *hostedGroup {
 	group := &hostedGroup{
 		host: host, id: id, store: host.disk.state.GetGroup(id), stateMachine: host.config.NewStateMachine(id),
-		applyTasks: make(chan consensus.ApplyTask, 1), leadership: NewLeadership(),
+		applyBatches: make(chan []consensus.ApplyTask, 1), leadership: NewLeadership(),
 	}
 	group.view.Store(&consensus.View{})
 	return group

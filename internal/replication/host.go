@@ -37,7 +37,7 @@ const (
 // Host runs the local replicas of all groups. It implements Groups.
 //
 // The protocol is a consensus.Node behind a mutex that is never held across I/O.
-// One goroutine syncs the log of all groups, and one per group applies entries.
+// One goroutine syncs the log of all groups, and up to one per group applies entries.
 type Host struct {
 	config    Config
 	disk      *disk
@@ -48,9 +48,10 @@ type Host struct {
 	// majorityClock is a fitness.ClockOrigin.
 	majorityClock atomic.Int64
 
-	requests      *batchqueue.Queue[func(*consensus.Node)]
-	logWrites     *batchqueue.Queue[consensus.LogWrite]
-	snapshotSends *batchqueue.Queue[snapshotSend]
+	requests        *batchqueue.Queue[func(*consensus.Node)]
+	logWrites       *batchqueue.Queue[consensus.LogWrite]
+	followerApplies *batchqueue.Queue[consensus.ApplyTask]
+	snapshotSends   *batchqueue.Queue[snapshotSend]
 	// unflushedBytes counts the entries applied since the last flush.
 	unflushedBytes atomic.Int64
 	flushRequests  chan struct{}
@@ -64,7 +65,9 @@ type Host struct {
 	isStopped bool
 	// newLogWrites collects the writes of one updateNode, so that they share a sync.
 	newLogWrites []consensus.LogWrite
-	diskSpace    DiskSpace
+	// newApplies collects the tasks of one updateNode for which requests may wait.
+	newApplies []consensus.ApplyTask
+	diskSpace  DiskSpace
 	// membership is the version that the transport's peers were taken from.
 	membership *pb.Membership
 	// usesConfiguredAddress has the arguments of ResolveAddressConflict.
@@ -85,10 +88,11 @@ func Open(config Config) (*Host, error) {
 	}
 	h := &Host{
 		config: config, disk: disk, startTime: time.Now(),
-		requests:      batchqueue.NewPaced[func(*consensus.Node)](requestInterval),
-		logWrites:     batchqueue.New[consensus.LogWrite](),
-		snapshotSends: batchqueue.New[snapshotSend](),
-		flushRequests: make(chan struct{}, 1), stopped: make(chan struct{}),
+		requests:        batchqueue.NewPaced[func(*consensus.Node)](requestInterval),
+		logWrites:       batchqueue.New[consensus.LogWrite](),
+		followerApplies: batchqueue.NewPaced[consensus.ApplyTask](followerApplyInterval),
+		snapshotSends:   batchqueue.New[snapshotSend](),
+		flushRequests:   make(chan struct{}, 1), stopped: make(chan struct{}),
 		usesConfiguredAddress: map[AddressConflict]bool{},
 	}
 	h.transport = transport.New(transport.Config{
@@ -153,11 +157,12 @@ func (h *Host) Run(ctx context.Context) error {
 	tasks.Go(func() error { return h.runTicks(ctx) })
 	tasks.Go(func() error { return h.requests.Consume(ctx, h.submitRequests) })
 	tasks.Go(func() error { return h.logWrites.Consume(ctx, h.syncLog) })
+	tasks.Go(func() error { return h.runFollowerApplies(ctx) })
 	tasks.Go(func() error { return h.runFlushes(ctx) })
 	tasks.Go(func() error { return h.runDiskSpaceChecks(ctx) })
 	tasks.Go(func() error { return h.runSnapshotSends(ctx) })
 	for _, group := range h.groups {
-		tasks.Go(func() error { return group.runApply(ctx) })
+		tasks.Go(func() error { return h.runApplyBatches(ctx, group.applyBatches) })
 	}
 	return h.disk.runUntilFailure(tasks.Wait)
 }
@@ -218,6 +223,9 @@ func (h *Host) updateNode(update func(*consensus.Node)) {
 	h.logWrites.Push(h.newLogWrites...)
 	clear(h.newLogWrites)
 	h.newLogWrites = h.newLogWrites[:0]
+	h.dispatchApplies(h.newApplies)
+	clear(h.newApplies)
+	h.newApplies = h.newApplies[:0]
 }
 
 // updatePeers requires h.mutex.

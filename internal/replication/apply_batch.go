@@ -1,0 +1,96 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+)
+
+// One goroutine applies the small tasks of several shards in a row. They share its wake-up, the
+// processor's caches and one update of the node; see journal/coordinator-cost.md.
+const (
+	// followerApplyInterval is the period in which a busy host collects the tasks of the shards
+	// that it follows, which nothing reads. It adds at most twice this time to a failover.
+	followerApplyInterval = 20 * time.Millisecond
+	// maxApplyBatchSize bounds the entries of a batch of several tasks, in bytes. It is about
+	// 16 uploads, which take a millisecond.
+	maxApplyBatchSize = 16 << 10
+)
+
+// queueApply requires h.mutex. updateNode dispatches the queued tasks.
+func (h *Host) queueApply(task consensus.ApplyTask) {
+	group := h.groups[task.Group]
+	leader := group.view.Load().Leader
+	switch {
+	case task.Group == ids.ControlGroup || task.Install != nil:
+		group.applyBatches <- []consensus.ApplyTask{task}
+	case leader == "" || leader == h.config.Name:
+		h.newApplies = append(h.newApplies, task)
+	default:
+		h.followerApplies.Push(task)
+	}
+}
+
+// dispatchApplies passes each batch to the goroutine of its first group. That never blocks,
+// because a group has one task at a time.
+func (h *Host) dispatchApplies(tasks []consensus.ApplyTask) {
+	for _, batch := range splitApplyTasks(tasks) {
+		h.groups[batch[0].Group].applyBatches <- batch
+	}
+}
+
+// splitApplyTasks copies tasks into batches. A task above maxApplyBatchSize has its own.
+func splitApplyTasks(tasks []consensus.ApplyTask) (batches [][]consensus.ApplyTask) {
+	batchSize := 0
+	for _, task := range tasks {
+		taskSize := consensus.SumEntrySizes(task.Entries)
+		if len(batches) == 0 || batchSize+taskSize > maxApplyBatchSize {
+			batches = append(batches, nil)
+			batchSize = 0
+		}
+		lastIndex := len(batches) - 1
+		batches[lastIndex] = append(batches[lastIndex], task)
+		batchSize += taskSize
+	}
+	return batches
+}
+
+func (h *Host) runFollowerApplies(ctx context.Context) error {
+	return h.followerApplies.Consume(ctx, func(tasks []consensus.ApplyTask) error {
+		h.dispatchApplies(tasks)
+		return nil
+	})
+}
+
+func (h *Host) runApplyBatches(ctx context.Context, batches <-chan []consensus.ApplyTask) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case batch := <-batches:
+			if err := h.applyBatch(batch); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (h *Host) applyBatch(batch []consensus.ApplyTask) error {
+	results := make([]consensus.ApplyResult, len(batch))
+	for index, task := range batch {
+		result, err := h.groups[task.Group].executeTask(task)
+		if err != nil {
+			return fmt.Errorf("group %s: %w", task.Group, err)
+		}
+		results[index] = result
+	}
+	h.updateNode(func(node *consensus.Node) {
+		for index, task := range batch {
+			node.FinishApply(task.Group, results[index])
+		}
+	})
+	return nil
+}
