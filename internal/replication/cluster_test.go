@@ -22,6 +22,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -136,20 +137,28 @@ func newEmptyCluster(t testing.TB, memberCount, shardCount, replicaCount int) *t
 
 func startCluster(t testing.TB, memberCount, shardCount, replicaCount int) *testCluster {
 	cluster := newEmptyCluster(t, memberCount, shardCount, replicaCount)
-	for _, member := range cluster.members {
-		testcheck.RequireNoError(t, replication.Bootstrap(member.directory, member.Name, cluster.config))
-	}
-	cluster.start(cluster.members...)
-	cluster.waitUntilRecovered()
+	cluster.bootstrapMembers(feature.Latest)
 	return cluster
+}
+
+// bootstrapMembers starts the members of an empty cluster as programs of featureVersion.
+func (c *testCluster) bootstrapMembers(featureVersion uint32) {
+	c.config.FeatureVersion = featureVersion
+	for _, member := range c.members {
+		member.featureVersion = featureVersion
+		testcheck.RequireNoError(c.t, replication.Bootstrap(member.directory, member.Name, c.config))
+	}
+	c.start(c.members...)
+	c.waitUntilRecovered()
 }
 
 func (c *testCluster) newMember() *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(c.t, err)
 	member := &testMember{
-		Member:    replication.Member{Name: fmt.Sprintf("coordinator-%d", len(c.members)), Address: listener.Addr().String()},
-		directory: filepath.Join(c.t.TempDir(), "replication"), listener: listener,
+		featureVersion: feature.Latest,
+		Member:         replication.Member{Name: fmt.Sprintf("coordinator-%d", len(c.members)), Address: listener.Addr().String()},
+		directory:      filepath.Join(c.t.TempDir(), "replication"), listener: listener,
 	}
 	go member.forwardConnections()
 	c.t.Cleanup(func() {

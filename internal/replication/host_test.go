@@ -139,7 +139,8 @@ func TestRolledBackMemberWaitsForTheOnlyOtherCopy(t *testing.T) {
 
 func TestFeatureVersionRisesWithLastUpgradeAndBlocksDowngrade(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 1, 3)
+	cluster := newEmptyCluster(t, 3, 1, 3)
+	cluster.bootstrapMembers(1)
 	for _, member := range cluster.members {
 		cluster.putAll("key", member.Name)
 		if version := cluster.members[0].host.GetFeatureVersion(1); version != 1 {

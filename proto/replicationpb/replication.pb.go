@@ -336,6 +336,8 @@ type Signal struct {
 	//	*Signal_Nomination
 	//	*Signal_Probe
 	//	*Signal_ProbeReply
+	//	*Signal_TermQuery
+	//	*Signal_TermReport
 	Kind          isSignal_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -441,6 +443,24 @@ func (x *Signal) GetProbeReply() *ProbeReply {
 	return nil
 }
 
+func (x *Signal) GetTermQuery() *TermQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Signal_TermQuery); ok {
+			return x.TermQuery
+		}
+	}
+	return nil
+}
+
+func (x *Signal) GetTermReport() *TermReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Signal_TermReport); ok {
+			return x.TermReport
+		}
+	}
+	return nil
+}
+
 type isSignal_Kind interface {
 	isSignal_Kind()
 }
@@ -473,6 +493,14 @@ type Signal_ProbeReply struct {
 	ProbeReply *ProbeReply `protobuf:"bytes,7,opt,name=probe_reply,json=probeReply,proto3,oneof"`
 }
 
+type Signal_TermQuery struct {
+	TermQuery *TermQuery `protobuf:"bytes,8,opt,name=term_query,json=termQuery,proto3,oneof"`
+}
+
+type Signal_TermReport struct {
+	TermReport *TermReport `protobuf:"bytes,9,opt,name=term_report,json=termReport,proto3,oneof"`
+}
+
 func (*Signal_Gossip) isSignal_Kind() {}
 
 func (*Signal_Poll) isSignal_Kind() {}
@@ -486,6 +514,204 @@ func (*Signal_Nomination) isSignal_Kind() {}
 func (*Signal_Probe) isSignal_Kind() {}
 
 func (*Signal_ProbeReply) isSignal_Kind() {}
+
+func (*Signal_TermQuery) isSignal_Kind() {}
+
+func (*Signal_TermReport) isSignal_Kind() {}
+
+// TermQuery confirms the reads of several groups that the sender leads. It exists from
+// feature version 2 on.
+type TermQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's Gossip.incarnation.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Orders the queries of one incarnation.
+	Sequence      uint64   `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermQuery) Reset() {
+	*x = TermQuery{}
+	mi := &file_replicationpb_replication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermQuery) ProtoMessage() {}
+
+func (x *TermQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_replication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermQuery.ProtoReflect.Descriptor instead.
+func (*TermQuery) Descriptor() ([]byte, []int) {
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TermQuery) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *TermQuery) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TermQuery) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// TermReport answers the TermQuery with the same incarnation and sequence.
+type TermReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Terms         []*ReplicaTerm         `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermReport) Reset() {
+	*x = TermReport{}
+	mi := &file_replicationpb_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermReport) ProtoMessage() {}
+
+func (x *TermReport) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermReport.ProtoReflect.Descriptor instead.
+func (*TermReport) Descriptor() ([]byte, []int) {
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TermReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *TermReport) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *TermReport) GetTerms() []*ReplicaTerm {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+type ReplicaTerm struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The replica's Configuration.epoch.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaTerm) Reset() {
+	*x = ReplicaTerm{}
+	mi := &file_replicationpb_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaTerm) ProtoMessage() {}
+
+func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaTerm.ProtoReflect.Descriptor instead.
+func (*ReplicaTerm) Descriptor() ([]byte, []int) {
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReplicaTerm) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
 
 // Gossip is the periodic report of one coordinator to every other.
 type Gossip struct {
@@ -511,7 +737,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_replicationpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +749,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_replicationpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +762,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gossip) GetIncarnation() uint64 {
@@ -615,7 +841,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_replicationpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +853,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_replicationpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +866,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupReport) GetReplicaId() uint64 {
@@ -713,7 +939,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +951,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +964,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -788,7 +1014,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1026,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1039,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -889,7 +1115,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1127,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1140,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grant) GetNonce() uint64 {
@@ -963,7 +1189,7 @@ type Nomination struct {
 
 func (x *Nomination) Reset() {
 	*x = Nomination{}
-	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1201,7 @@ func (x *Nomination) String() string {
 func (*Nomination) ProtoMessage() {}
 
 func (x *Nomination) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1214,7 @@ func (x *Nomination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nomination.ProtoReflect.Descriptor instead.
 func (*Nomination) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Nomination) GetTerm() uint64 {
@@ -1012,7 +1238,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1250,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1263,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1085,7 +1311,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1323,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1336,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Configuration) GetEpoch() uint64 {
@@ -1162,7 +1388,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1400,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1413,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetName() string {
@@ -1227,7 +1453,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1465,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1478,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Assignment) GetVoters() []string {
@@ -1277,7 +1503,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1515,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1528,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1350,7 +1576,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1588,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1601,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1442,7 +1668,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1680,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1693,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaRecord) GetReplicaId() uint64 {
@@ -1515,7 +1741,7 @@ type LogHeader struct {
 
 func (x *LogHeader) Reset() {
 	*x = LogHeader{}
-	mi := &file_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_replicationpb_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1753,7 @@ func (x *LogHeader) String() string {
 func (*LogHeader) ProtoMessage() {}
 
 func (x *LogHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_replicationpb_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1766,7 @@ func (x *LogHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHeader.ProtoReflect.Descriptor instead.
 func (*LogHeader) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogHeader) GetReplicaId() uint64 {
@@ -1606,7 +1832,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1844,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1857,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotHeader) GetGroup() uint32 {
@@ -1680,7 +1906,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_replicationpb_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1918,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_replicationpb_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1931,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_replicationpb_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotChunk) GetHello() *Hello {
@@ -1744,7 +1970,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fraft_message\x18\x03 \x01(\fR\vraftMessage\x126\n" +
-	"\x06signal\x18\x04 \x01(\v2\x1e.nimbara.replication.v1.SignalR\x06signal\"\xbd\x03\n" +
+	"\x06signal\x18\x04 \x01(\v2\x1e.nimbara.replication.v1.SignalR\x06signal\"\xc8\x04\n" +
 	"\x06Signal\x128\n" +
 	"\x06gossip\x18\x01 \x01(\v2\x1e.nimbara.replication.v1.GossipH\x00R\x06gossip\x122\n" +
 	"\x04poll\x18\x02 \x01(\v2\x1c.nimbara.replication.v1.PollH\x00R\x04poll\x12B\n" +
@@ -1756,8 +1982,27 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"nomination\x125\n" +
 	"\x05probe\x18\x06 \x01(\v2\x1d.nimbara.replication.v1.ProbeH\x00R\x05probe\x12E\n" +
 	"\vprobe_reply\x18\a \x01(\v2\".nimbara.replication.v1.ProbeReplyH\x00R\n" +
-	"probeReplyB\x06\n" +
-	"\x04kind\"\x91\x03\n" +
+	"probeReply\x12B\n" +
+	"\n" +
+	"term_query\x18\b \x01(\v2!.nimbara.replication.v1.TermQueryH\x00R\ttermQuery\x12E\n" +
+	"\vterm_report\x18\t \x01(\v2\".nimbara.replication.v1.TermReportH\x00R\n" +
+	"termReportB\x06\n" +
+	"\x04kind\"a\n" +
+	"\tTermQuery\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\x85\x01\n" +
+	"\n" +
+	"TermReport\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x129\n" +
+	"\x05terms\x18\x03 \x03(\v2#.nimbara.replication.v1.ReplicaTermR\x05terms\"l\n" +
+	"\vReplicaTerm\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x91\x03\n" +
 	"\x06Gossip\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -1897,7 +2142,7 @@ func file_replicationpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replicationpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_replicationpb_replication_proto_goTypes = []any{
 	(ReplicaState)(0),       // 0: nimbara.replication.v1.ReplicaState
 	(*Acknowledgement)(nil), // 1: nimbara.replication.v1.Acknowledgement
@@ -1905,61 +2150,67 @@ var file_replicationpb_replication_proto_goTypes = []any{
 	(*MessageBatch)(nil),    // 3: nimbara.replication.v1.MessageBatch
 	(*Envelope)(nil),        // 4: nimbara.replication.v1.Envelope
 	(*Signal)(nil),          // 5: nimbara.replication.v1.Signal
-	(*Gossip)(nil),          // 6: nimbara.replication.v1.Gossip
-	(*GroupReport)(nil),     // 7: nimbara.replication.v1.GroupReport
-	(*Poll)(nil),            // 8: nimbara.replication.v1.Poll
-	(*PollReply)(nil),       // 9: nimbara.replication.v1.PollReply
-	(*Grant)(nil),           // 10: nimbara.replication.v1.Grant
-	(*Nomination)(nil),      // 11: nimbara.replication.v1.Nomination
-	(*Replica)(nil),         // 12: nimbara.replication.v1.Replica
-	(*Configuration)(nil),   // 13: nimbara.replication.v1.Configuration
-	(*Member)(nil),          // 14: nimbara.replication.v1.Member
-	(*Assignment)(nil),      // 15: nimbara.replication.v1.Assignment
-	(*Membership)(nil),      // 16: nimbara.replication.v1.Membership
-	(*AppliedState)(nil),    // 17: nimbara.replication.v1.AppliedState
-	(*ReplicaRecord)(nil),   // 18: nimbara.replication.v1.ReplicaRecord
-	(*LogHeader)(nil),       // 19: nimbara.replication.v1.LogHeader
-	(*SnapshotHeader)(nil),  // 20: nimbara.replication.v1.SnapshotHeader
-	(*SnapshotChunk)(nil),   // 21: nimbara.replication.v1.SnapshotChunk
-	(*Probe)(nil),           // 22: nimbara.replication.v1.Probe
-	(*ProbeReply)(nil),      // 23: nimbara.replication.v1.ProbeReply
-	(*FitnessReport)(nil),   // 24: nimbara.replication.v1.FitnessReport
+	(*TermQuery)(nil),       // 6: nimbara.replication.v1.TermQuery
+	(*TermReport)(nil),      // 7: nimbara.replication.v1.TermReport
+	(*ReplicaTerm)(nil),     // 8: nimbara.replication.v1.ReplicaTerm
+	(*Gossip)(nil),          // 9: nimbara.replication.v1.Gossip
+	(*GroupReport)(nil),     // 10: nimbara.replication.v1.GroupReport
+	(*Poll)(nil),            // 11: nimbara.replication.v1.Poll
+	(*PollReply)(nil),       // 12: nimbara.replication.v1.PollReply
+	(*Grant)(nil),           // 13: nimbara.replication.v1.Grant
+	(*Nomination)(nil),      // 14: nimbara.replication.v1.Nomination
+	(*Replica)(nil),         // 15: nimbara.replication.v1.Replica
+	(*Configuration)(nil),   // 16: nimbara.replication.v1.Configuration
+	(*Member)(nil),          // 17: nimbara.replication.v1.Member
+	(*Assignment)(nil),      // 18: nimbara.replication.v1.Assignment
+	(*Membership)(nil),      // 19: nimbara.replication.v1.Membership
+	(*AppliedState)(nil),    // 20: nimbara.replication.v1.AppliedState
+	(*ReplicaRecord)(nil),   // 21: nimbara.replication.v1.ReplicaRecord
+	(*LogHeader)(nil),       // 22: nimbara.replication.v1.LogHeader
+	(*SnapshotHeader)(nil),  // 23: nimbara.replication.v1.SnapshotHeader
+	(*SnapshotChunk)(nil),   // 24: nimbara.replication.v1.SnapshotChunk
+	(*Probe)(nil),           // 25: nimbara.replication.v1.Probe
+	(*ProbeReply)(nil),      // 26: nimbara.replication.v1.ProbeReply
+	(*FitnessReport)(nil),   // 27: nimbara.replication.v1.FitnessReport
 }
 var file_replicationpb_replication_proto_depIdxs = []int32{
 	2,  // 0: nimbara.replication.v1.MessageBatch.hello:type_name -> nimbara.replication.v1.Hello
 	4,  // 1: nimbara.replication.v1.MessageBatch.envelopes:type_name -> nimbara.replication.v1.Envelope
 	5,  // 2: nimbara.replication.v1.Envelope.signal:type_name -> nimbara.replication.v1.Signal
-	6,  // 3: nimbara.replication.v1.Signal.gossip:type_name -> nimbara.replication.v1.Gossip
-	8,  // 4: nimbara.replication.v1.Signal.poll:type_name -> nimbara.replication.v1.Poll
-	9,  // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
-	10, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
-	11, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
-	22, // 8: nimbara.replication.v1.Signal.probe:type_name -> nimbara.replication.v1.Probe
-	23, // 9: nimbara.replication.v1.Signal.probe_reply:type_name -> nimbara.replication.v1.ProbeReply
-	16, // 10: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
-	7,  // 11: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
-	24, // 12: nimbara.replication.v1.Gossip.fitness:type_name -> nimbara.replication.v1.FitnessReport
-	0,  // 13: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
-	13, // 14: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
-	13, // 15: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
-	12, // 16: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
-	14, // 17: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
-	15, // 18: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
-	13, // 19: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
-	16, // 20: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
-	17, // 21: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
-	13, // 22: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
-	17, // 23: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
-	2,  // 24: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
-	3,  // 25: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
-	21, // 26: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
-	1,  // 27: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
-	1,  // 28: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
-	27, // [27:29] is the sub-list for method output_type
-	25, // [25:27] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 3: nimbara.replication.v1.Signal.gossip:type_name -> nimbara.replication.v1.Gossip
+	11, // 4: nimbara.replication.v1.Signal.poll:type_name -> nimbara.replication.v1.Poll
+	12, // 5: nimbara.replication.v1.Signal.poll_reply:type_name -> nimbara.replication.v1.PollReply
+	13, // 6: nimbara.replication.v1.Signal.grant:type_name -> nimbara.replication.v1.Grant
+	14, // 7: nimbara.replication.v1.Signal.nomination:type_name -> nimbara.replication.v1.Nomination
+	25, // 8: nimbara.replication.v1.Signal.probe:type_name -> nimbara.replication.v1.Probe
+	26, // 9: nimbara.replication.v1.Signal.probe_reply:type_name -> nimbara.replication.v1.ProbeReply
+	6,  // 10: nimbara.replication.v1.Signal.term_query:type_name -> nimbara.replication.v1.TermQuery
+	7,  // 11: nimbara.replication.v1.Signal.term_report:type_name -> nimbara.replication.v1.TermReport
+	8,  // 12: nimbara.replication.v1.TermReport.terms:type_name -> nimbara.replication.v1.ReplicaTerm
+	19, // 13: nimbara.replication.v1.Gossip.membership:type_name -> nimbara.replication.v1.Membership
+	10, // 14: nimbara.replication.v1.Gossip.groups:type_name -> nimbara.replication.v1.GroupReport
+	27, // 15: nimbara.replication.v1.Gossip.fitness:type_name -> nimbara.replication.v1.FitnessReport
+	0,  // 16: nimbara.replication.v1.GroupReport.state:type_name -> nimbara.replication.v1.ReplicaState
+	16, // 17: nimbara.replication.v1.GroupReport.configuration:type_name -> nimbara.replication.v1.Configuration
+	16, // 18: nimbara.replication.v1.PollReply.configuration:type_name -> nimbara.replication.v1.Configuration
+	15, // 19: nimbara.replication.v1.Configuration.replicas:type_name -> nimbara.replication.v1.Replica
+	17, // 20: nimbara.replication.v1.Membership.members:type_name -> nimbara.replication.v1.Member
+	18, // 21: nimbara.replication.v1.Membership.assignments:type_name -> nimbara.replication.v1.Assignment
+	16, // 22: nimbara.replication.v1.AppliedState.configuration:type_name -> nimbara.replication.v1.Configuration
+	19, // 23: nimbara.replication.v1.AppliedState.membership:type_name -> nimbara.replication.v1.Membership
+	20, // 24: nimbara.replication.v1.ReplicaRecord.state:type_name -> nimbara.replication.v1.AppliedState
+	16, // 25: nimbara.replication.v1.ReplicaRecord.tombstone:type_name -> nimbara.replication.v1.Configuration
+	20, // 26: nimbara.replication.v1.SnapshotHeader.state:type_name -> nimbara.replication.v1.AppliedState
+	2,  // 27: nimbara.replication.v1.SnapshotChunk.hello:type_name -> nimbara.replication.v1.Hello
+	3,  // 28: nimbara.replication.v1.Replication.Exchange:input_type -> nimbara.replication.v1.MessageBatch
+	24, // 29: nimbara.replication.v1.Replication.SendSnapshot:input_type -> nimbara.replication.v1.SnapshotChunk
+	1,  // 30: nimbara.replication.v1.Replication.Exchange:output_type -> nimbara.replication.v1.Acknowledgement
+	1,  // 31: nimbara.replication.v1.Replication.SendSnapshot:output_type -> nimbara.replication.v1.Acknowledgement
+	30, // [30:32] is the sub-list for method output_type
+	28, // [28:30] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_replication_proto_init() }
@@ -1976,6 +2227,8 @@ func file_replicationpb_replication_proto_init() {
 		(*Signal_Nomination)(nil),
 		(*Signal_Probe)(nil),
 		(*Signal_ProbeReply)(nil),
+		(*Signal_TermQuery)(nil),
+		(*Signal_TermReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1983,7 +2236,7 @@ func file_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_replication_proto_rawDesc), len(file_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -252,7 +252,7 @@ func (g *group) processReady() {
 		for _, message := range ready.Messages {
 			g.dispatchMessage(message)
 		}
-		g.confirmReads(ready.ReadStates)
+		g.receiveReadStates(ready.ReadStates)
 	}
 }
 

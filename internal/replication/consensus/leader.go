@@ -36,8 +36,10 @@ type leadership struct {
 	// Reads move from waitingReads to confirmingReads, which share one quorum round,
 	// and then to confirmedReads.
 	waitingReads    []Completion
-	confirmingReads []Completion
-	confirmedReads  []confirmedReads
+	confirmingReads *readRound
+	confirmedReads  []*readRound
+	// usesReadIndex holds if Raft confirms confirmingReads.
+	usesReadIndex bool
 
 	// restarts is keyed by replica ID.
 	restarts map[uint64]*restart
@@ -51,11 +53,6 @@ type queuedProposal struct {
 type pendingProposal struct {
 	term, id uint64
 	complete Completion
-}
-
-type confirmedReads struct {
-	index       uint64
-	completions []Completion
 }
 
 func ignoreCompletion(any, error) {}
@@ -97,7 +94,9 @@ func (g *group) endLeadership() {
 	g.logger.Info("stopped leading", "term", ended.term)
 	ended.rejectQueue()
 	completeAll(ended.waitingReads, ErrNotLeader)
-	completeAll(ended.confirmingReads, ErrNotLeader)
+	if ended.confirmingReads != nil {
+		completeAll(ended.confirmingReads.completions, ErrNotLeader)
+	}
 	for _, reads := range ended.confirmedReads {
 		completeAll(reads.completions, ErrNotLeader)
 	}
@@ -115,6 +114,8 @@ func (g *group) tickLeader() {
 		return
 	}
 	g.decayRequestRate()
+	g.checkReadQuorum() // The voters may have changed.
+	g.queueTermQueries()
 	if now := g.node.tickCount; now%idleTickPeriod == 0 {
 		if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
 			g.propose(encodeEntry(kindFeatureVersion, binary.BigEndian.AppendUint32(nil, version)), ignoreCompletion)
@@ -189,40 +190,4 @@ func (g *group) failProposals() {
 		proposal.complete(nil, ErrOutcomeUnknown)
 	}
 	g.proposals = nil
-}
-
-func (g *group) read(complete Completion) {
-	if g.leadership == nil {
-		complete(nil, ErrNotLeader)
-		return
-	}
-	g.leadership.waitingReads = append(g.leadership.waitingReads, complete)
-	g.markChanged()
-}
-
-// submitReads keeps at most one quorum round in flight, since each one is a
-// heartbeat to every follower. Raft repeats a lost round with its next heartbeat.
-func (g *group) submitReads() {
-	if l := g.leadership; len(l.waitingReads) > 0 && l.confirmingReads == nil {
-		l.confirmingReads, l.waitingReads = l.waitingReads, nil
-		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.term))
-	}
-}
-
-func (g *group) confirmReads(states []raft.ReadState) {
-	for _, state := range states {
-		if l := g.leadership; l != nil && binary.BigEndian.Uint64(state.RequestCtx) == l.term {
-			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, l.confirmingReads})
-			l.confirmingReads = nil
-			g.releaseReads()
-		}
-	}
-}
-
-func (g *group) releaseReads() {
-	l := g.leadership
-	for len(l.confirmedReads) > 0 && l.confirmedReads[0].index <= g.applied.Index {
-		completeAll(l.confirmedReads[0].completions, nil)
-		l.confirmedReads = l.confirmedReads[1:]
-	}
 }

@@ -55,6 +55,10 @@ type Node struct {
 	peers          map[string]*peer
 	gossipSequence uint64
 	isGossipDue    bool
+	// queriedGroups has, per member, the groups of the pb.TermQuery that the next Flush sends.
+	queriedGroups map[string][]uint32
+	// querySequence is that of the last queries sent.
+	querySequence uint64
 
 	judge *fitness.Judge
 	// links has an element for each key of peers.
@@ -77,6 +81,7 @@ func NewNode(config Config) *Node {
 		retainedLogBytes: config.RetainedLogBytes, random: config.Random, environment: config.Environment,
 		logger: config.Logger, seeds: config.Seeds, peers: map[string]*peer{}, isGossipDue: true,
 		judge: fitness.NewJudge(), links: map[string]*link{}, callerReports: map[string]callerReport{},
+		queriedGroups: map[string][]uint32{},
 	}
 	node.majorityClock = node.getLocalClock()
 	node.setMembership(config.Replicas[ids.ControlGroup].State.GetMembership())
@@ -125,6 +130,10 @@ func (n *Node) Receive(member string, message Message) {
 		n.answerProbe(member, signal.Probe)
 	case *pb.Signal_ProbeReply:
 		n.receiveProbeReply(member, signal.ProbeReply)
+	case *pb.Signal_TermQuery:
+		n.answerTermQuery(member, signal.TermQuery)
+	case *pb.Signal_TermReport:
+		n.receiveTermReport(signal.TermReport)
 	}
 }
 
@@ -173,6 +182,7 @@ func (n *Node) Flush() {
 		group.isChanged = false
 	}
 	n.changedGroups = n.changedGroups[:0]
+	n.sendTermQueries()
 	if n.isGossipDue {
 		n.isGossipDue = false
 		n.sendGossip()

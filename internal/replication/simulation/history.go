@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -21,7 +22,7 @@ const serialSize = 8
 
 // applyEntries returns the serial number as the result of each command.
 func applyEntries(stateMachine replication.StateMachine, rows *kv.Memory, state *pb.AppliedState, entries []*raftpb.Entry) consensus.ApplyResult {
-	result, err := consensus.ApplyEntries(state, entries, 1, func(state *pb.AppliedState, command []byte) (any, error) {
+	result, err := consensus.ApplyEntries(state, entries, feature.Latest, func(state *pb.AppliedState, command []byte) (any, error) {
 		_, err := stateMachine.Apply(rows, replication.Entry{
 			Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion, Command: command[serialSize:],
 		})

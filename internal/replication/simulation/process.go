@@ -52,8 +52,9 @@ func (m *member) start() {
 		seeds = append(seeds, other.name)
 	}
 	p.node = consensus.NewNode(consensus.Config{
-		Name: m.name, Seeds: seeds, Replicas: m.disk.loadReplicas(), FeatureVersion: 1, RetainedLogBytes: s.parameters.retainedLogBytes,
-		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Environment: p, Logger: s.logger.With("node", m.name),
+		Name: m.name, Seeds: seeds, Replicas: m.disk.loadReplicas(), FeatureVersion: s.getFeatureVersion(),
+		RetainedLogBytes: s.parameters.retainedLogBytes,
+		Random:           rand.New(rand.NewPCG(s.random.Uint64(), 0)), Environment: p, Logger: s.logger.With("node", m.name),
 	})
 	if s.config.AfterStart != nil {
 		s.config.AfterStart(p.node)

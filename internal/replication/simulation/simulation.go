@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -108,6 +109,15 @@ func newSimulation(config Config) *simulation {
 	}
 	s.network = newNetwork(random)
 	return s
+}
+
+// getFeatureVersion returns the version that the members support. Every group starts at
+// feature.Version1, and stays there in a quarter of the seeds.
+func (s *simulation) getFeatureVersion() uint32 {
+	if s.config.Seed%4 == 0 {
+		return feature.Version1
+	}
+	return feature.Latest
 }
 
 // Run returns an error if a guarantee is violated or the code under test panics.
