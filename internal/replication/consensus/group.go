@@ -239,6 +239,7 @@ func (g *group) processReady() {
 		if ready.SoftState != nil {
 			g.role, g.leaderID = ready.RaftState, ready.Lead
 		}
+		hasCommitted := ready.GetCommit() > g.commitIndex
 		if !raft.IsEmptyHardState(ready.HardState) {
 			g.term, g.vote, g.commitIndex = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
@@ -250,10 +251,21 @@ func (g *group) processReady() {
 			g.appendToLog(ready.Entries)
 		}
 		for _, message := range ready.Messages {
-			g.dispatchMessage(message)
+			if !hasCommitted || !g.isRedundantAfterCommit(message) {
+				g.dispatchMessage(message)
+			}
 		}
 		g.receiveReadStates(ready.ReadStates)
 	}
+}
+
+// isRedundantAfterCommit recognizes the empty append by which Raft announces each commit at
+// once. Nothing reads a shard's followers, so they can wait for the next append or heartbeat,
+// unless the commit starts a term or changes the configuration.
+func (g *group) isRedundantAfterCommit(message *raftpb.Message) bool {
+	isStableShardLeader := g.id != ids.ControlGroup && g.leadership != nil &&
+		g.leadership.reconfigurationIndex <= g.applied.Index
+	return isStableShardLeader && message.GetType() == raftpb.MsgApp && len(message.Entries) == 0
 }
 
 func (g *group) appendToLog(entries []*raftpb.Entry) {

@@ -30,7 +30,7 @@ type outbox struct {
 
 	mutex           sync.Mutex
 	urgent, appends []consensus.Message
-	// needsWake holds from the enqueue of a message that is not deferrable until flush.
+	// needsWake holds from the enqueue of a message until flush.
 	needsWake bool
 	// lastAppends holds, per group, the newest message with entries that is in appends.
 	lastAppends map[ids.GroupID]*raftpb.Message
@@ -46,13 +46,6 @@ func (o *outbox) reset() {
 	defer o.mutex.Unlock()
 	o.unsent, o.urgent, o.appends = nil, nil, nil
 	clear(o.lastAppends)
-}
-
-// isDeferrable reports whether message may wait for the next batch, which is at most
-// one heartbeat away. An empty append only tells a follower the commit index, and
-// nothing reads a shard's followers. See journal/metadata-replication.md.
-func isDeferrable(message consensus.Message) bool {
-	return message.Group != ids.ControlGroup && message.Raft.GetType() == raftpb.MsgApp && len(message.Raft.Entries) == 0
 }
 
 // isRepetition recognizes the probe that Raft repeats after every heartbeat. On a
@@ -79,9 +72,7 @@ func (o *outbox) enqueue(message consensus.Message) {
 			o.lastAppends[message.Group] = message.Raft
 		}
 	}
-	if !isDeferrable(message) {
-		o.needsWake = true
-	}
+	o.needsWake = true
 }
 
 // flush wakes the consumer if a message needs it.
