@@ -24,7 +24,8 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 		return nil, reject(shardpb.Rejection_REJECTION_TICKET_EXPIRED, "the deadline passed %s ago", apply.now.Sub(deadline))
 	}
 	resultKey := makeTimerKey(deadline, timerResult, mutation.GetId())
-	result, err := readRow[shardpb.Result](apply.store, resultKey)
+	mutationID := ids.SegmentID(mutation.GetId())
+	result, err := apply.readStoredResult(mutationID, resultKey)
 	switch {
 	case err != nil:
 		return nil, err
@@ -44,7 +45,16 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 		return nil, err
 	}
 	result.Operation = uint32(field.Number())
+	apply.storedResults.addMutation(mutationID)
 	return result, writeRow(apply.store, resultKey, result)
+}
+
+// readStoredResult returns nil for a mutation that has not been applied.
+func (apply *applier) readStoredResult(mutationID ids.SegmentID, resultKey []byte) (*shardpb.Result, error) {
+	if !apply.storedResults.mayContainMutation(mutationID) {
+		return nil, nil
+	}
+	return readRow[shardpb.Result](apply.store, resultKey)
 }
 
 func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result, error) {

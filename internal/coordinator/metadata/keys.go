@@ -108,3 +108,7 @@ func makeTimerPrefix(due clustertime.Time) []byte {
 func makeTimerKey(due clustertime.Time, kind timerKind, id []byte) []byte {
 	return append(append(makeTimerPrefix(due), byte(kind)), id...)
 }
+
+func parseTimerKey(key []byte) (kind timerKind, id []byte) {
+	return timerKind(key[timerPrefixSize]), key[timerPrefixSize+1:]
+}

@@ -41,6 +41,7 @@ type StateMachine struct {
 	survivalRulesSince clustertime.Time
 	trashLifetime      time.Duration
 	sealedBuckets      map[ids.BucketID]bool
+	storedResults resultFilter
 }
 
 // NewStateMachine returns the state machine of an empty shard.
@@ -58,6 +59,9 @@ func (machine *StateMachine) Load(store kv.Reader) error {
 	}
 	if err := machine.loadSeals(store); err != nil {
 		return fmt.Errorf("load the shard's sealed buckets: %w", err)
+	}
+	if err := machine.storedResults.loadResults(store); err != nil {
+		return fmt.Errorf("load the shard's mutation results: %w", err)
 	}
 	return nil
 }

@@ -85,7 +85,7 @@ func (apply *applier) sweepTimers(rowLimit int) (*shardpb.Result, error) {
 }
 
 func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
-	kind, id := timerKind(timer.key[timerPrefixSize]), timer.key[timerPrefixSize+1:]
+	kind, id := parseTimerKey(timer.key)
 	switch kind {
 	case timerResult:
 		return true, nil
