@@ -28,7 +28,10 @@ const (
 	// minReadPermits keeps several disk reads in flight on a machine with few processors.
 	minReadPermits = 4
 
-	stateMemTableSize = 64 << 20
+	// stateMemTableSize holds the rows that the host applies between its flushes. A smaller one
+	// causes additional flushes, and every second flush rewrites the base level.
+	stateMemTableSize = 128 << 20
+	baseLevelSize     = 512 << 20
 	// stateBlockSize trades the cost of a point read that misses the cache against
 	// the per-block cost of a scan; see journal/metadata-replication.md.
 	stateBlockSize = 8 << 10
@@ -57,9 +60,9 @@ func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize in
 	options.DisableWAL = true
 	options.CacheSize = cacheSize
 	options.MemTableSize = stateMemTableSize
-	options.MemTableStopWritesThreshold = 4
+	options.MemTableStopWritesThreshold = 3
 	options.L0StopWritesThreshold = 64
-	options.LBaseMaxBytes = 8 * stateMemTableSize
+	options.LBaseMaxBytes = baseLevelSize
 	options.TargetFileSizes[0] = 8 << 20
 	options.MaxOpenFiles = 4000
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) }
