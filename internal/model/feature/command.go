@@ -31,7 +31,7 @@ func Require(subject string, requiredVersion, version uint32) error {
 func CheckCommand(command proto.Message, version uint32) error {
 	return visitMessages(command.ProtoReflect(), checkUnknownFields,
 		func(message protoreflect.Message, field protoreflect.FieldDescriptor) error {
-			if err := Require(string(field.FullName()), getFieldVersion(field), version); err != nil {
+			if err := checkFieldVersion(field, version); err != nil {
 				return err
 			}
 			return checkEnumValues(message, field, version)
@@ -61,6 +61,13 @@ func DecodeCommand(encoded []byte, command proto.Message, version uint32) error 
 
 func getFieldVersion(field protoreflect.FieldDescriptor) uint32 {
 	return element{field.ContainingMessage().FullName(), int32(field.Number())}.getVersion()
+}
+
+func checkFieldVersion(field protoreflect.FieldDescriptor, version uint32) error {
+	if version >= Latest {
+		return nil
+	}
+	return Require(string(field.FullName()), getFieldVersion(field), version)
 }
 
 func checkUnknownFields(message protoreflect.Message) error {
