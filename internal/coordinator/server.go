@@ -49,7 +49,8 @@ func (allowed audience) admitsPeer(client peerauth.Peer) bool {
 // server is a gRPC server that refuses to register a service without an audience.
 type server struct {
 	*grpcserver.Server
-	streamedCallInterceptor grpc.UnaryServerInterceptor
+	// unaryInterceptor applies to gRPC calls and to those on a call stream.
+	unaryInterceptor grpc.UnaryServerInterceptor
 }
 
 func newServer(settings *config.Coordinator, access accessControl, incarnationFence *fence.Fence) (server, error) {
@@ -58,27 +59,29 @@ func newServer(settings *config.Coordinator, access accessControl, incarnationFe
 		return server{}, err
 	}
 	gate := newGateInterceptor(permitsPerProcessor * runtime.GOMAXPROCS(0))
-	return server{streamedCallInterceptor: newStreamedCallInterceptor(incarnationFence, gate), Server: grpcserver.NewServer(grpcserver.Config{
+	interceptor := chainInterceptors(interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, gate)
+	return server{unaryInterceptor: interceptor, Server: grpcserver.NewServer(grpcserver.Config{
 		Credentials: access.guard.WrapCredentials(credentials),
 		Limits:      grpcserver.NewDefaultLimits(processlimit.GetDescriptorLimit()),
 		HasJoined:   func(id ids.NodeID) bool { return access.state.FindNode(id) != nil },
 		Authorize:   access.authorizeRequest,
 		Options: []grpc.ServerOption{
-			grpc.ChainUnaryInterceptor(interceptUnary, incarnationFence.InterceptUnary, access.logAdminChange, gate),
+			grpc.UnaryInterceptor(interceptor),
 			grpc.ChainStreamInterceptor(interceptStream, incarnationFence.InterceptStream),
 		},
 	})}, nil
 }
 
-// newStreamedCallInterceptor returns the unary interceptors for a call on a call stream. The
-// stream's header states the incarnation for all of its replies.
-func newStreamedCallInterceptor(incarnationFence *fence.Fence, gate grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+// chainInterceptors returns an interceptor that runs outer around the others, in order.
+func chainInterceptors(outer grpc.UnaryServerInterceptor, others ...grpc.UnaryServerInterceptor,
+) grpc.UnaryServerInterceptor {
+	if len(others) == 0 {
+		return outer
+	}
+	inner := chainInterceptors(others[0], others[1:]...)
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		return interceptUnary(ctx, request, info, func(ctx context.Context, request any) (any, error) {
-			if err := incarnationFence.CheckRequest(ctx); err != nil {
-				return nil, err
-			}
-			return gate(ctx, request, info, handler)
+		return outer(ctx, request, info, func(ctx context.Context, request any) (any, error) {
+			return inner(ctx, request, info, handler)
 		})
 	}
 }
@@ -89,7 +92,7 @@ func (s server) RegisterService(description *grpc.ServiceDesc, implementation an
 	}
 	s.Server.RegisterService(description, implementation)
 	if description == &metadatapb.Metadata_ServiceDesc {
-		callpb.RegisterCallsServer(s, callstream.NewServer(description, implementation, s.streamedCallInterceptor))
+		callpb.RegisterCallsServer(s, callstream.NewServer(description, implementation, s.unaryInterceptor))
 	}
 }
 

@@ -64,7 +64,7 @@ func (server *Server) executeCall(ctx context.Context, call *callpb.Call) ([]byt
 
 // Exchange implements callpb.CallsServer. It cancels and awaits its calls before it returns.
 func (server *Server) Exchange(exchange callpb.Calls_ExchangeServer) error {
-	ctx, cancel := context.WithCancel(exchange.Context())
+	ctx, cancel := context.WithCancel(grpc.NewContextWithServerTransportStream(exchange.Context(), callTransport{}))
 	stream := &serverStream{
 		server:   server,
 		exchange: exchange,
@@ -81,6 +81,15 @@ func (server *Server) Exchange(exchange callpb.Calls_ExchangeServer) error {
 	})
 	return stream.receiveCalls()
 }
+
+// callTransport discards the headers and trailers that a call sets, which would otherwise
+// accumulate on its stream. The header of the stream applies to all replies.
+type callTransport struct{}
+
+func (callTransport) Method() string               { return callpb.Calls_Exchange_FullMethodName }
+func (callTransport) SetHeader(metadata.MD) error  { return nil }
+func (callTransport) SendHeader(metadata.MD) error { return nil }
+func (callTransport) SetTrailer(metadata.MD) error { return nil }
 
 // serverStream is the state of one call of Exchange.
 type serverStream struct {
