@@ -58,7 +58,7 @@ func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize in
 	failure := newFailureSignal(directory)
 	options := newOptions(fileSystem, failure, logger)
 	options.DisableWAL = true
-	options.CacheSize = cacheSize
+	options.CacheSize = cacheSize + stateMemTableSize // Pebble charges its memtables to the cache.
 	options.MemTableSize = stateMemTableSize
 	options.MemTableStopWritesThreshold = 3
 	options.L0StopWritesThreshold = 64
