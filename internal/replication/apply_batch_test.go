@@ -1,0 +1,30 @@
+package replication
+
+import (
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
+)
+
+func TestLargeApplyTaskDelaysNoOtherGroup(t *testing.T) {
+	var tasks []consensus.ApplyTask
+	for index, dataSize := range []int{100, 100, maxApplyBatchSize, 100, 100} {
+		entries := []*raftpb.Entry{{Data: make([]byte, dataSize)}}
+		tasks = append(tasks, consensus.ApplyTask{Group: ids.GroupID(index + 1), Entries: entries})
+	}
+	var actual [][]ids.GroupID
+	for _, batch := range splitApplyTasks(tasks) {
+		var groups []ids.GroupID
+		for _, task := range batch {
+			groups = append(groups, task.Group)
+		}
+		actual = append(actual, groups)
+	}
+	if expected := [][]ids.GroupID{{1, 2}, {3}, {4, 5}}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the batches have the groups %v, expected %v", actual, expected)
+	}
+}
