@@ -41,7 +41,7 @@ type StateMachine struct {
 	survivalRulesSince clustertime.Time
 	trashLifetime      time.Duration
 	sealedBuckets      map[ids.BucketID]bool
-	storedResults resultFilter
+	storedResults      resultFilter
 }
 
 // NewStateMachine returns the state machine of an empty shard.
