@@ -34,6 +34,9 @@ const (
 // Any fast transfer raises the limit toward that. A slow one lowers it only if no transfer was fast in
 // the meantime, because a slow peer says nothing about this link.
 //
+// Of the clients that wait, the one with the fewest permits is admitted first. A permit cannot be revoked, so for
+// a client without one, each other client counts as one transfer. That admits less than twice the limit in all.
+//
 // The zero value is ready for use. It is safe for concurrent use.
 type Limiter struct {
 	// InitialLimit, if not 0, replaces the default. It is set before the first use.
@@ -43,8 +46,11 @@ type Limiter struct {
 	// limit is 0 until it first changes.
 	limit       int
 	activeCount int
-	// waiters is in the order of admission.
-	waiters []*Permit
+	// activeCounts has the clients that hold a permit.
+	activeCounts map[uint64]int
+	// waiters has the non-empty queue of each client, in the order of admission.
+	waiters      map[uint64][]*Permit
+	arrivalCount uint64
 	// activeSeconds is the integral of activeCount until integratedAt.
 	activeSeconds float64
 	integratedAt  time.Time
@@ -54,9 +60,11 @@ type Limiter struct {
 
 // Permit is the admission of one transfer. A nil Permit is valid and has no effect.
 type Permit struct {
-	limiter  *Limiter
-	isUrgent bool
-	granted  chan struct{}
+	limiter      *Limiter
+	clientID     uint64
+	arrivalIndex uint64
+	isUrgent     bool
+	granted      chan struct{}
 
 	// The limiter's mutex guards these fields.
 	isActive             bool
@@ -66,16 +74,13 @@ type Permit struct {
 
 // Acquire waits for a permit until ctx ends. Urgent transfers are admitted before others.
 func (limiter *Limiter) Acquire(ctx context.Context, isUrgent bool) (*Permit, error) {
-	permit := &Permit{limiter: limiter, isUrgent: isUrgent, granted: make(chan struct{})}
-	limiter.mutex.Lock()
-	index := len(limiter.waiters)
-	for isUrgent && index > 0 && !limiter.waiters[index-1].isUrgent {
-		index--
-	}
-	limiter.waiters = slices.Insert(limiter.waiters, index, permit)
-	limiter.admitWaiters(time.Now())
-	limiter.mutex.Unlock()
+	return limiter.AcquireForClient(ctx, 0, isUrgent)
+}
 
+// AcquireForClient is Acquire for a link that several clients share.
+func (limiter *Limiter) AcquireForClient(ctx context.Context, clientID uint64, isUrgent bool) (*Permit, error) {
+	permit := &Permit{limiter: limiter, clientID: clientID, isUrgent: isUrgent, granted: make(chan struct{})}
+	limiter.addWaiter(permit)
 	for {
 		select {
 		case <-permit.granted:
@@ -89,13 +94,31 @@ func (limiter *Limiter) Acquire(ctx context.Context, isUrgent bool) (*Permit, er
 	}
 }
 
+func (limiter *Limiter) addWaiter(permit *Permit) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if limiter.waiters == nil {
+		limiter.waiters = make(map[uint64][]*Permit)
+		limiter.activeCounts = make(map[uint64]int)
+	}
+	limiter.arrivalCount++
+	permit.arrivalIndex = limiter.arrivalCount
+	queue := limiter.waiters[permit.clientID]
+	index := len(queue)
+	for permit.isUrgent && index > 0 && !queue[index-1].isUrgent {
+		index--
+	}
+	limiter.waiters[permit.clientID] = slices.Insert(queue, index, permit)
+	limiter.admitWaiters(time.Now())
+}
+
 // admitProbe admits one waiter beyond the limit, at most once per probeInterval.
 func (limiter *Limiter) admitProbe() {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if now := time.Now(); len(limiter.waiters) > 0 && now.Sub(limiter.lastProbeAt) >= probeInterval {
 		limiter.lastProbeAt = now
-		limiter.admitFirstWaiter(now)
+		limiter.admitWaiter(limiter.selectWaiter(func(*Permit) bool { return true }), now)
 	}
 }
 
@@ -128,11 +151,11 @@ func (permit *Permit) Complete(byteCount int, duration time.Duration) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if !permit.isActive {
-		limiter.waiters = slices.DeleteFunc(limiter.waiters, func(waiter *Permit) bool { return waiter == permit })
+		limiter.removeWaiter(permit)
 		return
 	}
 	now := time.Now()
-	limiter.addActiveCount(-1, now)
+	limiter.addActiveCount(permit.clientID, -1, now)
 	permit.isActive = false
 	if byteCount > 0 {
 		limiter.adjustLimit(permit, float64(byteCount)/max(duration, time.Millisecond).Seconds(), now)
@@ -163,31 +186,73 @@ func (limiter *Limiter) adjustLimit(completed *Permit, bytesPerSecond float64, n
 }
 
 func (limiter *Limiter) admitWaiters(now time.Time) {
-	for len(limiter.waiters) > 0 {
-		limit := limiter.getLimit()
-		if limiter.waiters[0].isUrgent {
-			limit *= urgentLimitFactor
-		}
-		if limiter.activeCount >= limit {
+	for {
+		permit := limiter.selectWaiter(limiter.isWithinLimit)
+		if permit == nil {
 			return
 		}
-		limiter.admitFirstWaiter(now)
+		limiter.admitWaiter(permit, now)
 	}
 }
 
-func (limiter *Limiter) admitFirstWaiter(now time.Time) {
-	permit := limiter.waiters[0]
-	limiter.waiters[0] = nil
-	limiter.waiters = limiter.waiters[1:]
-	limiter.addActiveCount(1, now)
+func (limiter *Limiter) isWithinLimit(permit *Permit) bool {
+	limit := limiter.getLimit()
+	if permit.isUrgent {
+		limit *= urgentLimitFactor
+	}
+	if limiter.activeCounts[permit.clientID] == 0 {
+		return len(limiter.activeCounts) < limit
+	}
+	return limiter.activeCount < limit
+}
+
+// selectWaiter returns the next to admit among the eligible first waiters of all clients, or nil.
+func (limiter *Limiter) selectWaiter(isEligible func(*Permit) bool) (selected *Permit) {
+	for _, queue := range limiter.waiters {
+		if isEligible(queue[0]) && (selected == nil || limiter.hasPrecedence(queue[0], selected)) {
+			selected = queue[0]
+		}
+	}
+	return selected
+}
+
+func (limiter *Limiter) hasPrecedence(permit, other *Permit) bool {
+	if permit.isUrgent != other.isUrgent {
+		return permit.isUrgent
+	}
+	return cmp.Or(
+		cmp.Compare(limiter.activeCounts[permit.clientID], limiter.activeCounts[other.clientID]),
+		cmp.Compare(permit.arrivalIndex, other.arrivalIndex),
+	) < 0
+}
+
+func (limiter *Limiter) admitWaiter(permit *Permit, now time.Time) {
+	limiter.removeWaiter(permit)
+	limiter.addActiveCount(permit.clientID, 1, now)
 	permit.isActive = true
 	permit.grantedAt = now
 	permit.activeSecondsAtGrant = limiter.activeSeconds
 	close(permit.granted)
 }
 
-func (limiter *Limiter) addActiveCount(delta int, now time.Time) {
+// removeWaiter has no effect if permit is not waiting.
+func (limiter *Limiter) removeWaiter(permit *Permit) {
+	queue := limiter.waiters[permit.clientID]
+	switch index := slices.Index(queue, permit); {
+	case index < 0:
+	case len(queue) == 1:
+		delete(limiter.waiters, permit.clientID)
+	default:
+		limiter.waiters[permit.clientID] = slices.Delete(queue, index, index+1)
+	}
+}
+
+func (limiter *Limiter) addActiveCount(clientID uint64, delta int, now time.Time) {
 	limiter.activeSeconds += float64(limiter.activeCount) * now.Sub(limiter.integratedAt).Seconds()
 	limiter.integratedAt = now
 	limiter.activeCount += delta
+	limiter.activeCounts[clientID] += delta
+	if limiter.activeCounts[clientID] == 0 {
+		delete(limiter.activeCounts, clientID)
+	}
 }

@@ -61,3 +61,48 @@ func TestSlowPeersDoNotLowerTheLimit(t *testing.T) {
 		acquireAll(t, &limiter, false, 20)
 	})
 }
+
+func TestClientsConvergeToEqualShares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter Limiter
+		firstPermits := acquireAll(t, &limiter, false, initialLimit)
+		admittedClients := make(chan uint64, 2*initialLimit)
+		for clientID := range uint64(2) {
+			for range initialLimit {
+				go func() {
+					if _, err := limiter.AcquireForClient(t.Context(), clientID, false); err == nil {
+						admittedClients <- clientID
+					}
+				}()
+			}
+			synctest.Wait()
+		}
+		if len(admittedClients) != 1 {
+			t.Fatalf("%d waiters were admitted beyond the limit, expected 1", len(admittedClients))
+		}
+		for _, permit := range firstPermits {
+			permit.Release()
+		}
+		synctest.Wait()
+		var permitCounts [2]int
+		for range len(admittedClients) {
+			permitCounts[<-admittedClients]++
+		}
+		if expected := [2]int{initialLimit / 2, initialLimit / 2}; permitCounts != expected {
+			t.Fatalf("the clients hold %v permits, expected %v", permitCounts, expected)
+		}
+	})
+}
+
+func TestLimitBoundsTheNumberOfClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter Limiter
+		ctx, cancel := context.WithTimeout(t.Context(), probeDelay/2)
+		defer cancel()
+		for clientID := range uint64(initialLimit + 1) {
+			if _, err := limiter.AcquireForClient(ctx, clientID, false); (err == nil) != (clientID < initialLimit) {
+				t.Fatalf("client %d has the error %v, expected %d clients to be admitted", clientID, err, initialLimit)
+			}
+		}
+	})
+}

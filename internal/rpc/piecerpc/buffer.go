@@ -4,9 +4,8 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 // budgetTimeout is how long a request waits for memory before it is refused.
@@ -15,55 +14,55 @@ const budgetTimeout = 2 * time.Second
 // buffer is pooled memory, optionally charged to budgets until its release.
 type buffer struct {
 	*bufferpool.Buffer
-	budgets budgets
-	charge  int64
+	// grants is indexed like the budgets. Unused entries are nil.
+	grants [len(budgets{})]*fairshare.Grant
 }
 
-// budgets are the byte limits that one buffer counts against. Unused entries are nil.
-type budgets [2]*semaphore.Weighted
+// budgets are the byte limits that one buffer counts against. Unused entries are nil. The
+// fairshare account of the context that the methods take identifies the client.
+type budgets [2]*fairshare.Semaphore
 
 // newBuffer returns size uninitialized bytes that are charged to no budget.
 func newBuffer(size int) *buffer { return &buffer{Buffer: bufferpool.Get(size)} }
 
 // tryAllocate returns a buffer that is charged its capacity plus overhead, or nil
 // if that would have to wait.
-func (limits budgets) tryAllocate(size, overhead int) *buffer {
-	return limits.allocateWith(size, overhead, (*semaphore.Weighted).TryAcquire)
+func (limits budgets) tryAllocate(ctx context.Context, size, overhead int) *buffer {
+	return limits.allocateWith(size, overhead, func(limit *fairshare.Semaphore, charge int64) *fairshare.Grant {
+		return limit.TryAcquire(ctx, charge)
+	})
 }
 
 // allocate is like tryAllocate, but waits for up to budgetTimeout.
 func (limits budgets) allocate(ctx context.Context, size, overhead int) *buffer {
-	if allocated := limits.tryAllocate(size, overhead); allocated != nil {
+	if allocated := limits.tryAllocate(ctx, size, overhead); allocated != nil {
 		return allocated
 	}
 	ctx, cancel := context.WithTimeout(ctx, budgetTimeout)
 	defer cancel()
-	return limits.allocateWith(size, overhead, func(limit *semaphore.Weighted, charge int64) bool {
-		return limit.Acquire(ctx, charge) == nil
+	return limits.allocateWith(size, overhead, func(limit *fairshare.Semaphore, charge int64) *fairshare.Grant {
+		grant, _ := limit.Acquire(ctx, charge) // The grant is nil after any error.
+		return grant
 	})
 }
 
-func (limits budgets) allocateWith(size, overhead int, acquire func(*semaphore.Weighted, int64) bool) *buffer {
+func (limits budgets) allocateWith(
+	size, overhead int, acquireGrant func(*fairshare.Semaphore, int64) *fairshare.Grant,
+) *buffer {
 	charge := int64(bufferpool.GetCapacity(size) + overhead)
-	var acquired budgets
+	allocated := &buffer{}
 	for index, limit := range limits {
-		if limit != nil && !acquire(limit, charge) {
-			acquired.release(charge)
+		if limit == nil {
+			continue
+		}
+		allocated.grants[index] = acquireGrant(limit, charge)
+		if allocated.grants[index] == nil {
+			allocated.release()
 			return nil
 		}
-		acquired[index] = limit
 	}
-	allocated := newBuffer(size)
-	allocated.budgets, allocated.charge = limits, charge
+	allocated.Buffer = bufferpool.Get(size)
 	return allocated
-}
-
-func (limits budgets) release(charge int64) {
-	for _, limit := range limits {
-		if limit != nil {
-			limit.Release(charge)
-		}
-	}
 }
 
 // release recycles the buffer, which may be nil.
@@ -71,6 +70,10 @@ func (memory *buffer) release() {
 	if memory == nil {
 		return
 	}
-	memory.budgets.release(memory.charge)
+	for _, grant := range memory.grants {
+		if grant != nil {
+			grant.Release()
+		}
+	}
 	memory.Release()
 }

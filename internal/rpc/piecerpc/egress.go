@@ -74,7 +74,7 @@ type admission struct {
 
 // admitResponse precedes the reading of the response to items.
 func (egress *egress) admitResponse(
-	ctx context.Context, slots transferSlots, priority Priority, items []GetItem,
+	ctx context.Context, connection *serverConnection, priority Priority, items []GetItem,
 ) (admitted admission, isAdmitted bool) {
 	size := estimateResponseSize(items)
 	needsPermit := size > maxFramePayload
@@ -90,7 +90,7 @@ func (egress *egress) admitResponse(
 	}
 	_, isAdmitted = egress.scheduleSend(admitted.maxDelay, size, false)
 	if isAdmitted && needsPermit {
-		admitted.transfer, isAdmitted = egress.acquireTransfer(ctx, slots, priority)
+		admitted.transfer, isAdmitted = egress.acquireTransfer(ctx, connection, priority)
 	}
 	return admitted, isAdmitted
 }
@@ -116,14 +116,15 @@ func (egress *egress) startResponse(ctx context.Context, admitted *admission, si
 // acquireTransfer waits for a slot and a permit. The wait for slots has no timeout, because it depends on the
 // client's own earlier requests.
 func (egress *egress) acquireTransfer(
-	ctx context.Context, slots transferSlots, priority Priority,
+	ctx context.Context, connection *serverConnection, priority Priority,
 ) (_ *egressTransfer, isAdmitted bool) {
+	slots := connection.transferSlots
 	if slots[priority].Acquire(ctx, 1) != nil {
 		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxEgressDelays[priority])
 	defer cancel()
-	permit, err := egress.transfers.Acquire(ctx, priority == Foreground)
+	permit, err := egress.transfers.AcquireForClient(ctx, connection.clientID, priority == Foreground)
 	if err != nil {
 		slots[priority].Release(1)
 		return nil, false

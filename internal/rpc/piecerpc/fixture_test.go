@@ -154,10 +154,11 @@ func startNode(t testing.TB, config ServerConfig) *testNode {
 		if err := <-served; err != nil && !errors.Is(err, net.ErrClosed) {
 			t.Errorf("Serve returned %v", err)
 		}
-		server, limit := node.server, node.server.config.MemoryLimit
-		if !server.smallRequestBudget.TryAcquire(limit/8) || !server.largeRequestBudget.TryAcquire(limit*3/8) ||
-			!server.responseBudget.TryAcquire(limit/2) {
-			t.Error("memory is still charged after Serve returned")
+		server := node.server
+		heldSize := server.smallRequestBudget.GetHeldSize() + server.largeRequestBudget.GetHeldSize() +
+			server.responseBudget.GetHeldSize()
+		if heldSize != 0 {
+			t.Errorf("%d bytes are still charged after Serve returned, expected 0", heldSize)
 		}
 	})
 	return node

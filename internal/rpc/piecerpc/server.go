@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 )
 
 const (
@@ -41,7 +42,7 @@ type ServerConfig struct {
 	// Logger may be nil.
 	Logger *slog.Logger
 	// MaxConnections defaults to 4,096, or half of the descriptor limit if that is
-	// lower. At the limit, the connection that has been idle longest is closed.
+	// lower. At the limit, the client with the most connections loses one.
 	MaxConnections int
 	// MemoryLimit bounds the bytes of all requests and responses in flight. It
 	// defaults to 256 MiB, and is raised to MinMemoryLimit. An eighth is for
@@ -52,7 +53,8 @@ type ServerConfig struct {
 	SendBytesPerSecond int64
 }
 
-// Server serves the piece protocol.
+// Server serves the piece protocol. It divides its memory, its link and its connections between
+// clients. A client presents no certificate, so it is identified by its subnet.
 type Server struct {
 	config ServerConfig
 	inline InlineHandler
@@ -60,11 +62,11 @@ type Server struct {
 
 	// The two request budgets are separate because a connection can wait for a
 	// single-frame buffer while it holds an incomplete fragmented one.
-	smallRequestBudget *semaphore.Weighted
-	largeRequestBudget *semaphore.Weighted
-	responseBudget     *semaphore.Weighted
+	smallRequestBudget *fairshare.Semaphore
+	largeRequestBudget *fairshare.Semaphore
+	responseBudget     *fairshare.Semaphore
 	// unauthorizedBudget is charged in addition to a request budget.
-	unauthorizedBudget *semaphore.Weighted
+	unauthorizedBudget *fairshare.Semaphore
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -81,10 +83,10 @@ func NewServer(config ServerConfig) *Server {
 		config:             config,
 		inline:             inline,
 		egress:             egress{bytesPerSecond: config.SendBytesPerSecond},
-		smallRequestBudget: semaphore.NewWeighted(config.MemoryLimit / 8),
-		largeRequestBudget: semaphore.NewWeighted(config.MemoryLimit * 3 / 8),
-		responseBudget:     semaphore.NewWeighted(config.MemoryLimit / 2),
-		unauthorizedBudget: semaphore.NewWeighted(config.MemoryLimit / 16),
+		smallRequestBudget: fairshare.NewSemaphore(config.MemoryLimit / 8),
+		largeRequestBudget: fairshare.NewSemaphore(config.MemoryLimit * 3 / 8),
+		responseBudget:     fairshare.NewSemaphore(config.MemoryLimit / 2),
+		unauthorizedBudget: fairshare.NewSemaphore(config.MemoryLimit / 16),
 		connections:        make(map[*serverConnection]struct{}),
 	}
 }
@@ -127,7 +129,7 @@ func (server *Server) GetConnectionCount() int {
 func (server *Server) startConnection(ctx context.Context, accepted net.Conn, handlers *handlerPool) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	if len(server.connections) >= server.config.MaxConnections && !server.evictIdleConnection() {
+	if len(server.connections) >= server.config.MaxConnections && !server.evictConnection(getClientID(accepted)) {
 		_ = accepted.Close()
 		return
 	}
@@ -136,19 +138,37 @@ func (server *Server) startConnection(ctx context.Context, accepted net.Conn, ha
 	handlers.goroutines.Go(connection.start)
 }
 
-// evictIdleConnection is called with mutex held.
-func (server *Server) evictIdleConnection() bool {
-	var oldest *serverConnection
+// getClientID returns a nonzero value that is equal for all connections from one subnet.
+func getClientID(accepted net.Conn) uint64 {
+	address, _ := accepted.RemoteAddr().(*net.TCPAddr) // AddrPort accepts nil.
+	return uint64(fleet.GetSubnet(address.AddrPort().Addr())) + 1
+}
+
+// evictConnection closes a connection in favor of a new one of clientID, and reports whether it has found one.
+// It prefers the client with the most connections, and then the oldest frame. It is called with mutex held.
+func (server *Server) evictConnection(clientID uint64) bool {
+	connectionCounts := make(map[uint64]int)
 	for connection := range server.connections {
-		if (oldest == nil || connection.lastFrame.Load() < oldest.lastFrame.Load()) && connection.isIdle() {
-			oldest = connection
+		connectionCounts[connection.clientID]++
+	}
+	var candidates []*serverConnection
+	for connection := range server.connections {
+		excessCount := connectionCounts[connection.clientID] - connectionCounts[clientID]
+		if excessCount > 1 || (excessCount >= 0 && connection.isIdle()) {
+			candidates = append(candidates, connection)
 		}
 	}
-	if oldest == nil {
+	if len(candidates) == 0 {
 		return false
 	}
-	delete(server.connections, oldest)
-	oldest.cancel()
+	evicted := slices.MinFunc(candidates, func(left, right *serverConnection) int {
+		return cmp.Or(
+			cmp.Compare(connectionCounts[right.clientID], connectionCounts[left.clientID]),
+			cmp.Compare(left.lastFrame.Load(), right.lastFrame.Load()),
+		)
+	})
+	delete(server.connections, evicted)
+	evicted.cancel()
 	return true
 }
 

@@ -156,7 +156,7 @@ func (call *serverCall) servePuts(ctx context.Context, priority Priority, items 
 
 func (call *serverCall) serveGets(ctx context.Context, priority Priority, items []GetItem) {
 	egress := &call.connection.server.egress
-	admitted, isAdmitted := egress.admitResponse(ctx, call.connection.transferSlots, priority, items)
+	admitted, isAdmitted := egress.admitResponse(ctx, call.connection, priority, items)
 	if !isAdmitted {
 		call.isBusy = true
 		return
@@ -236,7 +236,7 @@ func (call *serverCall) allocateResult(size int) []byte {
 
 func (call *serverCall) allocateBuffer(size int) (allocated *buffer) {
 	if call.ctx == nil || call.isStarved {
-		allocated = call.connection.responseBudgets.tryAllocate(size, 0)
+		allocated = call.connection.responseBudgets.tryAllocate(call.connection.ctx, size, 0)
 	} else {
 		allocated = call.connection.responseBudgets.allocate(call.ctx, size, 0)
 	}

@@ -3,18 +3,17 @@ package piecerpc
 import (
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 func TestResultsOfMixedSizesWasteLittleOfTheBudget(t *testing.T) {
 	const itemCount = 200
 	sizes := []int{1088, maxSharedBufferSize}
 	budgetSize := int64(itemCount / len(sizes) * (sizes[0] + sizes[1]) * 5 / 4)
-	budget := semaphore.NewWeighted(budgetSize)
+	budget := fairshare.NewSemaphore(budgetSize)
 	call := &serverCall{
-		connection: &serverConnection{responseBudgets: budgets{budget}},
+		connection: &serverConnection{ctx: t.Context(), responseBudgets: budgets{budget}},
 		item:       &GetItem{Order: order.Order{SizeLimit: maxSharedBufferSize}},
 	}
 	for index := range itemCount {
@@ -24,7 +23,8 @@ func TestResultsOfMixedSizesWasteLittleOfTheBudget(t *testing.T) {
 		}
 		call.appendGetResult(StatusOK)
 	}
-	if call.releaseBuffers(); !budget.TryAcquire(budgetSize) {
+	call.releaseBuffers()
+	if budget.GetHeldSize() != 0 {
 		t.Error("the released results are still charged to the budget")
 	}
 }

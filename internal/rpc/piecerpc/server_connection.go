@@ -10,14 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 // serverConnection is one accepted connection. Canceling ctx closes it.
 type serverConnection struct {
-	server     *Server
+	server *Server
+	// clientID is also the fairshare account of ctx.
+	clientID   uint64
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines *sync.WaitGroup
@@ -45,10 +46,12 @@ type serverConnection struct {
 func newServerConnection(ctx context.Context, server *Server, accepted net.Conn, handlers *handlerPool) *serverConnection {
 	connection := &serverConnection{
 		server: server, goroutines: handlers.goroutines, handlers: handlers, socket: newSocket(accepted), calls: make(map[uint32]*serverCall),
-		responseBudgets: budgets{semaphore.NewWeighted(server.config.MemoryLimit / 4), server.responseBudget},
+		clientID: getClientID(accepted),
+		// One account gets three quarters of a semaphore, which is a quarter of MemoryLimit here.
+		responseBudgets: budgets{fairshare.NewSemaphore(server.config.MemoryLimit / 3), server.responseBudget},
 		transferSlots:   newTransferSlots(),
 	}
-	connection.ctx, connection.cancel = context.WithCancel(ctx)
+	connection.ctx, connection.cancel = context.WithCancel(fairshare.WithAccount(ctx, connection.clientID))
 	connection.sender.goroutines = handlers.goroutines
 	connection.sender.onError = func(error) { connection.cancel() }
 	connection.recordFrame(getMonotonicTime())
@@ -141,7 +144,7 @@ func (connection *serverConnection) admitRequest(header frameHeader) (*buffer, e
 	if !connection.hasValidFirstOrder(header) {
 		limits = budgets{connection.server.unauthorizedBudget, limits[0]}
 	}
-	if payload := limits.tryAllocate(header.size, callOverhead); payload != nil {
+	if payload := limits.tryAllocate(connection.ctx, header.size, callOverhead); payload != nil {
 		return payload, nil
 	}
 	connection.flushInlineResponses()

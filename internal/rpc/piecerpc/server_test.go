@@ -92,12 +92,7 @@ func TestClientThatStopsReadingLeavesMemoryForOthers(t *testing.T) {
 	_, err := dialRaw(t, node.Node).Write(wire)
 	testcheck.RequireNoError(t, err)
 	testcheck.WaitUntil(t, "responses hold memory", func() bool {
-		const probeSize = MinMemoryLimit * 3 / 8
-		if node.server.responseBudget.TryAcquire(probeSize) {
-			node.server.responseBudget.Release(probeSize)
-			return false
-		}
-		return true
+		return node.server.responseBudget.GetHeldSize() > MinMemoryLimit/8
 	})
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 }

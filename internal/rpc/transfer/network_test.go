@@ -44,7 +44,8 @@ type simulatedLink struct {
 	roundTrip        time.Duration
 	toNode, fromNode transmitter
 	// epoch is increased to make all open connections discard their bytes.
-	epoch atomic.Int64
+	epoch     atomic.Int64
+	dialCount atomic.Int64
 
 	accepted chan net.Conn
 	closed   chan struct{}
@@ -71,6 +72,16 @@ func (link *simulatedLink) setRate(bytesPerSecond int64) {
 	link.fromNode.bytesPerSecond.Store(bytesPerSecond)
 }
 
+// acceptedConnection has a subnet of its own, so that the node takes each process for another client.
+type acceptedConnection struct {
+	net.Conn
+	subnetIndex byte
+}
+
+func (connection acceptedConnection) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(127, 0, connection.subnetIndex, 1)}
+}
+
 // simulatedNetwork connects clients, which share one link, to nodes.
 type simulatedNetwork struct {
 	linksByAddress               map[string]*simulatedLink
@@ -86,7 +97,7 @@ func (network *simulatedNetwork) dialNode(ctx context.Context, _, address string
 	client, clientPeer := net.Pipe()
 	node, nodePeer := net.Pipe()
 	select {
-	case link.accepted <- node:
+	case link.accepted <- acceptedConnection{Conn: node, subnetIndex: byte(link.dialCount.Add(1))}:
 	case <-link.closed:
 		return nil, net.ErrClosed
 	case <-ctx.Done():
