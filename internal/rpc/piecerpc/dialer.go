@@ -42,6 +42,7 @@ func (dialer *dialer) dial(ctx context.Context, node Node, sessions tls.ClientSe
 
 	ctx, cancel := context.WithTimeout(ctx, dialer.timeout)
 	defer cancel()
+	dialStartedAt := time.Now()
 	connection, err := dialer.dialTCP(ctx, "tcp", node.Address)
 	if err != nil {
 		return nil, nil, classifyDialError(err)
@@ -50,12 +51,13 @@ func (dialer *dialer) dial(ctx context.Context, node Node, sessions tls.ClientSe
 	config.ClientSessionCache = sessions
 	socket := newSocket(connection)
 	stream := tls.Client(socket, config)
-	startedAt := time.Now()
+	handshakeStartedAt := time.Now()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		_ = connection.Close()
 		return nil, nil, classifyDialError(fmt.Errorf("TLS handshake: %w", err))
 	}
-	socket.handshakeDuration = time.Since(startedAt)
+	// A TCP proxy accepts before it has reached the node, so the TLS handshake then has both round trips of the dial.
+	socket.handshakeDuration = min(time.Since(handshakeStartedAt), time.Since(dialStartedAt)/2)
 	return socket, stream, nil
 }
 

@@ -181,7 +181,7 @@ const (
 // ConnectionStatus describes the connection to one node.
 type ConnectionStatus struct {
 	State ConnectionState
-	// HandshakeDuration is one round trip plus the computation of TLS. It is
+	// HandshakeDuration is one round trip plus at most the computation of TLS. It is
 	// set only in the state Connected.
 	HandshakeDuration time.Duration
 	// ProgressAt is the last time at which the node sent or accepted bytes, or owed no answer. It is
