@@ -62,10 +62,11 @@ type Options struct {
 // Result is the report of one run.
 type Result struct {
 	measure.LoopResult
-	// The following fields are set for uploads and downloads. TransferP50Milliseconds excludes the time in
+	// The following fields are set for uploads and downloads. The transfer quantiles exclude the time in
 	// which the benchmark generates and compares the content.
 	MegabytesPerSecond      float64 `json:"mb_per_second,omitempty"`
 	TransferP50Milliseconds float64 `json:"transfer_p50_ms,omitempty"`
+	TransferP99Milliseconds float64 `json:"transfer_p99_ms,omitempty"`
 	MeanPieceCount          float64 `json:"mean_pieces_per_segment,omitempty"`
 	// LinkBytesRatio is set with emulated links. It divides their bytes by those of 29 pieces per download, or
 	// of the listed pieces of the uploads.
@@ -113,6 +114,10 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	}
 	// A local cluster vets its nodes within the run. While only some are vetted, they receive nearly all pieces.
 	clusterSettings := map[string]string{"reputation.vetting_period": "24h"}
+	if options.Operation == Download && options.Links.IsEnabled() {
+		// LinkBytesRatio would count the responses to the audits of all nodes.
+		clusterSettings["audit.paused"] = "true"
+	}
 	maps.Copy(clusterSettings, options.Settings)
 	options.Settings = clusterSettings
 	err = testbed.Run(ctx, options.Options, func(bed *testbed.Testbed) (err error) {

@@ -72,6 +72,11 @@ func measureCluster(
 			return Result{}, err
 		}
 	}
+	if options.UsesS3 {
+		if err := bed.RestartGateways(ctx); err != nil {
+			return Result{}, err
+		}
+	}
 	bed.Logf("Running %s with concurrency %d", options.Operation, loop.Concurrency)
 	measureOperation := run.measureTransfers
 	if options.Operation == Audit {
@@ -152,7 +157,9 @@ func (run *measurement) measureTransfers(ctx context.Context) (result Result, er
 	meanSize := int(store.byteCount.Load()) / len(latencies)
 	result.SetCPUPerGiB(meanSize)
 	result.MegabytesPerSecond = result.OperationsPerSecond * float64(meanSize) / 1e6
-	result.TransferP50Milliseconds = latencies[len(latencies)-result.Operations:].GetQuantileMilliseconds(0.5)
+	measuredLatencies := latencies[len(latencies)-result.Operations:]
+	result.TransferP50Milliseconds = measuredLatencies.GetQuantileMilliseconds(0.5)
+	result.TransferP99Milliseconds = measuredLatencies.GetQuantileMilliseconds(0.99)
 
 	if err := run.waitUntilLinksAreIdle(ctx); err != nil {
 		return result, err

@@ -67,6 +67,19 @@ func (cluster *Cluster) startAll(ctx context.Context, overrides map[string]strin
 	})
 }
 
+// RestartGateways kills and starts the gateways, and waits until they are ready. They have then dialed
+// the nodes, which at the start of a new cluster have yet to join.
+func (cluster *Cluster) RestartGateways(ctx context.Context) error {
+	names, err := cluster.ListNames(func(process Process) bool { return process.Role == RoleGateway })
+	if err != nil {
+		return err
+	}
+	if err := cluster.Kill(names...); err != nil {
+		return err
+	}
+	return cluster.startAndWait(ctx, []Role{RoleGateway}, nil)
+}
+
 // startAndWait starts the processes of roles, and waits until those with a metrics
 // address are ready and check, if any, passes. It fails as soon as a process exits.
 func (cluster *Cluster) startAndWait(ctx context.Context, roles []Role, check func(context.Context, []Process) error) error {
