@@ -43,7 +43,7 @@ func (mac *HMAC) SetKey(key *[sha256.Size]byte) {
 		pointers[lane] = &blocks[lane%2][0]
 	}
 	state := initialState
-	compressBlocks(&state, &pointers, 1)
+	compressBlocks(&state, &pointers, 1, len(blocks))
 	for word := range state {
 		for lane := range LaneCount {
 			mac.inner[word][lane], mac.outer[word][lane] = state[word][0], state[word][1]
@@ -68,7 +68,7 @@ func hashKeyBlocks(keys *[LaneCount][sha256.Size]byte, pad byte) laneState {
 		subtle.XORBytes(blocks[lane][:], padBlock[:], keys[lane][:])
 	}
 	state := initialState
-	compressBlocks(&state, &pointers, 1)
+	compressBlocks(&state, &pointers, 1, LaneCount)
 	return state
 }
 
@@ -94,7 +94,7 @@ func hashAfterKeyBlock(state laneState, messages *HMACMessages, messageSize int)
 		binary.BigEndian.PutUint64(padding[len(padding)-lengthSize:], 8*uint64(blockSize+messageSize))
 		pointers[lane] = &messages[lane][0]
 	}
-	compressBlocks(&state, &pointers, blockCount)
+	compressBlocks(&state, &pointers, blockCount, LaneCount)
 	for lane := range messages {
 		for word := range state {
 			binary.BigEndian.PutUint32(messages[lane][4*word:], state[word][lane])

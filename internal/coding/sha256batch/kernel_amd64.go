@@ -2,9 +2,16 @@
 
 package sha256batch
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
-var hasKernel = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+var (
+	hasAVX512          = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasSHAInstructions = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3, cpuid.SSE4)
+	hasKernel          = hasAVX512 || hasSHAInstructions
+)
 
 // roundConstants is K of FIPS 180-4, section 4.2.2.
 var roundConstants = [64]uint32{
@@ -18,10 +25,23 @@ var roundConstants = [64]uint32{
 	0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 }
 
-// compressBlocks applies blockCount (at least 1) consecutive blocks of each lane to state.
-func compressBlocks(state *laneState, blocks *[LaneCount]*byte, blockCount int) {
-	compressAVX512(state, blocks, blockCount, &roundConstants)
+// compressBlocks applies blockCount (at least 1) consecutive blocks of the first laneCount lanes to state.
+// The other lanes need valid blocks too, and their state becomes unspecified.
+func compressBlocks(state *laneState, blocks *[LaneCount]*byte, blockCount, laneCount int) {
+	if hasAVX512 {
+		compressAVX512(state, blocks, blockCount, &roundConstants)
+		return
+	}
+	for lane := 0; lane < laneCount; lane += 2 {
+		compressLanePair(&state[0][lane], blocks[lane], blocks[lane+1], blockCount, &roundConstants)
+	}
 }
+
+// compressLanePair interleaves two messages, because each round of one message waits for the previous round.
+// state points to the first word of the first lane in a laneState.
+//
+//go:noescape
+func compressLanePair(state *uint32, firstBlocks, secondBlocks *byte, blockCount int, constants *[64]uint32)
 
 //go:noescape
 func compressAVX512(state *laneState, blocks *[LaneCount]*byte, blockCount int, constants *[64]uint32)

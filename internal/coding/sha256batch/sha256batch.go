@@ -1,5 +1,6 @@
 // Package sha256batch computes the SHA-256 digests of several equally long messages at
-// once. With AVX-512 each message occupies one lane of the vector registers.
+// once. With AVX-512 each message occupies one lane of the vector registers. Without it, the
+// SHA instructions hash two lanes at a time.
 package sha256batch
 
 import (
@@ -79,11 +80,11 @@ func appendLaneDigests(digests, prefixes []byte, prefixSize int, bodies [][]byte
 		}
 	}
 	state := initialState
-	compressBlocks(&state, &headPointers, 1)
+	compressBlocks(&state, &headPointers, 1, len(bodies))
 	if middleBlockCount > 0 {
-		compressBlocks(&state, &middlePointers, middleBlockCount)
+		compressBlocks(&state, &middlePointers, middleBlockCount, len(bodies))
 	}
-	compressBlocks(&state, &tailPointers, tailBlockCount)
+	compressBlocks(&state, &tailPointers, tailBlockCount, len(bodies))
 	for lane := range bodies {
 		for index := range state {
 			digests = binary.BigEndian.AppendUint32(digests, state[index][lane])

@@ -34,6 +34,11 @@ func checkDigests(t *testing.T, prefixes []byte, bodies [][]byte) {
 
 func TestDigestsEqualThoseOfTheStandardLibrary(t *testing.T) {
 	t.Logf("vector kernel: %t", hasKernel)
+	checkMessageSizes(t)
+}
+
+func checkMessageSizes(t *testing.T) {
+	t.Helper()
 	random := rand.NewChaCha8([32]byte{})
 	for _, count := range []int{1, MinLaneCount - 1, MinLaneCount, LaneCount - 1, LaneCount} {
 		for _, prefixSize := range []int{0, 1, 6, blockSize - 1, blockSize} {
