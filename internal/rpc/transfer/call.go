@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/linkshare"
@@ -88,7 +89,9 @@ type call struct {
 
 	// referenceCount counts the session, until it has handled the call, and each Range of the results.
 	referenceCount atomic.Int32
+	// requests uses inlineRequest, or pooledRequests until the session has handled the call.
 	inlineRequest  [1]request
+	pooledRequests *bufferpool.Slice[request]
 }
 
 // callPool holds zero calls. They would be half of the garbage of small transfers.
@@ -103,6 +106,27 @@ func newCall(session *Session, link *link, node *fleet.Node) *call {
 	created.rpc.Node = piecerpc.Node{ID: node.ID, Address: node.Address}
 	created.referenceCount.Store(1)
 	return created
+}
+
+var requestSlices bufferpool.SlicePool[request]
+
+func (call *call) appendRequest(added request) {
+	// The calls of a repair batch have hundreds of requests, which doubling would copy eight times.
+	const growthFactor = 4
+	if count := len(call.requests); count == cap(call.requests) {
+		grown := requestSlices.Get(growthFactor * count)
+		copy(grown.Items, call.requests)
+		call.pooledRequests.Release()
+		call.pooledRequests = grown
+		call.requests = grown.Items[:count]
+	}
+	call.requests = append(call.requests, added)
+}
+
+func (call *call) releaseRequests() {
+	call.pooledRequests.Release()
+	call.pooledRequests = nil
+	call.requests = nil
 }
 
 // removeReference recycles only a call that its response has completed. The reader of the connection may still

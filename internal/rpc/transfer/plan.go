@@ -103,11 +103,7 @@ func (plan *plan) addRequest(node *fleet.Node, added request) *call {
 		planned.openCall = created
 		plan.calls = append(plan.calls, plannedCall{call: created, isConnected: planned.isConnected})
 	}
-	if requests := planned.openCall.requests; len(requests) == cap(requests) {
-		// The calls of a repair batch have hundreds of requests, which doubling would copy eight times.
-		planned.openCall.requests = slices.Grow(requests, min(15*len(requests), maxCallRequests/2))
-	}
-	planned.openCall.requests = append(planned.openCall.requests, added)
+	planned.openCall.appendRequest(added)
 	planned.openCall.size += size
 	planned.plannedSize += size
 	return planned.openCall

@@ -234,6 +234,7 @@ func (session *Session) handleCompletion(call *call, plan *plan) {
 	} else {
 		session.applyWriteResults(call)
 	}
+	call.releaseRequests()
 }
 
 // abortIfObsolete cancels a call of which no request is needed any longer. The session's mutex is held.
