@@ -39,7 +39,7 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sy
 			continue
 		}
 		delay = admissionPollInterval
-		request := worker.newPlanRequest(loopIndex == urgentLoopIndex)
+		request := worker.newPlanRequest(loopIndex)
 		if request == nil {
 			continue
 		}
@@ -59,24 +59,28 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sy
 
 // newPlanRequest asks for the classes of work that the worker has room for. It returns nil if
 // the loop must wait.
-func (worker *Worker) newPlanRequest(isUrgentOnly bool) *repairpb.PlanBatchRequest {
-	if !worker.hasRoomFor(classUrgent) || (!isUrgentOnly && !worker.hasRoomFor(classNormal)) {
+func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
+	isUrgentOnly := loopIndex == urgentLoopIndex
+	// A further loop leases only if the previous ones fall behind. With equal limits, all would lease at the
+	// end of one batch, and their batches would then read, code and write at the same times.
+	share := worker.Fitness.GetWorkShare() / float64(max(loopIndex, 1))
+	if !worker.hasRoomFor(classUrgent, share) || (!isUrgentOnly && !worker.hasRoomFor(classNormal, share)) {
 		return nil
 	}
 	return &repairpb.PlanBatchRequest{
 		MaxSegments:     maxBatchSegments,
 		MaxBytes:        uint64(worker.getBatchByteLimit()),
 		IsUrgentOnly:    isUrgentOnly,
-		SkipsMoves:      !worker.hasRoomFor(classMove),
-		SkipsBackground: !worker.hasRoomFor(classBackground),
+		SkipsMoves:      !worker.hasRoomFor(classMove, share),
+		SkipsBackground: !worker.hasRoomFor(classBackground, share),
 	}
 }
 
-func (worker *Worker) hasRoomFor(class workClass) bool {
+func (worker *Worker) hasRoomFor(class workClass, share float64) bool {
 	limits := backlogLimits{
 		memoryBudget:   worker.MemoryBudget,
 		bandwidthLimit: worker.getBandwidthLimit(),
-		workShare:      worker.Fitness.GetWorkShare(),
+		share:          share,
 	}
 	return worker.backlogs[class].hasRoom(class, limits, time.Now()) &&
 		worker.pacer.GetBacklog(class == classUrgent) <= worker.getBatchByteLimit()

@@ -33,10 +33,13 @@ func classifyWork(assessment *ranking.Assessment) workClass {
 }
 
 const (
-	// A backlog may exceed its initial size by the work of the last backlogSpan. So the worker
-	// leases less when the nodes are slow, and up to its memory budget when they are fast.
-	backlogSpan = 4 * time.Second
-	// The initial size stands in for that measurement, and decays to minInitialFraction.
+	// Beyond its initial size, a backlog has at most queuedSpan of work that waits for its first range, and
+	// unfinishedSpan of work in all. So the worker leases less when its jobs wait for each other, and up to its
+	// memory budget when they are merely slow. unfinishedSpan is far below the commit deadline.
+	queuedSpan     = 2 * time.Second
+	unfinishedSpan = 30 * time.Second
+	// The initial size stands in for a measured rate. It decays with initialSpan to minInitialFraction.
+	initialSpan        = 4 * time.Second
 	minInitialFraction = 1.0 / 32
 	// Jobs that start no transfer for maxIdleDuration wait for stalled nodes, and must not block others.
 	maxIdleDuration = time.Second
@@ -61,38 +64,55 @@ type backlogLimits struct {
 	memoryBudget int64
 	// bandwidthLimit is in bytes per second, or 0.
 	bandwidthLimit int64
-	workShare      float64
+	// share scales every limit of the backlog.
+	share float64
 }
+
+// backlogPosition is the number of bytes that have been added to a backlog since its creation.
+type backlogPosition int64
 
 // backlog is the leased and unfinished work of one class, in bytes to read plus write. It is safe
 // for concurrent use.
 type backlog struct {
 	mutex      sync.Mutex
 	unfinished ranking.Load
+	// The work between queueStart and queueEnd is queued: neither it nor any later work has ended a read.
+	queueStart, queueEnd backlogPosition
 	// busySince is when unfinished last ceased to be empty.
 	busySince time.Time
 	// activeAt is when a job or a transfer last started.
 	activeAt time.Time
-	// recentBytes is the successful work up to updatedAt. It decays with the time constant backlogSpan.
+	// recentBytes is the successful work up to updatedAt. It decays with the time constant unfinishedSpan.
 	recentBytes float64
 	updatedAt   time.Time
 }
 
-func (backlog *backlog) addWork(load ranking.Load, now time.Time) {
+// addWork returns the position of the end of load.
+func (backlog *backlog) addWork(load ranking.Load, now time.Time) backlogPosition {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
 	if backlog.unfinished.SegmentCount == 0 {
 		backlog.busySince = now
+		backlog.queueStart = backlog.queueEnd
 	}
 	backlog.activeAt = now
 	backlog.unfinished.SegmentCount += load.SegmentCount
 	backlog.unfinished.ByteCount += load.ByteCount
+	backlog.queueEnd += backlogPosition(load.ByteCount)
+	return backlog.queueEnd
 }
 
 func (backlog *backlog) recordTransfer(now time.Time) {
 	backlog.mutex.Lock()
 	defer backlog.mutex.Unlock()
 	backlog.activeAt = now
+}
+
+// recordRead states that a read of the work at position has ended.
+func (backlog *backlog) recordRead(position backlogPosition) {
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	backlog.queueStart = max(backlog.queueStart, position)
 }
 
 // removeWork ends load, of which usefulBytes belonged to jobs that stored a piece.
@@ -106,11 +126,11 @@ func (backlog *backlog) removeWork(load ranking.Load, usefulBytes int64, now tim
 }
 
 func (backlog *backlog) getRecentBytes(now time.Time) float64 {
-	return backlog.recentBytes * getDecayFactor(now.Sub(backlog.updatedAt))
+	return backlog.recentBytes * getDecayFactor(now.Sub(backlog.updatedAt), unfinishedSpan)
 }
 
-func getDecayFactor(age time.Duration) float64 {
-	return math.Exp(-age.Seconds() / backlogSpan.Seconds())
+func getDecayFactor(age, timeConstant time.Duration) float64 {
+	return math.Exp(-age.Seconds() / timeConstant.Seconds())
 }
 
 // hasRoom reports whether another batch of class may be leased.
@@ -120,19 +140,33 @@ func (backlog *backlog) hasRoom(class workClass, limits backlogLimits, now time.
 	if now.Sub(backlog.activeAt) > maxIdleDuration {
 		backlog.recentBytes = max(backlog.getRecentBytes(now), float64(backlog.unfinished.ByteCount))
 		backlog.updatedAt = now
-	}
-	byteLimit := initialBacklogBytes[class] * max(minInitialFraction, getDecayFactor(now.Sub(backlog.busySince)))
-	if limits.bandwidthLimit != 0 {
-		byteLimit = min(byteLimit, float64(limits.bandwidthLimit)*cappedBacklogSpan.Seconds())
-	}
-	byteLimit += backlog.getRecentBytes(now)
-	if class == classMove || class == classBackground {
-		// A job holds about half of its bytes in memory, so each class gets a quarter of the budget.
-		byteLimit = min(byteLimit, float64(limits.memoryBudget)/2)
+		backlog.queueStart = backlog.queueEnd
 	}
 	jobCount := float64(backlog.unfinished.SegmentCount)
-	if jobCount < minBacklogJobs*limits.workShare {
+	if jobCount < minBacklogJobs*limits.share {
 		return true
 	}
-	return jobCount < maxBacklogJobs*limits.workShare && float64(backlog.unfinished.ByteCount) < byteLimit*limits.workShare
+	queuedLimit, unfinishedLimit := backlog.getByteLimits(class, limits, now)
+	return jobCount < maxBacklogJobs*limits.share &&
+		float64(backlog.queueEnd-backlog.queueStart) < queuedLimit*limits.share &&
+		float64(backlog.unfinished.ByteCount) < unfinishedLimit*limits.share
+}
+
+func (backlog *backlog) getByteLimits(
+	class workClass, limits backlogLimits, now time.Time,
+) (queuedLimit, unfinishedLimit float64) {
+	initialFraction := max(minInitialFraction, getDecayFactor(now.Sub(backlog.busySince), initialSpan))
+	initialBytes := initialBacklogBytes[class] * initialFraction
+	recentBytes := backlog.getRecentBytes(now)
+	bytesPerSecond := recentBytes / unfinishedSpan.Seconds()
+	if limits.bandwidthLimit != 0 {
+		initialBytes = min(initialBytes, float64(limits.bandwidthLimit)*cappedBacklogSpan.Seconds())
+		bytesPerSecond = min(bytesPerSecond, float64(limits.bandwidthLimit))
+	}
+	unfinishedLimit = initialBytes + recentBytes
+	if class == classMove || class == classBackground {
+		// A job holds about half of its bytes in memory, so each class gets a quarter of the budget.
+		unfinishedLimit = min(unfinishedLimit, float64(limits.memoryBudget)/2)
+	}
+	return initialBytes + bytesPerSecond*queuedSpan.Seconds(), unfinishedLimit
 }

@@ -26,8 +26,10 @@ type jobGroup struct {
 	worker  *Worker
 	ctx     context.Context
 	jobs    []*job
-	backlog *backlog
 	session *transfer.Session
+	backlog *backlog
+	// backlogPosition is set by accountJobs.
+	backlogPosition backlogPosition
 	// nonUrgentContext ends with ctx, or when markUrgent is called.
 	nonUrgentContext context.Context
 	markUrgent       context.CancelFunc
@@ -136,7 +138,7 @@ func (group *jobGroup) accountJobs() {
 		job.transferBytes = int64(job.countInputs()+len(job.outputs)) * int64(job.layout.PieceLength)
 		load.ByteCount += job.transferBytes
 	}
-	group.backlog.addWork(load, time.Now())
+	group.backlogPosition = group.backlog.addWork(load, time.Now())
 	group.worker.statistics.readingJobCount.Add(load.SegmentCount)
 }
 
@@ -163,6 +165,9 @@ func (group *jobGroup) runTransfers() {
 				flushTicker.Reset(flushInterval)
 			}
 			events := group.session.TakeEvents()
+			if len(events.Reads) > 0 {
+				group.backlog.recordRead(group.backlogPosition)
+			}
 			group.advanceJobs(group.handleReads(events.Reads))
 			group.advanceJobs(group.handleWrites(events.Writes, events.Stragglers))
 			if group.readingCount == 0 {

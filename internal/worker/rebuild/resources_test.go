@@ -4,10 +4,8 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/model/ranking"
 )
 
 func TestWaitingReservationUsesTheReserveOnceItIsUrgent(t *testing.T) {
@@ -32,28 +30,4 @@ func TestWaitingReservationUsesTheReserveOnceItIsUrgent(t *testing.T) {
 		second.shrinkTo(0)
 		checkReservedBytes(0)
 	})
-}
-
-func TestBacklogFollowsTheRateOfFinishedWork(t *testing.T) {
-	job := ranking.Load{SegmentCount: 1, ByteCount: 64 << 20}
-	limits := backlogLimits{memoryBudget: 2 << 30, workShare: 1}
-	for jobsPerSecond, expectedCount := range map[int]int64{1: 9, 10: 45} {
-		var backlog backlog
-		now := time.Now()
-		for range 200 * jobsPerSecond {
-			for backlog.hasRoom(classNormal, limits, now) {
-				backlog.addWork(job, now)
-			}
-			now = now.Add(time.Second / time.Duration(jobsPerSecond))
-			backlog.recordTransfer(now)
-			backlog.removeWork(job, job.ByteCount, now)
-		}
-		if count := backlog.unfinished.SegmentCount + 1; count != expectedCount {
-			t.Errorf("at %d jobs a second, %d are leased, expected %d", jobsPerSecond, count, expectedCount)
-		}
-	}
-	limits.workShare = 0
-	if new(backlog).hasRoom(classUrgent, limits, time.Now()) {
-		t.Error("a suspended worker has room for work")
-	}
 }

@@ -75,13 +75,13 @@ func (group *jobGroup) selectTargets(jobs []*job, policy *targetPolicy) {
 	if len(group.jobs) > 1 {
 		preferred = preferred.NewRandomSubset(max(pieceCount/piecesPerTarget, minSubsetSize), group.targetSeed)
 	}
-	group.worker.cores.forEachJob(jobs, group.isUrgent(), func(job *job) {
+	for _, job := range jobs {
 		job.selectTargets(preferred)
 		if job.countUnplacedOutputs() > 0 {
 			job.selectTargets(policy.getFallback())
 			job.targetLostHolders(policy.view.Nodes)
 		}
-	})
+	}
 }
 
 func (output *output) needsTarget() bool { return output.target == nil && output.state <= outputUnsent }
