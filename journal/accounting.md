@@ -65,3 +65,16 @@ program differs from a299222 in much more than the ledger.
 `BenchmarkRecordInterval` (20,000 nodes and 60,000 accounts, same machine, alternating): the one entry took 261, 326 and 310 ms. The
 median page takes 2.0, 1.9 and 1.7 ms, and the longest of 480 took 104, 17 and 12 ms. A whole interval costs more, 721, 503 and 416 ms,
 which at one per 15 minutes was not profiled.
+
+## After a restore
+
+The restore used to close the open period at once. If the lost cluster had closed it too, its pay, released held pay and balances were
+listed again, under recurring period numbers. An override simply continued the period, with the same result.
+
+Only the operator knows what was paid. So a loss of control entries now *interrupts* the open period, and `accounting.paused` cannot be
+cleared until `ledger resume` has closed it. One statement suffices, since held pay and balances are totals and every node that has either has
+a line. Periods up to the paid one become *superseded*, and have no statement. The next starts at the time of the restore, so a late
+command costs no pay.
+
+Negative adjustments were rejected: they would pay twice and then reclaim, which fails for a node that has exited. The input is JSON,
+because CSV has no period and passes through spreadsheets. An override now also drops the time and traffic since the last interval.

@@ -40,6 +40,17 @@ restore stop the live cluster, so it waits until over 5% of the nodes have calle
 **Errors without a trailer.** The transport and the admission checks answer before any interceptor. Counting those replies as
 incarnation 0 would turn each permission error of a restored cluster into an endless retry.
 
+**Old coordinators that are cut off with a gateway** kept acknowledging uploads, because nodes accepted their orders. An incarnation in
+each order would change the order format and leave out a299222 nodes. Instead a restore always replaces the order key, and a node of any
+release drops the old one at its first heartbeat to a new coordinator. An upload needs 35 receipts, so the old side stops once fewer
+nodes remain with it. With 40 nodes of a299222, its PUT succeeded without this change and fails with it (`TestVersion1NodesFollowARestore`).
+
+The rest cannot be closed. Processes that receive no message from the new incarnation see exactly what they would see if the other side
+had only crashed, and must serve in that case. That covers reads of metadata, writes that need no node (deletes, empty objects, bucket
+changes, completions), and uploads while 35 nodes stay with them. An a299222 node also returns to them whenever it reaches no new one.
+A lease from the nodes would bound the time, but would stop all metadata requests during an outage of the fleet, on the word of untrusted
+parties. It was not built.
+
 ## Cost and limits
 
 Incarnation 0 sends no extra byte. A process's first call waits for every known coordinator, which is 2 s while one is frozen.

@@ -320,7 +320,7 @@ The checks are those of `nimbara-lab faults`.
 | Going offline does not escape an audit | `TestRefusingWorkersDoesNotEscapeAnAudit`, `TestWipedNodeIsDisqualifiedAlthoughRepairRefillsIt`, `TestWipedNodeCannotExitAndIntactNodeCanReturn` | 1 to 4 and 6 | `debt_kept`, `cheater_caught` |
 | A piece is healthy only while its node serves it | `TestNodesThatServeSelectivelyLoseHealthAndPay`, `TestManySelectiveNodesAreFoundAndRecover`, `TestServingEveryChallengeDoesNotConcealUnservedReads`, `TestServingSmallReadsDoesNotConcealRefusedPieces`, `TestUnservingNodesDoNotStarveOtherChallenges`, `TestFailingMajorityLosesHealthAndIsRepaired`, `TestLoadExcusesNothingAfterItHasEnded`, `TestRegularFailoversDoNotConcealACheater` |  | `cheater_caught` |
 | A node exits only after its pieces are replaced | `TestNodeExitsOnlyWhenNothingBlocksIt`, `TestExitConditionsAreCheckedAtApply`, `TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt` | 3 and 16 | `exit_after_replacement`, `fence` |
-| A stale writer drops no good piece and revives no deleted one | `TestGateway`, `TestNoWriteIsAppliedAfterItsApplyDeadline`, `TestColdStartWithoutOneCoordinatorNeedsOverride`, `TestDeleteOfTheLostHistoryIsNotReplayed`, `TestCoordinatorsThatMissedARestoreServeNothing`, `TestReconcileAdoptsPiecesRebuiltAfterTheBackup`, `TestOverrideReusesNoIdentifierOfTheLostEntries`, `TestOverrideContinuesWithOneSurvivor` | 11 to 14 and 20 | `no_revival`, `good_piece_kept`, `linearizable` |
+| A stale writer drops no good piece and revives no deleted one | `TestGateway`, `TestNoWriteIsAppliedAfterItsApplyDeadline`, `TestColdStartWithoutOneCoordinatorNeedsOverride`, `TestDeleteOfTheLostHistoryIsNotReplayed`, `TestCoordinatorsThatMissedARestoreServeNothing`, `TestVersion1NodesFollowARestore`, `TestReconcileAdoptsPiecesRebuiltAfterTheBackup`, `TestOverrideReusesNoIdentifierOfTheLostEntries`, `TestOverrideContinuesWithOneSurvivor` | 11 to 14 and 20 | `no_revival`, `good_piece_kept`, `linearizable` |
 | Repair is capped, ordered and leaves room for uploads | `TestLimitHoldsInEveryWindow`, `TestCappedRepairLeasesLowestHealthFirst`, `TestPlannerServesLowestRankFirstAcrossShards`, `TestStormRepairsEveryInjuredSegment` |  | `repair_cap`, `repair_order` |
 | An honest node is not penalised for another party's fault | `TestUnreportedReadersLeaveTheMinimumRateToAWitness`, `TestWorkersRouteDisqualifiesCheatersAndNoHonestNode`, `TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails`, `TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit`, `TestOneWorkersBrokenRouteContainsNoNode`, `TestNodeWithADeadAddressCountsAsOffline`, `TestFaultOfAWitnessMakesNoNodeUnserving`, `TestMajorityThatFailsAuditsLosesOnlyHealth`, `TestRefusalsThatTheGatewaysCauseMakeNoNodeUnserving`, `TestLoadExcusesTimeoutsUntilTheyAreOverdue` | 5, 7 to 10, 15 and 19 | `honest_node`, `honest_service` |
 | A stale replica neither votes nor answers | `TestMemberWithEmptyDiskRejoins`, `TestRolledBackMemberWaitsForTheOnlyOtherCopy`, `TestEmptyDisksNeverBootstrap`, `TestGuaranteesHoldUnderFaults`, `TestRefusalsDoNotEndPassivity`, `TestSimulationDetectsRemovalOfPassivity` |  | `linearizable` |
@@ -333,10 +333,10 @@ The checks are those of `nimbara-lab faults`.
 | Overload refuses only the start of an operation. | `TestOverloadRefusesOnlyNewCustomerOperations`, `TestOverloadDoesNotAbortUploadInProgress`, `TestOverloadDoesNotAbortDownloadInProgress` | | |
 | One account's slow transfers do not make another wait in a gateway. | `TestGateway`: `AccountsAreIsolated` | | |
 | An access key reaches only its own account and scope. No coordinator accepts it after its revocation was acknowledged. | `TestKeysAreConfinedToTheirScope`, `TestRevocationIsNotAcknowledgedWhileACoordinatorAcceptsTheKey` | | |
-| A restore revives no revoked certificate, key or join token, and no suspended or deleted account. | `TestRestoreKeepsRevocationsThatFollowedTheBackup` | | |
+| A restore or override revives no revoked credential by itself. | `TestRestoreRevivesNoRevokedCredential`, `TestOverrideRevivesNoRevokedCredential`, `TestCertificatesAreRefusedWhileARevocationMayBeMissing`, `TestOverrideNeedsANewCertificate` | | |
 | Each accounting interval is recorded once. | `TestAccountingRecordsEachIntervalOnceAcrossFailovers` | | |
 | A downloaded byte is charged at most once and only if it was received, and nodes are paid for the same bytes. | `TestDownloadsAreMeteredOnceAcrossFailoversAndKilledGateways`, `TestRepeatedTrafficReportCountsOnce`, `TestBytesThatTheClientDidNotReceiveAreNotMetered` | | |
-| Pay that cannot be sent is carried forward. | `TestPayoutThatIsNegativeOrHasNoAddressIsCarriedForward` | | |
+| Pay that cannot be sent is carried forward, and none is listed twice. | `TestRestoredLedgerListsNoPayTwice`, `TestPayoutThatIsNegativeOrHasNoAddressIsCarriedForward` | | |
 | An account's deletion completes without its caller. | `TestAccountPurgeCompletesAfterEveryCoordinatorIsKilled` | | |
 | A node cannot register a private or loopback address. | `TestFleetTableHasOnlyVerifiedAddressesOfAHostName` | | |
 | A node does not run on an empty mount point, on another node's or cluster's store, or on an outdated copy. | `TestRunRefusesEmptyMountPoint`, `TestTokenOfAnotherClusterIsRefused`, `TestRunRefusesStoreOfAnotherNode`, `TestOutdatedCopyOfNodeStaysRefusedUntilAdopted` | | |

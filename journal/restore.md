@@ -42,6 +42,8 @@ nodes. Now all 60 are unrecoverable after the restore, 1,020 pieces are adopted,
 - **Adopt first, then mark.** The other order makes repair rebuild pieces that exist.
 - **One share per piece** proves the piece's number under the segment root. Whole pieces would be 280 times the bytes.
 - **Per node.** One flag for the cluster would always be overridden, because some of 20,000 nodes are always offline.
+- **An a299222 node does not say whether it joins with pieces.** It was first taken to have some only while collection was paused, so a
+  later one trashed adoptable pieces. It now always waits for reconciliation. The price is that a new, empty one waits too.
 - The first version verified each shard in a run of its own. In `faults`, one stalling node then cost its timeouts in every shard,
   and reconciliation missed its two minutes. It is now one run.
 - A unit test found that a vacated slot kept its generation, which the record format forbids. That entry would have stopped

@@ -28,28 +28,18 @@ issued before now" would allow reuse of a name, but would depend on the wall clo
 stolen bundle that was never used. The command revokes it and warns, with the names that have connected to the control leader. That list is
 only in memory: a restart can cause a needless warning, but never hides one.
 
-**Restore.** A backup lacks later revocations, and the order key in it is the stolen one. The command line therefore copies the list to the admin bundle,
-and `cluster restore` applies it before the first start. If any certificate is revoked, it also replaces the order key. The first version did so
-only when it added a revocation, which missed a backup taken between a revocation and its rotation. Telling the operator to revoke again
-would leave a window in which a stolen admin can act.
-
-## Access keys, join tokens and accounts
-
-**Restore.** The restore revived these, and served requests before the operator could repeat a command. They now share
-`revocations.toml` with the certificates.
-
-- Accounts are recorded by ID, because a deleted account's name can be reused.
-- A suspension can end, and two admins can have separate files, so the entry with the latest wall time wins. A resumption only
-  cancels an entry: the file never grants access that the backup denies.
-- Repeating a deletion was rejected, because a restore is the only way to undo a mistaken purge. The account is disabled instead.
-- A rotated key whose grace has ended is revoked. Letting it expire at the restore's start time listed it as active,
-  because that time is 10 s ahead of the wall clock.
-- Not solved: a caller of the provisioning API has to write the file itself.
+**Restore.** A backup lacks later revocations. See the [access lock](access-lock.md).
 
 **Partitions.** A coordinator without a control leader authorizes from its last state for 35 s: 5 s in `CheckCurrent`, and then
 `maxStaleness`. The manual said 30 s. A shorter bound would fail requests sooner under a broken link, so the revocation waits instead:
 until every member confirms the applied index, or for 40 s. The wait is in the leader and not in the command line, so that it covers
 the provisioning API. A stopped member cannot be told from a partitioned one, and costs the full wait.
+
+Certificates at first had neither the wait nor the bound: a coordinator that led shards but lacked the control group accepted a revoked
+admin or worker indefinitely. They now share both with keys. Two kinds of call must work on a stale coordinator, or it could never
+stop being stale: those of other coordinators, and an admin's replication status and override. The override therefore needs a
+certificate that is under an hour old, which proves recent access to the cluster's secrets. Without that, a revoked admin could
+override a cut-off coordinator, read everything, and fence the real cluster with the new incarnation.
 
 ## Order key
 

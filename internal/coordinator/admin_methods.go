@@ -28,6 +28,7 @@ var adminMethods = map[string]adminAccess{
 	"/nimbara.repair.v1.WorkerService/ListWorkers":                  accessView,
 	"/nimbara.replication.v1.CoordinatorAdmin/GetReplicationStatus": accessView,
 	"/nimbara.restore.v1.Reconciliation/GetProgress":                accessView,
+	"/nimbara.security.v1.Security/GetAccessLock":                   accessView,
 	"/nimbara.shard.v1.Inspection/CountObjects":                     accessView,
 	"/nimbara.shard.v1.Inspection/FindAtRiskObjects":                accessView,
 

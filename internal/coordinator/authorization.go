@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/tap"
@@ -15,14 +16,21 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/proto/clusterpb"
+	"github.com/nimbara/nimbara/proto/replicationpb"
 )
+
+// maxOverrideCertificateAge allows for carrying a bundle from the offline machine that has the cluster's secrets.
+const maxOverrideCertificateAge = time.Hour
 
 // accessControl decides who may call a method, and which calls are logged.
 type accessControl struct {
 	state     *control.State
 	guard     *revocation.Guard
 	changeLog *security.ChangeLog
+	// checkFresh is controlapi.Server.CheckFresh.
+	checkFresh func() error
 }
 
 func getAudience(fullMethod string) audience {
@@ -32,18 +40,63 @@ func getAudience(fullMethod string) audience {
 
 // authorizeRequest runs on the request headers, before any of the body is read.
 func (access accessControl) authorizeRequest(ctx context.Context, request *tap.Info) (context.Context, error) {
-	if err := access.checkCaller(ctx, request.FullMethodName); err != nil {
+	if request.FullMethodName == clusterpb.Topology_GetTopology_FullMethodName {
+		return ctx, nil // Without a route, a revoked client would report a timeout instead of the cause.
+	}
+	if err := access.checkCertificate(peerauth.GetPeer(ctx), request.FullMethodName); err != nil {
+		return ctx, rpcerror.ToStatus(err)
+	}
+	if err := access.checkRole(ctx, request.FullMethodName); err != nil {
 		return ctx, rpcerror.ToStatus(fmt.Errorf("%w: %w", err, rpcerror.ErrPermissionDenied))
 	}
 	return ctx, nil
 }
 
-func (access accessControl) checkCaller(ctx context.Context, fullMethod string) error {
+// checkCertificate refuses a role certificate that is revoked, or whose revocation this coordinator may lack.
+func (access accessControl) checkCertificate(client peerauth.Peer, fullMethod string) error {
+	if client.IsRevoked {
+		return control.NewRevokedError(client.Name)
+	}
+	// These two reveal nothing. Old coordinators must learn of a restore, and a refusal would count as a bad link.
+	isLinkProbe := fullMethod == clusterpb.Fencing_ExchangeIdentity_FullMethodName ||
+		fullMethod == clusterpb.Reachability_ReportLinks_FullMethodName
+	if client.Role == "" || isLinkProbe || getAudience(fullMethod).isPublic {
+		return nil
+	}
+	// A coordinator without a control leader needs its peers to catch up, or else an admin to recover it.
+	if client.Role != pki.RoleCoordinator && !incarnation.IsExempt(fullMethod) {
+		if err := access.checkFresh(); err != nil {
+			return err
+		}
+	}
+	if client.Role == pki.RoleAdmin {
+		if err := access.checkOverridingAdmin(client, fullMethod); err != nil {
+			return err
+		}
+	}
+	return access.state.CheckCertificate(client.Role, client.Name)
+}
+
+// checkOverridingAdmin requires a new certificate from a recovery override until its LockAccess.
+// The remaining coordinators may lack the revocation of an older one.
+func (access accessControl) checkOverridingAdmin(client peerauth.Peer, fullMethod string) error {
+	age := time.Since(client.IssuedAt)
+	switch {
+	case age <= maxOverrideCertificateAge:
+		return nil
+	case fullMethod == replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName:
+		return fmt.Errorf(`the certificate of %q is %s old, expected at most %s for an override; `+
+			`issue one with "nimbara cluster join --role admin": %w`,
+			client.Name, age.Round(time.Minute), maxOverrideCertificateAge, rpcerror.ErrPermissionDenied)
+	case access.state.GetAccessLock().GetAdminName() == "":
+		return access.state.CheckUnlocked()
+	default:
+		return nil
+	}
+}
+
+func (access accessControl) checkRole(ctx context.Context, fullMethod string) error {
 	switch client := peerauth.GetPeer(ctx); {
-	case fullMethod == clusterpb.Topology_GetTopology_FullMethodName:
-		return nil // Without a route, a revoked client would report a timeout instead of the cause.
-	case client.IsRevoked || access.state.IsRevoked(client.Role, client.Name):
-		return fmt.Errorf("the certificate of %q is revoked", client.Name)
 	case client.Role == pki.RoleViewer && adminMethods[fullMethod] == accessView:
 		return nil
 	case !getAudience(fullMethod).admitsPeer(client):

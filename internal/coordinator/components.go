@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/audit/auditshard"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/fallback"
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/coordinatormetrics"
 	"github.com/nimbara/nimbara/internal/coordinator/events"
@@ -23,6 +24,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/reconciliation"
 	"github.com/nimbara/nimbara/internal/coordinator/repair"
 	"github.com/nimbara/nimbara/internal/coordinator/security"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -36,6 +38,7 @@ import (
 type dependencies struct {
 	machines      *stateMachines
 	host          *replication.Host
+	controlServer *controlapi.Server
 	fence         *fence.Fence
 	guard         *revocation.Guard
 	peers         *router.Router
@@ -45,14 +48,25 @@ type dependencies struct {
 	logger        *slog.Logger
 }
 
+func newControlServer(
+	state *control.State, host *replication.Host, peers *router.Router, masterKey [32]byte, logger *slog.Logger,
+) *controlapi.Server {
+	return controlapi.New(controlapi.Config{
+		State: state, Groups: host, Router: peers, MasterKey: masterKey, Logger: logger,
+		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
+		// From feature.Version2, each term starts with a command, which records the wall time.
+		IsOverridePending: func() bool {
+			return host.GetFeatureVersion(ids.ControlGroup) >= feature.Version2 &&
+				host.GetRecoveryEpoch(ids.ControlGroup) > state.GetRecoveryEpoch()
+		},
+	})
+}
+
 // registerComponents registers every service, and returns the loops to run.
 func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []func(context.Context) error {
 	host, state, peers, logger := with.host, with.machines.control, with.peers, with.logger
+	controlServer := with.controlServer
 
-	controlServer := controlapi.New(controlapi.Config{
-		State: state, Groups: host, Router: peers, MasterKey: with.masterKey, Logger: logger,
-		GetCoordinatorAddresses: newAddressCache(host).getAddresses,
-	})
 	suspects := suspect.NewReporter(peers, logger)
 	keys := state.NewKeyring(with.masterKey)
 	objectServer := objectapi.NewServer(objectapi.Config{
@@ -92,11 +106,13 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	securityService := &security.Service{
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
-		ListVoters:         func() [][]string { return listVoters(host) },
-		ListConnectedNames: with.guard.ListConnectedNames,
+		ListVoters:             func() [][]string { return listVoters(host) },
+		ListConnectedNames:     with.guard.ListConnectedNames,
+		WaitForAllCoordinators: controlServer.WaitForAllCoordinators,
 	}
 	webhooks := &events.Service{
-		State: with.machines.events, Group: host.GetGroup(ids.ControlGroup), MasterKey: with.masterKey, Logger: logger,
+		State: with.machines.events, Control: state, Group: host.GetGroup(ids.ControlGroup),
+		MasterKey: with.masterKey, Logger: logger,
 	}
 	prometheus.MustRegister(webhooks.NewCollector())
 	setNodeHooks(&controlServer.NodeHooks, with.machines, auditService, exits)

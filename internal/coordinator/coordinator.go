@@ -80,7 +80,10 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
 	changeLog := security.NewChangeLog(host.GetGroup(ids.ControlGroup), peers, logger)
-	access := accessControl{state: machines.control, guard: guard, changeLog: changeLog}
+	controlServer := newControlServer(machines.control, host, peers, settings.MasterKey, logger)
+	access := accessControl{
+		state: machines.control, guard: guard, changeLog: changeLog, checkFresh: controlServer.CheckFresh,
+	}
 	grpcServer, err := newServer(settings, access, incarnationFence)
 	if err != nil {
 		return err
@@ -88,7 +91,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	changeLog.Register(grpcServer)
 	loops := registerComponents(grpcServer, dependencies{
 		machines: machines, host: host, peers: peers, fence: incarnationFence, guard: guard, clusterID: clusterID,
-		masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
+		controlServer: controlServer, masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
 	})
 
 	loops = append(loops, guard.Run, changeLog.Run)

@@ -85,7 +85,11 @@ type Period struct {
 	StartWallTime int64 `protobuf:"varint,7,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
 	EndWallTime   int64 `protobuf:"varint,8,opt,name=end_wall_time,json=endWallTime,proto3" json:"end_wall_time,omitempty"`
 	// Present between BeginInterval and FinishInterval.
-	Pending       *PendingInterval `protobuf:"bytes,9,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending *PendingInterval `protobuf:"bytes,9,opt,name=pending,proto3" json:"pending,omitempty"`
+	// If not 0, the time of a restore or an override whose lost entries may have closed this period.
+	InterruptedAt int64 `protobuf:"varint,10,opt,name=interrupted_at,json=interruptedAt,proto3" json:"interrupted_at,omitempty"`
+	// The lost entries did close it, and only their statements are valid.
+	IsSuperseded  bool `protobuf:"varint,11,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +185,20 @@ func (x *Period) GetPending() *PendingInterval {
 		return x.Pending
 	}
 	return nil
+}
+
+func (x *Period) GetInterruptedAt() int64 {
+	if x != nil {
+		return x.InterruptedAt
+	}
+	return 0
+}
+
+func (x *Period) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 // PendingInterval covers the time from the period's end_time to its own.
@@ -896,6 +914,7 @@ type RecordInterval struct {
 	//	*RecordInterval_FinishInterval
 	//	*RecordInterval_RecordTraffic
 	//	*RecordInterval_AddAdjustment
+	//	*RecordInterval_CloseInterruptedPeriod
 	Operation     isRecordInterval_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1018,6 +1037,15 @@ func (x *RecordInterval) GetAddAdjustment() *AddAdjustmentRequest {
 	return nil
 }
 
+func (x *RecordInterval) GetCloseInterruptedPeriod() *CloseInterruptedPeriodRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*RecordInterval_CloseInterruptedPeriod); ok {
+			return x.CloseInterruptedPeriod
+		}
+	}
+	return nil
+}
+
 type isRecordInterval_Operation interface {
 	isRecordInterval_Operation()
 }
@@ -1042,6 +1070,10 @@ type RecordInterval_AddAdjustment struct {
 	AddAdjustment *AddAdjustmentRequest `protobuf:"bytes,11,opt,name=add_adjustment,json=addAdjustment,proto3,oneof"`
 }
 
+type RecordInterval_CloseInterruptedPeriod struct {
+	CloseInterruptedPeriod *CloseInterruptedPeriodRequest `protobuf:"bytes,12,opt,name=close_interrupted_period,json=closeInterruptedPeriod,proto3,oneof"`
+}
+
 func (*RecordInterval_BeginInterval) isRecordInterval_Operation() {}
 
 func (*RecordInterval_AccruePage) isRecordInterval_Operation() {}
@@ -1051,6 +1083,8 @@ func (*RecordInterval_FinishInterval) isRecordInterval_Operation() {}
 func (*RecordInterval_RecordTraffic) isRecordInterval_Operation() {}
 
 func (*RecordInterval_AddAdjustment) isRecordInterval_Operation() {}
+
+func (*RecordInterval_CloseInterruptedPeriod) isRecordInterval_Operation() {}
 
 // BeginInterval fixes the end of an interval at the time of its log entry.
 type BeginInterval struct {
@@ -1762,6 +1796,68 @@ func (x *ClosePeriodRequest) GetPeriodNumber() uint64 {
 	return 0
 }
 
+type CloseInterruptedPeriodRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PeriodNumber uint64                 `protobuf:"varint,1,opt,name=period_number,json=periodNumber,proto3" json:"period_number,omitempty"`
+	// The last period whose statements were paid, or 0.
+	LastPaidPeriod uint64 `protobuf:"varint,2,opt,name=last_paid_period,json=lastPaidPeriod,proto3" json:"last_paid_period,omitempty"`
+	// The result of last_paid_period. It is ignored if that precedes period_number.
+	Nodes         []*CloseInterruptedPeriodRequest_NodeBalance `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseInterruptedPeriodRequest) Reset() {
+	*x = CloseInterruptedPeriodRequest{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseInterruptedPeriodRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseInterruptedPeriodRequest) ProtoMessage() {}
+
+func (x *CloseInterruptedPeriodRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseInterruptedPeriodRequest.ProtoReflect.Descriptor instead.
+func (*CloseInterruptedPeriodRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CloseInterruptedPeriodRequest) GetPeriodNumber() uint64 {
+	if x != nil {
+		return x.PeriodNumber
+	}
+	return 0
+}
+
+func (x *CloseInterruptedPeriodRequest) GetLastPaidPeriod() uint64 {
+	if x != nil {
+		return x.LastPaidPeriod
+	}
+	return 0
+}
+
+func (x *CloseInterruptedPeriodRequest) GetNodes() []*CloseInterruptedPeriodRequest_NodeBalance {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type GetStatementResponse_Line struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1774,7 +1870,7 @@ type GetStatementResponse_Line struct {
 
 func (x *GetStatementResponse_Line) Reset() {
 	*x = GetStatementResponse_Line{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1882,7 @@ func (x *GetStatementResponse_Line) String() string {
 func (*GetStatementResponse_Line) ProtoMessage() {}
 
 func (x *GetStatementResponse_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,11 +1919,72 @@ func (x *GetStatementResponse_Line) GetEntry() *Entry {
 	return nil
 }
 
+// Amounts are microunits.
+type CloseInterruptedPeriodRequest_NodeBalance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        []byte                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Held          uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	Balance       int64                  `protobuf:"zigzag64,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseInterruptedPeriodRequest_NodeBalance) Reset() {
+	*x = CloseInterruptedPeriodRequest_NodeBalance{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseInterruptedPeriodRequest_NodeBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseInterruptedPeriodRequest_NodeBalance) ProtoMessage() {}
+
+func (x *CloseInterruptedPeriodRequest_NodeBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseInterruptedPeriodRequest_NodeBalance.ProtoReflect.Descriptor instead.
+func (*CloseInterruptedPeriodRequest_NodeBalance) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{24, 0}
+}
+
+func (x *CloseInterruptedPeriodRequest_NodeBalance) GetNodeId() []byte {
+	if x != nil {
+		return x.NodeId
+	}
+	return nil
+}
+
+func (x *CloseInterruptedPeriodRequest_NodeBalance) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *CloseInterruptedPeriodRequest_NodeBalance) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
 var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x11nimbara.ledger.v1\"\xc4\x02\n" +
+	"\x15ledgerpb/ledger.proto\x12\x11nimbara.ledger.v1\"\x90\x03\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -1838,7 +1995,10 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12&\n" +
 	"\x0fstart_wall_time\x18\a \x01(\x03R\rstartWallTime\x12\"\n" +
 	"\rend_wall_time\x18\b \x01(\x03R\vendWallTime\x12<\n" +
-	"\apending\x18\t \x01(\v2\".nimbara.ledger.v1.PendingIntervalR\apending\"\xad\x01\n" +
+	"\apending\x18\t \x01(\v2\".nimbara.ledger.v1.PendingIntervalR\apending\x12%\n" +
+	"\x0einterrupted_at\x18\n" +
+	" \x01(\x03R\rinterruptedAt\x12#\n" +
+	"\ris_superseded\x18\v \x01(\bR\fisSuperseded\"\xad\x01\n" +
 	"\x0fPendingInterval\x12\x19\n" +
 	"\bend_time\x18\x01 \x01(\x03R\aendTime\x12\"\n" +
 	"\rend_wall_time\x18\x02 \x01(\x03R\vendWallTime\x12#\n" +
@@ -1904,7 +2064,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vitem_counts\x18\x02 \x03(\x04R\n" +
 	"itemCounts\x12\x1f\n" +
 	"\vbyte_counts\x18\x03 \x03(\x04R\n" +
-	"byteCounts\"\xf2\x04\n" +
+	"byteCounts\"\xe0\x05\n" +
 	"\x0eRecordInterval\x12#\n" +
 	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x12%\n" +
 	"\x0einterval_count\x18\x02 \x01(\x04R\rintervalCount\x121\n" +
@@ -1917,7 +2077,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ffinish_interval\x18\t \x01(\v2!.nimbara.ledger.v1.FinishIntervalH\x00R\x0efinishInterval\x12I\n" +
 	"\x0erecord_traffic\x18\n" +
 	" \x01(\v2 .nimbara.ledger.v1.RecordTrafficH\x00R\rrecordTraffic\x12P\n" +
-	"\x0eadd_adjustment\x18\v \x01(\v2'.nimbara.ledger.v1.AddAdjustmentRequestH\x00R\raddAdjustmentB\v\n" +
+	"\x0eadd_adjustment\x18\v \x01(\v2'.nimbara.ledger.v1.AddAdjustmentRequestH\x00R\raddAdjustment\x12l\n" +
+	"\x18close_interrupted_period\x18\f \x01(\v20.nimbara.ledger.v1.CloseInterruptedPeriodRequestH\x00R\x16closeInterruptedPeriodB\v\n" +
 	"\toperation\",\n" +
 	"\rBeginInterval\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\"\x83\x02\n" +
@@ -1972,16 +2133,25 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\x05entry\x18\x03 \x01(\v2\x18.nimbara.ledger.v1.EntryR\x05entry\"9\n" +
 	"\x12ClosePeriodRequest\x12#\n" +
-	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber*T\n" +
+	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\"\x98\x02\n" +
+	"\x1dCloseInterruptedPeriodRequest\x12#\n" +
+	"\rperiod_number\x18\x01 \x01(\x04R\fperiodNumber\x12(\n" +
+	"\x10last_paid_period\x18\x02 \x01(\x04R\x0elastPaidPeriod\x12R\n" +
+	"\x05nodes\x18\x03 \x03(\v2<.nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalanceR\x05nodes\x1aT\n" +
+	"\vNodeBalance\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x18\n" +
+	"\abalance\x18\x03 \x01(\x12R\abalance*T\n" +
 	"\tPartyKind\x12\x1a\n" +
 	"\x16PARTY_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPARTY_KIND_NODE\x10\x01\x12\x16\n" +
-	"\x12PARTY_KIND_ACCOUNT\x10\x022\xed\x02\n" +
+	"\x12PARTY_KIND_ACCOUNT\x10\x022\xd4\x03\n" +
 	"\x06Ledger\x12\\\n" +
 	"\vListPeriods\x12%.nimbara.ledger.v1.ListPeriodsRequest\x1a&.nimbara.ledger.v1.ListPeriodsResponse\x12_\n" +
 	"\fGetStatement\x12&.nimbara.ledger.v1.GetStatementRequest\x1a'.nimbara.ledger.v1.GetStatementResponse\x12O\n" +
 	"\vClosePeriod\x12%.nimbara.ledger.v1.ClosePeriodRequest\x1a\x19.nimbara.ledger.v1.Period\x12S\n" +
-	"\rAddAdjustment\x12'.nimbara.ledger.v1.AddAdjustmentRequest\x1a\x19.nimbara.ledger.v1.PeriodB+Z)github.com/nimbara/nimbara/proto/ledgerpbb\x06proto3"
+	"\rAddAdjustment\x12'.nimbara.ledger.v1.AddAdjustmentRequest\x1a\x19.nimbara.ledger.v1.Period\x12e\n" +
+	"\x16CloseInterruptedPeriod\x120.nimbara.ledger.v1.CloseInterruptedPeriodRequest\x1a\x19.nimbara.ledger.v1.PeriodB+Z)github.com/nimbara/nimbara/proto/ledgerpbb\x06proto3"
 
 var (
 	file_ledgerpb_ledger_proto_rawDescOnce sync.Once
@@ -1996,35 +2166,37 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ledgerpb_ledger_proto_goTypes = []any{
-	(PartyKind)(0),                    // 0: nimbara.ledger.v1.PartyKind
-	(*Period)(nil),                    // 1: nimbara.ledger.v1.Period
-	(*PendingInterval)(nil),           // 2: nimbara.ledger.v1.PendingInterval
-	(*PageID)(nil),                    // 3: nimbara.ledger.v1.PageID
-	(*TrafficPage)(nil),               // 4: nimbara.ledger.v1.TrafficPage
-	(*Entry)(nil),                     // 5: nimbara.ledger.v1.Entry
-	(*Adjustment)(nil),                // 6: nimbara.ledger.v1.Adjustment
-	(*SignedInteger)(nil),             // 7: nimbara.ledger.v1.SignedInteger
-	(*Settlement)(nil),                // 8: nimbara.ledger.v1.Settlement
-	(*NodeMeter)(nil),                 // 9: nimbara.ledger.v1.NodeMeter
-	(*Holdings)(nil),                  // 10: nimbara.ledger.v1.Holdings
-	(*RecordInterval)(nil),            // 11: nimbara.ledger.v1.RecordInterval
-	(*BeginInterval)(nil),             // 12: nimbara.ledger.v1.BeginInterval
-	(*AccruePage)(nil),                // 13: nimbara.ledger.v1.AccruePage
-	(*FinishInterval)(nil),            // 14: nimbara.ledger.v1.FinishInterval
-	(*ByteCounts)(nil),                // 15: nimbara.ledger.v1.ByteCounts
-	(*Downloads)(nil),                 // 16: nimbara.ledger.v1.Downloads
-	(*RecordTraffic)(nil),             // 17: nimbara.ledger.v1.RecordTraffic
-	(*AddAdjustmentRequest)(nil),      // 18: nimbara.ledger.v1.AddAdjustmentRequest
-	(*AdjustmentRecord)(nil),          // 19: nimbara.ledger.v1.AdjustmentRecord
-	(*ListPeriodsRequest)(nil),        // 20: nimbara.ledger.v1.ListPeriodsRequest
-	(*ListPeriodsResponse)(nil),       // 21: nimbara.ledger.v1.ListPeriodsResponse
-	(*GetStatementRequest)(nil),       // 22: nimbara.ledger.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),      // 23: nimbara.ledger.v1.GetStatementResponse
-	(*ClosePeriodRequest)(nil),        // 24: nimbara.ledger.v1.ClosePeriodRequest
-	nil,                               // 25: nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	(*GetStatementResponse_Line)(nil), // 26: nimbara.ledger.v1.GetStatementResponse.Line
+	(PartyKind)(0),                        // 0: nimbara.ledger.v1.PartyKind
+	(*Period)(nil),                        // 1: nimbara.ledger.v1.Period
+	(*PendingInterval)(nil),               // 2: nimbara.ledger.v1.PendingInterval
+	(*PageID)(nil),                        // 3: nimbara.ledger.v1.PageID
+	(*TrafficPage)(nil),                   // 4: nimbara.ledger.v1.TrafficPage
+	(*Entry)(nil),                         // 5: nimbara.ledger.v1.Entry
+	(*Adjustment)(nil),                    // 6: nimbara.ledger.v1.Adjustment
+	(*SignedInteger)(nil),                 // 7: nimbara.ledger.v1.SignedInteger
+	(*Settlement)(nil),                    // 8: nimbara.ledger.v1.Settlement
+	(*NodeMeter)(nil),                     // 9: nimbara.ledger.v1.NodeMeter
+	(*Holdings)(nil),                      // 10: nimbara.ledger.v1.Holdings
+	(*RecordInterval)(nil),                // 11: nimbara.ledger.v1.RecordInterval
+	(*BeginInterval)(nil),                 // 12: nimbara.ledger.v1.BeginInterval
+	(*AccruePage)(nil),                    // 13: nimbara.ledger.v1.AccruePage
+	(*FinishInterval)(nil),                // 14: nimbara.ledger.v1.FinishInterval
+	(*ByteCounts)(nil),                    // 15: nimbara.ledger.v1.ByteCounts
+	(*Downloads)(nil),                     // 16: nimbara.ledger.v1.Downloads
+	(*RecordTraffic)(nil),                 // 17: nimbara.ledger.v1.RecordTraffic
+	(*AddAdjustmentRequest)(nil),          // 18: nimbara.ledger.v1.AddAdjustmentRequest
+	(*AdjustmentRecord)(nil),              // 19: nimbara.ledger.v1.AdjustmentRecord
+	(*ListPeriodsRequest)(nil),            // 20: nimbara.ledger.v1.ListPeriodsRequest
+	(*ListPeriodsResponse)(nil),           // 21: nimbara.ledger.v1.ListPeriodsResponse
+	(*GetStatementRequest)(nil),           // 22: nimbara.ledger.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),          // 23: nimbara.ledger.v1.GetStatementResponse
+	(*ClosePeriodRequest)(nil),            // 24: nimbara.ledger.v1.ClosePeriodRequest
+	(*CloseInterruptedPeriodRequest)(nil), // 25: nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	nil,                                   // 26: nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	(*GetStatementResponse_Line)(nil),     // 27: nimbara.ledger.v1.GetStatementResponse.Line
+	(*CloseInterruptedPeriodRequest_NodeBalance)(nil), // 28: nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: nimbara.ledger.v1.Period.pending:type_name -> nimbara.ledger.v1.PendingInterval
@@ -2042,35 +2214,39 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	14, // 12: nimbara.ledger.v1.RecordInterval.finish_interval:type_name -> nimbara.ledger.v1.FinishInterval
 	17, // 13: nimbara.ledger.v1.RecordInterval.record_traffic:type_name -> nimbara.ledger.v1.RecordTraffic
 	18, // 14: nimbara.ledger.v1.RecordInterval.add_adjustment:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
-	3,  // 15: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
-	10, // 16: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
-	25, // 17: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
-	15, // 18: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
-	15, // 19: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
-	15, // 20: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
-	16, // 21: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
-	15, // 22: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
-	0,  // 23: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	6,  // 24: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
-	18, // 25: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
-	1,  // 26: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
-	0,  // 27: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
-	1,  // 28: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
-	26, // 29: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
-	5,  // 30: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
-	20, // 31: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
-	22, // 32: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
-	24, // 33: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
-	18, // 34: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
-	21, // 35: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
-	23, // 36: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
-	1,  // 37: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
-	1,  // 38: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
-	35, // [35:39] is the sub-list for method output_type
-	31, // [31:35] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 15: nimbara.ledger.v1.RecordInterval.close_interrupted_period:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	3,  // 16: nimbara.ledger.v1.AccruePage.page:type_name -> nimbara.ledger.v1.PageID
+	10, // 17: nimbara.ledger.v1.AccruePage.holdings:type_name -> nimbara.ledger.v1.Holdings
+	26, // 18: nimbara.ledger.v1.AccruePage.trash_bytes:type_name -> nimbara.ledger.v1.AccruePage.TrashBytesEntry
+	15, // 19: nimbara.ledger.v1.Downloads.served:type_name -> nimbara.ledger.v1.ByteCounts
+	15, // 20: nimbara.ledger.v1.Downloads.delivered:type_name -> nimbara.ledger.v1.ByteCounts
+	15, // 21: nimbara.ledger.v1.Downloads.charged:type_name -> nimbara.ledger.v1.ByteCounts
+	16, // 22: nimbara.ledger.v1.RecordTraffic.downloads:type_name -> nimbara.ledger.v1.Downloads
+	15, // 23: nimbara.ledger.v1.RecordTraffic.repair_reads:type_name -> nimbara.ledger.v1.ByteCounts
+	0,  // 24: nimbara.ledger.v1.AddAdjustmentRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	6,  // 25: nimbara.ledger.v1.AddAdjustmentRequest.adjustment:type_name -> nimbara.ledger.v1.Adjustment
+	18, // 26: nimbara.ledger.v1.AdjustmentRecord.request:type_name -> nimbara.ledger.v1.AddAdjustmentRequest
+	1,  // 27: nimbara.ledger.v1.ListPeriodsResponse.periods:type_name -> nimbara.ledger.v1.Period
+	0,  // 28: nimbara.ledger.v1.GetStatementRequest.kind:type_name -> nimbara.ledger.v1.PartyKind
+	1,  // 29: nimbara.ledger.v1.GetStatementResponse.period:type_name -> nimbara.ledger.v1.Period
+	27, // 30: nimbara.ledger.v1.GetStatementResponse.lines:type_name -> nimbara.ledger.v1.GetStatementResponse.Line
+	28, // 31: nimbara.ledger.v1.CloseInterruptedPeriodRequest.nodes:type_name -> nimbara.ledger.v1.CloseInterruptedPeriodRequest.NodeBalance
+	5,  // 32: nimbara.ledger.v1.GetStatementResponse.Line.entry:type_name -> nimbara.ledger.v1.Entry
+	20, // 33: nimbara.ledger.v1.Ledger.ListPeriods:input_type -> nimbara.ledger.v1.ListPeriodsRequest
+	22, // 34: nimbara.ledger.v1.Ledger.GetStatement:input_type -> nimbara.ledger.v1.GetStatementRequest
+	24, // 35: nimbara.ledger.v1.Ledger.ClosePeriod:input_type -> nimbara.ledger.v1.ClosePeriodRequest
+	18, // 36: nimbara.ledger.v1.Ledger.AddAdjustment:input_type -> nimbara.ledger.v1.AddAdjustmentRequest
+	25, // 37: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:input_type -> nimbara.ledger.v1.CloseInterruptedPeriodRequest
+	21, // 38: nimbara.ledger.v1.Ledger.ListPeriods:output_type -> nimbara.ledger.v1.ListPeriodsResponse
+	23, // 39: nimbara.ledger.v1.Ledger.GetStatement:output_type -> nimbara.ledger.v1.GetStatementResponse
+	1,  // 40: nimbara.ledger.v1.Ledger.ClosePeriod:output_type -> nimbara.ledger.v1.Period
+	1,  // 41: nimbara.ledger.v1.Ledger.AddAdjustment:output_type -> nimbara.ledger.v1.Period
+	1,  // 42: nimbara.ledger.v1.Ledger.CloseInterruptedPeriod:output_type -> nimbara.ledger.v1.Period
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2085,6 +2261,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*RecordInterval_FinishInterval)(nil),
 		(*RecordInterval_RecordTraffic)(nil),
 		(*RecordInterval_AddAdjustment)(nil),
+		(*RecordInterval_CloseInterruptedPeriod)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2092,7 +2269,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_ListPeriods_FullMethodName   = "/nimbara.ledger.v1.Ledger/ListPeriods"
-	Ledger_GetStatement_FullMethodName  = "/nimbara.ledger.v1.Ledger/GetStatement"
-	Ledger_ClosePeriod_FullMethodName   = "/nimbara.ledger.v1.Ledger/ClosePeriod"
-	Ledger_AddAdjustment_FullMethodName = "/nimbara.ledger.v1.Ledger/AddAdjustment"
+	Ledger_ListPeriods_FullMethodName            = "/nimbara.ledger.v1.Ledger/ListPeriods"
+	Ledger_GetStatement_FullMethodName           = "/nimbara.ledger.v1.Ledger/GetStatement"
+	Ledger_ClosePeriod_FullMethodName            = "/nimbara.ledger.v1.Ledger/ClosePeriod"
+	Ledger_AddAdjustment_FullMethodName          = "/nimbara.ledger.v1.Ledger/AddAdjustment"
+	Ledger_CloseInterruptedPeriod_FullMethodName = "/nimbara.ledger.v1.Ledger/CloseInterruptedPeriod"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -38,6 +39,8 @@ type LedgerClient interface {
 	ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Period, error)
 	// AddAdjustment adds an amount to a line of the open period, and returns that period.
 	AddAdjustment(ctx context.Context, in *AddAdjustmentRequest, opts ...grpc.CallOption) (*Period, error)
+	// CloseInterruptedPeriod is idempotent, and returns that period.
+	CloseInterruptedPeriod(ctx context.Context, in *CloseInterruptedPeriodRequest, opts ...grpc.CallOption) (*Period, error)
 }
 
 type ledgerClient struct {
@@ -88,6 +91,16 @@ func (c *ledgerClient) AddAdjustment(ctx context.Context, in *AddAdjustmentReque
 	return out, nil
 }
 
+func (c *ledgerClient) CloseInterruptedPeriod(ctx context.Context, in *CloseInterruptedPeriodRequest, opts ...grpc.CallOption) (*Period, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Period)
+	err := c.cc.Invoke(ctx, Ledger_CloseInterruptedPeriod_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -101,6 +114,8 @@ type LedgerServer interface {
 	ClosePeriod(context.Context, *ClosePeriodRequest) (*Period, error)
 	// AddAdjustment adds an amount to a line of the open period, and returns that period.
 	AddAdjustment(context.Context, *AddAdjustmentRequest) (*Period, error)
+	// CloseInterruptedPeriod is idempotent, and returns that period.
+	CloseInterruptedPeriod(context.Context, *CloseInterruptedPeriodRequest) (*Period, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -122,6 +137,9 @@ func (UnimplementedLedgerServer) ClosePeriod(context.Context, *ClosePeriodReques
 }
 func (UnimplementedLedgerServer) AddAdjustment(context.Context, *AddAdjustmentRequest) (*Period, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddAdjustment not implemented")
+}
+func (UnimplementedLedgerServer) CloseInterruptedPeriod(context.Context, *CloseInterruptedPeriodRequest) (*Period, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseInterruptedPeriod not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -216,6 +234,24 @@ func _Ledger_AddAdjustment_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_CloseInterruptedPeriod_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseInterruptedPeriodRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CloseInterruptedPeriod(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CloseInterruptedPeriod_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CloseInterruptedPeriod(ctx, req.(*CloseInterruptedPeriodRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddAdjustment",
 			Handler:    _Ledger_AddAdjustment_Handler,
+		},
+		{
+			MethodName: "CloseInterruptedPeriod",
+			Handler:    _Ledger_CloseInterruptedPeriod_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -31,6 +31,8 @@ type Command struct {
 	//	*Command_StartRotation
 	//	*Command_AdvanceRotation
 	//	*Command_RecordChange
+	//	*Command_LockAccess
+	//	*Command_UnlockAccess
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -109,6 +111,24 @@ func (x *Command) GetRecordChange() *AdminChange {
 	return nil
 }
 
+func (x *Command) GetLockAccess() *AccessLock {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_LockAccess); ok {
+			return x.LockAccess
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUnlockAccess() *UnlockAccessRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_UnlockAccess); ok {
+			return x.UnlockAccess
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -129,6 +149,14 @@ type Command_RecordChange struct {
 	RecordChange *AdminChange `protobuf:"bytes,4,opt,name=record_change,json=recordChange,proto3,oneof"`
 }
 
+type Command_LockAccess struct {
+	LockAccess *AccessLock `protobuf:"bytes,5,opt,name=lock_access,json=lockAccess,proto3,oneof"`
+}
+
+type Command_UnlockAccess struct {
+	UnlockAccess *UnlockAccessRequest `protobuf:"bytes,6,opt,name=unlock_access,json=unlockAccess,proto3,oneof"`
+}
+
 func (*Command_RevokeCertificate) isCommand_Operation() {}
 
 func (*Command_StartRotation) isCommand_Operation() {}
@@ -136,6 +164,10 @@ func (*Command_StartRotation) isCommand_Operation() {}
 func (*Command_AdvanceRotation) isCommand_Operation() {}
 
 func (*Command_RecordChange) isCommand_Operation() {}
+
+func (*Command_LockAccess) isCommand_Operation() {}
+
+func (*Command_UnlockAccess) isCommand_Operation() {}
 
 // Applies to every past and future certificate with this role and name.
 type Revocation struct {
@@ -288,6 +320,195 @@ func (x *RevocationList) GetConnectedNames() []string {
 	return nil
 }
 
+// Exists from a loss of control entries, which may have held revocations, until an admin ends it.
+// Meanwhile every access key and join token is refused, and so is every certificate that it does not name.
+type AccessLock struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LockedAt int64                  `protobuf:"varint,1,opt,name=locked_at,json=lockedAt,proto3" json:"locked_at,omitempty"`
+	// Empty between a recovery override and its LockAccess. Coordinators and new admins are then admitted.
+	AdminName        string   `protobuf:"bytes,2,opt,name=admin_name,json=adminName,proto3" json:"admin_name,omitempty"`
+	CoordinatorNames []string `protobuf:"bytes,3,rep,name=coordinator_names,json=coordinatorNames,proto3" json:"coordinator_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AccessLock) Reset() {
+	*x = AccessLock{}
+	mi := &file_securitypb_security_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessLock) ProtoMessage() {}
+
+func (x *AccessLock) ProtoReflect() protoreflect.Message {
+	mi := &file_securitypb_security_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessLock.ProtoReflect.Descriptor instead.
+func (*AccessLock) Descriptor() ([]byte, []int) {
+	return file_securitypb_security_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AccessLock) GetLockedAt() int64 {
+	if x != nil {
+		return x.LockedAt
+	}
+	return 0
+}
+
+func (x *AccessLock) GetAdminName() string {
+	if x != nil {
+		return x.AdminName
+	}
+	return ""
+}
+
+func (x *AccessLock) GetCoordinatorNames() []string {
+	if x != nil {
+		return x.CoordinatorNames
+	}
+	return nil
+}
+
+type UnlockAccessRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the lock to end, so that a delayed retry does not end a later one.
+	LockedAt      int64 `protobuf:"varint,1,opt,name=locked_at,json=lockedAt,proto3" json:"locked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlockAccessRequest) Reset() {
+	*x = UnlockAccessRequest{}
+	mi := &file_securitypb_security_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlockAccessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlockAccessRequest) ProtoMessage() {}
+
+func (x *UnlockAccessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_securitypb_security_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlockAccessRequest.ProtoReflect.Descriptor instead.
+func (*UnlockAccessRequest) Descriptor() ([]byte, []int) {
+	return file_securitypb_security_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnlockAccessRequest) GetLockedAt() int64 {
+	if x != nil {
+		return x.LockedAt
+	}
+	return 0
+}
+
+type GetAccessLockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccessLockRequest) Reset() {
+	*x = GetAccessLockRequest{}
+	mi := &file_securitypb_security_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccessLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccessLockRequest) ProtoMessage() {}
+
+func (x *GetAccessLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_securitypb_security_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccessLockRequest.ProtoReflect.Descriptor instead.
+func (*GetAccessLockRequest) Descriptor() ([]byte, []int) {
+	return file_securitypb_security_proto_rawDescGZIP(), []int{6}
+}
+
+type AccessLockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent while access is unlocked. Its locked_at is control time.
+	Lock          *AccessLock `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessLockResponse) Reset() {
+	*x = AccessLockResponse{}
+	mi := &file_securitypb_security_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessLockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessLockResponse) ProtoMessage() {}
+
+func (x *AccessLockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_securitypb_security_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessLockResponse.ProtoReflect.Descriptor instead.
+func (*AccessLockResponse) Descriptor() ([]byte, []int) {
+	return file_securitypb_security_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AccessLockResponse) GetLock() *AccessLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
 // Identifies an order root key, which is derived from the master key and created_at.
 type OrderKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -299,7 +520,7 @@ type OrderKey struct {
 
 func (x *OrderKey) Reset() {
 	*x = OrderKey{}
-	mi := &file_securitypb_security_proto_msgTypes[4]
+	mi := &file_securitypb_security_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +532,7 @@ func (x *OrderKey) String() string {
 func (*OrderKey) ProtoMessage() {}
 
 func (x *OrderKey) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[4]
+	mi := &file_securitypb_security_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +545,7 @@ func (x *OrderKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderKey.ProtoReflect.Descriptor instead.
 func (*OrderKey) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{4}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OrderKey) GetGeneration() uint32 {
@@ -360,7 +581,7 @@ type OrderKeys struct {
 
 func (x *OrderKeys) Reset() {
 	*x = OrderKeys{}
-	mi := &file_securitypb_security_proto_msgTypes[5]
+	mi := &file_securitypb_security_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +593,7 @@ func (x *OrderKeys) String() string {
 func (*OrderKeys) ProtoMessage() {}
 
 func (x *OrderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[5]
+	mi := &file_securitypb_security_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +606,7 @@ func (x *OrderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderKeys.ProtoReflect.Descriptor instead.
 func (*OrderKeys) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{5}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OrderKeys) GetCurrent() *OrderKey {
@@ -435,7 +656,7 @@ type StartRotation struct {
 
 func (x *StartRotation) Reset() {
 	*x = StartRotation{}
-	mi := &file_securitypb_security_proto_msgTypes[6]
+	mi := &file_securitypb_security_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +668,7 @@ func (x *StartRotation) String() string {
 func (*StartRotation) ProtoMessage() {}
 
 func (x *StartRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[6]
+	mi := &file_securitypb_security_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +681,7 @@ func (x *StartRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRotation.ProtoReflect.Descriptor instead.
 func (*StartRotation) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{6}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartRotation) GetRequestId() string {
@@ -486,7 +707,7 @@ type AdvanceRotation struct {
 
 func (x *AdvanceRotation) Reset() {
 	*x = AdvanceRotation{}
-	mi := &file_securitypb_security_proto_msgTypes[7]
+	mi := &file_securitypb_security_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +719,7 @@ func (x *AdvanceRotation) String() string {
 func (*AdvanceRotation) ProtoMessage() {}
 
 func (x *AdvanceRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[7]
+	mi := &file_securitypb_security_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +732,7 @@ func (x *AdvanceRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRotation.ProtoReflect.Descriptor instead.
 func (*AdvanceRotation) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{7}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{11}
 }
 
 type GetOrderKeysRequest struct {
@@ -522,7 +743,7 @@ type GetOrderKeysRequest struct {
 
 func (x *GetOrderKeysRequest) Reset() {
 	*x = GetOrderKeysRequest{}
-	mi := &file_securitypb_security_proto_msgTypes[8]
+	mi := &file_securitypb_security_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +755,7 @@ func (x *GetOrderKeysRequest) String() string {
 func (*GetOrderKeysRequest) ProtoMessage() {}
 
 func (x *GetOrderKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[8]
+	mi := &file_securitypb_security_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +768,7 @@ func (x *GetOrderKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderKeysRequest) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{8}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{12}
 }
 
 // One call by role admin that may have changed the cluster.
@@ -568,7 +789,7 @@ type AdminChange struct {
 
 func (x *AdminChange) Reset() {
 	*x = AdminChange{}
-	mi := &file_securitypb_security_proto_msgTypes[9]
+	mi := &file_securitypb_security_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +801,7 @@ func (x *AdminChange) String() string {
 func (*AdminChange) ProtoMessage() {}
 
 func (x *AdminChange) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[9]
+	mi := &file_securitypb_security_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +814,7 @@ func (x *AdminChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminChange.ProtoReflect.Descriptor instead.
 func (*AdminChange) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{9}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminChange) GetId() []byte {
@@ -646,7 +867,7 @@ type RecordChangeResponse struct {
 
 func (x *RecordChangeResponse) Reset() {
 	*x = RecordChangeResponse{}
-	mi := &file_securitypb_security_proto_msgTypes[10]
+	mi := &file_securitypb_security_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +879,7 @@ func (x *RecordChangeResponse) String() string {
 func (*RecordChangeResponse) ProtoMessage() {}
 
 func (x *RecordChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[10]
+	mi := &file_securitypb_security_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +892,7 @@ func (x *RecordChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChangeResponse.ProtoReflect.Descriptor instead.
 func (*RecordChangeResponse) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{10}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{14}
 }
 
 type ListChangesRequest struct {
@@ -683,7 +904,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_securitypb_security_proto_msgTypes[11]
+	mi := &file_securitypb_security_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +916,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[11]
+	mi := &file_securitypb_security_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +929,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{11}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListChangesRequest) GetAfterId() []byte {
@@ -728,7 +949,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_securitypb_security_proto_msgTypes[12]
+	mi := &file_securitypb_security_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +961,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[12]
+	mi := &file_securitypb_security_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +974,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{12}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListChangesResponse) GetChanges() []*AdminChange {
@@ -767,12 +988,15 @@ var File_securitypb_security_proto protoreflect.FileDescriptor
 
 const file_securitypb_security_proto_rawDesc = "" +
 	"\n" +
-	"\x19securitypb/security.proto\x12\x13nimbara.security.v1\"\xd1\x02\n" +
+	"\x19securitypb/security.proto\x12\x13nimbara.security.v1\"\xe6\x03\n" +
 	"\aCommand\x12P\n" +
 	"\x12revoke_certificate\x18\x01 \x01(\v2\x1f.nimbara.security.v1.RevocationH\x00R\x11revokeCertificate\x12K\n" +
 	"\x0estart_rotation\x18\x02 \x01(\v2\".nimbara.security.v1.StartRotationH\x00R\rstartRotation\x12Q\n" +
 	"\x10advance_rotation\x18\x03 \x01(\v2$.nimbara.security.v1.AdvanceRotationH\x00R\x0fadvanceRotation\x12G\n" +
-	"\rrecord_change\x18\x04 \x01(\v2 .nimbara.security.v1.AdminChangeH\x00R\frecordChangeB\v\n" +
+	"\rrecord_change\x18\x04 \x01(\v2 .nimbara.security.v1.AdminChangeH\x00R\frecordChange\x12B\n" +
+	"\vlock_access\x18\x05 \x01(\v2\x1f.nimbara.security.v1.AccessLockH\x00R\n" +
+	"lockAccess\x12O\n" +
+	"\runlock_access\x18\x06 \x01(\v2(.nimbara.security.v1.UnlockAccessRequestH\x00R\funlockAccessB\v\n" +
 	"\toperation\"S\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
@@ -783,7 +1007,18 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"\x16ListRevocationsRequest\"|\n" +
 	"\x0eRevocationList\x12A\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x1f.nimbara.security.v1.RevocationR\vrevocations\x12'\n" +
-	"\x0fconnected_names\x18\x02 \x03(\tR\x0econnectedNames\"I\n" +
+	"\x0fconnected_names\x18\x02 \x03(\tR\x0econnectedNames\"u\n" +
+	"\n" +
+	"AccessLock\x12\x1b\n" +
+	"\tlocked_at\x18\x01 \x01(\x03R\blockedAt\x12\x1d\n" +
+	"\n" +
+	"admin_name\x18\x02 \x01(\tR\tadminName\x12+\n" +
+	"\x11coordinator_names\x18\x03 \x03(\tR\x10coordinatorNames\"2\n" +
+	"\x13UnlockAccessRequest\x12\x1b\n" +
+	"\tlocked_at\x18\x01 \x01(\x03R\blockedAt\"\x16\n" +
+	"\x14GetAccessLockRequest\"I\n" +
+	"\x12AccessLockResponse\x123\n" +
+	"\x04lock\x18\x01 \x01(\v2\x1f.nimbara.security.v1.AccessLockR\x04lock\"I\n" +
 	"\bOrderKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -814,13 +1049,17 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"\x12ListChangesRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\fR\aafterId\"Q\n" +
 	"\x13ListChangesResponse\x12:\n" +
-	"\achanges\x18\x01 \x03(\v2 .nimbara.security.v1.AdminChangeR\achanges2\xdc\x03\n" +
+	"\achanges\x18\x01 \x03(\v2 .nimbara.security.v1.AdminChangeR\achanges2\xfc\x05\n" +
 	"\bSecurity\x12Y\n" +
 	"\x11RevokeCertificate\x12\x1f.nimbara.security.v1.Revocation\x1a#.nimbara.security.v1.RevocationList\x12c\n" +
 	"\x0fListRevocations\x12+.nimbara.security.v1.ListRevocationsRequest\x1a#.nimbara.security.v1.RevocationList\x12T\n" +
 	"\x0eRotateOrderKey\x12\".nimbara.security.v1.StartRotation\x1a\x1e.nimbara.security.v1.OrderKeys\x12X\n" +
 	"\fGetOrderKeys\x12(.nimbara.security.v1.GetOrderKeysRequest\x1a\x1e.nimbara.security.v1.OrderKeys\x12`\n" +
-	"\vListChanges\x12'.nimbara.security.v1.ListChangesRequest\x1a(.nimbara.security.v1.ListChangesResponse2h\n" +
+	"\vListChanges\x12'.nimbara.security.v1.ListChangesRequest\x1a(.nimbara.security.v1.ListChangesResponse\x12V\n" +
+	"\n" +
+	"LockAccess\x12\x1f.nimbara.security.v1.AccessLock\x1a'.nimbara.security.v1.AccessLockResponse\x12a\n" +
+	"\fUnlockAccess\x12(.nimbara.security.v1.UnlockAccessRequest\x1a'.nimbara.security.v1.AccessLockResponse\x12c\n" +
+	"\rGetAccessLock\x12).nimbara.security.v1.GetAccessLockRequest\x1a'.nimbara.security.v1.AccessLockResponse2h\n" +
 	"\tChangeLog\x12[\n" +
 	"\fRecordChange\x12 .nimbara.security.v1.AdminChange\x1a).nimbara.security.v1.RecordChangeResponseB-Z+github.com/nimbara/nimbara/proto/securitypbb\x06proto3"
 
@@ -836,50 +1075,63 @@ func file_securitypb_security_proto_rawDescGZIP() []byte {
 	return file_securitypb_security_proto_rawDescData
 }
 
-var file_securitypb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_securitypb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_securitypb_security_proto_goTypes = []any{
 	(*Command)(nil),                // 0: nimbara.security.v1.Command
 	(*Revocation)(nil),             // 1: nimbara.security.v1.Revocation
 	(*ListRevocationsRequest)(nil), // 2: nimbara.security.v1.ListRevocationsRequest
 	(*RevocationList)(nil),         // 3: nimbara.security.v1.RevocationList
-	(*OrderKey)(nil),               // 4: nimbara.security.v1.OrderKey
-	(*OrderKeys)(nil),              // 5: nimbara.security.v1.OrderKeys
-	(*StartRotation)(nil),          // 6: nimbara.security.v1.StartRotation
-	(*AdvanceRotation)(nil),        // 7: nimbara.security.v1.AdvanceRotation
-	(*GetOrderKeysRequest)(nil),    // 8: nimbara.security.v1.GetOrderKeysRequest
-	(*AdminChange)(nil),            // 9: nimbara.security.v1.AdminChange
-	(*RecordChangeResponse)(nil),   // 10: nimbara.security.v1.RecordChangeResponse
-	(*ListChangesRequest)(nil),     // 11: nimbara.security.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 12: nimbara.security.v1.ListChangesResponse
+	(*AccessLock)(nil),             // 4: nimbara.security.v1.AccessLock
+	(*UnlockAccessRequest)(nil),    // 5: nimbara.security.v1.UnlockAccessRequest
+	(*GetAccessLockRequest)(nil),   // 6: nimbara.security.v1.GetAccessLockRequest
+	(*AccessLockResponse)(nil),     // 7: nimbara.security.v1.AccessLockResponse
+	(*OrderKey)(nil),               // 8: nimbara.security.v1.OrderKey
+	(*OrderKeys)(nil),              // 9: nimbara.security.v1.OrderKeys
+	(*StartRotation)(nil),          // 10: nimbara.security.v1.StartRotation
+	(*AdvanceRotation)(nil),        // 11: nimbara.security.v1.AdvanceRotation
+	(*GetOrderKeysRequest)(nil),    // 12: nimbara.security.v1.GetOrderKeysRequest
+	(*AdminChange)(nil),            // 13: nimbara.security.v1.AdminChange
+	(*RecordChangeResponse)(nil),   // 14: nimbara.security.v1.RecordChangeResponse
+	(*ListChangesRequest)(nil),     // 15: nimbara.security.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),    // 16: nimbara.security.v1.ListChangesResponse
 }
 var file_securitypb_security_proto_depIdxs = []int32{
 	1,  // 0: nimbara.security.v1.Command.revoke_certificate:type_name -> nimbara.security.v1.Revocation
-	6,  // 1: nimbara.security.v1.Command.start_rotation:type_name -> nimbara.security.v1.StartRotation
-	7,  // 2: nimbara.security.v1.Command.advance_rotation:type_name -> nimbara.security.v1.AdvanceRotation
-	9,  // 3: nimbara.security.v1.Command.record_change:type_name -> nimbara.security.v1.AdminChange
-	1,  // 4: nimbara.security.v1.RevocationList.revocations:type_name -> nimbara.security.v1.Revocation
-	4,  // 5: nimbara.security.v1.OrderKeys.current:type_name -> nimbara.security.v1.OrderKey
-	4,  // 6: nimbara.security.v1.OrderKeys.next:type_name -> nimbara.security.v1.OrderKey
-	4,  // 7: nimbara.security.v1.OrderKeys.previous:type_name -> nimbara.security.v1.OrderKey
-	6,  // 8: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
-	9,  // 9: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
-	1,  // 10: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
-	2,  // 11: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
-	6,  // 12: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
-	8,  // 13: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
-	11, // 14: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
-	9,  // 15: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
-	3,  // 16: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
-	3,  // 17: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
-	5,  // 18: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
-	5,  // 19: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
-	12, // 20: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
-	10, // 21: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 1: nimbara.security.v1.Command.start_rotation:type_name -> nimbara.security.v1.StartRotation
+	11, // 2: nimbara.security.v1.Command.advance_rotation:type_name -> nimbara.security.v1.AdvanceRotation
+	13, // 3: nimbara.security.v1.Command.record_change:type_name -> nimbara.security.v1.AdminChange
+	4,  // 4: nimbara.security.v1.Command.lock_access:type_name -> nimbara.security.v1.AccessLock
+	5,  // 5: nimbara.security.v1.Command.unlock_access:type_name -> nimbara.security.v1.UnlockAccessRequest
+	1,  // 6: nimbara.security.v1.RevocationList.revocations:type_name -> nimbara.security.v1.Revocation
+	4,  // 7: nimbara.security.v1.AccessLockResponse.lock:type_name -> nimbara.security.v1.AccessLock
+	8,  // 8: nimbara.security.v1.OrderKeys.current:type_name -> nimbara.security.v1.OrderKey
+	8,  // 9: nimbara.security.v1.OrderKeys.next:type_name -> nimbara.security.v1.OrderKey
+	8,  // 10: nimbara.security.v1.OrderKeys.previous:type_name -> nimbara.security.v1.OrderKey
+	10, // 11: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
+	13, // 12: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
+	1,  // 13: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
+	2,  // 14: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
+	10, // 15: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
+	12, // 16: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
+	15, // 17: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
+	4,  // 18: nimbara.security.v1.Security.LockAccess:input_type -> nimbara.security.v1.AccessLock
+	5,  // 19: nimbara.security.v1.Security.UnlockAccess:input_type -> nimbara.security.v1.UnlockAccessRequest
+	6,  // 20: nimbara.security.v1.Security.GetAccessLock:input_type -> nimbara.security.v1.GetAccessLockRequest
+	13, // 21: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
+	3,  // 22: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
+	3,  // 23: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
+	9,  // 24: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
+	9,  // 25: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
+	16, // 26: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
+	7,  // 27: nimbara.security.v1.Security.LockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 28: nimbara.security.v1.Security.UnlockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 29: nimbara.security.v1.Security.GetAccessLock:output_type -> nimbara.security.v1.AccessLockResponse
+	14, // 30: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_securitypb_security_proto_init() }
@@ -892,6 +1144,8 @@ func file_securitypb_security_proto_init() {
 		(*Command_StartRotation)(nil),
 		(*Command_AdvanceRotation)(nil),
 		(*Command_RecordChange)(nil),
+		(*Command_LockAccess)(nil),
+		(*Command_UnlockAccess)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -899,7 +1153,7 @@ func file_securitypb_security_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_securitypb_security_proto_rawDesc), len(file_securitypb_security_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -24,6 +24,9 @@ const (
 	Security_RotateOrderKey_FullMethodName    = "/nimbara.security.v1.Security/RotateOrderKey"
 	Security_GetOrderKeys_FullMethodName      = "/nimbara.security.v1.Security/GetOrderKeys"
 	Security_ListChanges_FullMethodName       = "/nimbara.security.v1.Security/ListChanges"
+	Security_LockAccess_FullMethodName        = "/nimbara.security.v1.Security/LockAccess"
+	Security_UnlockAccess_FullMethodName      = "/nimbara.security.v1.Security/UnlockAccess"
+	Security_GetAccessLock_FullMethodName     = "/nimbara.security.v1.Security/GetAccessLock"
 )
 
 // SecurityClient is the client API for Security service.
@@ -38,6 +41,10 @@ type SecurityClient interface {
 	RotateOrderKey(ctx context.Context, in *StartRotation, opts ...grpc.CallOption) (*OrderKeys, error)
 	GetOrderKeys(ctx context.Context, in *GetOrderKeysRequest, opts ...grpc.CallOption) (*OrderKeys, error)
 	ListChanges(ctx context.Context, in *ListChangesRequest, opts ...grpc.CallOption) (*ListChangesResponse, error)
+	// LockAccess follows a recovery override. It sets admin_name to the caller, and ignores locked_at.
+	LockAccess(ctx context.Context, in *AccessLock, opts ...grpc.CallOption) (*AccessLockResponse, error)
+	UnlockAccess(ctx context.Context, in *UnlockAccessRequest, opts ...grpc.CallOption) (*AccessLockResponse, error)
+	GetAccessLock(ctx context.Context, in *GetAccessLockRequest, opts ...grpc.CallOption) (*AccessLockResponse, error)
 }
 
 type securityClient struct {
@@ -98,6 +105,36 @@ func (c *securityClient) ListChanges(ctx context.Context, in *ListChangesRequest
 	return out, nil
 }
 
+func (c *securityClient) LockAccess(ctx context.Context, in *AccessLock, opts ...grpc.CallOption) (*AccessLockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AccessLockResponse)
+	err := c.cc.Invoke(ctx, Security_LockAccess_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *securityClient) UnlockAccess(ctx context.Context, in *UnlockAccessRequest, opts ...grpc.CallOption) (*AccessLockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AccessLockResponse)
+	err := c.cc.Invoke(ctx, Security_UnlockAccess_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *securityClient) GetAccessLock(ctx context.Context, in *GetAccessLockRequest, opts ...grpc.CallOption) (*AccessLockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AccessLockResponse)
+	err := c.cc.Invoke(ctx, Security_GetAccessLock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SecurityServer is the server API for Security service.
 // All implementations must embed UnimplementedSecurityServer
 // for forward compatibility.
@@ -110,6 +147,10 @@ type SecurityServer interface {
 	RotateOrderKey(context.Context, *StartRotation) (*OrderKeys, error)
 	GetOrderKeys(context.Context, *GetOrderKeysRequest) (*OrderKeys, error)
 	ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error)
+	// LockAccess follows a recovery override. It sets admin_name to the caller, and ignores locked_at.
+	LockAccess(context.Context, *AccessLock) (*AccessLockResponse, error)
+	UnlockAccess(context.Context, *UnlockAccessRequest) (*AccessLockResponse, error)
+	GetAccessLock(context.Context, *GetAccessLockRequest) (*AccessLockResponse, error)
 	mustEmbedUnimplementedSecurityServer()
 }
 
@@ -134,6 +175,15 @@ func (UnimplementedSecurityServer) GetOrderKeys(context.Context, *GetOrderKeysRe
 }
 func (UnimplementedSecurityServer) ListChanges(context.Context, *ListChangesRequest) (*ListChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListChanges not implemented")
+}
+func (UnimplementedSecurityServer) LockAccess(context.Context, *AccessLock) (*AccessLockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LockAccess not implemented")
+}
+func (UnimplementedSecurityServer) UnlockAccess(context.Context, *UnlockAccessRequest) (*AccessLockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnlockAccess not implemented")
+}
+func (UnimplementedSecurityServer) GetAccessLock(context.Context, *GetAccessLockRequest) (*AccessLockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAccessLock not implemented")
 }
 func (UnimplementedSecurityServer) mustEmbedUnimplementedSecurityServer() {}
 func (UnimplementedSecurityServer) testEmbeddedByValue()                  {}
@@ -246,6 +296,60 @@ func _Security_ListChanges_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Security_LockAccess_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccessLock)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SecurityServer).LockAccess(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Security_LockAccess_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SecurityServer).LockAccess(ctx, req.(*AccessLock))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Security_UnlockAccess_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UnlockAccessRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SecurityServer).UnlockAccess(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Security_UnlockAccess_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SecurityServer).UnlockAccess(ctx, req.(*UnlockAccessRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Security_GetAccessLock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetAccessLockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SecurityServer).GetAccessLock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Security_GetAccessLock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SecurityServer).GetAccessLock(ctx, req.(*GetAccessLockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Security_ServiceDesc is the grpc.ServiceDesc for Security service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -272,6 +376,18 @@ var Security_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListChanges",
 			Handler:    _Security_ListChanges_Handler,
+		},
+		{
+			MethodName: "LockAccess",
+			Handler:    _Security_LockAccess_Handler,
+		},
+		{
+			MethodName: "UnlockAccess",
+			Handler:    _Security_UnlockAccess_Handler,
+		},
+		{
+			MethodName: "GetAccessLock",
+			Handler:    _Security_GetAccessLock_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,14 +1,22 @@
 package deployment
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
 func runAdminJSON[Result any](site *site, arguments string) (result Result) {
@@ -17,65 +25,138 @@ func runAdminJSON[Result any](site *site, arguments string) (result Result) {
 	return result
 }
 
-// accountRevocations maps an account to the commands that follow the backup, and to its state after the restore.
-var accountRevocations = map[string]struct {
-	commands    []string
-	keyState    admin.KeyState
-	isSuspended bool
-}{
-	"revoked":   {[]string{"key revoke KEY"}, admin.KeyRevoked, false},
-	"rotated":   {[]string{"key rotate KEY --grace 0s"}, admin.KeyRevoked, false},
-	"rotating":  {[]string{"key rotate KEY"}, admin.KeyActive, false},
-	"suspended": {[]string{"account suspend suspended"}, admin.KeyActive, true},
-	"resumed":   {[]string{"account suspend resumed", "account resume resumed"}, admin.KeyActive, false},
-	"deleted":   {[]string{"account delete deleted --yes"}, admin.KeyRevoked, true},
+// newCommandAs is newCommand with the bundle in bundleDirectory.
+func (site *site) newCommandAs(bundleDirectory, commandLine string) *exec.Cmd {
+	command := site.newCommand(commandLine)
+	command.Env = append(command.Env, "NIMBARA_CONFIG="+bundleDirectory+"/nimbara.toml")
+	return command
 }
 
-func TestRestoreKeepsRevocationsThatFollowedTheBackup(t *testing.T) {
-	t.Parallel()
-	site := newSite(t)
-	hosts := map[string]string{"a": site.allocateHost()}
-	site.runCommand("nimbara cluster init --dir cluster --shards 2 --coordinator a=%s:7100", hosts["a"])
-	site.startCoordinators(hosts)
-	site.runCommand("nimbara cluster join --dir cluster --role admin --name stolen")
-	accessKeys := map[string]string{}
-	for name := range accountRevocations {
-		site.runCommand("nimbara admin account create %s", name)
-		accessKeys[name] = runAdminJSON[admin.Key](site, "key create "+name).AccessKey
+func requireRefusal(t *testing.T, command *exec.Cmd, expectedText string) {
+	t.Helper()
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), expectedText) {
+		t.Errorf("%s returned %v and %.300q, expected a refusal with %q", command, err, output, expectedText)
 	}
-	token := runAdminJSON[admin.JoinToken](site, "token create")
-	site.runCommand("nimbara admin backup backup")
-	for name, revocation := range accountRevocations {
-		for _, command := range revocation.commands {
-			site.runCommand("nimbara admin %s", strings.ReplaceAll(command, "KEY", accessKeys[name]))
-		}
-	}
-	site.runCommand("nimbara admin token revoke %s", token.ID)
-	site.runCommand("nimbara admin certificate revoke --role admin --name stolen")
-	site.stopService("a")
+}
 
+// restoreBackup moves the directory "cluster" to "lost", and starts hosts from the directory "backup".
+func (site *site) restoreBackup(hosts map[string]string) {
+	for name := range hosts {
+		site.stopService(name)
+	}
 	err := os.Rename(filepath.Join(site.directory, "cluster"), filepath.Join(site.directory, "lost"))
-	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(site.t, err)
 	site.runCommand("nimbara cluster restore --dir lost --backup backup --output cluster")
 	site.startCoordinators(hosts)
+}
 
-	for name, expected := range accountRevocations {
-		account := runAdminJSON[admin.AccountDetails](site, "account show "+name)
-		if account.Suspended != expected.isSuspended || account.Keys[0].State != expected.keyState {
-			t.Errorf("account %s has suspended=%t and a key that is %s, expected %t and %s",
-				name, account.Suspended, account.Keys[0].State, expected.isSuspended, expected.keyState)
+// revocationSite is a cluster without nodes. Each of its credentials except keptKey is to be revoked.
+type revocationSite struct {
+	*site
+	hosts               map[string]string
+	keptKey, revokedKey admin.Key
+	token               admin.JoinToken
+}
+
+func startRevocationSite(t *testing.T, coordinators ...string) revocationSite {
+	cluster := revocationSite{site: newSite(t), hosts: map[string]string{}}
+	memberFlags := ""
+	for _, name := range coordinators {
+		cluster.hosts[name] = cluster.allocateHost()
+		memberFlags += fmt.Sprintf(" --coordinator %s=%s:7100", name, cluster.hosts[name])
+	}
+	cluster.runCommand("nimbara cluster init --dir cluster --shards 2 %s", memberFlags)
+	cluster.startCoordinators(cluster.hosts)
+	cluster.runCommand("nimbara cluster join --dir cluster --role admin --name revoked")
+	err := os.Rename(filepath.Join(cluster.directory, "cluster/revoked"), filepath.Join(cluster.directory, "revoked"))
+	testcheck.RequireNoError(t, err)
+	cluster.runCommand("nimbara admin set node.allow_private_addresses=true")
+	cluster.runCommand("nimbara admin account create customer")
+	cluster.keptKey = runAdminJSON[admin.Key](cluster.site, "key create customer")
+	cluster.revokedKey = runAdminJSON[admin.Key](cluster.site, "key create customer")
+	cluster.token = runAdminJSON[admin.JoinToken](cluster.site, "token create")
+	// A revocation returns once every coordinator has the commands before it.
+	cluster.runCommand("nimbara admin certificate revoke --role viewer --name unused")
+	return cluster
+}
+
+func (cluster revocationSite) revokeCredentials() {
+	cluster.runCommand("nimbara admin key revoke %s", cluster.revokedKey.AccessKey)
+	cluster.runCommand("nimbara admin token revoke %s", cluster.token.ID)
+	cluster.runCommand("nimbara admin certificate revoke --role admin --name revoked")
+}
+
+func (cluster revocationSite) listBuckets(key admin.Key, timeout time.Duration) error {
+	authorityPEM, err := os.ReadFile(filepath.Join(cluster.directory, "revoked/authority.pem"))
+	testcheck.RequireNoError(cluster.t, err)
+	customer, err := client.New(client.Options{
+		Coordinators: []string{cluster.hosts["a"] + ":7100"}, AuthorityPEM: authorityPEM,
+		Credentials: client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey},
+	})
+	testcheck.RequireNoError(cluster.t, err)
+	defer customer.Close()
+	ctx, cancel := context.WithTimeout(cluster.t.Context(), timeout)
+	defer cancel()
+	_, err = customer.ListBuckets(ctx)
+	return err
+}
+
+// checkLockAndUnlock requires a cluster that has lost the revocations.
+func (cluster revocationSite) checkLockAndUnlock() {
+	t := cluster.t
+	if err := cluster.listBuckets(cluster.revokedKey, time.Second); !errors.Is(err, rpcerror.ErrUnavailable) {
+		t.Errorf("the revoked key received %v, expected %v", err, rpcerror.ErrUnavailable)
+	}
+	requireRefusal(t, cluster.newCommandAs("revoked", "nimbara admin access unlock --yes --timeout 1s"), "unavailable")
+	cluster.startNode("node", cluster.token)
+	devtest.WaitUntil(t, func(context.Context) error {
+		output, _ := cluster.newCommand("nimbara-node status --data-dir node").CombinedOutput() // The node has a problem.
+		if !strings.Contains(string(output), "join with address") {
+			return fmt.Errorf("the node with the revoked token has the status %q, expected a failed join", output)
 		}
+		return nil
+	})
+	cluster.waitForNodeCount(0)
+	if output := cluster.runCommand("nimbara admin status --json"); !strings.Contains(string(output), "access_locked") {
+		t.Errorf("the status is %s, expected the alert access_locked", output)
 	}
-	if output := site.runCommand("nimbara admin token list"); strings.Contains(string(output), token.ID) {
-		t.Errorf("token list printed %q, expected it to omit the revoked token %s", output, token.ID)
+
+	cluster.revokeCredentials()
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock"), "--yes")
+	cluster.runCommand("nimbara admin access unlock --yes")
+	testcheck.RequireNoError(t, cluster.listBuckets(cluster.keptKey, devtest.WaitTimeout))
+	if err := cluster.listBuckets(cluster.revokedKey, devtest.WaitTimeout); !errors.Is(err, rpcerror.ErrUnauthenticated) {
+		t.Errorf("the revoked key received %v, expected %v", err, rpcerror.ErrUnauthenticated)
 	}
-	command := site.newCommand("nimbara admin settings")
-	command.Env = append(command.Env, "NIMBARA_CONFIG=lost/stolen/nimbara.toml")
-	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "is revoked") {
-		t.Errorf("the revoked bundle received %v and %.200q, expected a refusal", err, output)
+	requireRefusal(t, cluster.newCommandAs("revoked", "nimbara admin settings"), "is revoked")
+}
+
+func TestRestoreRevivesNoRevokedCredential(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.revokeCredentials()
+	cluster.restoreBackup(cluster.hosts)
+	cluster.checkLockAndUnlock()
+}
+
+func TestOverrideRevivesNoRevokedCredential(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	dataDirectory := filepath.Join(cluster.directory, "cluster/a/data")
+	cluster.stopService("a")
+	testcheck.RequireNoError(t, os.CopyFS(dataDirectory+".old", os.DirFS(dataDirectory)))
+	cluster.startCoordinators(map[string]string{"a": cluster.hosts["a"]})
+	cluster.revokeCredentials()
+	for name := range cluster.hosts {
+		cluster.stopService(name)
 	}
-	const expected = "Generation 1 signs new orders.\nNo other key is accepted.\n"
-	if output := site.runCommand("nimbara admin order-key status"); string(output) != expected {
-		t.Errorf("order-key status printed %q, expected %q", output, expected)
-	}
+	testcheck.RequireNoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(dataDirectory+".old", dataDirectory)))
+	cluster.startService("coordinator", "a", cluster.hosts["a"])
+	devtest.WaitUntil(t, func(context.Context) error {
+		return cluster.newCommand("nimbara admin coordinator override-recovery b c --accept-data-loss").Run()
+	})
+	cluster.startService("coordinator", "b", cluster.hosts["b"]) // It rejoins only after the lock.
+	cluster.checkLockAndUnlock()
+	cluster.startCoordinators(map[string]string{"c": cluster.hosts["c"]})
 }

@@ -130,6 +130,7 @@ func TestVersion1ClusterAndBackupOpenWhole(t *testing.T) {
 	testcheck.RequireNoError(t, os.RemoveAll(dataDirectory))
 	testcheck.RequireNoError(t, os.Rename(filepath.Join(site.directory, "restored/a/data"), dataDirectory))
 	site.startService("coordinator", "a", storedHost)
+	runTool(t, site.newCommandAs("restored/admin", "nimbara admin access unlock --yes"))
 
 	site.requireEveryPiece(storedSegmentCount)
 	site.runCommand("nimbara admin reconcile")

@@ -62,9 +62,7 @@ func (site *site) startCluster(coordinators []string, nodeCount int) (map[string
 		var token admin.JoinToken
 		testcheck.RequireNoError(site.t, json.Unmarshal(site.runCommand("nimbara admin token create --json --uses 0 --region region-%d", region), &token))
 		for index := range nodeCount / regionCount {
-			name, address := fmt.Sprintf("node-%d-%d", region, index), site.allocateHost()+":7777"
-			site.runCommand("nimbara-node init --data-dir %s --token %s --address %s --listen-address %[3]s --allocation 1GB", name, token.Token, address)
-			site.startProcess(name, "nimbara-node run --data-dir "+name)
+			site.startNode(fmt.Sprintf("node-%d-%d", region, index), token)
 		}
 	}
 	// Every loopback connection comes from 127.0.0.1, which the operator must be told.

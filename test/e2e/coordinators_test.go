@@ -108,6 +108,7 @@ func TestColdStartWithoutOneCoordinatorNeedsOverride(t *testing.T) {
 			t.Errorf("setting %s is %s after the override, expected true", setting.Name, setting.Value)
 		}
 	}
+	cluster.Run(t, "nimbara", "admin", "access", "unlock", "--yes")
 	waitForOfflineCount(t, cluster, 0)
 	bucket.requireAllReadable(t)
 	testcheck.RequireNoError(t, cluster.Start("coordinator-2"))
@@ -130,11 +131,12 @@ func TestOverrideWithOneSurvivorSkipsIdentifiersAndResumes(t *testing.T) {
 		}
 		return nil
 	})
+	cluster.Run(t, "nimbara", "admin", "access", "unlock", "--yes")
 	waitForOfflineCount(t, cluster, 0)
 	bucket.requireAllReadable(t)
 	newCheckedBucket(t, cluster, "later", 1000, 5).requireAllReadable(t)
 	cluster.Run(t, "nimbara", "admin", "reconcile")
-	cluster.Run(t, "nimbara", "admin", "set", "audit.paused=false", "accounting.paused=false", "gc.paused=false")
+	resumeAfterRestore(t, cluster)
 	after, err := cluster.Admin.CreateAccount(t.Context(), "after", admin.AccountLimits{})
 	if testcheck.RequireNoError(t, err); after.ID-before.ID <= 1<<32 {
 		t.Errorf("the account IDs around the override are %d and %d, expected a gap of 2^32", before.ID, after.ID)

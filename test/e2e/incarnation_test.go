@@ -27,7 +27,8 @@ func createBackup(t *testing.T, cluster *devtest.Cluster) string {
 
 func resumeAfterRestore(t *testing.T, cluster *devtest.Cluster) {
 	t.Helper()
-	applyAssignments(t, cluster, "audit.paused=false", "accounting.paused=false", "gc.paused=false")
+	applyAssignments(t, cluster, "audit.paused=false", "gc.paused=false")
+	cluster.Run(t, "nimbara", "admin", "ledger", "resume", "--none-paid")
 }
 
 func TestDeleteOfTheLostHistoryIsNotReplayed(t *testing.T) {
@@ -162,6 +163,7 @@ func TestOverridePurgesObjectsOfADeletedBucket(t *testing.T) {
 		}
 		return nil
 	})
+	cluster.Run(t, "nimbara", "admin", "access", "unlock", "--yes")
 
 	devtest.WaitUntil(t, func(context.Context) error {
 		if segmentCount := runVerify(t, cluster).Segments; segmentCount != keptCount {

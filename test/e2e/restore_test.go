@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -96,6 +97,9 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 			return err
 		})
 	}
+	clients, err := devcluster.NewClients(filepath.Join(outputDirectory, "admin", clustersetup.ConfigFileName))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, errors.Join(clients.Admin.UnlockAccess(t.Context()), clients.Close()))
 }
 
 // The objects below purgedEnd are deleted and purged after the backup. Those from there
@@ -128,11 +132,9 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	lastTime := getOpenLedgerPeriod(t, cluster.Cluster).End
 
 	restoreCoordinators(t, cluster.Cluster, backupDirectory)
-	frozenPeriod, frozenGC := getOpenLedgerPeriod(t, cluster.Cluster), decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
+	frozenPeriod := getOpenLedgerPeriod(t, cluster.Cluster)
+	frozenGC := decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
 	frozenNodes := cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })
-	if !frozenPeriod.Start.After(lastTime) {
-		t.Errorf("the restored cluster starts at %s, expected after %s", frozenPeriod.Start, lastTime)
-	}
 	if after := issueIDs(t, cluster, lateNode); after.alias <= before.alias || after.account <= before.account || after.bucket <= before.bucket {
 		t.Errorf("the restored cluster issued %+v, expected values above %+v", after, before)
 	}
@@ -152,7 +154,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 		}
 	}
 	ledger, gcStatus := decodeAdminOutput[ledgeradmin.PeriodList](t, cluster.Cluster, "ledger", "periods"), decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
-	if !ledger.Paused || ledger.Periods[len(ledger.Periods)-1].Intervals != 0 || !gcStatus.Paused || gcStatus.Generation != frozenGC.Generation {
+	if !ledger.Paused || ledger.Periods[len(ledger.Periods)-1] != frozenPeriod || !gcStatus.Paused || gcStatus.Generation != frozenGC.Generation {
 		t.Errorf("the ledger is %+v and garbage collection is %+v, expected no progress while frozen", ledger, gcStatus)
 	}
 	for index, node := range cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })[:auditNodeCount] {
@@ -163,7 +165,11 @@ func TestRestoreFromOldBackup(t *testing.T) {
 
 	// Most listed pieces are now in the trash, and audits of them must pass. Node 0 and
 	// the late node have no piece to be audited on until the next uploads.
-	applyAssignments(t, cluster.Cluster, "audit.paused=false", "accounting.paused=false")
+	applyAssignments(t, cluster.Cluster, "audit.paused=false")
+	cluster.Run(t, "nimbara", "admin", "ledger", "resume", "--none-paid")
+	if period := getOpenLedgerPeriod(t, cluster.Cluster); !period.Start.After(lastTime) {
+		t.Errorf("the restored cluster starts at %s, expected after %s", period.Start, lastTime)
+	}
 	for index := range 10 {
 		testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount+index))
 	}

@@ -163,6 +163,10 @@ func TestAdminAccessIsLimitedLoggedAndRevocable(t *testing.T) {
 	if leader == follower {
 		follower = "coordinator-1"
 	}
+	testcheck.RequireNoError(t, cluster.Pause(follower))
+	cluster.requireRefusal("certificate revoke --role admin --name second --timeout 1s", "deadline exceeded")
+	testcheck.RequireNoError(t, cluster.Resume(follower))
+	cluster.requireSuccess("certificate revoke --role admin --name second")
 	cluster.requireSuccess("certificate revoke --role coordinator --name " + leader)
 	cluster.WaitForStatus(t, leader+" to lead nothing", func(status admin.Status) bool {
 		return slices.ContainsFunc(status.Coordinators, func(member router.Coordinator) bool {

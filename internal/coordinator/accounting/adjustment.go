@@ -67,7 +67,7 @@ func validateText(name, text string) error {
 }
 
 func acceptsAdjustments(period *ledgerpb.Period) bool {
-	return period != nil && !period.Pending.GetClosesPeriod()
+	return period != nil && period.InterruptedAt == 0 && !period.Pending.GetClosesPeriod()
 }
 
 // addAdjustment has the number of the period that contains the adjustment as its result.

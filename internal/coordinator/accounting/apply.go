@@ -25,6 +25,8 @@ func (state *State) Apply(change *control.Change, command *ledgerpb.RecordInterv
 		return state.recordTraffic(change, operation.RecordTraffic)
 	case *ledgerpb.RecordInterval_AddAdjustment:
 		return state.addAdjustment(change, operation.AddAdjustment)
+	case *ledgerpb.RecordInterval_CloseInterruptedPeriod:
+		return state.closeInterruptedPeriod(change, operation.CloseInterruptedPeriod), nil
 	default:
 		return state.advanceInterval(change, command), nil
 	}

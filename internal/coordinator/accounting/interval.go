@@ -148,30 +148,3 @@ func (state *State) closePeriod(change *control.Change, nextStartTime, nextStart
 	opened.Currency = closed.Currency
 	state.putPeriod(change, opened)
 }
-
-// RestartLedger closes the open period where the backup left it and opens the next at the
-// time of change. The time between, and traffic that was not accrued, are not recorded,
-// because the lost cluster may already have issued statements for them.
-func (state *State) RestartLedger(change *control.Change) {
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.period == nil {
-		return
-	}
-	if state.period.Pending != nil {
-		state.extendPeriod(change)
-	}
-	for _, node := range state.core.ListNodes() {
-		state.settleNode(change, node)
-	}
-	state.closePeriod(change, change.Time.Milliseconds(), 0)
-	for alias := range state.meters {
-		state.updateMeter(change, alias, func(meter *ledgerpb.NodeMeter) {
-			meter.UnpaidMilliseconds = 0
-			meter.PendingPaidMilliseconds = nil
-		})
-	}
-	for page := range state.traffic {
-		state.deleteTraffic(change, page)
-	}
-}

@@ -55,6 +55,10 @@ func (service *Service) GetStatement(
 		if response.Period, err = readPeriod(store, request.PeriodNumber); err != nil {
 			return err
 		}
+		if response.Period.IsSuperseded {
+			return fmt.Errorf("period %d was paid before a restore, so only its exported statements are valid: %w",
+				response.Period.Number, controlerror.ErrNotFound)
+		}
 		prefix := encodeKey(keyEntry, response.Period.Number, uint64(request.Kind))
 		pageBytes := 0
 		err = scanRows(store, prefix, request.FirstId, func(id uint64, entry *ledgerpb.Entry) bool {

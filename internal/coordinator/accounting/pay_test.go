@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
-	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 // newByteCounts gives byteCount to each ID from 1 to partyCount.
@@ -141,37 +139,12 @@ func TestFinishedExitReleasesHeldPay(t *testing.T) {
 
 func TestDisqualificationForfeitsHeldPayOfPeakHoldings(t *testing.T) {
 	f := newEmptiedNode(t)
-	f.setOnline(1, false)
+	f.setOnline(false)
 	retirement := &controlpb.RetireNodes{Aliases: []uint32{1}, Reason: "disk failure"}
 	f.proposeOperatorCommand(&controlpb.OperatorCommand{
 		Operation: &controlpb.OperatorCommand_RetireNodes{RetireNodes: retirement},
 	})
 	f.closeAfter(time.Hour, settlementAmounts{forfeited: 300})
-}
-
-func TestRestoreDuringAClosingIntervalSettlesEachNodeOnce(t *testing.T) {
-	f := newFixture(t, pageSize, 0) // The last node is on the second page.
-	f.recordAfter(month)
-	errBackupTaken := errors.New("the backup has been taken")
-	f.group.beforePropose = func() error {
-		if f.config.State.getOpenPeriod().GetPending().GetNextPage() != nil {
-			return errBackupTaken
-		}
-		return nil
-	}
-	if _, err := f.ClosePeriod(t.Context(), &ledgerpb.ClosePeriodRequest{}); !errors.Is(err, errBackupTaken) {
-		t.Fatalf("ClosePeriod returned %v, expected %v", err, errBackupTaken)
-	}
-	core := control.NewState()
-	restored := Register(core)
-	f.requireNoError(nil, core.ApplyRestoration(f.group.CloneStore(), control.Restoration{
-		Time: f.group.GetTime(), Incarnation: &restorepb.Incarnation{Number: 1}, AmendModules: restored.RestartLedger,
-	}))
-	for _, alias := range []ids.NodeAlias{1, pageSize} {
-		if held := DecodeInteger(restored.meters[alias].GetHeldMicrounits()); held.Int64() != 750_000 {
-			t.Errorf("node %d has %d microunits of held pay, expected 750000", alias, held)
-		}
-	}
 }
 
 func TestPeriodClosesAtTheEndOfTheWallClockMonth(t *testing.T) {

@@ -169,7 +169,7 @@ func TestNodeEarnsForExactlyItsPaidTime(t *testing.T) {
 	f.group.beforePropose = func() error {
 		for range random.IntN(4) {
 			isOnline = random.IntN(2) == 0
-			f.setOnline(1, isOnline)
+			f.setOnline(isOnline)
 			step := random.Uint64N(10_000)
 			f.group.AdvanceTime(time.Duration(step) * time.Millisecond)
 			totalMilliseconds += step
@@ -199,10 +199,11 @@ func TestNodeEarnsForExactlyItsPaidTime(t *testing.T) {
 	f.requireMeteredTime(party{kindAccount, 1}, totalMilliseconds)
 }
 
-func (f *fixture) setOnline(alias uint32, isOnline bool) {
-	update := &controlpb.UpdateLiveness{Offline: []uint32{alias}}
+// setOnline changes the first node.
+func (f *fixture) setOnline(isOnline bool) {
+	update := &controlpb.UpdateLiveness{Offline: []uint32{1}}
 	if isOnline {
-		update = &controlpb.UpdateLiveness{Online: []uint32{alias}}
+		update = &controlpb.UpdateLiveness{Online: []uint32{1}}
 	}
 	f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_UpdateLiveness{UpdateLiveness: update}})
 }

@@ -123,7 +123,8 @@ func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, be
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	now := change.Time.Milliseconds()
-	intervalStart := max(state.period.GetEndTime(), state.period.GetPending().GetEndTime())
+	intervalStart := max(state.period.GetEndTime(), state.period.GetPending().GetEndTime(),
+		state.period.GetInterruptedAt())
 	state.updateMeter(change, alias, func(meter *ledgerpb.NodeMeter) {
 		if state.isAccrualPending(getNodeParty(alias).getPage()) && !hasPendingPaidTime(meter) {
 			meter.PendingPaidMilliseconds = new(state.getPaidMilliseconds(change.GetNode(alias), before, intervalStart))

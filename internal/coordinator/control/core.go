@@ -171,6 +171,13 @@ func (change *Change) setSettings(overrides map[string]string) error {
 	if err != nil {
 		return newInvalidArgument("%v", err)
 	}
+	for _, registered := range change.state.modules {
+		if validator, validates := registered.module.(SettingsValidator); validates {
+			if err := validator.ValidateSettings(values); err != nil {
+				return err
+			}
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(overrides)) {
 		change.state.overrides.put(change.Store, &controlpb.SettingOverride{Name: name, Value: overrides[name]})
 	}

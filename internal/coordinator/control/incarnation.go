@@ -10,7 +10,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -68,17 +67,6 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 	default:
 		return newInvalidArgument("incarnation command has no operation"), nil
 	}
-}
-
-// ObserveFacts implements FactObserver. A node that the backup lacks joins again with its
-// pieces. One of feature.Version1 does not state that it has any, so each node that joins
-// before garbage collection resumes must be listed.
-func (module *incarnationModule) ObserveFacts(change *Change, alias ids.NodeAlias, _, _ fleet.Facts) error {
-	hasJustJoined := change.GetNode(alias).GetJoinedAt() == int64(change.Time)
-	if module.record.Load() != nil && hasJustJoined && settings.GCPaused.Get(change.settings) {
-		module.requireListing(change, alias)
-	}
-	return nil
 }
 
 func (module *incarnationModule) requireListing(change *Change, alias ids.NodeAlias) {

@@ -58,6 +58,12 @@ type LossObserver interface {
 	ObserveLoss(change *Change) error
 }
 
+// SettingsValidator is an optional interface of a Module. An error of ValidateSettings
+// rejects the command that would lead to values.
+type SettingsValidator interface {
+	ValidateSettings(values settings.Values) error
+}
+
 // AddModule registers module. It must be called before Load, in the same order on
 // every coordinator.
 func AddModule[Command proto.Message](state *State, tag Tag, module Module[Command]) {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 const (
@@ -54,8 +56,8 @@ type Restoration struct {
 	// AliasGap is at least the number of nodes that joined after the backup. Arrays are
 	// indexed by alias, so aliases cannot start at a floor as the counters do.
 	AliasGap uint32
-	// AmendModules makes the changes that a LossObserver does not.
-	AmendModules func(*Change)
+	// AccessLock names the certificates that the restore issues.
+	AccessLock *securitypb.AccessLock
 }
 
 // ApplyRestoration loads the state from store, a backup of the control group, and
@@ -74,7 +76,7 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	if err != nil {
 		return err
 	}
-	restoration.AmendModules(change)
+	change.lockAccess(restoration.AccessLock)
 	state.counters.RecoveryEpoch = 0
 	state.counters.LastAlias += restoration.AliasGap
 	if err := change.startIncarnation(restoration.Incarnation); err != nil {
@@ -131,15 +133,21 @@ func (state *State) amendAfterOverride(store kv.Transaction, entry replication.E
 	counterGap, addressVersionGap := uint64(overrideCounterGap), uint32(1)
 	if entry.FeatureVersion < feature.Version2 {
 		counterGap, addressVersionGap = version1CounterGap, version1AddressVersionGap
+	} else {
+		change.lockAccess(cmp.Or(state.GetAccessLock(), &securitypb.AccessLock{}))
 	}
 	for _, counter := range state.listUniqueCounters() {
 		*counter += counterGap
 	}
+	state.recoveryEpoch.Store(entry.RecoveryEpoch)
 	if err := change.amendAfterLoss(addressVersionGap); err != nil {
 		return err
 	}
 	return state.advanceEpoch(change, view.Nodes)
 }
+
+// GetRecoveryEpoch returns the replication.Entry.RecoveryEpoch of the last applied command.
+func (state *State) GetRecoveryEpoch() uint64 { return state.recoveryEpoch.Load() }
 
 // amendAfterLoss freezes the actions that would judge nodes by outdated metadata.
 func (change *Change) amendAfterLoss(addressVersionGap uint32) error {

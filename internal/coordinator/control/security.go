@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,12 +15,13 @@ import (
 
 const revocationKeyType = 'v'
 
-// securityModule holds the revoked certificates, the order keys and the log of admin changes.
+// securityModule holds the revoked certificates, the access lock, the order keys and the admin log.
 type securityModule struct {
 	// revocations is stored among the core tables.
 	revocations       recordTable[string, *securitypb.Revocation]
 	revocationChanges broadcast[struct{}]
 	orderKeys         broadcast[*securitypb.OrderKeys]
+	accessLock        atomic.Pointer[securitypb.AccessLock]
 }
 
 func newSecurityModule() *securityModule {
@@ -53,6 +55,9 @@ func (module *securityModule) Load(store kv.Reader) error {
 	if err := module.revocations.load(store); err != nil {
 		return err
 	}
+	if err := module.loadAccessLock(store); err != nil {
+		return err
+	}
 	module.revocationChanges.publish(struct{}{})
 	module.orderKeys.publish(keys)
 	return nil
@@ -68,6 +73,11 @@ func (module *securityModule) Apply(change *Change, command *securitypb.Command)
 	case *securitypb.Command_AdvanceRotation:
 		change.advanceRotation()
 		return nil, nil
+	case *securitypb.Command_LockAccess:
+		change.lockAccess(operation.LockAccess)
+		return nil, nil
+	case *securitypb.Command_UnlockAccess:
+		return change.unlockAccess(operation.UnlockAccess), nil
 	case *securitypb.Command_RecordChange:
 		return nil, recordAdminChange(change.Store, operation.RecordChange)
 	default:
@@ -83,17 +93,6 @@ func (change *Change) revokeCertificate(revocation *securitypb.Revocation) {
 	revocation.RevokedAt = int64(change.Time)
 	change.state.security.revocations.put(change.Store, revocation)
 	change.state.security.revocationChanges.publish(struct{}{})
-}
-
-// RestoreRevocations adds revocations to a backup. If any certificate is revoked, it replaces the
-// order keys without a grace, because the backup may precede the rotation that followed the theft.
-func (change *Change) RestoreRevocations(revocations []*securitypb.Revocation) {
-	for _, revocation := range revocations {
-		change.revokeCertificate(revocation)
-	}
-	if len(change.state.ListRevocations()) > 0 {
-		change.activateOrderKeys(&securitypb.OrderKeys{Current: change.newOrderKey()})
-	}
 }
 
 // IsRevoked reports whether the certificates with role and name are revoked.

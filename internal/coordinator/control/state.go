@@ -47,8 +47,9 @@ type State struct {
 	security    *securityModule
 	wallClock   wallClock
 
-	view         broadcast[fleet.View]
-	appliedIndex broadcast[uint64]
+	view          broadcast[fleet.View]
+	appliedIndex  broadcast[uint64]
+	recoveryEpoch atomic.Uint64
 }
 
 // NewState returns an empty state with the core module.
@@ -94,6 +95,7 @@ func (state *State) Load(store kv.Reader) error {
 			return fmt.Errorf("load control module %q: %w", registered.tag, err)
 		}
 	}
+	state.recoveryEpoch.Store(state.counters.RecoveryEpoch)
 	state.appliedIndex.publish(state.counters.AppliedIndex)
 	return nil
 }

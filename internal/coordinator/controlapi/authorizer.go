@@ -85,9 +85,12 @@ func (authorizer *Authorizer) getSecret(key *controlpb.AccessKey) string {
 
 var errInvalidCredential = fmt.Errorf("the access key is unknown, revoked or expired, or the secret key is incorrect: %w", rpcerror.ErrUnauthenticated)
 
-// findIdentity fails for a key that is unknown, revoked or expired.
+// findIdentity fails for a key that is unknown, revoked, expired or locked.
 func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
 	state := authorizer.replica.state
+	if err := state.CheckUnlocked(); err != nil {
+		return Identity{}, err
+	}
 	key := state.GetKey(accessKey)
 	if key == nil || !control.IsKeyValid(key, authorizer.replica.group.GetTime()) {
 		return Identity{}, errInvalidCredential

@@ -86,6 +86,9 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		if state.FindNode(caller.NodeID) != nil {
 			return nil
 		}
+		if err := state.CheckUnlocked(); err != nil {
+			return err
+		}
 		return control.CheckJoinToken(state.GetJoinToken(digest), service.replica.group.GetTime())
 	})
 	if err == nil && state.FindNode(caller.NodeID) == nil {
@@ -115,12 +118,14 @@ func (service *nodeService) admitNode(ctx context.Context, caller peerauth.Peer,
 	if service.replica.group.GetFeatureVersion() >= feature.Version2 {
 		profile = newNodeProfile(&nodepb.HeartbeatRequest{Version: request.Version})
 	}
+	// A node of feature.Version1 does not state whether it has pieces.
+	mayHavePieces := request.HasPieces || feature.GetCallerVersion(ctx) < feature.Version2
 	return service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
 		Profile: profile,
 		NodeId:  caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
 		Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
 		Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
-		NeedsListing: request.HasPieces && service.replica.state.GetIncarnation() != 0,
+		NeedsListing: mayHavePieces && service.replica.state.GetIncarnation() != 0,
 	}}})
 }
 

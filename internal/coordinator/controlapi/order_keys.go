@@ -2,7 +2,6 @@ package controlapi
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -46,8 +44,9 @@ func (server *Server) listOrderKeys(node *controlpb.NodeRecord, now clustertime.
 func (server *Server) addRootKeys(ctx context.Context, response *controlpb.WatchFleetResponse) error {
 	response.AppliedIndex = server.replica.state.GetAppliedIndex()
 	roots := server.keyring.GetRootKeys()
-	if caller := peerauth.GetPeer(ctx); server.replica.state.IsRevoked(caller.Role, caller.Name) {
-		return fmt.Errorf("the certificate of %q is revoked: %w", caller.Name, rpcerror.ErrPermissionDenied)
+	caller := peerauth.GetPeer(ctx)
+	if err := server.replica.state.CheckCertificate(caller.Role, caller.Name); err != nil {
+		return err
 	}
 	response.OrderRootKeys = map[uint32][]byte{}
 	for generation, root := range roots {

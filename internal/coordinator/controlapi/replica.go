@@ -35,6 +35,8 @@ type replica struct {
 	state  *control.State
 	group  replication.Group
 	router *router.Router
+	// isOverridePending is Config.IsOverridePending.
+	isOverridePending func() bool
 
 	createdAt time.Time
 	// freshFor is the time after createdAt until which the state may be used.
@@ -58,7 +60,7 @@ func (replica *replica) checkFresh() error {
 	if remaining > maxStaleness-time.Second {
 		return nil
 	}
-	if replica.group.CheckCurrent() == nil {
+	if replica.checkCurrent() == nil {
 		replica.freshFor.Store(int64(age + maxStaleness))
 	} else if remaining <= 0 {
 		return errNotCurrent
@@ -70,7 +72,7 @@ var errNotCurrent = fmt.Errorf("the control replica is recovering or has no lead
 
 // checkCurrent returns nil if the replica follows a leader, so that its time is accurate.
 func (replica *replica) checkCurrent() error {
-	if replica.group.CheckCurrent() != nil {
+	if replica.group.CheckCurrent() != nil || replica.isOverridePending != nil && replica.isOverridePending() {
 		return errNotCurrent
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -28,9 +29,13 @@ func revokesAccess(command *controlpb.OperatorCommand) bool {
 		command.GetUpdateAccount().GetSuspended()
 }
 
-// waitForAllCoordinators returns nil once no coordinator authorizes
-// requests with a state that is older than the local one at the call.
-func (replica *replica) waitForAllCoordinators(ctx context.Context) error {
+// CheckFresh returns rpcerror.ErrUnavailable if the local state may lack an acknowledged revocation.
+func (server *Server) CheckFresh() error { return server.replica.checkFresh() }
+
+// WaitForAllCoordinators returns nil once no coordinator, other than a revoked or an excluded one,
+// authorizes requests with a state that is older than the local one at the call.
+func (server *Server) WaitForAllCoordinators(ctx context.Context) error {
+	replica := server.replica
 	request := &controlpb.WaitForIndexRequest{AppliedIndex: replica.state.GetAppliedIndex()}
 	delayContext, cancel := context.WithTimeout(ctx, maxRevocationDelay)
 	defer cancel()
@@ -40,8 +45,11 @@ func (replica *replica) waitForAllCoordinators(ctx context.Context) error {
 	}
 	var calls sync.WaitGroup
 	for _, member := range topology.Coordinators {
+		if replica.state.CheckCertificate(pki.RoleCoordinator, member.Name) != nil {
+			continue
+		}
 		calls.Go(func() {
-			// A member that has not confirmed within maxRevocationDelay refuses every key.
+			// A member that has not confirmed within maxRevocationDelay fails CheckFresh.
 			_ = poll.WaitUntil(delayContext, confirmationRetryInterval, func() error {
 				connection, err := replica.router.GetConnection(delayContext, member.Name)
 				if err == nil {

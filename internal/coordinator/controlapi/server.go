@@ -34,6 +34,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// GetCoordinatorAddresses, if set, provides the list in heartbeat replies.
 	GetCoordinatorAddresses func() []string
+	// IsOverridePending, if set, reports whether State has yet to lock access after a recovery override.
+	IsOverridePending func() bool
 	// Dial defaults to dialback.Dial.
 	Dial dialback.Func
 	// Resolver defaults to net.DefaultResolver.
@@ -94,6 +96,7 @@ func New(config Config) *Server {
 		config.SetSeal = newRoutedSealFunc(config.Router)
 	}
 	local := &replica{state: config.State, group: config.Groups.GetGroup(ids.ControlGroup), router: config.Router, createdAt: time.Now()}
+	local.isOverridePending = config.IsOverridePending
 	leader := &livenessLeader{replica: local, dial: config.Dial, logger: config.Logger}
 	server := &Server{
 		config:     config,

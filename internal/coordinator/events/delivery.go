@@ -77,7 +77,8 @@ func (service *Service) Run(ctx context.Context) error {
 }
 
 func (service *Service) deliverQueue(ctx context.Context) error {
-	for service.State.CountPendingEvents() > 0 {
+	// While access is locked, the webhook may be one that the lost entries replaced.
+	for service.State.CountPendingEvents() > 0 && service.Control.GetAccessLock() == nil {
 		var events []*pb.Event
 		start := encodeSequence(service.State.outbox.Load().FirstSequence)
 		err := service.Group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {

@@ -28,6 +28,7 @@ type Service struct {
 	pb.UnimplementedWebhooksServer
 	// State is a module of Group, the control group.
 	State     *State
+	Control   *control.State
 	Group     replication.Group
 	MasterKey [32]byte
 	Logger    *slog.Logger

@@ -109,8 +109,9 @@ func truncateText(text string) string {
 }
 
 func (log *ChangeLog) recordOutcome(ctx context.Context, change *pb.AdminChange) {
+	// After a restore, these lines are the only record of the revocations to repeat.
 	log.logger.Info("admin change", "caller", change.CallerName, "address", change.CallerAddress,
-		"method", change.Method, "outcome", change.Outcome)
+		"method", change.Method, "request", change.Request, "outcome", change.Outcome)
 	ctx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
 	if log.sendChange(ctx, change) == nil {

@@ -1,5 +1,5 @@
-// Package security serves certificate revocation, the rotation of the order key and the
-// log of admin changes. Package control has their replicated state.
+// Package security serves certificate revocation, the access lock, the rotation of the order
+// key and the log of admin changes. Package control has their replicated state.
 package security
 
 import (
@@ -41,7 +41,9 @@ type Service struct {
 	ListVoters func() [][]string
 	// ListConnectedNames is revocation.Guard.ListConnectedNames.
 	ListConnectedNames func(pki.Role) []string
-	Logger             *slog.Logger
+	// WaitForAllCoordinators is that of controlapi.Server.
+	WaitForAllCoordinators func(context.Context) error
+	Logger                 *slog.Logger
 
 	// revocationMutex orders each quorum check after the previous revocation.
 	revocationMutex sync.Mutex
@@ -82,21 +84,27 @@ func (service *Service) confirmLeadership(ctx context.Context) error {
 
 // RevokeCertificate implements securitypb.SecurityServer.
 func (service *Service) RevokeCertificate(ctx context.Context, request *pb.Revocation) (*pb.RevocationList, error) {
-	service.revocationMutex.Lock()
-	defer service.revocationMutex.Unlock()
-	if err := service.confirmLeadership(ctx); err != nil {
+	if err := service.commitRevocation(ctx, request); err != nil {
 		return nil, err
 	}
-	if err := service.checkRevocation(peerauth.GetPeer(ctx), pki.Role(request.Role), request.Name); err != nil {
-		return nil, fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
-	}
-	command := &pb.Command{Operation: &pb.Command_RevokeCertificate{RevokeCertificate: request}}
-	if err := service.proposeCommand(ctx, command); err != nil {
+	if err := service.WaitForAllCoordinators(ctx); err != nil {
 		return nil, err
 	}
 	list := service.newRevocationList()
 	list.ConnectedNames = service.ListConnectedNames(pki.Role(request.Role))
 	return list, nil
+}
+
+func (service *Service) commitRevocation(ctx context.Context, request *pb.Revocation) error {
+	service.revocationMutex.Lock()
+	defer service.revocationMutex.Unlock()
+	if err := service.confirmLeadership(ctx); err != nil {
+		return err
+	}
+	if err := service.checkRevocation(peerauth.GetPeer(ctx), pki.Role(request.Role), request.Name); err != nil {
+		return fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
+	}
+	return service.proposeCommand(ctx, &pb.Command{Operation: &pb.Command_RevokeCertificate{RevokeCertificate: request}})
 }
 
 // checkRevocation refuses a revocation that would lock out its caller or end a quorum.

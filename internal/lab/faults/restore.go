@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -16,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
 )
 
 // restoreStepDuration covers the offline timeout and a repair, or two garbage collection cycles.
@@ -47,6 +49,7 @@ func (r *run) runRestore(ctx context.Context) error {
 		func() error { return r.killProcesses(coordinators...) },
 		func() error { return r.restoreDataDirectories(ctx, directory, coordinators) },
 		func() error { return r.Start(coordinators...) },
+		func() error { return r.unlockAccess(ctx) },
 	)
 	if err != nil {
 		return err
@@ -113,7 +116,22 @@ func (r *run) restoreDataDirectories(ctx context.Context, backupDirectory string
 			return fmt.Errorf("restore %s: %w", name, err)
 		}
 	}
-	return nil
+	bundle := clustersetup.Bundle{Role: pki.RoleAdmin, Name: restorer.GetAdminName()}
+	return authority.WriteBundle(r.getRestoredAdminDirectory(), bundle)
+}
+
+func (r *run) getRestoredAdminDirectory() string {
+	return filepath.Join(r.environment.directory, "restored-admin")
+}
+
+func (r *run) unlockAccess(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+	defer cancel()
+	clients, err := devcluster.NewClients(filepath.Join(r.getRestoredAdminDirectory(), clustersetup.ConfigFileName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(clients.Admin.UnlockAccess(ctx), clients.Close())
 }
 
 func (r *run) reconcileSegments(ctx context.Context) error {
@@ -135,6 +153,9 @@ func (r *run) reconcileSegments(ctx context.Context) error {
 }
 
 func (r *run) resumeFrozenTasks(ctx context.Context) error {
+	if _, err := r.Admin.ResumeAccounting(ctx, &ledgerpb.CloseInterruptedPeriodRequest{}); err != nil {
+		return err
+	}
 	for _, setting := range control.FrozenSettings {
 		if err := r.setSetting(ctx, setting.GetName(), "false"); err != nil {
 			return err

@@ -122,10 +122,10 @@ const deletionPollInterval = 250 * time.Millisecond
 
 // StartAccountDeletion revokes the keys of the account name, and makes the coordinators delete it.
 // Without purge it refuses an account that has a bucket. It may be repeated.
-func (client *Client) StartAccountDeletion(ctx context.Context, name string, purge bool) (Account, error) {
+func (client *Client) StartAccountDeletion(ctx context.Context, name string, purge bool) error {
 	deletion := &controlpb.OperatorCommand_DeleteAccount{DeleteAccount: &controlpb.DeleteAccount{Name: name, Purge: purge}}
-	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion})
-	return convertAccount(response.GetAccount()), err
+	_, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion})
+	return err
 }
 
 // WaitForAccountDeletion returns once the account name, its buckets and their rows are gone.

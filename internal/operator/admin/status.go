@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/proto/eventpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 const (
@@ -99,6 +100,7 @@ type statusSources struct {
 	objectCount    *uint64
 	delivery       *eventpb.WebhookStatus
 	reconciliation *restorepb.Progress
+	accessLock     *securitypb.AccessLock
 	// settings is nil if they could not be read.
 	settings *settings.Values
 
@@ -166,6 +168,8 @@ func (client *Client) fetchLeaderSources(ctx context.Context, maxAge time.Durati
 	})
 	calls.Go(func() { sources.gateways = client.fetchGateways(ctx) })
 	calls.Go(func() { sources.reconciliation = client.fetchReconciliation(ctx) })
+	// The alert control_unavailable covers a failure of this call.
+	calls.Go(func() { sources.accessLock, _ = client.fetchAccessLock(ctx) })
 	calls.Go(func() { sources.delivery = client.fetchDelivery(ctx) })
 	calls.Go(func() { sources.workers = client.fetchWorkers(ctx) })
 	calls.Wait()
@@ -212,6 +216,7 @@ func composeStatus(sources statusSources) Status {
 		}
 	}
 	status.Alerts = append(status.Alerts, sources.coordinatorAlerts...)
+	status.addAccessLockAlert(sources.accessLock)
 	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
 	status.addGatewayAlerts(sources.gateways)
 	status.addWorkers(sources.workers)

@@ -36,10 +36,8 @@ type Restorer struct {
 	bootstrap   replication.BootstrapConfig
 	aliasGap    uint32
 	incarnation *restorepb.Incarnation
-	// revocations holds the revoked certificates of the backup and of savedRevocations.
-	revocations      []*securitypb.Revocation
-	savedRevocations clustersetup.Revocations
-	wallTime         time.Time
+	accessLock  *securitypb.AccessLock
+	backupTime  time.Time
 }
 
 // RestoreOptions configures NewRestorer.
@@ -49,8 +47,6 @@ type RestoreOptions struct {
 	AliasGap uint32
 	// PreviousIncarnation is one that the new incarnation must exceed although the clock does not.
 	PreviousIncarnation ids.Incarnation
-	// Revocations are added to those in the backup.
-	Revocations clustersetup.Revocations
 	// WallTime is the current time.
 	WallTime time.Time
 }
@@ -84,13 +80,9 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	if len(options.Members) > 0 {
 		members = options.Members
 	}
-	revocations := summary.revocations
-	for _, revocation := range options.Revocations.Certificates {
-		revocations = append(revocations, &securitypb.Revocation{Role: string(revocation.Role), Name: revocation.Name})
-	}
 	authority.Members = map[string]string{}
 	for _, member := range replication.ListMembers(members) {
-		if isRevoked(revocations, pki.RoleCoordinator, member.Name) {
+		if isCoordinatorRevoked(summary.revocations, member.Name) {
 			return nil, fmt.Errorf("coordinator %s is revoked: name the coordinators with --coordinator", member.Name)
 		}
 		if err := authority.SetMember(member.Name, member.Address); err != nil {
@@ -99,12 +91,15 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	}
 	authority.ReplicaCount = int(summary.membership.GetReplicaCount())
 	return &Restorer{
-		directory:        directory,
-		bootstrap:        authority.GetBootstrapConfig(),
-		aliasGap:         options.AliasGap,
-		revocations:      revocations,
-		savedRevocations: options.Revocations,
-		wallTime:         options.WallTime,
+		directory:  directory,
+		bootstrap:  authority.GetBootstrapConfig(),
+		aliasGap:   options.AliasGap,
+		backupTime: manifest.CreatedAt,
+		accessLock: &securitypb.AccessLock{
+			// No earlier certificate has this name, so no lost entry has revoked it.
+			AdminName:        fmt.Sprintf("%s-%d", pki.RoleAdmin, authority.Incarnation),
+			CoordinatorNames: slices.Sorted(maps.Keys(authority.Members)),
+		},
 		incarnation: &restorepb.Incarnation{
 			Number:            uint64(authority.Incarnation),
 			LostSince:         int64(slices.MinFunc(manifest.Dumps, compareDumpTimes).Time),
@@ -113,20 +108,17 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	}, nil
 }
 
-func isRevoked(revocations []*securitypb.Revocation, role pki.Role, name string) bool {
+func isCoordinatorRevoked(revocations []*securitypb.Revocation, name string) bool {
 	return slices.ContainsFunc(revocations, func(revocation *securitypb.Revocation) bool {
-		return revocation.Role == string(role) && revocation.Name == name
+		return revocation.Role == string(pki.RoleCoordinator) && revocation.Name == name
 	})
 }
 
-// SelectAdminName returns a name for an admin certificate that the restored cluster accepts.
-func (restorer *Restorer) SelectAdminName() string {
-	name := string(pki.RoleAdmin)
-	if isRevoked(restorer.revocations, pki.RoleAdmin, name) {
-		return fmt.Sprintf("%s-%d", name, restorer.incarnation.Number)
-	}
-	return name
-}
+// GetAdminName returns the name of the only admin certificate that can unlock the restored cluster.
+func (restorer *Restorer) GetAdminName() string { return restorer.accessLock.AdminName }
+
+// GetBackupTime returns the wall time after which changes are lost.
+func (restorer *Restorer) GetBackupTime() time.Time { return restorer.backupTime }
 
 func compareDumpTimes(left, right replication.DumpInfo) int {
 	return cmp.Compare(left.Time, right.Time)
@@ -163,13 +155,8 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Time) error {
 	core := control.NewState()
 	auditstate.Register(core)
-	ledger := accounting.Register(core)
+	accounting.Register(core)
 	return core.ApplyRestoration(store, control.Restoration{
-		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation,
-		AmendModules: func(change *control.Change) {
-			ledger.RestartLedger(change)
-			change.RestoreRevocations(restorer.revocations)
-			restoreAccessRevocations(change, restorer.savedRevocations, restorer.wallTime)
-		},
+		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation, AccessLock: restorer.accessLock,
 	})
 }

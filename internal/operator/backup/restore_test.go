@@ -24,6 +24,7 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 )
 
 // writeEmptyBackup returns the directory of a backup of a control group and one shard.
@@ -100,6 +101,7 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 
 	store := group.CloneStore()
 	restorer := Restorer{aliasGap: DefaultAliasGap, incarnation: &restorepb.Incarnation{Number: 1_900_000_000}}
+	restorer.accessLock = &securitypb.AccessLock{}
 	testcheck.RequireNoError(t, restorer.amendControl(store, group.GetTime().Add(time.Hour)))
 	restored := control.NewState()
 	audits := auditstate.Register(restored)

@@ -15,7 +15,12 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
-const defaultTimeout = 30 * time.Second
+const (
+	defaultTimeout = 30 * time.Second
+	// RevocationTimeout exceeds twice the 40 s for which a revocation waits for an
+	// unreachable coordinator, because a failover restarts that wait.
+	RevocationTimeout = 2 * time.Minute
+)
 
 // Invocation is one run of a command.
 type Invocation struct {

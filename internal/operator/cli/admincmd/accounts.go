@@ -11,17 +11,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
-	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 )
-
-// revocationTimeout exceeds twice the 40 s for which a revocation waits for an
-// unreachable coordinator, because a failover restarts that wait.
-const revocationTimeout = 2 * time.Minute
 
 func newAccountCommand() *cobra.Command {
 	list := adminaction.Bind(&cobra.Command{Use: "list", Short: "List the accounts", Args: cobra.NoArgs},
@@ -46,11 +40,9 @@ func newAccountDeleteCommand() *cobra.Command {
 	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		name := run.Arguments[0]
 		if *isConfirmed {
-			account, err := run.Client.StartAccountDeletion(ctx, name, *purge)
-			if err != nil {
+			if err := run.Client.StartAccountDeletion(ctx, name, *purge); err != nil {
 				return "", err
 			}
-			run.SaveRevocations(clustersetup.Revocations{DeletedAccounts: []ids.AccountID{ids.AccountID(account.ID)}})
 			return fmt.Sprintf("Deleted account %s.", name), run.Client.WaitForAccountDeletion(ctx, name)
 		}
 		account, err := run.Client.GetAccount(ctx, name)
@@ -112,16 +104,9 @@ func newAccountLimitCommand() *cobra.Command {
 func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)}
 	adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
-		account, err := run.Client.UpdateAccount(ctx, run.Arguments[0], admin.AccountChanges{Suspended: &isSuspended})
-		if err != nil {
-			return admin.Account{}, err
-		}
-		run.SaveRevocations(clustersetup.Revocations{Suspensions: []clustersetup.Suspension{
-			{Account: ids.AccountID(account.ID), IsSuspended: account.Suspended, ChangedAt: time.Now().UTC()},
-		}})
-		return account, nil
+		return run.Client.UpdateAccount(ctx, run.Arguments[0], admin.AccountChanges{Suspended: &isSuspended})
 	}, writeAccount)
-	adminaction.SetDefaultTimeout(command, revocationTimeout)
+	adminaction.SetDefaultTimeout(command, adminaction.RevocationTimeout)
 	return command
 }
 
@@ -165,24 +150,15 @@ func newKeyCommand() *cobra.Command {
 		if err != nil {
 			return admin.Key{}, err
 		}
-		rotated := clustersetup.RotatedKey{AccessKey: run.Arguments[0], ExpiresAt: time.Now().Add(duration).UTC()}
-		newKey, err := run.Client.RotateKey(ctx, rotated.AccessKey, duration)
-		if err == nil {
-			run.SaveRevocations(clustersetup.Revocations{RotatedKeys: []clustersetup.RotatedKey{rotated}})
-		}
-		return newKey, err
+		return run.Client.RotateKey(ctx, run.Arguments[0], duration)
 	}, writeNewKey)
 
 	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) (string, error) {
-			if err := run.Client.RevokeKey(ctx, run.Arguments[0]); err != nil {
-				return "", err
-			}
-			run.SaveRevocations(clustersetup.Revocations{AccessKeys: run.Arguments})
-			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), nil
+			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
 		})
-	adminaction.SetDefaultTimeout(rotate, revocationTimeout)
-	adminaction.SetDefaultTimeout(revoke, revocationTimeout)
+	adminaction.SetDefaultTimeout(rotate, adminaction.RevocationTimeout)
+	adminaction.SetDefaultTimeout(revoke, adminaction.RevocationTimeout)
 	list := adminaction.Bind(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.Key, error) {
 			details, err := run.Client.GetAccount(ctx, run.Arguments[0])

@@ -13,7 +13,6 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
-	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 )
 
 func newTokenCommand() *cobra.Command {
@@ -44,11 +43,7 @@ func newTokenCommand() *cobra.Command {
 		})
 	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ID", Short: "Stop further joins with a token", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) (string, error) {
-			if err := run.Client.RevokeJoinToken(ctx, run.Arguments[0]); err != nil {
-				return "", err
-			}
-			run.SaveRevocations(clustersetup.Revocations{JoinTokens: run.Arguments})
-			return fmt.Sprintf("Revoked join token %s.", run.Arguments[0]), nil
+			return fmt.Sprintf("Revoked join token %s.", run.Arguments[0]), run.Client.RevokeJoinToken(ctx, run.Arguments[0])
 		})
 	return cli.NewGroup("token", "Manage the tokens with which storage nodes join", create, list, revoke)
 }

@@ -3,8 +3,6 @@ package clustercmd
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -16,15 +14,18 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
-const restoreInstructions = `Garbage collection, audits and accounting are paused. Once the coordinators run and the nodes are online:
+const restoreInstructions = `Access is locked, except for the admin bundle %s. Once the coordinators run, use it to repeat
+each revocation, key rotation, suspension and account deletion since %s. Then:
+  nimbara admin access unlock --yes
+Garbage collection, audits and accounting stay paused. Once the nodes are online:
   nimbara admin reconcile
   nimbara admin at-risk --below 29
-  nimbara admin set audit.paused=false accounting.paused=false gc.paused=false
+  nimbara admin set audit.paused=false gc.paused=false
+  nimbara admin ledger resume --last-paid FILE
 `
 
 type restoreOptions struct {
 	backupDirectory, outputDirectory string
-	revocationPaths                  []string
 	backup.RestoreOptions
 }
 
@@ -45,51 +46,13 @@ func newRestoreCommand(directory *string) *cobra.Command {
 	command.Flags().Uint32Var(&options.AliasGap, "alias-gap", backup.DefaultAliasGap, "node aliases to skip; at least the number of nodes that joined after the backup")
 	command.Flags().Uint64Var((*uint64)(&options.PreviousIncarnation), "after-incarnation", 0,
 		"cluster incarnation to supersede, if an earlier restore or override ran with a clock that was ahead")
-	command.Flags().StringArrayVar(&options.revocationPaths, "revocations", nil,
-		clustersetup.RevocationFileName+" of an admin bundle outside --dir (repeat)")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("backup"), command.MarkFlagRequired("output")))
 	return command
-}
-
-// loadRevocations reads the files of --revocations and of the bundles in directory.
-func (options *restoreOptions) loadRevocations(command *cobra.Command, directory string) error {
-	bundledNames, err := fs.Glob(os.DirFS(directory), "*/"+clustersetup.RevocationFileName)
-	if err != nil {
-		return err
-	}
-	paths := options.revocationPaths
-	for _, name := range bundledNames {
-		paths = append(paths, filepath.Join(directory, name))
-	}
-	if len(paths) == 0 {
-		command.Println("Revocations and suspensions after the backup are undone, unless you pass --revocations.")
-	}
-	for _, path := range paths {
-		revocations, err := clustersetup.LoadRevocations(path)
-		if err != nil {
-			return err
-		}
-		command.Printf("Keeping the revocations of %s.\n", path)
-		options.Revocations.MergeEntries(revocations)
-	}
-	return nil
-}
-
-func (options *restoreOptions) writeAdminBundle(authority *clustersetup.Authority, name string) error {
-	directory := filepath.Join(options.outputDirectory, string(pki.RoleAdmin))
-	err := authority.WriteBundle(directory, newBundle(authority, pki.RoleAdmin, name))
-	if err != nil {
-		return err
-	}
-	return clustersetup.AddRevocations(directory, options.Revocations)
 }
 
 func (options *restoreOptions) restoreCluster(command *cobra.Command, directory string) error {
 	authority, err := clustersetup.LoadAuthority(directory)
 	if err != nil {
-		return err
-	}
-	if err := options.loadRevocations(command, directory); err != nil {
 		return err
 	}
 	options.WallTime = time.Now()
@@ -100,7 +63,9 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	if err := clustersetup.CreateEmptyDirectory(options.outputDirectory); err != nil {
 		return err
 	}
-	if err := options.writeAdminBundle(authority, restorer.SelectAdminName()); err != nil {
+	adminDirectory := filepath.Join(options.outputDirectory, string(pki.RoleAdmin))
+	adminBundle := newBundle(authority, pki.RoleAdmin, restorer.GetAdminName())
+	if err := authority.WriteBundle(adminDirectory, adminBundle); err != nil {
 		return err
 	}
 	for _, member := range replication.ListMembers(authority.Members) {
@@ -113,6 +78,6 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 		}
 		command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
 	}
-	command.Print(restoreInstructions)
+	command.Printf(restoreInstructions, adminDirectory, restorer.GetBackupTime().Format(time.RFC3339))
 	return authority.Save(options.outputDirectory)
 }

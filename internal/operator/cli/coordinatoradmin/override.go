@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,9 +23,14 @@ import (
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-const overrideConfirmation = `Every group has a leader again. Restart, replace or remove the excluded coordinators.
+const (
+	unlockInstructions = `Access is locked, except for this admin and the running coordinators. Repeat each revocation, key
+rotation, suspension and account deletion that only the others may have had, and run "nimbara admin access unlock --yes".
+`
+	resumeInstructions = `Restart, replace or remove the excluded coordinators.
 Audits, garbage collection and accounting are paused. When the nodes are online, run "nimbara admin reconcile",
-and then "nimbara admin set audit.paused=false accounting.paused=false gc.paused=false".`
+"nimbara admin set audit.paused=false gc.paused=false" and "nimbara admin ledger resume".`
+)
 
 func newOverrideCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -35,7 +42,8 @@ Writes that only those coordinators hold are lost, so prefer restarting them. Th
 must be stopped, not merely cut off from the network. Every other member must run.
 Give no name if all members run but most of them have lost their disks.
 
-Like a restore, it starts a new cluster incarnation and pauses audits, garbage collection and accounting.`,
+Like a restore, it starts a new cluster incarnation and pauses audits, garbage collection and accounting.
+If the control group has no leader, it also locks access.`,
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged writes may be lost")
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
@@ -59,12 +67,19 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if current.checkLeaders() == nil {
 		return "Every group has a leader; nothing was overridden.", nil
 	}
+	confirmation := "Every group has a leader again.\n"
 	if current.groups[ids.ControlGroup].Leader == "" {
 		if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, IsControlOnly: true}); err != nil {
 			return "", err
 		}
+		// The call waits for the control group's leader.
+		err := run.Client.LockAccess(ctx, slices.Sorted(maps.Keys(current.reports)))
+		if err == nil {
+			confirmation += unlockInstructions
+		} else if !needsUpgrade(err) {
+			return "", fmt.Errorf("no shard was overridden, because access could not be locked: %w", err)
+		}
 	}
-	// The call waits for the control group's leader.
 	if err := run.Client.SetSettings(ctx, control.NewFreezeOverrides()); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err)
 	}
@@ -74,7 +89,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments}); err != nil {
 		return "", err
 	}
-	return overrideConfirmation, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
+	return confirmation + resumeInstructions, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
 }
 
 // startIncarnation fences the excluded coordinators, as a restore does.
@@ -93,11 +108,17 @@ func (cluster clusterReport) startIncarnation(ctx context.Context, coordinators 
 	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup,
 		restorepb.NewReconciliationClient, restorepb.ReconciliationClient.ExecuteCommand,
 		&restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}})
-	// An upgrade cannot finish while members are missing, so it must not block their override.
-	if errors.Is(err, feature.ErrUnsupported) || status.Code(err) == codes.Unimplemented {
+	if needsUpgrade(err) {
 		return nil
 	}
 	return err
+}
+
+// needsUpgrade reports whether err is from a cluster at feature.Version1, whose release refuses unknown
+// services. An upgrade cannot finish while members are missing, so it must not block their override.
+func needsUpgrade(err error) bool {
+	return errors.Is(err, feature.ErrUnsupported) || status.Code(err) == codes.Unimplemented ||
+		errors.Is(err, rpcerror.ErrPermissionDenied)
 }
 
 // sendOverride sends request to every coordinator that has a report.

@@ -34,7 +34,7 @@ func newAdjustCommand() *cobra.Command {
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		microunits, err := parseAmount(*amount)
 		if err != nil {
-			return "", err
+			return "", fmt.Errorf("--amount %q: %w", *amount, err)
 		}
 		request := &ledgerpb.AddAdjustmentRequest{
 			Id:         cmp.Or(*id, rand.Text()),
@@ -64,7 +64,7 @@ func parseAmount(text string) (int64, error) {
 	magnitude, isNegative := strings.CutPrefix(text, "-")
 	microunits, err := settings.ParsePrice(magnitude)
 	if err != nil {
-		return 0, fmt.Errorf("--amount %q: %w", text, err)
+		return 0, err
 	}
 	if isNegative {
 		return -int64(microunits), nil

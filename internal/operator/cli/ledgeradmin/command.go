@@ -29,6 +29,10 @@ type Period struct {
 	Intervals    uint64 `json:"intervals"`
 	Closed       bool   `json:"closed"`
 	Currency     string `json:"currency"`
+	// Interrupted is set if a restore or an override occurred while the period was open.
+	Interrupted bool `json:"interrupted,omitempty"`
+	// Superseded is set if the period was paid before a restore, and has no statements.
+	Superseded bool `json:"superseded,omitempty"`
 }
 
 // PeriodList has the periods oldest first. The last one is open.
@@ -46,13 +50,20 @@ func newPeriod(period *ledgerpb.Period) Period {
 		Intervals:    period.GetIntervalCount(),
 		Closed:       period.GetIsClosed(),
 		Currency:     period.GetCurrency(),
+		Interrupted:  period.GetInterruptedAt() != 0,
+		Superseded:   period.GetIsSuperseded(),
 	}
 }
 
 func (period Period) formatSummary() string {
 	state := "open"
-	if period.Closed {
+	switch {
+	case period.Superseded:
+		state = "superseded"
+	case period.Closed:
 		state = "closed"
+	case period.Interrupted:
+		state = "interrupted"
 	}
 	return fmt.Sprintf("Period %d (%s): %s to %s in %d intervals",
 		period.Number, state, period.Start.Format(time.RFC3339), period.End.Format(time.RFC3339), period.Intervals)
@@ -70,7 +81,7 @@ func NewCommand() *cobra.Command {
 			}
 		})
 	return cli.NewGroup("ledger", "Show node pay and customer charges, and close periods", periods,
-		newCloseCommand(), newAdjustCommand(),
+		newCloseCommand(), newAdjustCommand(), newResumeCommand(),
 		newStatementCommand("nodes", "Show the pay of each node", ledgerpb.PartyKind_PARTY_KIND_NODE, nodeColumns),
 		newStatementCommand("accounts", "Show the charge of each account", ledgerpb.PartyKind_PARTY_KIND_ACCOUNT,
 			accountColumns))

@@ -1,4 +1,4 @@
-// Package securityadmin defines "nimbara admin certificate", "order-key" and "log".
+// Package securityadmin defines "nimbara admin certificate", "access", "order-key" and "log".
 package securityadmin
 
 import (
@@ -18,16 +18,20 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
-	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 )
 
-// defaultRotationGrace is the lifetime of a get order.
-const defaultRotationGrace = time.Hour
+const (
+	// defaultRotationGrace is the lifetime of a get order.
+	defaultRotationGrace = time.Hour
+	// unlockTimeout covers a start of the coordinators and the wait for the nodes' heartbeats.
+	unlockTimeout = 2 * time.Minute
+)
 
 // NewCommands returns the commands to mount under "admin".
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		cli.NewGroup("certificate", "Revoke role certificates", newRevokeCommand(), newListCommand()),
+		cli.NewGroup("access", "End the lock that follows a restore or an override", newUnlockCommand()),
 		cli.NewGroup("order-key", "Rotate the key that authorizes access to pieces",
 			newRotateCommand(), newRotationStatusCommand()),
 		newLogCommand(),
@@ -43,44 +47,49 @@ func newRevokeCommand() *cobra.Command {
 	role := command.Flags().String("role", "", fmt.Sprintf("one of %v", pki.Roles))
 	name := command.Flags().String("name", "", "name of the process or operator")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name")))
-	return bindRevocationAction(command, func(ctx context.Context, client *admin.Client) ([]admin.Revocation, error) {
-		revocations, connectedNames, err := client.RevokeCertificate(ctx, pki.Role(*role), *name)
+	revoke := func(ctx context.Context, run adminaction.Invocation) ([]admin.Revocation, error) {
+		revocations, connectedNames, err := run.Client.RevokeCertificate(ctx, pki.Role(*role), *name)
 		if err == nil && !slices.Contains(connectedNames, *name) {
 			command.PrintErrf("Warning: %q is revoked, but no %s with that name has connected since the control leader "+
 				"started. Check --role and --name. The names that have connected are %q.\n", *name, *role, connectedNames)
 		}
 		return revocations, err
-	})
+	}
+	adminaction.Bind(command, revoke, writeRevocations)
+	adminaction.SetDefaultTimeout(command, adminaction.RevocationTimeout)
+	return command
 }
 
 func newListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the revoked certificates", Args: cobra.NoArgs}
-	return bindRevocationAction(command, func(ctx context.Context, client *admin.Client) ([]admin.Revocation, error) {
-		return client.ListRevocations(ctx)
-	})
+	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) ([]admin.Revocation, error) {
+		return run.Client.ListRevocations(ctx)
+	}, writeRevocations)
 }
 
-// bindRevocationAction makes command print the result of action, and copy it to the admin bundle.
-func bindRevocationAction(
-	command *cobra.Command, action func(context.Context, *admin.Client) ([]admin.Revocation, error),
-) *cobra.Command {
-	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) ([]admin.Revocation, error) {
-		revocations, err := action(ctx, run.Client)
-		if err != nil {
-			return nil, err
+func writeRevocations(output io.Writer, revocations []admin.Revocation) {
+	cli.WriteRow(output, "ROLE", "NAME", "REVOKED")
+	for _, revocation := range revocations {
+		cli.WriteRow(output, revocation.Role, revocation.Name, revocation.RevokedAt.Format(time.RFC3339))
+	}
+}
+
+func newUnlockCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "unlock",
+		Short: "Accept the access keys, join tokens and certificates again that are not revoked",
+		Args:  cobra.NoArgs,
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "confirm that you have repeated every lost revocation")
+	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
+		if !*isConfirmed {
+			return "", adminaction.NewUnconfirmedError("each revocation, key rotation, suspension and account deletion " +
+				"that the restore or override has lost is undone, unless you have repeated it")
 		}
-		var certificates []clustersetup.RevokedCertificate
-		for _, entry := range revocations {
-			certificates = append(certificates, clustersetup.RevokedCertificate{Role: entry.Role, Name: entry.Name})
-		}
-		run.SaveRevocations(clustersetup.Revocations{Certificates: certificates})
-		return revocations, nil
-	}, func(output io.Writer, revocations []admin.Revocation) {
-		cli.WriteRow(output, "ROLE", "NAME", "REVOKED")
-		for _, revocation := range revocations {
-			cli.WriteRow(output, revocation.Role, revocation.Name, revocation.RevokedAt.Format(time.RFC3339))
-		}
+		return "Access is unlocked.", run.Client.UnlockAccess(ctx)
 	})
+	adminaction.SetDefaultTimeout(command, unlockTimeout)
+	return command
 }
 
 func newRotateCommand() *cobra.Command {

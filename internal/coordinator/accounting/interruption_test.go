@@ -1,0 +1,95 @@
+package accounting
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/ledgerpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
+)
+
+// restoreBackup treats the current state as one that has lost the entries of a month.
+func (f *fixture) restoreBackup() {
+	f.group.AdvanceTime(month)
+	f.group.wallTime = f.group.wallTime.Add(month)
+	lock := &securitypb.Command_LockAccess{LockAccess: &securitypb.AccessLock{}}
+	f.requireNoError(control.Propose(f.t.Context(), f.group.Group, control.TagSecurity, &securitypb.Command{Operation: lock}))
+	start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 1}}
+	f.requireNoError(control.Propose(f.t.Context(), f.group.Group, control.TagIncarnation, &restorepb.Command{Operation: start}))
+	f.group.beforePropose = nil
+	f.reloadState()
+}
+
+// resumeLedger sends request twice, as a retry does.
+func (f *fixture) resumeLedger(request *ledgerpb.CloseInterruptedPeriodRequest) {
+	request.PeriodNumber = f.config.State.getOpenPeriod().Number
+	for range 2 {
+		f.requireNoError(f.CloseInterruptedPeriod(f.t.Context(), request))
+	}
+	f.setSetting("accounting.paused", "false")
+	f.reloadState()
+}
+
+func TestRestoredLedgerContinuesFromTheLastPaidStatement(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.closeAfter(month, settlementAmounts{withheld: 75, held: 75}) // The other 0.75 is a balance.
+	f.recordAfter(month)
+	f.restoreBackup()
+	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{
+		LastPaidPeriod: 3,
+		Nodes: []*ledgerpb.CloseInterruptedPeriodRequest_NodeBalance{
+			{NodeId: make([]byte, len(ids.NodeID{})), Held: 2_500_000, Balance: -100_000},
+		},
+	})
+	for _, number := range []uint64{2, 3} {
+		_, err := f.GetStatement(t.Context(), &ledgerpb.GetStatementRequest{PeriodNumber: number, Kind: kindNode})
+		if !errors.Is(err, controlerror.ErrNotFound) {
+			t.Errorf("the statement of the paid period %d returned %v, expected %v", number, err, controlerror.ErrNotFound)
+		}
+	}
+	f.setPayoutAddress()
+	f.closeAfter(month, settlementAmounts{withheld: 50, held: 300})
+	entry := f.getFirstEntry(4, kindNode)
+	if payout := ComputePayout(entry, entry.Settlement).Int64(); payout != 900_000 {
+		t.Errorf("the payout of period 4 is %d microunits, expected 900000", payout)
+	}
+}
+
+func TestTimeBetweenARestoreAndTheResumptionIsPaid(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.setOnline(false)
+	f.restoreBackup()
+	f.group.AdvanceTime(time.Hour)
+	f.setOnline(true)
+	f.group.AdvanceTime(time.Hour)
+	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{})
+	f.recordAfter(time.Hour)
+	f.requireMeteredTime(getNodeParty(1), 2*MillisecondsPerHour)
+}
+
+func TestRestoreDuringAClosingIntervalSettlesEachNodeOnce(t *testing.T) {
+	f := newFixture(t, pageSize, 0) // The last node is on the second page.
+	f.recordAfter(month)
+	errBackupTaken := errors.New("the backup has been taken")
+	f.group.beforePropose = func() error {
+		if f.config.State.getOpenPeriod().GetPending().GetNextPage() != nil {
+			return errBackupTaken
+		}
+		return nil
+	}
+	if _, err := f.ClosePeriod(t.Context(), &ledgerpb.ClosePeriodRequest{}); !errors.Is(err, errBackupTaken) {
+		t.Fatalf("ClosePeriod returned %v, expected %v", err, errBackupTaken)
+	}
+	f.restoreBackup()
+	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{})
+	for _, alias := range []ids.NodeAlias{1, pageSize} {
+		if held := DecodeInteger(f.config.State.meters[alias].GetHeldMicrounits()); held.Int64() != 750_000 {
+			t.Errorf("node %d has %d microunits of held pay, expected 750000", alias, held)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package coordinator
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/proto/clusterpb"
+	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/replicationpb"
+	"github.com/nimbara/nimbara/proto/securitypb"
+)
+
+func newLockedAccess(t *testing.T, lock *securitypb.AccessLock) accessControl {
+	state := control.NewState()
+	_, err := control.Propose(t.Context(), replicationtest.NewGroup(ids.ControlGroup, state), control.TagSecurity,
+		&securitypb.Command{Operation: &securitypb.Command_LockAccess{LockAccess: lock}})
+	testcheck.RequireNoError(t, err)
+	return accessControl{state: state, checkFresh: func() error { return nil }}
+}
+
+func TestOverrideNeedsANewCertificate(t *testing.T) {
+	access := newLockedAccess(t, &securitypb.AccessLock{})
+	for method, expected := range map[string]error{
+		replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName: rpcerror.ErrPermissionDenied,
+		securitypb.Security_LockAccess_FullMethodName:                  rpcerror.ErrUnavailable,
+	} {
+		client := peerauth.Peer{Role: pki.RoleAdmin, Name: "admin", IssuedAt: time.Now()}
+		testcheck.RequireNoError(t, access.checkCertificate(client, method))
+		client.IssuedAt = client.IssuedAt.Add(-2 * maxOverrideCertificateAge)
+		if err := access.checkCertificate(client, method); !errors.Is(err, expected) {
+			t.Errorf("%s with an old certificate returned %v, expected %v", method, err, expected)
+		}
+	}
+}
+
+func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
+	stale := accessControl{state: control.NewState(), checkFresh: func() error { return rpcerror.ErrUnavailable }}
+	locked := newLockedAccess(t, &securitypb.AccessLock{AdminName: "new", CoordinatorNames: []string{"a"}})
+	unavailable := rpcerror.ErrUnavailable
+	for _, call := range []struct {
+		role                    pki.Role
+		name, method            string
+		staleError, lockedError error
+	}{
+		{pki.RoleAdmin, "new", replicationpb.CoordinatorAdmin_DumpGroup_FullMethodName, unavailable, nil},
+		{pki.RoleAdmin, "a", replicationpb.CoordinatorAdmin_DumpGroup_FullMethodName, unavailable, unavailable},
+		{pki.RoleAdmin, "old", replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName, nil, unavailable},
+		{pki.RoleViewer, "new", securitypb.Security_GetAccessLock_FullMethodName, unavailable, unavailable},
+		{pki.RoleWorker, "new", controlpb.Fleet_WatchFleet_FullMethodName, unavailable, unavailable},
+		{pki.RoleGateway, "a", controlpb.Credentials_GetCredential_FullMethodName, unavailable, unavailable},
+		{pki.RoleCoordinator, "a", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, nil},
+		{pki.RoleCoordinator, "old", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, unavailable},
+		{pki.RoleCoordinator, "old", clusterpb.Fencing_ExchangeIdentity_FullMethodName, nil, nil},
+	} {
+		client := peerauth.Peer{Role: call.role, Name: call.name, IssuedAt: time.Now()}
+		if err := stale.checkCertificate(client, call.method); !errors.Is(err, call.staleError) {
+			t.Errorf("a stale coordinator returned %v for %+v, expected staleError", err, call)
+		}
+		if err := locked.checkCertificate(client, call.method); !errors.Is(err, call.lockedError) {
+			t.Errorf("a locked coordinator returned %v for %+v, expected lockedError", err, call)
+		}
+	}
+}

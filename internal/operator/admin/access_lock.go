@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	pb "github.com/nimbara/nimbara/proto/securitypb"
+)
+
+const (
+	// maxKeyDistributionTime is the default of node.offline_timeout, in which a node sends three heartbeats.
+	maxKeyDistributionTime = 30 * time.Second
+	// maxForwardingDelay is the time by which a heartbeat's reply can precede its record at the leader.
+	maxForwardingDelay        = time.Second
+	distributionCheckInterval = 250 * time.Millisecond
+)
+
+func (client *Client) fetchAccessLock(ctx context.Context) (*pb.AccessLock, error) {
+	request := &pb.GetAccessLockRequest{}
+	response, err := callControl(ctx, client, pb.NewSecurityClient, pb.SecurityClient.GetAccessLock, request)
+	return response.GetLock(), err
+}
+
+// LockAccess makes the cluster refuse every credential except this client's and those of coordinatorNames.
+func (client *Client) LockAccess(ctx context.Context, coordinatorNames []string) error {
+	request := &pb.AccessLock{CoordinatorNames: coordinatorNames}
+	_, err := callControl(ctx, client, pb.NewSecurityClient, pb.SecurityClient.LockAccess, request)
+	return err
+}
+
+// UnlockAccess ends the access lock, if there is one. It first waits until the nodes have the
+// order key that came with the lock, so that the first transfers do not fail.
+func (client *Client) UnlockAccess(ctx context.Context) error {
+	lock, err := client.fetchAccessLock(ctx)
+	if lock == nil {
+		return err
+	}
+	if err := client.waitForKeyDistribution(ctx, lock); err != nil {
+		return err
+	}
+	request := &pb.UnlockAccessRequest{LockedAt: lock.LockedAt}
+	_, err = callControl(ctx, client, pb.NewSecurityClient, pb.SecurityClient.UnlockAccess, request)
+	return err
+}
+
+// waitForKeyDistribution returns once each reachable node has had a heartbeat since the start of
+// lock, or maxKeyDistributionTime after that start.
+func (client *Client) waitForKeyDistribution(ctx context.Context, lock *pb.AccessLock) error {
+	for {
+		request := &adminpb.ListNodesRequest{}
+		list, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListNodes, request)
+		if err != nil {
+			return err
+		}
+		lockAge := time.Duration(list.ControlTime - lock.LockedAt)
+		lacksKey := func(node *adminpb.NodeStatus) bool {
+			hasKey := node.HasHeartbeat && time.Duration(node.HeartbeatAge)+maxForwardingDelay < lockAge
+			return !hasKey && fleet.Facts(node.Record.GetFacts()).IsReachable()
+		}
+		if lockAge >= maxKeyDistributionTime || !slices.ContainsFunc(list.Nodes, lacksKey) {
+			return nil
+		}
+		if err := poll.SleepFor(ctx, distributionCheckInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (status *Status) addAccessLockAlert(lock *pb.AccessLock) {
+	if lock != nil {
+		status.addAlertWithSeverity(SeverityCritical, "access_locked",
+			`customers, gateways and workers are refused: repeat the lost revocations, and run "nimbara admin access unlock"`)
+	}
+}
