@@ -114,6 +114,23 @@ func (pool *pool) drawCandidate(random *rand.Rand) *candidate {
 	return member
 }
 
+// DrawPeer returns nil or a node of the same region and tier as node, with the probabilities of SelectNodes. A
+// piece that goes to the peer instead uses the repair reserve and the unvetted share only if it would on node.
+func (selector *Selector) DrawPeer(node *fleet.Node, random *rand.Rand) *fleet.Node {
+	nodeTier := getTier(node, fleet.NewReserve(selector.view.Settings))
+	for index := range selector.regions {
+		region := &selector.regions[index]
+		peers := &region.pools[nodeTier]
+		if region.id != node.Region || len(peers.candidates) == 0 {
+			continue
+		}
+		if peer := peers.drawCandidate(random); peer != nil {
+			return peer.node
+		}
+	}
+	return nil
+}
+
 // drawCoprime returns a number in [1, modulus] that is coprime to modulus.
 func drawCoprime(modulus int, random *rand.Rand) int {
 	for {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -15,31 +16,10 @@ const (
 	alternativeCount = 4
 	// A surplus costs as much as the queue delay in which surplusBytesPerSecond would transfer it.
 	surplusBytesPerSecond = 8 << 20
-	// maxDeficitBytes bounds what a node is owed, and so the queue that its deficit outweighs. A
+	// maxDeficitBytes bounds a node's deficit, and so the queue that the deficit outweighs. A
 	// node whose link cannot carry its share gets what the link carries.
 	maxDeficitBytes = 4 * surplusBytesPerSecond
 )
-
-// peerKey has the properties that a target shares with every node that may replace it.
-type peerKey struct {
-	region fleet.RegionID
-	facts  fleet.Facts
-}
-
-func getPeerKey(node *fleet.Node) peerKey { return peerKey{region: node.Region, facts: node.Facts} }
-
-// peerIndex groups the selectable nodes.
-type peerIndex map[peerKey][]*fleet.Node
-
-func newPeerIndex(nodes *fleet.Table) peerIndex {
-	index := peerIndex{}
-	for node := range nodes.AllNodes() {
-		if node.Facts.IsSelectable() {
-			index[getPeerKey(node)] = append(index[getPeerKey(node)], node)
-		}
-	}
-	return index
-}
 
 // targetBalancer lets speed decide when a node gets a piece, but not how many it gets. A piece that
 // placement drew for a busy node goes to an idle peer, and a later piece goes the opposite way. It is
@@ -56,18 +36,17 @@ type targetBalancer struct {
 
 // selectTarget returns drawn, or a peer of it for which hasRoom holds, as the target of size bytes.
 func (balancer *targetBalancer) selectTarget(
-	drawn *fleet.Node, size int, peers peerIndex, hasRoom func(*fleet.Node) bool,
+	drawn *fleet.Node, size int, selector *placement.Selector, hasRoom func(*fleet.Node) bool,
 ) *fleet.Node {
-	candidates := peers[getPeerKey(drawn)]
-	if len(candidates) == 0 {
-		return drawn
-	}
 	balancer.mutex.Lock()
 	defer balancer.mutex.Unlock()
 	selected := drawn
 	lowestCost := balancer.getCost(drawn, size)
 	for range alternativeCount {
-		candidate := candidates[balancer.random.IntN(len(candidates))]
+		candidate := selector.DrawPeer(drawn, balancer.random)
+		if candidate == nil {
+			continue
+		}
 		if cost := balancer.getCost(candidate, size); cost < lowestCost && hasRoom(candidate) {
 			selected = candidate
 			lowestCost = cost

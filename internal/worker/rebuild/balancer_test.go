@@ -6,8 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -15,11 +20,9 @@ import (
 func TestBalancerShortensQueuesAndKeepsTheDrawnShares(t *testing.T) {
 	const nodeCount, pieceCount, pieceSize = 20, 20_000, 1 << 20
 	const arrivalInterval = 28 * time.Millisecond
-	var nodes []*fleet.Node
-	for index := range nodeCount {
-		nodes = append(nodes, &fleet.Node{Alias: ids.NodeAlias(index + 1)})
-	}
-	peers := peerIndex{getPeerKey(nodes[0]): nodes}
+	view := fleettest.NewView(nodeCount)
+	nodes := slices.Collect(view.Nodes.AllNodes())
+	selector := placement.NewSelector(view)
 
 	simulateWrites := func(allowsExchange bool) (totalDelay time.Duration) {
 		var now time.Duration
@@ -36,7 +39,7 @@ func TestBalancerShortensQueuesAndKeepsTheDrawnShares(t *testing.T) {
 		for range pieceCount {
 			now += arrivalInterval
 			drawn := weightedNodes[random.IntN(len(weightedNodes))]
-			selected := balancer.selectTarget(drawn, pieceSize, peers, func(*fleet.Node) bool { return allowsExchange })
+			selected := balancer.selectTarget(drawn, pieceSize, selector, func(*fleet.Node) bool { return allowsExchange })
 			surplusCounts[drawn]--
 			surplusCounts[selected]++
 			totalDelay += max(0, idleTimes[selected]-now)
@@ -55,5 +58,67 @@ func TestBalancerShortensQueuesAndKeepsTheDrawnShares(t *testing.T) {
 	drawnDelay := simulateWrites(false)
 	if balancedDelay := simulateWrites(true); balancedDelay > drawnDelay*2/3 {
 		t.Errorf("pieces waited %s in total, expected at most two thirds of the %s as drawn", balancedDelay, drawnDelay)
+	}
+}
+
+// countExchangedTargets balances pieceCount pieces, which placement has drawn for the overloaded node 1 of view.
+// It returns the number that went to the aliases from firstCountedAlias on.
+func countExchangedTargets(t *testing.T, view fleet.View, pieceCount int, firstCountedAlias ids.NodeAlias) (count int) {
+	layout, err := segment.NewLayout(ids.MaxSegmentSize)
+	testcheck.RequireNoError(t, err)
+	stored := record.Segment{
+		PlaintextSize: ids.MaxSegmentSize,
+		PieceSize:     uint32(layout.PieceLength),
+		ShareSize:     uint32(layout.ShareSize),
+	}
+	encoded, err := stored.Encode()
+	testcheck.RequireNoError(t, err)
+	storedView, err := record.NewView(stored.ID, encoded)
+	testcheck.RequireNoError(t, err)
+
+	policy := newTargetPolicy(view, nil)
+	overloadedNode := view.Nodes.GetNode(1)
+	balancer := &targetBalancer{
+		random: rand.New(rand.NewPCG(1, 0)),
+		predictWrite: func(node *fleet.Node, _ int) transfer.Prediction {
+			if node.Alias == overloadedNode.Alias {
+				return transfer.Prediction{QueueDelay: time.Minute}
+			}
+			return transfer.Prediction{}
+		},
+	}
+	for range pieceCount {
+		clear(balancer.surpluses) // The peers then have equal costs, and only their draw decides.
+		balanced := job{record: storedView, layout: layout, outputs: []output{{state: outputUnsent, target: overloadedNode}}}
+		balanced.balanceTargets(balancer, policy)
+		if balanced.outputs[0].target.Alias >= firstCountedAlias {
+			count++
+		}
+	}
+	return count
+}
+
+func TestBalancerLeavesTheRepairReserveFree(t *testing.T) {
+	const pieceCount, firstFullAlias = 1000, 11
+	view := fleettest.ModifyNodes(fleettest.NewView(100), func(node *fleet.Node) {
+		node.Space = fleet.Space{FreeBytes: 500e9, UsedBytes: 500e9}
+		if node.Alias >= firstFullAlias {
+			node.Space = fleet.Space{FreeBytes: 50e9, UsedBytes: 950e9}
+		}
+	})
+	if count := countExchangedTargets(t, view, pieceCount, firstFullAlias); count != 0 {
+		t.Errorf("%d of %d pieces went to nodes with only the repair reserve left, expected 0", count, pieceCount)
+	}
+}
+
+func TestBalancerGivesNoMorePiecesToASubnetWithManyNodes(t *testing.T) {
+	const pieceCount, subnetCount = 1000, 11
+	view := fleettest.ModifyNodes(fleettest.NewView(100), func(node *fleet.Node) {
+		node.Subnet = min(node.Subnet, subnetCount)
+	})
+	const expectedCount = pieceCount / (subnetCount - 1)
+	count := countExchangedTargets(t, view, pieceCount, subnetCount)
+	if count < expectedCount/2 || count > expectedCount*3/2 {
+		t.Errorf("the subnet with 90 nodes got %d of %d pieces, expected about %d", count, pieceCount, expectedCount)
 	}
 }

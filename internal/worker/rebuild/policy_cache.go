@@ -29,7 +29,6 @@ type targetPolicy struct {
 	// responsive omits the nodes whose transfers fail, and getFallback includes them.
 	responsive  *placement.Selector
 	getFallback func() *placement.Selector
-	getPeers    func() peerIndex
 }
 
 func (cache *policyCache) getAssessor(view fleet.View) *ranking.Assessor {
@@ -67,6 +66,5 @@ func newTargetPolicy(view fleet.View, failingNodes []ids.NodeAlias) *targetPolic
 		createdAt:   time.Now(),
 		responsive:  placement.NewSelector(responsiveView),
 		getFallback: sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) }),
-		getPeers:    sync.OnceValue(func() peerIndex { return newPeerIndex(responsiveView.Nodes) }),
 	}
 }

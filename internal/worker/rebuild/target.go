@@ -168,7 +168,7 @@ func (job *job) balanceTargets(balancer *targetBalancer, policy *targetPolicy) {
 		if output.state != outputUnsent || output.target == nil {
 			continue
 		}
-		selected := balancer.selectTarget(output.target, job.layout.PieceLength, policy.getPeers(), hasRoom)
+		selected := balancer.selectTarget(output.target, job.layout.PieceLength, policy.responsive, hasRoom)
 		if selected != output.target {
 			occupancy.AddHolder(selected)
 			output.target = selected
