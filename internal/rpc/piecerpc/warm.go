@@ -35,13 +35,18 @@ func (pool *Pool) WarmConnections(ctx context.Context, nodes []Node, dialsPerSec
 			if err := limiter.Wait(ctx); err != nil {
 				return err
 			}
-			_, _ = pool.acquire(node) // A call to the node reports the failure.
+			pool.StartDial(node)
 		}
 		if reportProgress != nil {
 			reportProgress(index + 1)
 		}
 	}
 	return nil
+}
+
+// StartDial dials node unless the pool has a connection to it, and does not wait for the handshake.
+func (pool *Pool) StartDial(node Node) {
+	_, _ = pool.acquire(node) // A call to the node reports the failure.
 }
 
 func (pool *Pool) retainNodes(nodes []Node) {

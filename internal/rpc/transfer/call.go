@@ -66,6 +66,8 @@ type call struct {
 
 	// isReplaced is set once every request is superseded or reported as a straggler. The session's mutex guards it.
 	isReplaced bool
+	// hasSpareDial is set once dialSpareHolder has acted on the call. The session's mutex guards it.
+	hasSpareDial bool
 	// isStalled is set while the node is silent for far longer than the session's other nodes.
 	isStalled atomic.Bool
 

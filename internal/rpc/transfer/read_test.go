@@ -47,6 +47,19 @@ func TestReadsFollowChangingRates(t *testing.T) {
 	})
 }
 
+func TestColdReadDoesNotWaitForDistantHolders(t *testing.T) {
+	distantProfile := nodeProfile{bytesPerSecond: 20 * megabit, roundTrip: 160 * time.Millisecond}
+	profiles := []nodeProfile{fastProfile, mediumProfile, fastProfile, mediumProfile, distantProfile, mediumProfile}
+	for _, size := range []int{1000, 1 << 20} {
+		runWithFleet(t, ids.TotalPieces, profiles, func(t *testing.T, cluster *testFleet) {
+			reads := cluster.storeSegment(size).newReads(cluster.holders, ids.RequiredPieces)
+			duration := timeReads(t, cluster.newScheduler(nil), transfer.SessionConfig{IsCustomer: true}, reads...)
+			// A dial and a call take three round trips, which is 480 ms for a distant holder.
+			checkAtMost(t, fmt.Sprintf("a read of %d bytes", size), duration, 450*time.Millisecond)
+		})
+	}
+}
+
 func TestFaultyHoldersAreReplacedAndThenAvoided(t *testing.T) {
 	for name, behavior := range map[string]piecetest.Behavior{
 		"frozen":     piecetest.Frozen,

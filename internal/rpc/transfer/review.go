@@ -124,6 +124,7 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 	switch {
 	case call.isReplaced:
 	case call.direction == directionRead:
+		session.dialSpareHolder(call, plan)
 		session.replaceSlowRead(call, forecast.remaining, plan)
 	default:
 		session.reportSlowWrite(call, forecast.remaining, plan.now)

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -46,6 +48,7 @@ type Scheduler struct {
 	failedTargets sync.Map
 	// uploadBacklogSize is the total size of every UploadAdmission.
 	uploadBacklogSize atomic.Int64
+	spareDials        *rate.Limiter
 }
 
 type direction uint8
@@ -65,7 +68,7 @@ type directionState struct {
 
 // NewScheduler returns a scheduler without estimates.
 func NewScheduler(config SchedulerConfig) *Scheduler {
-	scheduler := &Scheduler{config: config}
+	scheduler := &Scheduler{config: config, spareDials: rate.NewLimiter(spareDialsPerSecond, ids.TotalPieces)}
 	// Too many reads on a slow link only take longer, while too many writes fail.
 	scheduler.directions[directionRead].ownLink.InitialLimit = ids.RequiredPieces
 	return scheduler
