@@ -28,7 +28,7 @@ var audiences = map[string]audience{
 	"nimbara.audit.v1.AuditWork":        forRoles(pki.RoleWorker),
 	"nimbara.control.v1.Probes":         forRoles(pki.RoleWorker),
 	"nimbara.repair.v1.WorkService":     forRoles(pki.RoleWorker),
-	"nimbara.audit.v1.ServiceReports":   forRoles(pki.RoleWorker, pki.RoleGateway),
+	"nimbara.audit.v1.ServiceReports":   forRoles(pki.RoleWorker, pki.RoleGateway, pki.RoleCoordinator),
 	"nimbara.audit.v1.AuditSuspects":    forRoles(pki.RoleWorker, pki.RoleCoordinator),
 	"nimbara.repair.v1.ScheduleService": forRoles(pki.RoleWorker, pki.RoleCoordinator),
 	"nimbara.control.v1.Fleet":          forRoles(pki.RoleWorker, pki.RoleAdmin),

@@ -76,6 +76,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	auditShards := auditshard.NewServer(host)
 	auditFallback := fallback.NewService(fallback.Config{
 		Fleet: state, Keys: keys, Router: peers, ListCoordinators: func() []string { return listReachableMembers(host) },
+		Logger: logger,
 	})
 	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 		return checker.FetchReports(ctx, peers, request)

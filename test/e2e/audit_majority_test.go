@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/faultynode"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -41,6 +42,46 @@ func TestFailingMajorityLosesHealthAndIsRepaired(t *testing.T) {
 				return status.Repair.SegmentsRepaired > 0
 			})
 			cluster.requireNoPenalty(cheaterIndexes...)
+		})
+	}
+}
+
+// No answer shows that the readers' route works, so only the coordinators' own reads can.
+func TestUnresponsiveMajorityLosesOnlyHealthAndRecovers(t *testing.T) {
+	t.Parallel()
+	for behavior, faultyCount := range map[faultynode.Behavior]int{
+		faultynode.BehaviorStall: auditNodeCount * 8 / 10,
+		faultynode.BehaviorError: auditNodeCount,
+	} {
+		t.Run(string(behavior), func(t *testing.T) {
+			t.Parallel()
+			cluster := startAuditCluster(t, map[string]string{
+				"service.interval": "400ms", "service.response_timeout": "1s", "audit.timeout": "1s",
+				"audit.challenges_per_day": "86400",
+			})
+			cluster.Run(t, "nimbara", "admin", "set", "audit.paused=true")
+			for index := range faultyCount {
+				cluster.restartNode(index, string(behavior))
+			}
+			cluster.Run(t, "nimbara", "admin", "set", "audit.paused=false")
+			startTime := time.Now()
+			cluster.WaitForStatus(t, "every segment unrecoverable", func(status admin.Status) bool {
+				return status.IsComplete() && status.Segments.Unrecoverable == auditObjectCount
+			})
+			t.Logf("every segment was unrecoverable after %s", time.Since(startTime))
+			nodes, err := cluster.Admin.ListNodes(t.Context())
+			testcheck.RequireNoError(t, err)
+			for _, node := range nodes {
+				if !node.Facts.IsPaid() {
+					t.Errorf("node %s has the facts %b, expected it to be paid", node.NodeID, node.Facts)
+				}
+			}
+
+			for index := range faultyCount {
+				cluster.restartNode(index, "")
+			}
+			cluster.requireNoPenalty()
+			requireAuditObjects(t, cluster.Cluster, 0, auditObjectCount)
 		})
 	}
 }

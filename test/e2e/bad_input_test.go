@@ -164,7 +164,7 @@ var servicesByCaller = map[string][]string{
 var (
 	publicServices = []string{"Topology", "Buckets", "Metadata"}
 	// sharedCoordinatorServices are the services of other callers that coordinators use too.
-	sharedCoordinatorServices = []string{"AuditSuspects", "Exits", "ScheduleService", "ReportService"}
+	sharedCoordinatorServices = []string{"AuditSuspects", "Exits", "ScheduleService", "ReportService", "ServiceReports"}
 )
 
 func isCallerAdmitted(caller, service string) bool {

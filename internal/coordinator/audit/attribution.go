@@ -111,15 +111,27 @@ func (current *term) observeAttempt(worker string, attempt *reportedAttempt) {
 	current.breaker.RecordOutcome(alias, attempt.Outcome, wasSuspect || isExpectedTimeout || isExiting, attempt.Time)
 }
 
-// scoreAttempt adds the first attempt at a random challenge to the service score. A
-// failure concerns possession, and counts in the audit score instead. It requires current.mutex.
+// isEvidenceOfService holds for the first attempt at a random challenge, unless it is a failure,
+// which counts in the audit score instead. It also holds for the retries of a node that has too
+// many pending challenges to get a new one.
+func (attempt *reportedAttempt) isEvidenceOfService() bool {
+	if attempt.kind == kindPending {
+		return len(attempt.nodeReputation.Pending) >= reputation.MaxOpenChallenges
+	}
+	return attempt.kind == kindIssued && !attempt.challenge.Directed && !attempt.Outcome.IsFailure()
+}
+
+// scoreAttempt requires current.mutex.
 func (current *term) scoreAttempt(policy *servicescore.Policy, worker string, attempt *reportedAttempt) {
-	if attempt.kind != kindIssued || attempt.challenge.Directed || !attempt.NodeOnline || attempt.Outcome.IsFailure() {
+	if !attempt.NodeOnline || !attempt.isEvidenceOfService() {
 		return
 	}
 	isServed := attempt.Outcome == reputation.OutcomePassed && !attempt.isLate
 	shareBytes := min(attempt.challenge.ShareSize, attempt.challenge.PieceSize)
 	reads := servicescore.NewSingleRead(uint64(shareBytes), isServed)
+	if attempt.Outcome.IsFailure() {
+		reads = reads.MarkRefused()
+	}
 	current.scores.RecordShare(policy, newWorkerWitness(worker), attempt.node, reads, attempt.Time)
 }
 

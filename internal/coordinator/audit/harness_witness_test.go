@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
@@ -14,6 +15,8 @@ import (
 // testWorker is a named worker that also sends service reports.
 type testWorker struct {
 	name string
+	// isCoordinator makes it a coordinator instead, which executes only cross-checks.
+	isCoordinator bool
 	// isUnrouted and refusesPieces, if set, select the nodes that answer it nothing, and
 	// those that serve it only single shares.
 	isUnrouted    func(ids.NodeAlias) bool
@@ -45,6 +48,10 @@ func (h *harness) runWorkers(duration time.Duration, afterTurn func(), workers .
 }
 
 func (h *harness) runWorkerTurn(worker *testWorker) {
+	if worker.isCoordinator {
+		h.reportService(peerauth.WithPeer(h.t.Context(), peerauth.Peer{Role: pki.RoleCoordinator}), worker)
+		return
+	}
 	ctx := peerauth.WithPeer(h.t.Context(), peerauth.Peer{Role: pki.RoleWorker, Name: worker.name})
 	lease, err := h.service.LeaseRound(ctx, &auditpb.LeaseRoundRequest{})
 	testcheck.RequireNoError(h.t, err)
@@ -57,7 +64,10 @@ func (h *harness) runWorkerTurn(worker *testWorker) {
 	}
 	_, err = h.service.ReportRound(ctx, report)
 	testcheck.RequireNoError(h.t, err)
+	h.reportService(ctx, worker)
+}
 
+func (h *harness) reportService(ctx context.Context, worker *testWorker) {
 	worker.sequence++
 	response, err := h.service.ReportService(ctx, &auditpb.ReportServiceRequest{
 		Sequence: worker.sequence, Nodes: worker.reads, ChallengeResults: worker.results,

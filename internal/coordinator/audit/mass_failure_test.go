@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -87,6 +88,42 @@ func TestMajorityThatRefusesPiecesLosesOnlyHealth(t *testing.T) {
 	if facts := h.getFacts(subject); facts.IsPaid() {
 		t.Fatalf("facts are %b, expected the only node that still refuses pieces to be unpaid", facts)
 	}
+}
+
+func TestNodesThatAlsoTimeOutAtTheCoordinatorsLoseOnlyHealth(t *testing.T) {
+	// At 55% only the circuit breaker is open, and at 100% the worker is served nothing.
+	for _, percent := range []ids.NodeAlias{55, 65, 90, 100} {
+		t.Run(fmt.Sprint(percent, " percent"), func(t *testing.T) {
+			h := newHarness(t, 50)
+			isStalled := func(alias ids.NodeAlias) bool { return alias <= testNodeCount*percent/100 }
+			readers := []*testWorker{{name: "only"}, {isCoordinator: true}}
+			h.runWorkers(time.Minute, h.requireEveryNodeEligible, readers...)
+			for _, reader := range readers {
+				reader.isUnrouted = isStalled
+			}
+			h.runWorkers(15*time.Minute, h.requireEveryNodePaid, readers...)
+			h.requireUnhealthy(isStalled)
+			h.failOver()
+			h.runWorkers(5*time.Minute, func() { h.requireUnhealthy(isStalled) }, readers...)
+			for _, reader := range readers {
+				reader.isUnrouted = nil
+			}
+			h.runWorkers(time.Minute, h.requireEveryNodePaid, readers...)
+			h.requireEveryNodeEligible()
+			h.requireNoPenalty()
+		})
+	}
+}
+
+func TestNodesThatServeTheCoordinatorsStayHealthyWhileTheWorkerIsDisconnected(t *testing.T) {
+	h := newHarness(t, 50)
+	readers := []*testWorker{
+		{name: "only", isUnrouted: isInMajority},
+		{isCoordinator: true, isUnrouted: isInMajority},
+		{isCoordinator: true, isUnrouted: isInMajority},
+		{isCoordinator: true},
+	}
+	h.runWorkers(20*time.Minute, func() { h.requireUnhealthy(func(ids.NodeAlias) bool { return false }) }, readers...)
 }
 
 // A restore pauses audits, and its metadata lists pieces that the nodes have deleted.

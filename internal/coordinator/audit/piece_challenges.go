@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -17,16 +18,58 @@ import (
 // one that is lost is planned again, and no single one decides anything.
 func (service *Service) drawPieceChallenges(
 	ctx context.Context, current *term, policy *servicescore.Policy, witness servicescore.Witness,
+) []*auditpb.PieceChallenge {
+	view, _ := service.config.Control.GetView()
+	members := servicescore.Fleet{Nodes: view.Nodes, GetPieceCount: current.usage.Load().getPieceCount}
+	current.mutex.Lock()
+	planned, expectedBytes := current.scores.PlanChallenges(policy, witness, members, service.getTime(current))
+	current.planner.ChargeBytes(expectedBytes)
+	current.mutex.Unlock()
+	return service.drawPieces(ctx, current, policy, planned)
+}
+
+// exchangeCrossChecks records the results of a coordinator's cross-checks, and returns its next ones.
+func (service *Service) exchangeCrossChecks(
+	ctx context.Context, current *term, policy *servicescore.Policy, results []*auditpb.PieceChallengeResult,
+) []*auditpb.PieceChallenge {
+	view, _ := service.config.Control.GetView()
+	if settings.AuditPaused.Get(view.Settings) {
+		return nil
+	}
+	now := service.getTime(current)
+	current.mutex.Lock()
+	// Planning comes first, since any bytes of results postpone it beyond now.
+	planned := current.scores.PlanCrossChecks(now)
+	for _, result := range results {
+		if node := view.Nodes.GetNode(ids.NodeAlias(result.Alias)); node != nil {
+			current.scores.RecordCrossCheck(policy, node, decodeChallengeResult(result), now)
+			current.planner.ChargeBytes(float64(result.VerifiedBytes))
+			pieceChallengeBytesTotal.Add(float64(result.VerifiedBytes))
+		}
+	}
+	current.mutex.Unlock()
+	return service.drawPieces(ctx, current, policy, planned)
+}
+
+func decodeChallengeResult(result *auditpb.PieceChallengeResult) servicescore.ChallengeResult {
+	return servicescore.ChallengeResult{
+		IsRouteCheck:   result.IsRouteCheck,
+		RequestedBytes: result.RequestedBytes,
+		VerifiedBytes:  result.VerifiedBytes,
+		IsRefused:      result.IsRefused,
+	}
+}
+
+// drawPieces selects a random piece for each of planned.
+func (service *Service) drawPieces(
+	ctx context.Context, current *term, policy *servicescore.Policy, planned []servicescore.Challenge,
 ) (challenges []*auditpb.PieceChallenge) {
 	view, _ := service.config.Control.GetView()
 	now := service.getTime(current)
 	usage := current.usage.Load()
-	members := servicescore.Fleet{Nodes: view.Nodes, GetPieceCount: usage.getPieceCount}
 	requests := drawRequests{}
 	needsWholePiece := map[ids.NodeAlias]bool{}
 	current.mutex.Lock()
-	planned, expectedBytes := current.scores.PlanChallenges(policy, witness, members, now)
-	current.planner.ChargeBytes(expectedBytes)
 	for _, plan := range planned {
 		current.addDraw(requests, usage, plan.Alias, schedule.ByBytes)
 		if !plan.IsRouteCheck {

@@ -37,14 +37,18 @@ func (service *Service) ReportService(
 	if err != nil {
 		return nil, err
 	}
+	view, _ := service.config.Control.GetView()
+	policy := servicescore.NewPolicy(view.Settings)
+	response := &auditpb.ReportServiceResponse{IntervalNanos: int64(policy.GetReportInterval())}
 	caller := peerauth.GetPeer(ctx)
+	if caller.Role == pki.RoleCoordinator {
+		response.Challenges = service.exchangeCrossChecks(ctx, current, policy, request.ChallengeResults)
+		return response, nil
+	}
 	witness := newWorkerWitness(caller.Name)
 	if caller.Role == pki.RoleGateway {
 		witness.Role = servicescore.RoleGateway
 	}
-	view, _ := service.config.Control.GetView()
-	policy := servicescore.NewPolicy(view.Settings)
-	response := &auditpb.ReportServiceResponse{IntervalNanos: int64(policy.GetReportInterval())}
 	current.mutex.Lock()
 	current.recordServiceReport(policy, view.Nodes, witness, request, service.getTime(current))
 	response.IsIsolated = current.scores.IsIsolated(witness)
@@ -104,12 +108,7 @@ func (current *term) recordServiceReport(
 		if node == nil {
 			continue
 		}
-		current.scores.RecordChallenge(policy, witness, node, servicescore.ChallengeResult{
-			IsRouteCheck:   result.IsRouteCheck,
-			RequestedBytes: result.RequestedBytes,
-			VerifiedBytes:  result.VerifiedBytes,
-			IsRefused:      result.IsRefused,
-		}, now)
+		current.scores.RecordChallenge(policy, witness, node, decodeChallengeResult(result), now)
 		pieceChallengeBytesTotal.Add(float64(result.VerifiedBytes))
 	}
 }

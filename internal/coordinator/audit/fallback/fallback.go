@@ -1,10 +1,11 @@
 // Package fallback attempts challenges from the coordinators, for nodes that are online
-// and do not answer the workers.
+// and do not answer the workers or the gateways.
 package fallback
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/internal/rpc/servicereport"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -40,6 +42,7 @@ type Config struct {
 	Router *router.Router
 	// ListCoordinators returns a new slice of the names of the reachable coordinators.
 	ListCoordinators func() []string
+	Logger           *slog.Logger
 }
 
 // Service implements audit.Fallback, and serves the attempts of this coordinator.
@@ -62,9 +65,14 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 	auditpb.RegisterAuditFallbackServer(registrar, server{auditor: &service.auditor})
 }
 
-// Run closes the connections to the nodes when ctx ends.
+// Run executes the control leader's cross-checks until ctx ends.
 func (service *Service) Run(ctx context.Context) error {
-	<-ctx.Done()
+	servicereport.NewReporter(servicereport.Config{
+		Recorder:  &servicereport.Recorder{},
+		Send:      servicereport.NewSendFunc(service.config.Router),
+		ReadPiece: challenge.PieceReader{Scheduler: service.auditor.Scheduler}.ReadPiece,
+		Logger:    service.config.Logger,
+	}).Run(ctx)
 	service.pool.Close()
 	return nil
 }

@@ -69,7 +69,7 @@ func (tracker *Tracker) PlanChallenges(
 			break
 		}
 		state := tracker.getNode(node)
-		if state.wasChallengeEmpty {
+		if state.scores[witness.Role].expectsNoBytes {
 			expectedBytes += schedule.ChallengeBytes
 		} else {
 			expectedBytes += tracker.meanPieceBytes
@@ -217,7 +217,7 @@ func (tracker *Tracker) RecordChallenge(
 	state.challengedUntil = now
 	isExcused := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
 	state.scores[witness.Role].hasExcusedRead = isExcused
-	state.wasChallengeEmpty = result.VerifiedBytes == 0
+	state.scores[witness.Role].expectsNoBytes = result.VerifiedBytes == 0
 	// The next report gets the next challenge, whose result then falls into the next interval.
 	delay := policy.GetReportInterval() / 2
 	if isExcused {

@@ -48,7 +48,7 @@ func (state *nodeState) isStored(policy *Policy, stored *auditpb.NodeCheckpoint)
 	for role, storedScore := range decodeScores(stored) {
 		score := decodeScore(encodeScore(&state.scores[role]))
 		postponement := score.routineChallengeAt.Sub(storedScore.routineChallengeAt)
-		if storedScore.routineChallengeAt != 0 && postponement < policy.ChallengeInterval/2 {
+		if storedScore.routineChallengeAt != 0 && postponement >= 0 && postponement < policy.ChallengeInterval/2 {
 			score.routineChallengeAt = storedScore.routineChallengeAt
 		}
 		if score != storedScore {
@@ -73,7 +73,7 @@ func (tracker *Tracker) LoadCheckpoint(stored *auditpb.ServiceCheckpoint, nodes 
 		loaded := nodeState{isKnown: true, scores: decodeScores(storedNode)}
 		isUnserving := loaded.hasScore(func(score *roleScore) bool { return score.isUnserving })
 		// A verdict precedes its checkpoint if over maxCheckpointNodes scores have changed.
-		if node.Facts&verdictFacts == fleet.Unserving && !isUnserving {
+		if node.Facts.HasAny(fleet.Unserving) != isUnserving {
 			continue
 		}
 		*tracker.getNode(node) = loaded
@@ -124,6 +124,7 @@ func decodeScore(stored *auditpb.ScoreCheckpoint) roleScore {
 		allReads:             cusum{value: stored.GetAllReads()},
 		realReads:            cusum{value: stored.GetRealReads()},
 		isUnserving:          stored.GetIsUnserving(),
+		expectsNoBytes:       stored.GetIsUnserving(),
 		penaltyIntervalCount: int(stored.GetPenaltyIntervalCount()),
 		relapseCount:         int(stored.GetRelapseCount()),
 		servedStreak:         int(stored.GetServedStreak()),
@@ -149,7 +150,7 @@ func encodeWitness(witness *witnessState) *auditpb.WitnessCheckpoint {
 		Name:            witness.Name,
 		BaselinePercent: uint32(math.Round(100 * witness.baseline)),
 		RouteSamples:    map[uint32]uint32{},
-		IsIsolated:      witness.isIsolated,
+		IsIsolated:      witness.failsOnMostNodes,
 	}
 	for region, route := range witness.routes {
 		if route.samples != 0 {
@@ -167,7 +168,7 @@ func (tracker *Tracker) loadWitness(stored *auditpb.WitnessCheckpoint, now clust
 	tracker.RecordReport(identity, now)
 	witness := tracker.findWitness(identity)
 	witness.baseline = float64(stored.GetBaselinePercent()) / 100
-	witness.isIsolated = stored.GetIsIsolated()
+	witness.failsOnMostNodes = stored.GetIsIsolated()
 	for region, samples := range stored.GetRouteSamples() {
 		witness.getRoute(fleet.RegionID(region)).samples = uint8(samples)
 	}

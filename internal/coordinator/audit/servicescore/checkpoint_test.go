@@ -2,12 +2,14 @@ package servicescore
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
 func TestCheckpointKeepsScoresAndRelapsePenalties(t *testing.T) {
@@ -15,7 +17,7 @@ func TestCheckpointKeepsScoresAndRelapsePenalties(t *testing.T) {
 	nodes := (&fleet.Table{}).WithChanges(1, []fleet.Node{{Alias: 1, Facts: fleet.Unserving}})
 	expected := roleScore{
 		allReads: cusum{value: 11.5}, realReads: cusum{value: 3.25},
-		isUnserving: true, penaltyIntervalCount: 600, relapseCount: 6,
+		isUnserving: true, expectsNoBytes: true, penaltyIntervalCount: 600, relapseCount: 6,
 		servedStreak: 4, refusedStreak: 2, isolatedFailureCount: 5, hasExcusedRead: true,
 		firstAccuser: "first", hasSecondAccuser: true, routineChallengeAt: 7,
 	}
@@ -31,5 +33,35 @@ func TestCheckpointKeepsScoresAndRelapsePenalties(t *testing.T) {
 	}
 	if changed := newLeader.DiffCheckpoint(policy, stored); proto.Size(changed) > 0 {
 		t.Errorf("DiffCheckpoint returned %v, expected no change", changed)
+	}
+}
+
+// The checkpoint lags behind the verdicts if over maxCheckpointNodes scores change together.
+func TestNewLeaderKeepsVerdictsThatTheCheckpointLacks(t *testing.T) {
+	policy := NewPolicy(settings.Values{})
+	for _, facts := range []fleet.Facts{0, fleet.Unserving, fleet.Unserving | fleet.PayProtected} {
+		members := newTestFleet(1, facts)
+		outdatedScore := &auditpb.ScoreCheckpoint{IsUnserving: facts == 0}
+		stored := &auditpb.ServiceCheckpoint{
+			Nodes: []*auditpb.NodeCheckpoint{{Alias: 1, Scores: []*auditpb.ScoreCheckpoint{outdatedScore}}},
+		}
+		tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
+		tracker.LoadCheckpoint(stored, members.Nodes, 1)
+		tracker.RecordReport(Witness{RoleWorker, "only"}, 1)
+		if changes := tracker.CloseInterval(policy, members, 2); !reflect.DeepEqual(changes, Changes{}) {
+			t.Errorf("changes are %+v for a node with the facts %b, expected none", changes, facts)
+		}
+	}
+}
+
+func TestCheckpointKeepsAChallengeThatWasMadeDueEarly(t *testing.T) {
+	policy := NewPolicy(settings.Values{})
+	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
+	score := &tracker.getNode(&fleet.Node{Alias: 1}).scores[RoleWorker]
+	score.routineChallengeAt = 2
+	stored := tracker.DiffCheckpoint(policy, nil)
+	score.routineChallengeAt = 1
+	if changed := tracker.DiffCheckpoint(policy, stored); len(changed.Nodes) != 1 {
+		t.Errorf("DiffCheckpoint returned %v, expected the node", changed)
 	}
 }

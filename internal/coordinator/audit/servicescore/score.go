@@ -114,6 +114,9 @@ type roleScore struct {
 	isolatedFailureCount int
 	// hasExcusedRead holds from a read that load has excused until a piece challenge counts.
 	hasExcusedRead bool
+	// expectsNoBytes is set by a verdict and by a piece challenge that received no byte. The next
+	// one is charged as a share, so the budget does not delay the end of a large outage.
+	expectsNoBytes bool
 
 	// firstAccuser is the first witness with failing reads since the score was 0, and
 	// hasSecondAccuser is set once another has had some.
@@ -203,6 +206,7 @@ func (score *roleScore) updateVerdict(isCorroborated bool) {
 		}
 	case score.getValue() == ScoreLimit && isCorroborated:
 		score.isUnserving = true
+		score.expectsNoBytes = true
 		score.penaltyIntervalCount = recoveryCount << min(score.relapseCount, maxDoublingCount)
 		score.relapseCount++
 	case score.getValue() == 0:

@@ -35,8 +35,6 @@ type nodeState struct {
 	gatewayServedAt clustertime.Time
 	// challengedUntil keeps two piece challenges from competing for the node's link.
 	challengedUntil clustertime.Time
-	// wasChallengeEmpty is set if the last piece challenge received no byte.
-	wasChallengeEmpty bool
 }
 
 // Tracker holds the service scores and the state of the witnesses. A new leader
@@ -44,8 +42,9 @@ type nodeState struct {
 type Tracker struct {
 	random *rand.Rand
 	// nodes is indexed by alias.
-	nodes     []nodeState
-	witnesses []*witnessState
+	nodes       []nodeState
+	witnesses   []*witnessState
+	crossChecks crossChecks
 	// challengeCredit is the unspent budget of piece challenges in bytes, as of creditedAt.
 	challengeCredit float64
 	creditedAt      clustertime.Time
@@ -66,7 +65,7 @@ func (tracker *Tracker) getNode(node *fleet.Node) *nodeState {
 	state := &tracker.nodes[node.Alias]
 	if !state.isKnown && node.Facts.HasAny(fleet.Unserving) {
 		for role := range state.scores {
-			state.scores[role] = roleScore{allReads: cusum{value: ScoreLimit}, isUnserving: true}
+			state.scores[role] = roleScore{allReads: cusum{value: ScoreLimit}, isUnserving: true, expectsNoBytes: true}
 		}
 	}
 	state.isKnown = true

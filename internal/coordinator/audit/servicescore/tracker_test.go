@@ -18,14 +18,20 @@ type report struct {
 	bytesPerSecond uint64
 }
 
+// newTestFleet returns nodes that have facts and one piece each.
+func newTestFleet(nodeCount int, facts fleet.Facts) Fleet {
+	nodes := make([]fleet.Node, nodeCount)
+	for index := range nodes {
+		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Facts: facts}
+	}
+	return Fleet{Nodes: (&fleet.Table{}).WithChanges(1, nodes), GetPieceCount: func(ids.NodeAlias) int64 { return 1 }}
+}
+
 // countIntervalsToUnserving returns 0 if the first node is still serving after 200 intervals.
 func countIntervalsToUnserving(reports []report) int {
 	policy := NewPolicy(settings.Values{})
-	nodes := make([]fleet.Node, 20)
-	for index := range nodes {
-		nodes[index].Alias = ids.NodeAlias(index + 1)
-	}
-	members := Fleet{Nodes: (&fleet.Table{}).WithChanges(1, nodes), GetPieceCount: func(ids.NodeAlias) int64 { return 1 }}
+	members := newTestFleet(20, 0)
+	nodes := slices.Collect(members.Nodes.AllNodes())
 	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
 	var now clustertime.Time
 	for count := 1; count <= 200; count++ {
@@ -33,11 +39,11 @@ func countIntervalsToUnserving(reports []report) int {
 		for _, report := range reports {
 			tracker.RecordReport(report.witness, now)
 			for index := 1; index < len(nodes); index++ {
-				tracker.RecordReads(policy, report.witness, &nodes[index], NewSingleRead(1, true), now)
+				tracker.RecordReads(policy, report.witness, nodes[index], NewSingleRead(1, true), now)
 			}
 			byteCount := report.bytesPerSecond * uint64(policy.Interval.Seconds())
-			tracker.RecordLoad(policy, report.witness.Role, &nodes[0], byteCount, now)
-			tracker.RecordReads(policy, report.witness, &nodes[0], report.reads, now)
+			tracker.RecordLoad(policy, report.witness.Role, nodes[0], byteCount, now)
+			tracker.RecordReads(policy, report.witness, nodes[0], report.reads, now)
 		}
 		if slices.Contains(tracker.CloseInterval(policy, members, now).Unserving, nodes[0].Alias) {
 			return count
@@ -72,5 +78,21 @@ func TestIntervalsUntilANodeIsUnserving(t *testing.T) {
 		if actual := countIntervalsToUnserving(test.reports); actual != test.expected {
 			t.Errorf("a node that %s is unserving after %d intervals, expected %d", name, actual, test.expected)
 		}
+	}
+}
+
+func TestNodeThatRecoversWithoutAReaderIsChallengedWhenOneReturns(t *testing.T) {
+	policy := NewPolicy(settings.Values{})
+	members := newTestFleet(1, fleet.Unserving)
+	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
+	var now clustertime.Time
+	for range recoveryCount {
+		now = now.Add(policy.Interval)
+		tracker.CloseInterval(policy, members, now)
+	}
+	worker := Witness{RoleWorker, "only"}
+	tracker.RecordReport(worker, now)
+	if challenges, _ := tracker.PlanChallenges(policy, worker, newTestFleet(1, 0), now); len(challenges) != 1 {
+		t.Errorf("PlanChallenges returned %v, expected one challenge", challenges)
 	}
 }

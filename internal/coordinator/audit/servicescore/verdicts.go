@@ -1,6 +1,8 @@
 package servicescore
 
 import (
+	"slices"
+
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -24,7 +26,8 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		}
 	}
 	tracker.compareWitnesses(policy, members.Nodes, nodeCounts, now)
-	isMassFailure := members.IsBreakerOpen || tracker.isMajorityFailing(members)
+	isMassFailure := members.IsBreakerOpen || tracker.isMajorityFailing(members) ||
+		slices.ContainsFunc(tracker.witnesses, func(witness *witnessState) bool { return witness.isConfirmed })
 	for node := range members.Nodes.AllNodes() {
 		if node.Facts.IsFinal() {
 			continue
@@ -79,12 +82,7 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isMassFailu
 		return verdictFacts
 	case previous != 0:
 		return previous
-	case hasLostPieces:
-		return verdictFacts
-	case members.IsBreakerOpen:
-		// The route may explain timeouts.
-		return 0
-	case isMassFailure:
+	case hasLostPieces || isMassFailure:
 		return verdictFacts
 	default:
 		return fleet.Unserving
@@ -109,6 +107,13 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMas
 		// A node without a piece to serve, or without a reader, cannot improve by itself.
 		if members.GetPieceCount(node.Alias) == 0 || runningCounts[role] == 0 {
 			score.hasLargeRead = true
+			if score.isUnserving {
+				score.routineChallengeAt = now // It is tested as soon as that is possible again.
+			}
+		}
+		// After a mass failure, recoveryCount pieces from each node would take the budget of days.
+		if score.hasLargeRead && node.Facts.HasAny(fleet.PayProtected) {
+			score.servedStreak = recoveryCount
 		}
 		isFailing := score.closeInterval(routedCounts[role], now < state.challengedUntil)
 		if isMassFailure || !score.isUnserving {

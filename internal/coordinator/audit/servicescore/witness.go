@@ -66,8 +66,9 @@ type witnessState struct {
 	// unansweredAt has those of them whose failures may be the witness's fault.
 	unansweredAt map[ids.NodeAlias]clustertime.Time
 	routes       map[fleet.RegionID]*route
-	// isIsolated is set if over faultyFraction of all online nodes fail the witness.
-	isIsolated bool
+	// failsOnMostNodes is set if over faultyFraction of all online nodes fail the witness, and
+	// isConfirmed if they also fail the coordinators' crossChecks.
+	failsOnMostNodes, isConfirmed bool
 	// baseline is a moving average of the unserved fraction at nodes that were not failing already.
 	baseline float64
 	// faultyIntervalCount is the number of consecutive intervals with any fault.
@@ -77,6 +78,15 @@ type witnessState struct {
 
 func (policy *Policy) isRecent(eventTime, now clustertime.Time) bool {
 	return eventTime != 0 && now.Sub(eventTime) <= recentIntervals*policy.Interval+policy.ResponseTimeout
+}
+
+// isIsolated reports whether the failures at most nodes are the witness's own fault.
+func (witness *witnessState) isIsolated() bool {
+	return witness.failsOnMostNodes && !witness.isConfirmed
+}
+
+func (witness *witnessState) listUnansweredAliases() []ids.NodeAlias {
+	return slices.Sorted(maps.Keys(witness.unansweredAt))
 }
 
 func (witness *witnessState) getRoute(region fleet.RegionID) *route {
@@ -115,7 +125,7 @@ func (witness *witnessState) recordReads(policy *Policy, node *fleet.Node, reads
 	if isUnanswered {
 		witness.unansweredAt[node.Alias] = now
 	}
-	if _, wasFailing := witness.failedAt[node.Alias]; !wasFailing && !route.isFaulty {
+	if _, wasFailing := witness.failedAt[node.Alias]; !wasFailing && !route.isFaulty && !witness.isConfirmed {
 		witness.baseline += (reads.getUnservedFraction() - witness.baseline) / baselineSampleCount
 	}
 	if reads.isFailing() {
@@ -123,7 +133,7 @@ func (witness *witnessState) recordReads(policy *Policy, node *fleet.Node, reads
 	}
 }
 
-// estimateFailures sets isIsolated and each route's isFailing. nodeCounts has the number
+// estimateFailures sets failsOnMostNodes and each route's isFailing. nodeCounts has the number
 // of comparable nodes with pieces in each region.
 func (witness *witnessState) estimateFailures(
 	policy *Policy, nodes *fleet.Table, nodeCounts map[fleet.RegionID]int, now clustertime.Time,
@@ -149,17 +159,17 @@ func (witness *witnessState) estimateFailures(
 		failingTotal += failingCount
 		nodeTotal += float64(nodeCount)
 	}
-	witness.isIsolated = failingTotal > faultyFraction*nodeTotal
+	witness.failsOnMostNodes = failingTotal > faultyFraction*nodeTotal
 }
 
 func (witness *witnessState) hasRouteTo(region fleet.RegionID) bool {
 	route := witness.routes[region]
-	return !witness.isIsolated && (route == nil || !route.isFaulty)
+	return !witness.isIsolated() && (route == nil || !route.isFaulty)
 }
 
 // canTestify reports whether the witness's reads in region count for or against nodes.
 func (witness *witnessState) canTestify(policy *Policy, region fleet.RegionID, now clustertime.Time) bool {
-	return witness.hasRouteTo(region) && policy.isRecent(witness.servedAt, now)
+	return witness.hasRouteTo(region) && (witness.isConfirmed || policy.isRecent(witness.servedAt, now))
 }
 
 func (witness *witnessState) listFaultyRegions() (regions []fleet.RegionID) {
@@ -179,11 +189,14 @@ func (tracker *Tracker) compareWitnesses(
 	tracker.witnesses = slices.DeleteFunc(tracker.witnesses, func(witness *witnessState) bool {
 		return !policy.isRecent(witness.reportedAt, now)
 	})
-	isReached := map[roleRegion]bool{}
 	for _, witness := range tracker.witnesses {
 		witness.estimateFailures(policy, nodes, nodeCounts, now)
+	}
+	tracker.applyCrossChecks(policy, now)
+	isReached := map[roleRegion]bool{}
+	for _, witness := range tracker.witnesses {
 		for region, route := range witness.routes {
-			if !witness.isIsolated && !route.isFailing && policy.isRecent(route.servedAt, now) {
+			if !witness.isIsolated() && !route.isFailing && policy.isRecent(route.servedAt, now) {
 				isReached[roleRegion{witness.Role, region}] = true
 			}
 		}
@@ -193,7 +206,7 @@ func (tracker *Tracker) compareWitnesses(
 			route.isFaulty = route.isFailing && isReached[roleRegion{witness.Role, region}]
 		}
 		witness.faultyIntervalCount++
-		if !witness.isIsolated && len(witness.listFaultyRegions()) == 0 {
+		if !witness.isIsolated() && len(witness.listFaultyRegions()) == 0 {
 			witness.faultyIntervalCount = 0
 		}
 	}
@@ -229,7 +242,7 @@ func (tracker *Tracker) ListWitnessFaults(policy *Policy) (faults []WitnessFault
 		fault := WitnessFault{
 			Witness: witness.Witness, Duration: time.Duration(witness.faultyIntervalCount) * policy.Interval,
 		}
-		if !witness.isIsolated {
+		if !witness.isIsolated() {
 			fault.Regions = witness.listFaultyRegions()
 		}
 		faults = append(faults, fault)
@@ -240,8 +253,8 @@ func (tracker *Tracker) ListWitnessFaults(policy *Policy) (faults []WitnessFault
 	return faults
 }
 
-// IsIsolated reports whether most nodes fail witness.
+// IsIsolated reports whether most nodes fail witness by its own fault.
 func (tracker *Tracker) IsIsolated(witness Witness) bool {
 	state := tracker.findWitness(witness)
-	return state != nil && state.isIsolated
+	return state != nil && state.isIsolated()
 }

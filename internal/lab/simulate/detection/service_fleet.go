@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	coordinatorName    = "coordinator"
 	serviceRegionCount = 7
 	shareBytes         = 4096
 	rangeBytes         = 128 << 10
@@ -125,9 +126,19 @@ func (model *serviceFleet) runStep() (expectedBytes float64) {
 		witness.challenges = append(witness.challenges, model.startChallenge(witness.Witness, challenge))
 	}
 	if model.now >= model.intervalEndsAt {
+		model.runCrossChecks()
 		model.closeInterval()
 	}
 	return expectedBytes
+}
+
+// runCrossChecks plays one coordinator, which a node cannot tell from a worker.
+func (model *serviceFleet) runCrossChecks() {
+	coordinator := servicescore.Witness{Role: servicescore.RoleWorker, Name: coordinatorName}
+	for _, challenge := range model.tracker.PlanCrossChecks(model.now) {
+		result := model.startChallenge(coordinator, challenge).result
+		model.tracker.RecordCrossCheck(model.policy, model.members.Nodes.GetNode(challenge.Alias), result, model.now)
+	}
 }
 
 func (model *serviceFleet) closeInterval() {

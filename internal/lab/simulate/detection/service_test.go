@@ -106,7 +106,8 @@ func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
 					nodes := newTestServiceFleet()
 					deliverHonestly := nodes.deliver
 					nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-						if witness.Role == role && test.fails(nodes.members.Nodes.GetNode(alias), witness.Name) {
+						isAffected := witness.Role == role && witness.Name != coordinatorName
+						if isAffected && test.fails(nodes.members.Nodes.GetNode(alias), witness.Name) {
 							return delivery{}
 						}
 						return deliverHonestly(alias, witness, byteCount)
