@@ -66,21 +66,17 @@ func New(config Config) *Checker {
 // Run scans the shards that this coordinator leads until ctx is canceled.
 func (checker *Checker) Run(ctx context.Context) error {
 	var shards sync.WaitGroup
-	for index := range checker.terms {
-		shard := ids.ShardID(index)
-		group := checker.config.Groups.GetGroup(shard.Group())
-		shards.Go(func() {
-			group.RunWhileLeader(ctx, func(leaderContext context.Context) {
-				current := newTerm(leaderContext, checker, shard, group)
-				checker.terms[shard].Store(current)
-				defer checker.terms[shard].Store(nil)
-				current.run(leaderContext)
-			})
-		})
-	}
+	shards.Go(func() { replication.RunWhileShardLeader(ctx, checker.config.Groups, checker.runTerm) })
 	poll.RunNowAndAtEachTick(ctx, scheduleCheckInterval, func() { checker.assessors.refreshAssessor() })
 	shards.Wait()
 	return nil
+}
+
+func (checker *Checker) runTerm(ctx context.Context, shard ids.ShardID) {
+	term := newTerm(ctx, checker, shard, checker.config.Groups.GetGroup(shard.Group()))
+	checker.terms[shard].Store(term)
+	defer checker.terms[shard].Store(nil)
+	term.run(ctx)
 }
 
 // GetAssessor returns the Assessor of the current fleet view.
@@ -105,9 +101,9 @@ func (checker *Checker) RecordSegmentChange(segment record.View) {
 	if int(shard) >= len(checker.terms) {
 		return
 	}
-	if current := checker.terms[shard].Load(); current != nil {
+	if term := checker.terms[shard].Load(); term != nil {
 		if assessment := checker.GetAssessor().AssessRecord(segment); assessment.Action.IsQueued() {
-			current.queue.Offer(NewItem(segment, &assessment))
+			term.queue.Offer(NewItem(segment, &assessment))
 		}
 	}
 }
@@ -115,11 +111,11 @@ func (checker *Checker) RecordSegmentChange(segment record.View) {
 // GetQueue returns the repair queue of shard for the current term. It returns
 // *replication.NotLeaderError unless this coordinator leads the shard.
 func (checker *Checker) GetQueue(shard ids.ShardID) (*queue.Queue, error) {
-	current, err := checker.getTerm(shard)
+	term, err := checker.getTerm(shard)
 	if err != nil {
 		return nil, err
 	}
-	return current.queue, nil
+	return term.queue, nil
 }
 
 // Freshness selects the scan that GetSummary returns. The zero value accepts any scan
@@ -138,13 +134,13 @@ const maxAgePerScanDuration = 10
 // GetSummary returns the last complete scan of shard, and waits for one if necessary.
 // It returns *replication.NotLeaderError unless this coordinator leads the shard.
 func (checker *Checker) GetSummary(ctx context.Context, shard ids.ShardID, freshness Freshness) (*Summary, error) {
-	current, err := checker.getTerm(shard)
+	term, err := checker.getTerm(shard)
 	if err != nil {
 		return nil, err
 	}
 	calledAt := time.Now()
 	for {
-		last := current.result.Load()
+		last := term.result.Load()
 		switch summary := last.summary; {
 		case last.err != nil && !last.startedAt.Before(calledAt):
 			return nil, fmt.Errorf("scan shard %d: %w", shard, last.err)
@@ -154,10 +150,10 @@ func (checker *Checker) GetSummary(ctx context.Context, shard ids.ShardID, fresh
 		default:
 			return summary, nil
 		}
-		current.requestScan(calledAt)
+		term.requestScan(calledAt)
 		select {
 		case <-last.replaced:
-		case <-current.ended:
+		case <-term.ended:
 			return nil, fmt.Errorf("leadership of shard %d ended: %w", shard, rpcerror.ErrUnavailable)
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -166,14 +162,15 @@ func (checker *Checker) GetSummary(ctx context.Context, shard ids.ShardID, fresh
 }
 
 func (checker *Checker) getTerm(shard ids.ShardID) (*term, error) {
-	if int(shard) >= len(checker.terms) {
-		return nil, fmt.Errorf("shard is %d, expected less than %d: %w", shard, len(checker.terms), rpcerror.ErrInvalidArgument)
-	}
-	if err := checker.config.Groups.GetGroup(shard.Group()).CheckLeader(); err != nil {
+	group, err := replication.GetShardGroup(checker.config.Groups, uint32(shard))
+	if err != nil {
 		return nil, err
 	}
-	if current := checker.terms[shard].Load(); current != nil {
-		return current, nil
+	if err := group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	if term := checker.terms[shard].Load(); term != nil {
+		return term, nil
 	}
 	return nil, fmt.Errorf("checker of shard %d has not started: %w", shard, rpcerror.ErrUnavailable)
 }

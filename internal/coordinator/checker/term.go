@@ -65,34 +65,34 @@ func newTerm(ctx context.Context, checker *Checker, shard ids.ShardID, group rep
 }
 
 // requestScan causes a scan unless one has started since earliestStart.
-func (current *term) requestScan(earliestStart time.Time) {
-	offset := int64(earliestStart.Sub(current.startedAt))
-	for previous := current.requiredStart.Load(); previous < offset; previous = current.requiredStart.Load() {
-		current.requiredStart.CompareAndSwap(previous, offset)
+func (term *term) requestScan(earliestStart time.Time) {
+	offset := int64(earliestStart.Sub(term.startedAt))
+	for previous := term.requiredStart.Load(); previous < offset; previous = term.requiredStart.Load() {
+		term.requiredStart.CompareAndSwap(previous, offset)
 	}
 	select {
-	case current.requested <- struct{}{}:
+	case term.requested <- struct{}{}:
 	default:
 	}
 }
 
-func (current *term) run(ctx context.Context) {
+func (term *term) run(ctx context.Context) {
 	for {
-		isPeriodic := current.waitUntilDue(ctx)
+		isPeriodic := term.waitUntilDue(ctx)
 		select {
-		case current.checker.cores <- struct{}{}:
-			current.scanAndPublish(ctx)
-			<-current.checker.cores
+		case term.checker.cores <- struct{}{}:
+			term.scanAndPublish(ctx)
+			<-term.checker.cores
 		case <-ctx.Done():
 		}
 		if isPeriodic {
-			<-current.checker.periodicLock
+			<-term.checker.periodicLock
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		if err := current.result.Load().err; err != nil {
-			current.checker.config.Logger.Error("scan failed", "shard", current.shard, "error", err)
+		if err := term.result.Load().err; err != nil {
+			term.checker.config.Logger.Error("scan failed", "shard", term.shard, "error", err)
 			_ = poll.SleepFor(ctx, failureDelay)
 		}
 	}
@@ -100,8 +100,8 @@ func (current *term) run(ctx context.Context) {
 
 // waitUntilDue returns when a scan must start or ctx has ended. If the scan is
 // periodic, the caller holds Checker.periodicLock.
-func (current *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
-	last := current.result.Load()
+func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
+	last := term.result.Load()
 	if last.summary == nil || last.err != nil {
 		return false
 	}
@@ -109,60 +109,60 @@ func (current *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 	defer ticker.Stop()
 	var compared *ranking.Assessor
 	for {
-		view, viewChanged := current.checker.config.Fleet.GetView()
-		if assessor := current.checker.GetAssessor(); !isSameAssessor(compared, assessor) {
+		view, viewChanged := term.checker.config.Fleet.GetView()
+		if assessor := term.checker.GetAssessor(); !isSameAssessor(compared, assessor) {
 			compared = assessor
 			change := compareAssessors(last.summary.Assessor, assessor)
 			if change == largeChange {
-				current.settledAt = time.Now().Add(getSettlingDuration(view.Settings))
+				term.settledAt = time.Now().Add(getSettlingDuration(view.Settings))
 			}
-			if change != noChange && last.startedAt.Before(current.settledAt) {
+			if change != noChange && last.startedAt.Before(term.settledAt) {
 				return false
 			}
 		}
-		if time.Duration(current.requiredStart.Load()) > last.startedAt.Sub(current.startedAt) || current.queue.NeedsRefill() {
+		if time.Duration(term.requiredStart.Load()) > last.startedAt.Sub(term.startedAt) || term.queue.NeedsRefill() {
 			return false
 		}
 		var periodicLock chan<- struct{} // A nil channel disables its case until the scan is due.
-		if time.Since(last.startedAt) >= getScanPeriod(last.summary.Duration, len(current.checker.terms), view.Settings) {
-			periodicLock = current.checker.periodicLock
+		if time.Since(last.startedAt) >= getScanPeriod(last.summary.Duration, len(term.checker.terms), view.Settings) {
+			periodicLock = term.checker.periodicLock
 		}
 		select {
 		case periodicLock <- struct{}{}:
 			return true
 		case <-ticker.C:
 		case <-viewChanged:
-		case <-current.requested:
+		case <-term.requested:
 		case <-ctx.Done():
 			return false
 		}
 	}
 }
 
-func (current *term) scanAndPublish(ctx context.Context) {
-	previous := current.result.Load()
+func (term *term) scanAndPublish(ctx context.Context) {
+	previous := term.result.Load()
 	next := &scanResult{summary: previous.summary, startedAt: time.Now(), replaced: make(chan struct{})}
-	summary, err := current.scanShard(ctx)
+	summary, err := term.scanShard(ctx)
 	if ctx.Err() != nil {
 		return
 	}
 	if next.err = err; err == nil {
 		summary.StartedAt, next.summary = next.startedAt, summary
-		current.logAlerts(previous.summary, summary)
+		term.logAlerts(previous.summary, summary)
 	}
-	current.result.Store(next)
+	term.result.Store(next)
 	close(previous.replaced)
 }
 
-func (current *term) logAlerts(previous, next *Summary) {
+func (term *term) logAlerts(previous, next *Summary) {
 	if previous == nil {
 		previous = &Summary{}
 	}
-	logger := current.checker.config.Logger
+	logger := term.checker.config.Logger
 	if next.UnrecoverableCount > 0 && previous.UnrecoverableCount == 0 {
-		logger.Error("segments have too few retrievable pieces", "shard", current.shard, "segment_count", next.UnrecoverableCount)
+		logger.Error("segments have too few retrievable pieces", "shard", term.shard, "segment_count", next.UnrecoverableCount)
 	} else if next.WaitingCount > 0 && previous.WaitingCount == 0 {
-		logger.Warn("segments need work that is not possible with the current nodes", "shard", current.shard, "segment_count", next.WaitingCount)
+		logger.Warn("segments need work that is not possible with the current nodes", "shard", term.shard, "segment_count", next.WaitingCount)
 	}
 	wasUnrecoverable := make(map[ids.SegmentID]bool, len(previous.Unrecoverable))
 	for _, segment := range previous.Unrecoverable {
@@ -176,29 +176,29 @@ func (current *term) logAlerts(previous, next *Summary) {
 	}
 }
 
-func (current *term) scanShard(ctx context.Context) (*Summary, error) {
+func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 	// Segments that the hook offers from here on survive CompleteScan.
-	current.queue.BeginScan()
-	snapshot, err := current.group.OpenSnapshot(ctx)
+	term.queue.BeginScan()
+	snapshot, err := term.group.OpenSnapshot(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot: %w", err)
 	}
 	defer snapshot.Close()
-	scan := Scan{Shard: current.shard, Time: snapshot.Time()}
+	scan := Scan{Shard: term.shard, Time: snapshot.Time()}
 	if scan.FleetEpoch, err = metadata.ReadFleetEpoch(snapshot); err != nil {
 		return nil, fmt.Errorf("read fleet epoch: %w", err)
 	}
 	// From this epoch on, the view contains every alias that a row can name.
-	if _, err := fleetwait.WaitForEpoch(ctx, current.checker.config.Fleet, scan.FleetEpoch); err != nil {
+	if _, err := fleetwait.WaitForEpoch(ctx, term.checker.config.Fleet, scan.FleetEpoch); err != nil {
 		return nil, err
 	}
-	assessor := current.checker.GetAssessor()
+	assessor := term.checker.GetAssessor()
 	scan.Fleet = assessor.GetView()
 
 	startedAt := time.Now()
-	counter := newAggregator(scan, assessor, current.queue)
+	counter := newAggregator(scan, assessor, term.queue)
 	var passes []Pass
-	for _, observer := range current.checker.config.Observers {
+	for _, observer := range term.checker.config.Observers {
 		if pass := observer.BeginScan(scan); pass != nil {
 			passes = append(passes, pass)
 		}
@@ -226,7 +226,7 @@ func (current *term) scanShard(ctx context.Context) (*Summary, error) {
 	for _, pass := range passes {
 		pass.Complete()
 	}
-	current.queue.CompleteScan()
+	term.queue.CompleteScan()
 	summary := counter.completeSummary()
 	summary.Duration = time.Since(startedAt) - yielder.GetPausedDuration()
 	return summary, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -31,8 +32,9 @@ const (
 // BuildFilters implements gcpb.FilterBuilderServer. The filters stay valid after a loss
 // of leadership, because they depend only on the snapshot.
 func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFiltersRequest) (*gcpb.Pass, error) {
-	if int(request.Shard) >= len(service.spools) {
-		return nil, fmt.Errorf("shard is %d, expected less than %d: %w", request.Shard, len(service.spools), rpcerror.ErrInvalidArgument)
+	group, err := replication.GetShardGroup(service.config.Groups, request.Shard)
+	if err != nil {
+		return nil, err
 	}
 	if err := service.buildLock.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -41,7 +43,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 	shard := ids.ShardID(request.Shard)
 	incarnation := service.config.Control.GetIncarnation()
 	unlistedAliases := service.config.Control.ListUnlistedNodes()
-	snapshot, err := service.config.Groups.GetGroup(shard.Group()).OpenSnapshot(ctx)
+	snapshot, err := group.OpenSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}

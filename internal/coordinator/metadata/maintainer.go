@@ -59,16 +59,8 @@ func NewMaintainer(groups replication.Groups, source fleet.Source, logger *slog.
 // Run maintains the shards that this coordinator leads until ctx is canceled.
 func (maintainer *Maintainer) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for index := range maintainer.feeds {
-		shard := ids.ShardID(index)
-		for _, loop := range []func(context.Context, ids.ShardID){maintainer.feedFleet, maintainer.sweepShard} {
-			loops.Go(func() {
-				maintainer.groups.GetGroup(shard.Group()).RunWhileLeader(ctx, func(leaderContext context.Context) {
-					loop(leaderContext, shard)
-				})
-			})
-		}
-	}
+	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.feedFleet) })
+	loops.Go(func() { replication.RunWhileShardLeader(ctx, maintainer.groups, maintainer.sweepShard) })
 	loops.Wait()
 	return nil
 }

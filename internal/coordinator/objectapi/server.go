@@ -114,10 +114,10 @@ type scope struct {
 
 // getLedGroup returns the group of shard if this coordinator leads it.
 func (server *Server) getLedGroup(shard uint32) (replication.Group, error) {
-	if count := server.config.Groups.GetShardCount(); int64(shard) >= int64(count) {
-		return nil, newArgumentError("shard is %d, expected below %d", shard, count)
+	group, err := replication.GetShardGroup(server.config.Groups, shard)
+	if err != nil {
+		return nil, err
 	}
-	group := server.config.Groups.GetGroup(ids.ShardID(shard).Group())
 	return group, group.CheckLeader()
 }
 

@@ -3,7 +3,6 @@ package reconciliation
 import (
 	"context"
 	"maps"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -34,17 +33,10 @@ const (
 // Run makes the shards that this coordinator leads agree with the control group's buckets,
 // until ctx is canceled. They disagree after a deletion, and after a group has lost entries.
 func (server *Server) Run(ctx context.Context) error {
-	var loops sync.WaitGroup
 	objectPassLock := semaphore.NewWeighted(1)
-	for shard := range ids.ShardID(server.Groups.GetShardCount()) {
-		group := server.Groups.GetGroup(shard.Group())
-		loops.Go(func() {
-			group.RunWhileLeader(ctx, func(leaderContext context.Context) {
-				server.runTerm(leaderContext, shard, objectPassLock)
-			})
-		})
-	}
-	loops.Wait()
+	replication.RunWhileShardLeader(ctx, server.Groups, func(leaderContext context.Context, shard ids.ShardID) {
+		server.runTerm(leaderContext, shard, objectPassLock)
+	})
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/restorepb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -20,7 +21,7 @@ const abortTimeout = time.Minute
 // FindLostUploads implements restorepb.ReconciliationServer.
 func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.FindLostUploadsRequest,
 ) (*restorepb.FindLostUploadsResponse, error) {
-	group, err := server.getShardGroup(request.Shard)
+	group, err := replication.GetShardGroup(server.Groups, request.Shard)
 	if err != nil {
 		return nil, err
 	}

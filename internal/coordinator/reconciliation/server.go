@@ -40,17 +40,10 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	restorepb.RegisterReconciliationServer(registrar, server)
 }
 
-func (server *Server) getShardGroup(shard uint32) (replication.Group, error) {
-	if shardCount := server.Groups.GetShardCount(); int64(shard) >= int64(shardCount) {
-		return nil, fmt.Errorf("shard is %d, expected below %d: %w", shard, shardCount, rpcerror.ErrInvalidArgument)
-	}
-	return server.Groups.GetGroup(ids.ShardID(shard).Group()), nil
-}
-
 // AdoptPieces implements restorepb.ReconciliationServer.
 func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptPiecesRequest,
 ) (*restorepb.AdoptPiecesResponse, error) {
-	group, err := server.getShardGroup(request.Shard)
+	group, err := replication.GetShardGroup(server.Groups, request.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +73,7 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 
 // MarkSlotsLost implements restorepb.ReconciliationServer.
 func (server *Server) MarkSlotsLost(ctx context.Context, request *restorepb.MarkSlotsLostRequest) (*restorepb.MarkSlotsLostResponse, error) {
-	group, err := server.getShardGroup(request.Shard)
+	group, err := replication.GetShardGroup(server.Groups, request.Shard)
 	if err != nil {
 		return nil, err
 	}

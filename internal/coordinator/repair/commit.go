@@ -26,7 +26,7 @@ const segmentsPerEntry = schedule.SegmentsPerQuantum
 
 // CommitResults implements repairpb.WorkServiceServer.
 func (service *Service) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {
-	current, repairQueue, err := service.getShard(request.Shard)
+	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -34,19 +34,19 @@ func (service *Service) CommitResults(ctx context.Context, request *repairpb.Com
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
 	}
-	current.traffic.recordTraffic(request.Lease, time.Now())
+	term.traffic.recordTraffic(request.Lease, time.Now())
 	// The shard would reject the replacement of a holder that it still considers healthy.
 	view, err := fleetwait.WaitForEpoch(ctx, service.config.Fleet, fleet.Epoch(request.FleetEpoch))
 	if err != nil {
 		return nil, err
 	}
-	if err := service.config.SyncFleet(ctx, current.shard, fleet.Epoch(request.FleetEpoch)); err != nil {
+	if err := service.config.SyncFleet(ctx, term.shard, fleet.Epoch(request.FleetEpoch)); err != nil {
 		return nil, err
 	}
 	for start := 0; start < len(segmentIDs); start += segmentsPerEntry {
 		end := min(start+segmentsPerEntry, len(segmentIDs))
 		entry := commitEntry{
-			service: service, shard: current, queue: repairQueue, nodes: view.Nodes, request: request,
+			service: service, shard: term, queue: repairQueue, nodes: view.Nodes, request: request,
 			segmentIDs: segmentIDs[start:end], results: request.Results[start:end],
 		}
 		if err := entry.commit(ctx); err != nil {

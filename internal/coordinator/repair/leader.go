@@ -33,7 +33,8 @@ type shardTerm struct {
 	isReportStale atomic.Bool
 }
 
-func (service *Service) leadShard(ctx context.Context, shard ids.ShardID, group replication.Group) {
+func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
+	group := service.config.Groups.GetGroup(shard.Group())
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	counters, err := readCounters(ctx, group)
@@ -43,13 +44,13 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID, group 
 		}
 		service.config.Logger.Warn("cannot read repair counters", "shard", shard, "error", err)
 	}
-	current := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters)}
-	service.terms[shard].Store(current)
+	term := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters)}
+	service.terms[shard].Store(term)
 	defer service.terms[shard].Store(nil)
 
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
-	reporter.Go(func() { service.reportQueue(ctx, current) })
+	reporter.Go(func() { service.reportQueue(ctx, term) })
 	previous, _ := service.config.Fleet.GetView()
 	for waitForTick(ctx, ticker) {
 		repairQueue, err := service.config.Checker.GetQueue(shard)
@@ -63,7 +64,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID, group 
 		previous = view
 		now := time.Now()
 		repairQueue.Advance(now)
-		current.traffic.expireLeases(now)
+		term.traffic.expireLeases(now)
 	}
 }
 
@@ -80,23 +81,23 @@ func hasNodeReturned(before, after *fleet.Table) bool {
 
 // reportQueue sends the queue's histogram to the scheduler when it changes, and
 // repeats it while it is not empty.
-func (service *Service) reportQueue(ctx context.Context, current *shardTerm) {
+func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 	ticker := time.NewTicker(queuePollInterval)
 	defer ticker.Stop()
 	var reported ranking.Histogram
 	var reportedAt time.Time
 	for waitForTick(ctx, ticker) {
-		repairQueue, err := service.config.Checker.GetQueue(current.shard)
+		repairQueue, err := service.config.Checker.GetQueue(term.shard)
 		if err != nil {
 			continue
 		}
-		isStale := current.isReportStale.Swap(false)
+		isStale := term.isReportStale.Swap(false)
 		waiting := repairQueue.GetStatus().Waiting
 		isExpiring := waiting != ranking.Histogram{} && time.Since(reportedAt) > schedule.ReportLifetime/6
 		if waiting == reported && !isStale && !isExpiring {
 			continue
 		}
-		request := &repairpb.ReportQueueRequest{Shard: uint32(current.shard)}
+		request := &repairpb.ReportQueueRequest{Shard: uint32(term.shard)}
 		for _, load := range waiting {
 			request.SegmentCounts = append(request.SegmentCounts, uint64(load.SegmentCount))
 			request.ByteCounts = append(request.ByteCounts, uint64(load.ByteCount))
@@ -105,8 +106,8 @@ func (service *Service) reportQueue(ctx context.Context, current *shardTerm) {
 		_, err = service.config.ReportQueue(callContext, request)
 		cancel()
 		if err != nil {
-			service.config.Logger.Debug("cannot report the repair queue", "shard", current.shard, "error", err)
-			current.isReportStale.Store(true)
+			service.config.Logger.Debug("cannot report the repair queue", "shard", term.shard, "error", err)
+			term.isReportStale.Store(true)
 			continue
 		}
 		reported = waiting

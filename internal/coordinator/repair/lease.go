@@ -38,15 +38,15 @@ const (
 
 // LeaseSegments implements repairpb.WorkServiceServer.
 func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest) (*repairpb.LeaseSegmentsResponse, error) {
-	current, repairQueue, err := service.getShard(request.Shard)
+	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
 	}
 	if request.MaxRank > uint32(ranking.RankMove) {
 		return nil, fmt.Errorf("max_rank is %d, expected at most %d: %w", request.MaxRank, ranking.RankMove, rpcerror.ErrInvalidArgument)
 	}
-	defer current.isReportStale.Store(true)
-	assessor := service.config.Checker.GetShardAssessor(current.shard)
+	defer term.isReportStale.Store(true)
+	assessor := service.config.Checker.GetShardAssessor(term.shard)
 	view := assessor.GetView()
 	response := &repairpb.LeaseSegmentsResponse{LeaseId: rand.Uint64(), FleetEpoch: uint64(view.Nodes.GetEpoch())}
 	response.MaxRestoredHealth = uint32(assessor.MaxRestoredHealth)
@@ -67,7 +67,7 @@ func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.Lea
 
 	// The queue may be as old as the last scan, so each entry is judged again.
 	var byteCount int64
-	now, err := visitSegments(ctx, current, repairQueue, segmentIDs, assessor, func(stored record.View, item queue.Item) {
+	now, err := visitSegments(ctx, term, repairQueue, segmentIDs, assessor, func(stored record.View, item queue.Item) {
 		if !item.Rank.IsSelectedBy(ranking.Rank(request.MaxRank)) {
 			repairQueue.Requeue(leaseID, item)
 			return
@@ -83,7 +83,7 @@ func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.Lea
 	commitWindow := getCommitWindow(byteCount, settings.RepairBandwidthLimit.Get(view.Settings))
 	response.CommitDeadline = int64(now.Add(commitWindow))
 	response.CommitWindowMs = uint64(commitWindow.Milliseconds())
-	current.traffic.recordTraffic(&repairpb.Traffic{LeaseId: response.LeaseId}, time.Now())
+	term.traffic.recordTraffic(&repairpb.Traffic{LeaseId: response.LeaseId}, time.Now())
 	return response, nil
 }
 
@@ -97,10 +97,10 @@ func getCommitWindow(byteCount, bandwidthLimit int64) time.Duration {
 
 // visitSegments reads segments in one linearizable view, whose time it returns. It calls
 // visit for those that need work, and removes the others from the queue.
-func visitSegments(ctx context.Context, current *shardTerm, repairQueue *queue.Queue, segmentIDs []ids.SegmentID,
+func visitSegments(ctx context.Context, term *shardTerm, repairQueue *queue.Queue, segmentIDs []ids.SegmentID,
 	assessor *ranking.Assessor, visit func(stored record.View, item queue.Item),
 ) (readTime clustertime.Time, err error) {
-	err = current.group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
+	err = term.group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
 		readTime = now
 		for _, id := range segmentIDs {
 			stored, err := metadata.ReadSegmentView(store, id)
@@ -126,7 +126,7 @@ func visitSegments(ctx context.Context, current *shardTerm, repairQueue *queue.Q
 func (service *Service) RenewLeases(
 	ctx context.Context, request *repairpb.RenewLeasesRequest,
 ) (*repairpb.RenewLeasesResponse, error) {
-	current, repairQueue, err := service.getShard(request.Shard)
+	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -136,21 +136,21 @@ func (service *Service) RenewLeases(
 	now := time.Now()
 	for _, traffic := range request.Leases {
 		repairQueue.Renew(queue.LeaseID(traffic.GetLeaseId()), now)
-		current.traffic.recordTraffic(traffic, now)
+		term.traffic.recordTraffic(traffic, now)
 	}
 	response := &repairpb.RenewLeasesResponse{}
 	if len(request.SegmentId) > 0 {
-		response.IsSegmentDeleted, err = isSegmentDeleted(ctx, current, request.SegmentId)
+		response.IsSegmentDeleted, err = isSegmentDeleted(ctx, term, request.SegmentId)
 	}
 	return response, err
 }
 
-func isSegmentDeleted(ctx context.Context, current *shardTerm, encodedID []byte) (bool, error) {
+func isSegmentDeleted(ctx context.Context, term *shardTerm, encodedID []byte) (bool, error) {
 	id, err := ids.SegmentIDFromBytes(encodedID)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
 	}
-	err = current.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
+	err = term.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
 		_, err := metadata.ReadSegmentView(store, id)
 		return err
 	})

@@ -16,11 +16,11 @@ import (
 // GetShardReport implements repairpb.ReportServiceServer. It may also be called
 // in-process on the shard's leader.
 func (service *Service) GetShardReport(ctx context.Context, request *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error) {
-	current, repairQueue, err := service.getShard(request.Shard)
+	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	summary, err := service.config.Checker.GetSummary(ctx, current.shard, checker.Freshness{
+	summary, err := service.config.Checker.GetSummary(ctx, term.shard, checker.Freshness{
 		IsFresh: request.Fresh, MaxAge: time.Duration(request.MaxAgeMs) * time.Millisecond,
 	})
 	if err != nil {
@@ -28,14 +28,14 @@ func (service *Service) GetShardReport(ctx context.Context, request *repairpb.Ge
 	}
 	// The queue is read before the counters, so that the counters of an empty queue are final.
 	queued := repairQueue.GetStatus()
-	counters, err := readCounters(ctx, current.group)
+	counters, err := readCounters(ctx, term.group)
 	if err != nil {
 		return nil, err
 	}
-	traffic := current.traffic.getTotal()
+	traffic := term.traffic.getTotal()
 	report := convertSummary(summary, request)
 	if request.IncludeAccounts {
-		err := current.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+		err := term.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
 			report.Accounts.TrashBytes, err = metadata.ReadTrash(store)
 			return err
 		})

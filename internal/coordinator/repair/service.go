@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,31 +86,23 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 func (service *Service) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { service.scheduler.Run(ctx) })
-	for index := range service.terms {
-		shard := ids.ShardID(index)
-		group := service.config.Groups.GetGroup(shard.Group())
-		tasks.Go(func() {
-			group.RunWhileLeader(ctx, func(leaderContext context.Context) {
-				service.leadShard(leaderContext, shard, group)
-			})
-		})
-	}
+	replication.RunWhileShardLeader(ctx, service.config.Groups, service.leadShard)
 	tasks.Wait()
 	return nil
 }
 
 // getShard validates the shard of a request and returns its state.
 func (service *Service) getShard(shard uint32) (*shardTerm, *queue.Queue, error) {
-	if shard > math.MaxUint16 {
-		return nil, nil, fmt.Errorf("shard is %d, expected less than %d: %w", shard, len(service.terms), rpcerror.ErrInvalidArgument)
+	if _, err := replication.GetShardGroup(service.config.Groups, shard); err != nil {
+		return nil, nil, err
 	}
 	repairQueue, err := service.config.Checker.GetQueue(ids.ShardID(shard))
 	if err != nil {
 		return nil, nil, err
 	}
-	current := service.terms[shard].Load()
-	if current == nil {
+	term := service.terms[shard].Load()
+	if term == nil {
 		return nil, nil, fmt.Errorf("repair service of shard %d has not started: %w", shard, rpcerror.ErrUnavailable)
 	}
-	return current, repairQueue, nil
+	return term, repairQueue, nil
 }

@@ -58,16 +58,9 @@ func (server *Server) getSampler(shard ids.ShardID) *sampler {
 	return server.samplers[shard]
 }
 
-func (server *Server) getGroup(shard uint32) (replication.Group, error) {
-	if count := server.groups.GetShardCount(); int(shard) >= count {
-		return nil, fmt.Errorf("shard is %d, expected less than %d: %w", shard, count, rpcerror.ErrInvalidArgument)
-	}
-	return server.groups.GetGroup(ids.ShardID(shard).Group()), nil
-}
-
 // readShard calls visit with a linearizable view of shard.
 func (server *Server) readShard(ctx context.Context, shard uint32, visit func(store kv.Reader) error) error {
-	group, err := server.getGroup(shard)
+	group, err := replication.GetShardGroup(server.groups, shard)
 	if err != nil {
 		return err
 	}
@@ -210,7 +203,7 @@ func (server *Server) CheckPieces(
 func (server *Server) MarkPieces(
 	ctx context.Context, request *auditpb.MarkPiecesRequest,
 ) (*auditpb.MarkPiecesResponse, error) {
-	group, err := server.getGroup(request.Shard)
+	group, err := replication.GetShardGroup(server.groups, request.Shard)
 	if err != nil {
 		return nil, err
 	}

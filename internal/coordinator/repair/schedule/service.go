@@ -90,15 +90,15 @@ func (service *Service) getTerm() (*term, error) {
 	if err := service.groups.GetGroup(ids.ControlGroup).CheckLeader(); err != nil {
 		return nil, err
 	}
-	if current := service.term.Load(); current != nil {
-		return current, nil
+	if term := service.term.Load(); term != nil {
+		return term, nil
 	}
 	return nil, errTermInactive
 }
 
 // ReportQueue implements repairpb.ScheduleServiceServer.
 func (service *Service) ReportQueue(_ context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
-	current, err := service.getTerm()
+	term, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
@@ -111,11 +111,11 @@ func (service *Service) ReportQueue(_ context.Context, request *repairpb.ReportQ
 	for rank := range waiting {
 		waiting[rank] = ranking.Load{SegmentCount: clampCount(request.SegmentCounts[rank]), ByteCount: clampCount(request.ByteCounts[rank])}
 	}
-	current.mutex.Lock()
-	defer current.mutex.Unlock()
-	current.planner.SetHistogram(ids.ShardID(request.Shard), waiting, time.Now())
-	close(current.reported)
-	current.reported = make(chan struct{})
+	term.mutex.Lock()
+	defer term.mutex.Unlock()
+	term.planner.SetHistogram(ids.ShardID(request.Shard), waiting, time.Now())
+	close(term.reported)
+	term.reported = make(chan struct{})
 	return &repairpb.ReportQueueResponse{}, nil
 }
 
@@ -124,7 +124,7 @@ func clampCount(count uint64) int64 { return int64(min(count, math.MaxInt64>>10)
 
 // PlanBatch implements repairpb.ScheduleServiceServer.
 func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*repairpb.PlanBatchResponse, error) {
-	current, err := service.getTerm()
+	term, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
@@ -139,12 +139,12 @@ func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBat
 		bounds := getRequestBounds(ctx, request, view.Settings)
 		var assignments []Assignment
 		var backgroundDelay time.Duration
-		current.mutex.Lock()
+		term.mutex.Lock()
 		if !settings.RepairPaused.Get(view.Settings) {
-			assignments, backgroundDelay = current.background.planBatch(current.planner, limit, bounds, time.Now())
+			assignments, backgroundDelay = term.background.planBatch(term.planner, limit, bounds, time.Now())
 		}
-		reported := current.reported
-		current.mutex.Unlock()
+		reported := term.reported
+		term.mutex.Unlock()
 		for _, assignment := range assignments {
 			response.Assignments = append(response.Assignments, &repairpb.LeaseSegmentsRequest{
 				Shard: uint32(assignment.Shard), MaxRank: uint32(assignment.MaxRank),
@@ -164,7 +164,7 @@ func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBat
 		case <-viewChanged:
 		case <-timeout:
 			return response, nil
-		case <-current.ended:
+		case <-term.ended:
 			return nil, errTermInactive
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -189,11 +189,11 @@ func getRequestBounds(ctx context.Context, request *repairpb.PlanBatchRequest, v
 // LeaseBytes implements repairpb.ScheduleServiceServer.
 func (service *Service) LeaseBytes(ctx context.Context, request *repairpb.LeaseBytesRequest) (*repairpb.LeaseBytesResponse, error) {
 	receivedAt := time.Now()
-	current, err := service.getTerm()
+	term, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
-	if err := service.waitForBytes(ctx, current, clampCount(request.ByteCount)); err != nil {
+	if err := service.waitForBytes(ctx, term, clampCount(request.ByteCount)); err != nil {
 		return nil, err
 	}
 	validFor := time.Since(receivedAt) + bandwidth.LeasePeriod
@@ -206,10 +206,10 @@ func (service *Service) LeaseBytes(ctx context.Context, request *repairpb.LeaseB
 	return &repairpb.LeaseBytesResponse{ValidForUs: uint64(validFor.Microseconds())}, nil
 }
 
-func (service *Service) waitForBytes(ctx context.Context, current *term, byteCount int64) error {
+func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount int64) error {
 	select {
-	case current.leaseLock <- struct{}{}:
-		defer func() { <-current.leaseLock }()
+	case term.leaseLock <- struct{}{}:
+		defer func() { <-term.leaseLock }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -219,14 +219,14 @@ func (service *Service) waitForBytes(ctx context.Context, current *term, byteCou
 		if limit == 0 {
 			return nil
 		}
-		delay := current.allocator.TryLease(byteCount, limit, time.Now())
+		delay := term.allocator.TryLease(byteCount, limit, time.Now())
 		if delay == 0 {
 			return nil
 		}
 		select {
 		case <-time.After(delay):
 		case <-viewChanged:
-		case <-current.ended:
+		case <-term.ended:
 			return errTermInactive
 		case <-ctx.Done():
 			return ctx.Err()
