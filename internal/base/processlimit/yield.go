@@ -1,6 +1,7 @@
 package processlimit
 
 import (
+	"context"
 	"runtime/metrics"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	maxPauseFactor = 4
 	// maxPause bounds one pause, since the work before it may have been descheduled.
 	maxPause = 20 * time.Millisecond
+	// rowsPerYield is about 0.5 ms of a scan.
+	rowsPerYield = 512
 )
 
 // Yielder gives a long computation a lower priority than the other goroutines of the process.
@@ -20,6 +23,7 @@ const (
 // A Yielder is not safe for concurrent use.
 type Yielder struct {
 	isSaturated func() bool
+	rowCount    int
 	resumedAt   time.Time
 	// pauseBudget is negative after a sleep that took longer than requested.
 	pauseBudget    time.Duration
@@ -31,8 +35,19 @@ func NewYielder() *Yielder {
 	return &Yielder{isSaturated: areProcessorsSaturated, resumedAt: time.Now()}
 }
 
-// YieldProcessor pauses while goroutines wait for a processor. Call it about once per millisecond of work.
-func (yielder *Yielder) YieldProcessor() {
+// CountRow follows each row of a scan. The first of every rowsPerYield calls may pause, and returns
+// the error of ctx.
+func (yielder *Yielder) CountRow(ctx context.Context) error {
+	yielder.rowCount++
+	if yielder.rowCount%rowsPerYield != 1 {
+		return nil
+	}
+	yielder.yieldProcessor()
+	return ctx.Err()
+}
+
+// yieldProcessor pauses while goroutines wait for a processor.
+func (yielder *Yielder) yieldProcessor() {
 	pausedAt := time.Now()
 	workDuration := pausedAt.Sub(yielder.resumedAt)
 	yielder.pauseBudget = min(yielder.pauseBudget+maxPauseFactor*workDuration, maxPause)
@@ -45,7 +60,7 @@ func (yielder *Yielder) YieldProcessor() {
 	yielder.pausedDuration += pause
 }
 
-// GetPausedDuration returns the total time in YieldProcessor.
+// GetPausedDuration returns the total time of the pauses.
 func (yielder *Yielder) GetPausedDuration() time.Duration { return yielder.pausedDuration }
 
 func areProcessorsSaturated() bool {

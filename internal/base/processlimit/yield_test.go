@@ -22,7 +22,7 @@ func TestYielderPausesOnlyUnderSaturationAndWithinItsBound(t *testing.T) {
 			const stepDuration = yieldInterval / 10
 			for range workDuration / stepDuration {
 				time.Sleep(stepDuration)
-				yielder.YieldProcessor()
+				yielder.yieldProcessor()
 			}
 			if actual := yielder.GetPausedDuration(); (actual - expected).Abs() > yieldInterval {
 				t.Errorf("isSaturated=%t: pauses took %s, expected %s", isSaturated, actual, expected)
@@ -56,4 +56,22 @@ func TestSaturationFollowsTheBusyGoroutines(t *testing.T) {
 	busyLoops.Wait()
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, waitForSaturation(false))
+}
+
+func TestCountRowPausesAScanAndEndsItWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowDuration, timeout = time.Microsecond, 100 * time.Millisecond
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		yielder := NewYielder()
+		yielder.isSaturated = func() bool { return true }
+		var workDuration time.Duration
+		for workDuration < timeout && yielder.CountRow(ctx) == nil {
+			time.Sleep(rowDuration)
+			workDuration += rowDuration
+		}
+		if expected := timeout / (1 + maxPauseFactor); (workDuration - expected).Abs() > yieldInterval {
+			t.Errorf("the scan worked for %s, expected %s", workDuration, expected)
+		}
+	})
 }

@@ -22,8 +22,6 @@ const (
 	scheduleCheckInterval = 250 * time.Millisecond
 	// failureDelay follows a failed scan.
 	failureDelay = time.Second
-	// rowsPerYield is about 0.5 ms of scanning.
-	rowsPerYield = 512
 )
 
 // term is the state of one shard during one term of leadership.
@@ -203,25 +201,19 @@ func (term *term) scanShard(ctx context.Context) (*Summary, error) {
 			passes = append(passes, pass)
 		}
 	}
-	rowCount := 0
 	yielder := processlimit.NewYielder()
 	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
 		counter.observeSegment(segment)
 		for _, pass := range passes {
 			pass.ObserveSegment(segment, counter.holders.GetAliases())
 		}
-		rowCount++
-		if rowCount%rowsPerYield == 0 {
-			yielder.YieldProcessor()
-			return ctx.Err()
-		}
-		return nil
+		return yielder.CountRow(ctx)
 	})
 	if err != nil {
 		for _, pass := range passes {
 			pass.Fail(err)
 		}
-		return nil, fmt.Errorf("scan row %d: %w", rowCount, err)
+		return nil, fmt.Errorf("scan segments: %w", err)
 	}
 	for _, pass := range passes {
 		pass.Complete()

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coding/bloom"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -15,9 +16,6 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/gcpb"
 )
-
-// rowsPerCancellationCheck is a few milliseconds of scanning.
-const rowsPerCancellationCheck = 1024
 
 // buildPlan holds the parameters of one pass.
 type buildPlan struct {
@@ -78,12 +76,11 @@ func buildFilters(ctx context.Context, snapshot kv.Reader, plan buildPlan, emit 
 }
 
 func scanSegments(ctx context.Context, snapshot kv.Reader, visit func(record.View) error) error {
-	rowCount := 0
+	yielder := processlimit.NewYielder()
 	return metadata.ScanSegments(snapshot, func(segment record.View) error {
-		if rowCount%rowsPerCancellationCheck == 0 && ctx.Err() != nil {
-			return ctx.Err()
+		if err := visit(segment); err != nil {
+			return err
 		}
-		rowCount++
-		return visit(segment)
+		return yielder.CountRow(ctx)
 	})
 }

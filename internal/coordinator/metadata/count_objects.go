@@ -1,15 +1,23 @@
 package metadata
 
-import "github.com/nimbara/nimbara/internal/replication/kv"
+import (
+	"context"
+	"errors"
 
-// CountObjects visits the key of every object.
-func CountObjects(store kv.Reader) (objectCount uint64, err error) {
+	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+)
+
+// CountObjects visits the key of every object, at a lower priority than requests.
+func CountObjects(ctx context.Context, store kv.Reader) (objectCount uint64, err error) {
 	iterator, err := store.NewIterator([]byte{tableObject}, []byte{tableObject + 1})
 	if err != nil {
 		return 0, err
 	}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+	yielder := processlimit.NewYielder()
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 		objectCount++
+		err = yielder.CountRow(ctx)
 	}
-	return objectCount, iterator.Close()
+	return objectCount, errors.Join(err, iterator.Close())
 }

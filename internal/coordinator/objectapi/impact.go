@@ -47,7 +47,7 @@ func (service *inspectionService) AssessImpact(
 		isAssumed[node.GetAlias()] = true
 	}
 	isAssumedHolder := func(alias ids.NodeAlias) bool { return int(alias) < len(isAssumed) && isAssumed[alias] }
-	response.NextCursor, err = scanSegmentPage(snapshot, request.GetCursor(), func(segment record.View) bool {
+	response.NextCursor, err = scanSegmentPage(ctx, snapshot, request.GetCursor(), func(segment record.View) bool {
 		segment.ReadHolders(&holders)
 		before := assessor.AssessHolders(&holders, segment.GetFlags())
 		after := assumedAssessor.AssessHolders(&holders, segment.GetFlags())

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -68,7 +69,7 @@ func (service *inspectionService) ScanSegments(ctx context.Context, request *sha
 	return readGroup(ctx, group, func(store kv.Reader) (*shardpb.ScanSegmentsResponse, error) {
 		response := &shardpb.ScanSegmentsResponse{}
 		var err error
-		response.NextCursor, err = scanSegmentPage(store, request.GetCursor(), func(view record.View) bool {
+		response.NextCursor, err = scanSegmentPage(ctx, store, request.GetCursor(), func(view record.View) bool {
 			if (bucket == 0 || view.GetBucket() == bucket) && rand.Float64() < fraction {
 				response.Segments = append(response.Segments, exportRecord(view))
 			}
@@ -80,7 +81,10 @@ func (service *inspectionService) ScanSegments(ctx context.Context, request *sha
 
 // scanSegmentPage visits up to maxPageScannedRows segments from cursor on, while visit returns
 // true. nextCursor is empty after the last segment.
-func scanSegmentPage(store kv.Reader, cursor []byte, visit func(record.View) bool) (nextCursor []byte, err error) {
+func scanSegmentPage(
+	ctx context.Context, store kv.Reader, cursor []byte, visit func(record.View) bool,
+) (nextCursor []byte, err error) {
+	yielder := processlimit.NewYielder()
 	scannedCount := 0
 	hasRoom := true
 	err = metadata.ScanSegmentRange(store, cursor, nil, func(view record.View) error {
@@ -91,7 +95,7 @@ func scanSegmentPage(store kv.Reader, cursor []byte, visit func(record.View) boo
 		}
 		scannedCount++
 		hasRoom = visit(view)
-		return nil
+		return yielder.CountRow(ctx)
 	})
 	if errors.Is(err, errStopScan) {
 		err = nil
@@ -143,7 +147,7 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 	threshold := request.GetHealthThreshold()
 	response := &shardpb.FindAtRiskObjectsResponse{}
 	index, err := service.riskIndexes.getIndex(request, func() (riskIndex, error) {
-		return buildRiskIndex(snapshot, assessor, threshold)
+		return buildRiskIndex(ctx, snapshot, assessor, threshold)
 	})
 	if err != nil || len(index) == 0 {
 		return response, err

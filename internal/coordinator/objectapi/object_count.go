@@ -40,7 +40,7 @@ func (service *inspectionService) CountObjects(
 		}
 		defer snapshot.Close()
 		startedAt := time.Now()
-		objectCount, err := metadata.CountObjects(snapshot)
+		objectCount, err := metadata.CountObjects(context.WithoutCancel(ctx), snapshot)
 		if err != nil {
 			return nil, err
 		}

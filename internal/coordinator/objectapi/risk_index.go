@@ -2,11 +2,13 @@ package objectapi
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -27,12 +29,15 @@ type riskEntry struct {
 	health, retrievable uint8
 }
 
-func buildRiskIndex(store kv.Reader, assessor *ranking.Assessor, threshold uint32) (index riskIndex, err error) {
+func buildRiskIndex(
+	ctx context.Context, store kv.Reader, assessor *ranking.Assessor, threshold uint32,
+) (index riskIndex, err error) {
+	yielder := processlimit.NewYielder()
 	err = metadata.ScanSegments(store, func(view record.View) error {
 		if counts := assessor.AssessRecord(view).Counts; uint32(counts.Health) < threshold {
 			index = append(index, riskEntry{view.GetID(), uint8(counts.Health), uint8(counts.Retrievable)})
 		}
-		return nil
+		return yielder.CountRow(ctx)
 	})
 	return index, err
 }
