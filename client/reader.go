@@ -68,11 +68,7 @@ type Reader struct {
 
 // open reads the first window. On error the reader holds no resources.
 func (reader *Reader) open(
-	ctx context.Context,
-	client *Client,
-	bucket string,
-	target location,
-	response *metadatapb.GetObjectResponse,
+	ctx context.Context, client *Client, bucket string, target location, response *metadatapb.GetObjectResponse,
 ) (err error) {
 	// The reader outlives the call, and an HTTP server may reuse the strings' memory.
 	reader.bucket = strings.Clone(bucket)
@@ -163,10 +159,7 @@ func (reader *Reader) waitForHead() (*window, error) {
 		if err != nil {
 			return nil, err
 		}
-		head.reservation, err = reader.client.shared.downloadMemory.Reserve(
-			reader.ctx,
-			head.getPeakMemory(),
-		)
+		head.reservation, err = reader.client.shared.downloadMemory.Reserve(reader.ctx, head.getPeakMemory())
 		if err != nil {
 			return nil, err
 		}
@@ -186,9 +179,7 @@ func (reader *Reader) waitForHead() (*window, error) {
 		// A reader that stops early has then requested little more than it consumed.
 		consumedSize := reader.position - reader.Offset
 		reader.readAhead = min(
-			2*max(reader.readAhead, head.end-head.start),
-			initialReadAhead+4*consumedSize,
-			maxReadAhead,
+			2*max(reader.readAhead, head.end-head.start), initialReadAhead+4*consumedSize, maxReadAhead,
 		)
 	}
 	reader.startReadAhead()

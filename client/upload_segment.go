@@ -42,8 +42,7 @@ func (reservation pieceReservation) release() { reservation.shrink(0) }
 // storeSegment encodes staged, whose ownership it takes, puts its pieces and
 // passes their receipts to commit.
 func (upload *upload) storeSegment(
-	staged *stagedSegment,
-	commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error),
+	staged *stagedSegment, commit func(pendingWrite, *metadatapb.UploadedSegment) (pieceCount uint32, err error),
 ) error {
 	defer staged.release()
 	if err := staged.moveToMemory(upload.ctx, staged.size); err != nil {
@@ -81,9 +80,7 @@ func (upload *upload) storeSegment(
 }
 
 func (upload *upload) beginSegment(
-	ctx context.Context,
-	plaintext []byte,
-	reservation pieceReservation,
+	ctx context.Context, plaintext []byte, reservation pieceReservation,
 ) (write pendingWrite, store *transfer.Store, err error) {
 	var target location
 	client, key := upload.client, upload.request.key
@@ -185,14 +182,8 @@ func (upload *upload) explainRefusedBucket(ctx context.Context, err error) error
 		return err
 	}
 	upload.client.shared.buckets.remove(upload.request.bucket)
-	_, resolveErr := upload.client.resolveBucket(
-		ctx,
-		upload.request.bucket,
-	)
-	if errors.Is(
-		resolveErr,
-		ErrBucketNotFound,
-	) {
+	_, resolveErr := upload.client.resolveBucket(ctx, upload.request.bucket)
+	if errors.Is(resolveErr, ErrBucketNotFound) {
 		return resolveErr
 	}
 	return fmt.Errorf("%w: the bucket changed during the upload: %s", ErrUnavailable, err.Error())

@@ -39,10 +39,7 @@ type remoteSegment struct {
 
 // newRemoteSegment returns the segment of response, which must contain position.
 func (client *Client) newRemoteSegment(
-	ctx context.Context,
-	bucketID uint64,
-	response *metadatapb.GetObjectResponse,
-	position int64,
+	ctx context.Context, bucketID uint64, response *metadatapb.GetObjectResponse, position int64,
 ) (*remoteSegment, error) {
 	source, err := client.shared.engine.NewSource(ctx, client.resolveNodes, response.GetSegment())
 	if err != nil {
@@ -55,12 +52,8 @@ func (client *Client) newRemoteSegment(
 		layout:   source.Layout,
 	}
 	if !remote.contains(position) {
-		return nil, fmt.Errorf(
-			"coordinator returned %d bytes at offset %d for offset %d",
-			source.Layout.PlaintextSize,
-			remote.offset,
-			position,
-		)
+		return nil, fmt.Errorf("coordinator returned %d bytes at offset %d for offset %d",
+			source.Layout.PlaintextSize, remote.offset, position)
 	}
 	remote.source.Store(source)
 	return remote, nil
@@ -84,13 +77,8 @@ func (remote *remoteSegment) reloadRecord(ctx context.Context) error {
 		return err
 	}
 	if source.ID != id || source.Layout != remote.layout {
-		return fmt.Errorf(
-			"coordinator returned segment %s of %d bytes, expected %s of %d bytes",
-			source.ID,
-			source.Layout.PlaintextSize,
-			id,
-			remote.layout.PlaintextSize,
-		)
+		return fmt.Errorf("coordinator returned segment %s of %d bytes, expected %s of %d bytes",
+			source.ID, source.Layout.PlaintextSize, id, remote.layout.PlaintextSize)
 	}
 	source.MarkAsRetry()
 	remote.source.Store(source)
@@ -106,14 +94,8 @@ func (remote *remoteSegment) reportPieces(id ids.SegmentID, badPieces []transfer
 	}
 	request := &metadatapb.ReportPiecesRequest{BucketId: remote.bucketID, SegmentId: id[:]}
 	for _, piece := range badPieces {
-		request.PieceNumbers = append(
-			request.PieceNumbers,
-			byte(piece.Number),
-		)
-		request.Aliases = append(
-			request.Aliases,
-			piece.Alias,
-		)
+		request.PieceNumbers = append(request.PieceNumbers, byte(piece.Number))
+		request.Aliases = append(request.Aliases, piece.Alias)
 	}
 	client.shared.runInBackground("ReportPieces", func(ctx context.Context) error {
 		defer func() { <-client.shared.reportSlots }()

@@ -154,9 +154,7 @@ func (history *History) CopyTo(record *reputation.Record) {
 	record.StatusChangedAt = clustertime.Time(history.GetStatusChangedAt())
 	record.StatusReason = history.GetStatusReason()
 	record.ScrubReportCount = history.GetScrubReportCount()
-	record.ScrubWindowStart = clustertime.Time(
-		history.GetScrubWindowStart(),
-	)
+	record.ScrubWindowStart = clustertime.Time(history.GetScrubWindowStart())
 	record.Pending = nil
 	record.Failures = nil
 	for _, pending := range history.GetPendingChallenges() {

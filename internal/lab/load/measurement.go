@@ -57,10 +57,7 @@ type measurement struct {
 }
 
 func measureCluster(
-	ctx context.Context,
-	bed *testbed.Testbed,
-	options Options,
-	loop measure.ClosedLoop,
+	ctx context.Context, bed *testbed.Testbed, options Options, loop measure.ClosedLoop,
 ) (Result, error) {
 	objects, err := workload.NewObjects(testbed.Bucket, int(options.ObjectSize))
 	if err != nil {
@@ -113,9 +110,7 @@ func (run *measurement) measureAudits(ctx context.Context) (result Result, err e
 	}
 	defer audits.pool.Close()
 	result.LoopResult, err = run.loop.MeasureOperation(
-		run.bed.CPU,
-		1,
-		func() error { return audits.auditRandomStripe(ctx) },
+		run.bed.CPU, 1, func() error { return audits.auditRandomStripe(ctx) },
 	)
 	return result, err
 }
@@ -133,9 +128,7 @@ func (run *measurement) newMeteredStore() *meteredStore {
 }
 
 func (run *measurement) newOperation(
-	ctx context.Context,
-	objects *workload.Objects,
-	store workload.Store,
+	ctx context.Context, objects *workload.Objects, store workload.Store,
 ) func() error {
 	if run.options.Operation == Upload {
 		return func() error { return objects.Put(ctx, store, objects.AddKey()) }

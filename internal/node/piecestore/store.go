@@ -327,8 +327,7 @@ func (store *Store) listEntries(isSelected func(*entry) bool) []entry {
 
 func compareLocations(left, right entry) int {
 	return cmp.Or(
-		cmp.Compare(left.location.log, right.location.log),
-		cmp.Compare(left.location.offset, right.location.offset),
+		cmp.Compare(left.location.log, right.location.log), cmp.Compare(left.location.offset, right.location.offset),
 	)
 }
 

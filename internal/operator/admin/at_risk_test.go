@@ -14,8 +14,7 @@ func TestAtRiskReportCountsAllObjectsAndListsTheWorst(t *testing.T) {
 		{Account: "first", Key: "mild", Size: 2, MinHealth: 50, MinRetrievable: 50},
 	}, 2)
 	report.addObjects(
-		[]*shardpb.AtRiskObject{{Account: "second", Key: "lost\x1b[2J", Size: 4, MinHealth: 28, MinRetrievable: 28}},
-		2,
+		[]*shardpb.AtRiskObject{{Account: "second", Key: "lost\x1b[2J", Size: 4, MinHealth: 28, MinRetrievable: 28}}, 2,
 	)
 
 	expectedAccounts := []AccountRisk{{"first", RiskTotals{1, 2, 0}}, {"second", RiskTotals{2, 5, 1}}}

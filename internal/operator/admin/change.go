@@ -112,8 +112,7 @@ func (current *Fleet) PlanAssignment(members []Member, assignment Assignment, ru
 // PlanRegionRule describes Client.SetRegionRule, given the present rules. skippedCount nodes of
 // the range stay in another region, because their token or an operator named it.
 func (current *Fleet) PlanRegionRule(
-	rule RegionRule,
-	rules []RegionRule,
+	rule RegionRule, rules []RegionRule,
 ) (change *Change, skippedCount int, err error) {
 	members, err := findBySubnet(current.Members, rule.CIDR)
 	if err != nil {

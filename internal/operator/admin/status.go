@@ -186,11 +186,8 @@ func composeStatus(sources statusSources) Status {
 	status := Status{Coordinators: sources.topology.Coordinators, Alerts: []Alert{}, Objects: sources.objectCount}
 	status.addQuorumAlerts()
 	if sources.reportsErr != nil || len(sources.reports) == 0 || slices.Contains(sources.reports, nil) {
-		status.addCriticalAlert(
-			"shard_report_missing",
-			"segment health is unknown, because not every shard has reported: %v",
-			sources.reportsErr,
-		)
+		status.addCriticalAlert("shard_report_missing",
+			"segment health is unknown, because not every shard has reported: %v", sources.reportsErr)
 	} else {
 		status.addReports(sources.reports)
 		status.Repair.Waiting = sources.listWaitingSegments(status.Repair)
@@ -252,34 +249,20 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 	}
 	status.Segments, status.Repair = segments, repair
 	if segments.Unrecoverable > 0 {
-		status.addCriticalAlert(
-			"segments_unrecoverable",
-			"%d segments have fewer than %d retrievable pieces",
-			segments.Unrecoverable,
-			ids.RequiredPieces,
-		)
+		status.addCriticalAlert("segments_unrecoverable",
+			"%d segments have fewer than %d retrievable pieces", segments.Unrecoverable, ids.RequiredPieces)
 	}
 	if segments.MinHealth < ids.MinimumCommitPieces {
-		status.addCriticalAlert(
-			"segments_at_risk",
-			"the lowest segment health is %d, expected at least %d",
-			segments.MinHealth,
-			ids.MinimumCommitPieces,
-		)
+		status.addCriticalAlert("segments_at_risk",
+			"the lowest segment health is %d, expected at least %d", segments.MinHealth, ids.MinimumCommitPieces)
 	}
 	if segments.Inconsistent > 0 {
-		status.addAlert(
-			"segments_inconsistent",
-			"%d segments were coded inconsistently by their uploader and cannot be repaired",
-			segments.Inconsistent,
-		)
+		status.addAlert("segments_inconsistent",
+			"%d segments were coded inconsistently by their uploader and cannot be repaired", segments.Inconsistent)
 	}
 	if repair.Deferred > 0 {
-		status.addAlert(
-			"repair_deferred",
-			"%d segments cannot be repaired now, for lack of sources or of eligible nodes",
-			repair.Deferred,
-		)
+		status.addAlert("repair_deferred",
+			"%d segments cannot be repaired now, for lack of sources or of eligible nodes", repair.Deferred)
 	}
 }
 

@@ -76,11 +76,8 @@ func (reader PieceReader) ReadPiece(
 		remainingTime += time.Duration(int64(byteCount) * int64(time.Second) / challenge.MinimumBytesPerSecond)
 		answer := reader.readRange(ctx, read, stripes, remainingTime)
 		if answer.outcome == transfer.OutcomeLocal {
-			return nil, fmt.Errorf(
-				"piece challenge of node %d: %w",
-				challenge.Alias,
-				cmp.Or(ctx.Err(), piecerpc.ErrLocal),
-			)
+			return nil, fmt.Errorf("piece challenge of node %d: %w",
+				challenge.Alias, cmp.Or(ctx.Err(), piecerpc.ErrLocal))
 		}
 		if answer.outcome != transfer.OutcomeOK {
 			result.IsRefused = answer.isRefused

@@ -160,11 +160,8 @@ func (call *call) verifyReceipts() {
 	rejectReceipt := func(index int) {
 		if request := &call.requests[index]; request.outcome == OutcomeOK {
 			request.setVerificationError(
-				fmt.Errorf(
-					"node at %s returned an invalid receipt for piece %d",
-					call.node.Address,
-					request.write.Number,
-				),
+				fmt.Errorf("node at %s returned an invalid receipt for piece %d",
+					call.node.Address, request.write.Number),
 			)
 		}
 	}

@@ -192,12 +192,8 @@ func checkRanges(t *testing.T, read *transfer.Read) {
 		tree.Reset(read.Segment.Root)
 		err := tree.AddPieceRoot(actual.Number, actual.PieceRoot, actual.Path)
 		if err != nil || isSeen[actual.Number] || !bytes.Equal(actual.Data, expected.Data[offset:][:length]) {
-			t.Errorf(
-				"stripes %v of piece %d are wrong or repeated, with path error %v",
-				read.Stripes,
-				actual.Number,
-				err,
-			)
+			t.Errorf("stripes %v of piece %d are wrong or repeated, with path error %v",
+				read.Stripes, actual.Number, err)
 		}
 		isSeen[actual.Number] = true
 	}
@@ -205,10 +201,7 @@ func checkRanges(t *testing.T, read *transfer.Read) {
 
 // timeReads returns the duration of reads, which must all complete.
 func timeReads(
-	t *testing.T,
-	scheduler *transfer.Scheduler,
-	config transfer.SessionConfig,
-	reads ...*transfer.Read,
+	t *testing.T, scheduler *transfer.Scheduler, config transfer.SessionConfig, reads ...*transfer.Read,
 ) time.Duration {
 	t.Helper()
 	startedAt := time.Now()
@@ -216,12 +209,8 @@ func timeReads(
 	defer session.Close()
 	session.AddReads(reads...)
 	if completeCount := waitForReads(t, session, len(reads)); completeCount != len(reads) {
-		t.Errorf(
-			"%d reads are complete, expected %d; failures of the first: %v",
-			completeCount,
-			len(reads),
-			reads[0].Failures,
-		)
+		t.Errorf("%d reads are complete, expected %d; failures of the first: %v",
+			completeCount, len(reads), reads[0].Failures)
 	}
 	return time.Since(startedAt)
 }
@@ -247,13 +236,8 @@ func requireOutcome(t *testing.T, writes []*transfer.Write, expected transfer.Ou
 	t.Helper()
 	for _, write := range writes {
 		if write.Outcome != expected {
-			t.Fatalf(
-				"write of piece %d has outcome %d and error %v, expected %d",
-				write.Number,
-				write.Outcome,
-				write.Err,
-				expected,
-			)
+			t.Fatalf("write of piece %d has outcome %d and error %v, expected %d",
+				write.Number, write.Outcome, write.Err, expected)
 		}
 	}
 }

@@ -17,13 +17,9 @@ const (
 
 func newCandidate(tier Tier, completion time.Duration, holderIndex int) candidate {
 	microseconds := min(max(completion.Microseconds(), 0), maxCandidateMicroseconds)
-	return candidate(
-		tier,
-	)<<candidateTierShift | candidate(
-		microseconds,
-	)<<candidateCompletionShift | candidate(
-		holderIndex,
-	)
+	return candidate(tier)<<candidateTierShift |
+		candidate(microseconds)<<candidateCompletionShift |
+		candidate(holderIndex)
 }
 
 func (candidate candidate) getTier() Tier { return Tier(candidate >> candidateTierShift) }

@@ -149,12 +149,8 @@ func (session *Session) AddReads(reads ...*Read) {
 	for _, read := range reads {
 		if err := read.Segment.Geometry.ValidateRange(read.Stripes); err != nil || len(read.Holders) > ids.TotalPieces {
 			panic(
-				fmt.Sprintf(
-					"read of segment %s with %d holders is invalid: %v",
-					read.Segment.ID,
-					len(read.Holders),
-					err,
-				),
+				fmt.Sprintf("read of segment %s with %d holders is invalid: %v",
+					read.Segment.ID, len(read.Holders), err),
 			)
 		}
 		_, read.rangeSize = read.Segment.Geometry.GetByteRange(read.Stripes)

@@ -133,10 +133,7 @@ func TestManyProcessesShareSlowLinks(t *testing.T) {
 					}
 					time.Sleep(2 * time.Second)
 					auditDuration := timeReads(
-						t,
-						cluster.newScheduler(nil),
-						foreground,
-						stored.newShareRead(cluster.holders[1]),
+						t, cluster.newScheduler(nil), foreground, stored.newShareRead(cluster.holders[1]),
 					)
 					checkAtMost(t, "an audit with its dial", auditDuration, 2*time.Second)
 					readers.Wait()
@@ -170,10 +167,7 @@ func TestSilentlyDroppedConnectionIsReplaced(t *testing.T) {
 		timeReads(t, scheduler, foreground, stored.newShareRead(cluster.holders[0]))
 		cluster.links[0].epoch.Add(1)
 		checkAtMost(
-			t,
-			"the read",
-			timeReads(t, scheduler, foreground, stored.newShareRead(cluster.holders[0])),
-			3*time.Second,
+			t, "the read", timeReads(t, scheduler, foreground, stored.newShareRead(cluster.holders[0])), 3*time.Second,
 		)
 	})
 }
@@ -223,12 +217,8 @@ func TestNodeObeysItsSendLimitAndBusyReadsAreRetried(t *testing.T) {
 		rangeCount := processCount * len(stored.newReads(nil, 1))
 		if int(sums.OtherBytes) != totalSize || sums.BusyCount == 0 ||
 			int(sums.ServedCount+sums.BusyCount) != rangeCount {
-			t.Errorf(
-				"the recorder has %v, expected %d bytes and %d first attempts, some busy",
-				sums,
-				totalSize,
-				rangeCount,
-			)
+			t.Errorf("the recorder has %v, expected %d bytes and %d first attempts, some busy",
+				sums, totalSize, rangeCount)
 		}
 	})
 }
@@ -268,9 +258,7 @@ func TestReadsSurviveRandomFaultsAndCancellations(t *testing.T) {
 				var readers sync.WaitGroup
 				for range 40 {
 					cluster.setBehavior(
-						random.IntN(faultyCount),
-						1,
-						piecetest.Behavior(random.IntN(int(piecetest.Missing)+1)),
+						random.IntN(faultyCount), 1, piecetest.Behavior(random.IntN(int(piecetest.Missing)+1)),
 					)
 					cluster.links[random.IntN(faultyCount)].epoch.Add(random.Int64N(2))
 					cluster.links[random.IntN(nodeCount)].setRate(megabit << random.IntN(8))

@@ -45,11 +45,7 @@ func (engine *Engine) NewSource(ctx context.Context, resolve Resolver, record *m
 		int(record.GetPieceSize()) != source.Layout.PieceLength {
 		return nil, fmt.Errorf(
 			"segment %s has share size %d and piece size %d, expected %d and %d: the format is not supported",
-			id,
-			record.GetShareSize(),
-			record.GetPieceSize(),
-			source.Layout.ShareSize,
-			source.Layout.PieceLength,
+			id, record.GetShareSize(), record.GetPieceSize(), source.Layout.ShareSize, source.Layout.PieceLength,
 		)
 	}
 	if source.holders, err = engine.parseOrders(ctx, resolve, order.ActionGet, id, record.GetOrders()); err != nil {
@@ -65,12 +61,8 @@ func (engine *Engine) NewSource(ctx context.Context, resolve Resolver, record *m
 
 func (source *Source) setTiers(statuses []byte) error {
 	if len(statuses) != len(source.holders) {
-		return fmt.Errorf(
-			"segment %s has %d holder statuses, expected %d",
-			source.ID,
-			len(statuses),
-			len(source.holders),
-		)
+		return fmt.Errorf("segment %s has %d holder statuses, expected %d",
+			source.ID, len(statuses), len(source.holders))
 	}
 	for index, status := range statuses {
 		holder := &source.holders[index]
@@ -108,8 +100,7 @@ func (source *Source) takeBadPieces(failures []Failure) (badPieces []BadPiece) {
 		isBad := failure.Outcome == OutcomeMissing || failure.Outcome == OutcomeCorrupt
 		if isBad && !source.isReported[failure.Holder.Number].Swap(true) {
 			badPieces = append(
-				badPieces,
-				BadPiece{Number: failure.Holder.Number, Alias: uint32(failure.Holder.Node.Alias)},
+				badPieces, BadPiece{Number: failure.Holder.Number, Alias: uint32(failure.Holder.Node.Alias)},
 			)
 		}
 	}

@@ -33,10 +33,7 @@ func FuzzNewSource(f *testing.F) {
 	layout, err := segment.NewLayout(1000)
 	testcheck.RequireNoError(f, err)
 	valid := &metadatapb.Segment{
-		SegmentId: make(
-			[]byte,
-			len(ids.SegmentID{}),
-		),
+		SegmentId:      make([]byte, len(ids.SegmentID{})),
 		Root:           make([]byte, len(ids.Hash{})),
 		SegmentKey:     make([]byte, segment.KeySize),
 		Size:           uint32(layout.PlaintextSize),
@@ -67,12 +64,8 @@ func FuzzNewSource(f *testing.F) {
 		for _, holder := range source.holders {
 			number := holder.Order.Piece.Number
 			if number >= ids.TotalPieces || slices.Contains(numbers, number) {
-				t.Fatalf(
-					"piece number %d follows %v, expected distinct numbers below %d",
-					number,
-					numbers,
-					ids.TotalPieces,
-				)
+				t.Fatalf("piece number %d follows %v, expected distinct numbers below %d",
+					number, numbers, ids.TotalPieces)
 			}
 			numbers = append(numbers, number)
 		}

@@ -144,8 +144,7 @@ func (store *Store) Send(ctx context.Context) (*metadatapb.UploadedSegment, erro
 	store.quorum = min(max(quorumPieces, sufficientCount), len(targets))
 	if pieceCount, _ := ctx.Value(pieceCountKey{}).(int); pieceCount > 0 {
 		rand.Shuffle(
-			len(targets),
-			func(left, right int) { targets[left], targets[right] = targets[right], targets[left] },
+			len(targets), func(left, right int) { targets[left], targets[right] = targets[right], targets[left] },
 		)
 		store.quorum = min(pieceCount, len(targets))
 		targets = targets[:store.quorum]
@@ -209,8 +208,7 @@ func (store *Store) waitForQuorum(ctx context.Context) bool {
 		case <-ctx.Done():
 			store.lastFailure = fmt.Errorf(
 				"%d puts were unfinished after %s: this machine's link or the nodes are too slow",
-				store.countPieces((*pieceProgress).isPending),
-				time.Since(store.startedAt).Round(time.Millisecond),
+				store.countPieces((*pieceProgress).isPending), time.Since(store.startedAt).Round(time.Millisecond),
 			)
 			return false
 		}

@@ -29,10 +29,7 @@ func TestEveryWriteSucceedsOverASlowUplink(t *testing.T) {
 				runWrites(t, scheduler, writes)
 				requireOutcome(t, writes, transfer.OutcomeOK)
 				checkAtMost(
-					t,
-					"the duration",
-					time.Since(startedAt),
-					getLinkTime(80*created.Geometry.PieceLength, rate)*11/10,
+					t, "the duration", time.Since(startedAt), getLinkTime(80*created.Geometry.PieceLength, rate)*11/10,
 				)
 			})
 		})
@@ -54,13 +51,8 @@ func TestOnlySilentTargetsStraggle(t *testing.T) {
 		requireOutcome(t, writes[1:2], transfer.OutcomeCorrupt)
 		requireOutcome(t, writes[2:3], transfer.OutcomeRejected)
 		requireOutcome(t, writes[3:], transfer.OutcomeOK)
-		actual := slices.Sorted(
-			slices.Values(scheduler.ListFailingNodes()),
-		)
-		if !slices.Equal(
-			actual,
-			[]ids.NodeAlias{1, 2, 3},
-		) {
+		actual := slices.Sorted(slices.Values(scheduler.ListFailingNodes()))
+		if !slices.Equal(actual, []ids.NodeAlias{1, 2, 3}) {
 			t.Errorf("the failing nodes are %v, expected 1, 2 and 3", actual)
 		}
 		time.Sleep(10 * time.Second)
@@ -110,12 +102,8 @@ func TestSmallPiecesShareCalls(t *testing.T) {
 		checkAtMost(t, "the get calls", int(callCount.Load()), 2*nodeCount)
 		expectedSize := uint64(2 * segmentCount * reads[0].Segment.Geometry.PieceLength)
 		if traffic.Load() != expectedSize || admittedSize.Load() != expectedSize {
-			t.Errorf(
-				"traffic is %d and %d bytes were admitted, expected %d",
-				traffic.Load(),
-				admittedSize.Load(),
-				expectedSize,
-			)
+			t.Errorf("traffic is %d and %d bytes were admitted, expected %d",
+				traffic.Load(), admittedSize.Load(), expectedSize)
 		}
 	})
 }

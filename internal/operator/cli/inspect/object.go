@@ -115,9 +115,7 @@ func newSegmentReport(
 	for number, slot := range segment.Slots {
 		if node := nodes.GetNode(slot.Alias); node != nil {
 			report.Pieces = append(report.Pieces, pieceReport{
-				Number: ids.PieceNumber(
-					number,
-				),
+				Number: ids.PieceNumber(number),
 				NodeID: node.ID,
 				Lost:   slot.Lost,
 				State:  node.Facts.Summarize(),
@@ -131,13 +129,8 @@ func newSegmentReport(
 func formatObject(report objectReport) []string {
 	lines := []string{fmt.Sprintf("%d bytes in %d segments", report.Size, len(report.Segments))}
 	for _, segment := range report.Segments {
-		summary := fmt.Sprintf(
-			"segment %s: %d bytes, health %d, retrievable %d",
-			segment.ID,
-			segment.Size,
-			segment.Health,
-			segment.Retrievable,
-		)
+		summary := fmt.Sprintf("segment %s: %d bytes, health %d, retrievable %d",
+			segment.ID, segment.Size, segment.Health, segment.Retrievable)
 		if segment.Inconsistent {
 			summary += ", inconsistently coded by its uploader"
 		}

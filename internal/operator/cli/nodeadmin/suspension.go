@@ -53,9 +53,7 @@ func bindSuspension(command *cobra.Command, suspends bool) *cobra.Command {
 
 // setSuspensions continues after a failure, so that one node cannot block the others.
 func (selected selection) setSuspensions(
-	ctx context.Context,
-	suspends bool,
-	reason string,
+	ctx context.Context, suspends bool, reason string,
 ) (adminaction.Output, error) {
 	verb := "Reinstated"
 	members := selected.fleet.PlanReinstatement(selected.members).Members

@@ -222,14 +222,7 @@ func (node *Node) putItem(item *piecerpc.PutItem, behavior Behavior) piecerpc.Pu
 		return piecerpc.PutResult{Status: piecerpc.StatusInvalidOrder}
 	}
 	geometry := merkle.Geometry{PieceLength: len(item.Data), ShareSize: int(item.ShareSize)}
-	_, err := merkle.VerifyPiece(
-		nil,
-		item.Root,
-		geometry,
-		item.Order.Piece.Number,
-		item.Data,
-		item.Path,
-	)
+	_, err := merkle.VerifyPiece(nil, item.Root, geometry, item.Order.Piece.Number, item.Data, item.Path)
 	if err != nil {
 		return piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
 	}
