@@ -56,6 +56,13 @@ func (change *Change) ensureRegion(name string) uint32 {
 	return state.counters.LastRegionId
 }
 
+// NewRegionMatcher returns the function that gives the region of an address under rules, whose
+// CIDRs must be valid.
+func NewRegionMatcher(rules []*controlpb.RegionRule) func(netip.Addr) string {
+	regionByPrefix := parseRegionRules(rules)
+	return func(address netip.Addr) string { return matchRegion(regionByPrefix, address) }
+}
+
 func parseRegionRules(rules []*controlpb.RegionRule) map[netip.Prefix]string {
 	regionByPrefix := make(map[netip.Prefix]string, len(rules))
 	for _, rule := range rules {

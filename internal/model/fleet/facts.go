@@ -37,9 +37,16 @@ const (
 	// PayProtected holds, with Unserving, if most nodes failed together. The cause may then
 	// be the cluster's, so the node loses health but not pay.
 	PayProtected
+	// OfflineBeyondRetention holds, with Offline, after repair.slot_retention.
+	OfflineBeyondRetention
+	// OfflineBeyondBackgroundGrace holds, with Offline, after repair.background_grace. It has the last bit.
+	OfflineBeyondBackgroundGrace
 )
 
 const (
+	// OfflineBeyondEveryGrace is the facts of a long outage. A node's return clears them.
+	OfflineBeyondEveryGrace = Offline | OfflineBeyondGrace | OfflineBeyondBackgroundGrace | OfflineBeyondRetention
+
 	finalFacts     = Disqualified | Exited
 	unhealthyFacts = ContainmentOverdue | Unserving | Offline | Exiting | Suspended | finalFacts
 )
@@ -66,7 +73,22 @@ func (facts Facts) IsWithinGrace() bool {
 	return facts&(unhealthyFacts|OfflineBeyondGrace) == Offline
 }
 
-// IsReachable reports whether the node's pieces count as retrievable.
+// IsRetrievable reports whether a read of the node's pieces is expected to succeed: the
+// node is healthy, or unhealthy only because it is exiting.
+func (facts Facts) IsRetrievable() bool { return (facts &^ Exiting).IsHealthy() }
+
+// IsOnlyOffline reports whether the node is offline, and is healthy if it returns.
+func (facts Facts) IsOnlyOffline() bool {
+	return facts.HasAny(Offline) && (facts &^ Offline).IsHealthy()
+}
+
+// IsWithinBackgroundGrace reports whether the node is unhealthy only because of an outage
+// shorter than repair.background_grace or repair.offline_grace.
+func (facts Facts) IsWithinBackgroundGrace() bool {
+	return facts.IsWithinGrace() || (facts.IsOnlyOffline() && !facts.HasAny(OfflineBeyondBackgroundGrace))
+}
+
+// IsReachable reports whether the node is online, whatever its other facts.
 func (facts Facts) IsReachable() bool { return !facts.HasAny(Offline) }
 
 // IsPaid reports whether the node earns for its pieces.
@@ -75,44 +97,4 @@ func (facts Facts) IsPaid() bool {
 		facts &^= Unserving
 	}
 	return !facts.HasAny(unhealthyFacts &^ Exiting)
-}
-
-// State is the one-word summary of Facts that operators see.
-type State string
-
-// The states, from least to most restrictive.
-const (
-	StateOnline       State = "online"
-	StateContained    State = "contained"
-	StateOffline      State = "offline"
-	StateExiting      State = "exiting"
-	StateSuspended    State = "suspended"
-	StateDisqualified State = "disqualified"
-	StateExited       State = "exited"
-)
-
-// States lists every State, from least to most restrictive.
-var States = []State{
-	StateOnline, StateContained, StateOffline, StateExiting,
-	StateSuspended, StateDisqualified, StateExited,
-}
-
-// Summarize returns the most restrictive state that facts imply.
-func (facts Facts) Summarize() State {
-	switch {
-	case facts.HasAny(Exited):
-		return StateExited
-	case facts.HasAny(Disqualified):
-		return StateDisqualified
-	case facts.HasAny(Suspended):
-		return StateSuspended
-	case facts.HasAny(Exiting):
-		return StateExiting
-	case facts.HasAny(Offline):
-		return StateOffline
-	case facts.HasAny(Contained | Unserving):
-		return StateContained
-	default:
-		return StateOnline
-	}
 }
