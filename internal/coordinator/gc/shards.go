@@ -89,7 +89,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 // FetchFilters implements nodepb.FilterServiceServer. A node whose filters are
 // withheld gets an empty stream, and asks again at its poll interval.
 func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream grpc.ServerStreamingServer[nodepb.Filter]) error {
-	// A replica that is recovering does not know which nodes exist or owe an audit.
+	// A replica that is recovering does not know which nodes exist or have a pending challenge.
 	if err := service.config.Groups.GetGroup(ids.ControlGroup).CheckCurrent(); err != nil {
 		return err
 	}

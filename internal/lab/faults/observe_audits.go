@@ -78,14 +78,14 @@ func (observer *auditObserver) checkClosedChallenges(name string, before, after 
 	passCount := after.GetCounters().GetPassed() - min(after.GetCounters().GetPassed(), before.GetCounters().GetPassed())
 	for _, entry := range before.GetHistory().GetPendingChallenges() {
 		challenge := entry.GetChallenge()
-		isOwed := slices.ContainsFunc(after.GetHistory().GetPendingChallenges(), func(other *auditpb.PendingChallenge) bool {
+		isStillPending := slices.ContainsFunc(after.GetHistory().GetPendingChallenges(), func(other *auditpb.PendingChallenge) bool {
 			return other.GetChallenge().GetId() == challenge.GetId()
 		})
 		hasFailed := slices.ContainsFunc(after.GetHistory().GetFailures(), func(failure *auditpb.Failure) bool {
 			return getPieceID(failure.GetChallenge()) == getPieceID(challenge)
 		})
 		switch {
-		case isOwed:
+		case isStillPending:
 		case hasFailed:
 			observer.run.report.countCases(CheckChallengeKept, 1)
 		case passCount > 0:

@@ -39,7 +39,7 @@ const (
 	CheckExit Check = "exit_after_replacement"
 	// CheckChallengeKept requires that a pending challenge closes only as a failure, or with a share
 	// in the node's trace. It does not cover a challenge that never became pending.
-	CheckChallengeKept Check = "debt_kept"
+	CheckChallengeKept Check = "challenge_kept"
 	// CheckHonestNode requires that no honest node has a failed audit or a verdict.
 	CheckHonestNode Check = "honest_node"
 	// CheckCheaterCaught requires that the node that serves only audits or retries is unserving, or

@@ -66,9 +66,9 @@ func loadSession(path string) (*session, error) {
 }
 
 // applyReply returns the session that follows from reply.
-func (current *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) {
+func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) {
 	next := &session{
-		CoordinatorAddresses: current.CoordinatorAddresses,
+		CoordinatorAddresses: s.CoordinatorAddresses,
 		OfflineTimeout:       selectInterval(reply.GetOfflineTimeoutNanos(), defaultOfflineTimeout),
 		ControlTime:          clustertime.Time(reply.GetControlTime()),
 		receivedAt:           time.Now(),
@@ -99,35 +99,35 @@ func selectInterval(nanos int64, defaultInterval time.Duration) time.Duration {
 }
 
 // hasSameSettings compares the saved fields other than ControlTime.
-func (current *session) hasSameSettings(other *session) bool {
-	return slices.Equal(current.OrderKeys, other.OrderKeys) && current.OfflineTimeout == other.OfflineTimeout &&
-		slices.Equal(current.CoordinatorAddresses, other.CoordinatorAddresses) && current.Incarnation == other.Incarnation
+func (s *session) hasSameSettings(other *session) bool {
+	return slices.Equal(s.OrderKeys, other.OrderKeys) && s.OfflineTimeout == other.OfflineTimeout &&
+		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation
 }
 
 // checkOrder returns StatusOK for a valid order.
-func (current *session) checkOrder(request *order.Order, action order.Action) piecerpc.Status {
-	key, status := current.findKey(request.KeyVersion)
+func (s *session) checkOrder(request *order.Order, action order.Action) piecerpc.Status {
+	key, status := s.findKey(request.KeyVersion)
 	if key == nil {
 		return status
 	}
-	return classifyOrderError(key.CheckOrder(request, action, current.getControlTime()))
+	return classifyOrderError(key.CheckOrder(request, action, s.getControlTime()))
 }
 
 // findKey returns the key of version, or nil and the status of an order that names it.
-func (current *session) findKey(version uint16) (*order.Key, piecerpc.Status) {
-	index := slices.IndexFunc(current.OrderKeys, func(key orderKey) bool { return key.Version == version })
+func (s *session) findKey(version uint16) (*order.Key, piecerpc.Status) {
+	index := slices.IndexFunc(s.OrderKeys, func(key orderKey) bool { return key.Version == version })
 	if index >= 0 {
-		return &current.OrderKeys[index].Key, piecerpc.StatusOK
+		return &s.OrderKeys[index].Key, piecerpc.StatusOK
 	}
 	// The next heartbeat may bring the key, so the order is not known to be invalid.
-	if len(current.OrderKeys) == 0 || int16(version-current.OrderKeys[0].Version) > 0 {
+	if len(s.OrderKeys) == 0 || int16(version-s.OrderKeys[0].Version) > 0 {
 		return nil, piecerpc.StatusUnavailable
 	}
 	return nil, piecerpc.StatusInvalidOrder
 }
 
-func (current *session) getControlTime() clustertime.Time {
-	return current.ControlTime.Add(time.Since(current.receivedAt))
+func (s *session) getControlTime() clustertime.Time {
+	return s.ControlTime.Add(time.Since(s.receivedAt))
 }
 
 func classifyOrderError(err error) piecerpc.Status {

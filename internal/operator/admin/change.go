@@ -29,8 +29,8 @@ type Change struct {
 	hazards []string
 }
 
-func (current *Fleet) planFactChange(action string, members []Member, addedFacts fleet.Facts) *Change {
-	change := &Change{Action: action, Members: members, fleet: current, assumption: &shardpb.Assumption{}}
+func (snapshot *Fleet) planFactChange(action string, members []Member, addedFacts fleet.Facts) *Change {
+	change := &Change{Action: action, Members: members, fleet: snapshot, assumption: &shardpb.Assumption{}}
 	for _, member := range members {
 		change.assumption.Nodes = append(change.assumption.Nodes,
 			&shardpb.NodeAssumption{Alias: uint32(member.Alias), AddedFacts: uint32(addedFacts)})
@@ -42,21 +42,21 @@ func (change *Change) addHazard(format string, arguments ...any) {
 	change.hazards = append(change.hazards, fmt.Sprintf(format, arguments...))
 }
 
-func (current *Fleet) countActiveNodes() int { return len(listActiveWithout(current.Members, 0)) }
+func (snapshot *Fleet) countActiveNodes() int { return len(listActiveWithout(snapshot.Members, 0)) }
 
 // PlanLoss assumes that members stay offline beyond every grace period.
-func (current *Fleet) PlanLoss(members []Member) *Change {
-	return current.planFactChange("lose", listActiveWithout(members, 0), fleet.OfflineBeyondEveryGrace)
+func (snapshot *Fleet) PlanLoss(members []Member) *Change {
+	return snapshot.planFactChange("lose", listActiveWithout(members, 0), fleet.OfflineBeyondEveryGrace)
 }
 
 // PlanMaintenance assumes that members go offline, and that no grace period ends.
-func (current *Fleet) PlanMaintenance(members []Member) *Change {
-	return current.planFactChange("allow an outage of", listActiveWithout(members, 0), fleet.Offline)
+func (snapshot *Fleet) PlanMaintenance(members []Member) *Change {
+	return snapshot.planFactChange("allow an outage of", listActiveWithout(members, 0), fleet.Offline)
 }
 
 // PlanDrain describes Client.DrainNodes.
-func (current *Fleet) PlanDrain(members []Member) *Change {
-	change := current.planFactChange("drain", listActiveWithout(members, fleet.Exiting), fleet.Exiting)
+func (snapshot *Fleet) PlanDrain(members []Member) *Change {
+	change := snapshot.planFactChange("drain", listActiveWithout(members, fleet.Exiting), fleet.Exiting)
 	if len(change.Members) > 0 {
 		change.addHazard("an exit cannot be canceled")
 	}
@@ -64,8 +64,8 @@ func (current *Fleet) PlanDrain(members []Member) *Change {
 }
 
 // PlanRetirement describes Client.RetireNodes for those of members that are offline.
-func (current *Fleet) PlanRetirement(members []Member) *Change {
-	change := current.planFactChange("retire", listActiveWith(members, fleet.Offline), fleet.Disqualified)
+func (snapshot *Fleet) PlanRetirement(members []Member) *Change {
+	change := snapshot.planFactChange("retire", listActiveWith(members, fleet.Offline), fleet.Disqualified)
 	if len(change.Members) > 0 {
 		change.addHazard("a retired node is disqualified")
 	}
@@ -73,10 +73,10 @@ func (current *Fleet) PlanRetirement(members []Member) *Change {
 }
 
 // PlanSuspension describes Client.SetNodeSuspension for each of members.
-func (current *Fleet) PlanSuspension(members []Member) *Change {
-	change := current.planFactChange("suspend", listActiveWithout(members, fleet.Suspended), fleet.Suspended)
-	suspendedCount := len(change.Members) + len(listActiveWith(current.Members, fleet.Suspended))
-	limit := max(1, current.countActiveNodes()*massSuspensionPercent/100)
+func (snapshot *Fleet) PlanSuspension(members []Member) *Change {
+	change := snapshot.planFactChange("suspend", listActiveWithout(members, fleet.Suspended), fleet.Suspended)
+	suspendedCount := len(change.Members) + len(listActiveWith(snapshot.Members, fleet.Suspended))
+	limit := max(1, snapshot.countActiveNodes()*massSuspensionPercent/100)
 	if len(change.Members) > 0 && suspendedCount > limit {
 		change.addHazard("%d nodes would be suspended in all, which is over %d%%", suspendedCount, massSuspensionPercent)
 	}
@@ -85,8 +85,8 @@ func (current *Fleet) PlanSuspension(members []Member) *Change {
 
 // PlanReinstatement describes the end of the members' suspensions and disqualifications. It
 // assumes no gain of health, since a disqualified node must first prove its pieces.
-func (current *Fleet) PlanReinstatement(members []Member) *Change {
-	change := current.planFactChange("reinstate", nil, 0)
+func (snapshot *Fleet) PlanReinstatement(members []Member) *Change {
+	change := snapshot.planFactChange("reinstate", nil, 0)
 	change.Members = FilterMembers(members, func(member Member) bool {
 		return member.Facts.HasAny(fleet.Suspended | fleet.Disqualified)
 	})
@@ -94,9 +94,9 @@ func (current *Fleet) PlanReinstatement(members []Member) *Change {
 }
 
 // PlanAssignment describes Client.AssignNodes under the CIDR map rules.
-func (current *Fleet) PlanAssignment(members []Member, assignment Assignment, rules []RegionRule) *Change {
+func (snapshot *Fleet) PlanAssignment(members []Member, assignment Assignment, rules []RegionRule) *Change {
 	matchRegion := newRegionMatcher(rules)
-	return current.planDomainChange(members, func(member *Member) {
+	return snapshot.planDomainChange(members, func(member *Member) {
 		if assignment.Owner != nil {
 			member.Owner = *assignment.Owner
 		}
@@ -111,10 +111,10 @@ func (current *Fleet) PlanAssignment(members []Member, assignment Assignment, ru
 
 // PlanRegionRule describes Client.SetRegionRule, given the present rules. skippedCount nodes of
 // the range stay in another region, because their token or an operator named it.
-func (current *Fleet) PlanRegionRule(
+func (snapshot *Fleet) PlanRegionRule(
 	rule RegionRule, rules []RegionRule,
 ) (change *Change, skippedCount int, err error) {
-	members, err := findBySubnet(current.Members, rule.CIDR)
+	members, err := findBySubnet(snapshot.Members, rule.CIDR)
 	if err != nil {
 		return nil, 0, fmt.Errorf("CIDR is %.80q, %w", rule.CIDR, err)
 	}
@@ -124,7 +124,7 @@ func (current *Fleet) PlanRegionRule(
 		rules = append(rules, rule)
 	}
 	matchRegion := newRegionMatcher(rules)
-	change = current.planDomainChange(members, func(member *Member) {
+	change = snapshot.planDomainChange(members, func(member *Member) {
 		region := matchRegion(member.ObservedIP)
 		if !member.RegionPinned {
 			member.Region = region
@@ -144,9 +144,9 @@ func newRegionMatcher(rules []RegionRule) func(netip.Addr) string {
 }
 
 // planDomainChange lets updateMember set the Region and the Owner of a copy of each member.
-func (current *Fleet) planDomainChange(members []Member, updateMember func(*Member)) *Change {
-	change := current.planFactChange("reassign", nil, 0)
-	regionIDs := maps.Clone(current.regionIDs)
+func (snapshot *Fleet) planDomainChange(members []Member, updateMember func(*Member)) *Change {
+	change := snapshot.planFactChange("reassign", nil, 0)
+	regionIDs := maps.Clone(snapshot.regionIDs)
 	for _, member := range listActiveWithout(members, 0) {
 		updated := member
 		updateMember(&updated)

@@ -16,21 +16,21 @@ const maxOutdatedPercent = 10
 
 // PlanSettings describes Client.SetSettings. Its Members are the nodes that a shortened
 // deadline can disqualify within reactionTime.
-func (current *Fleet) PlanSettings(overrides map[string]string) (*Change, error) {
-	values, err := current.view.Settings.WithOverrides(overrides)
+func (snapshot *Fleet) PlanSettings(overrides map[string]string) (*Change, error) {
+	values, err := snapshot.view.Settings.WithOverrides(overrides)
 	if err != nil {
 		return nil, err
 	}
 	expiresSoon := func(deadline settings.Setting[time.Duration], elapsed time.Duration) bool {
-		return deadline.Get(values) < deadline.Get(current.view.Settings) && deadline.Get(values)-elapsed < reactionTime
+		return deadline.Get(values) < deadline.Get(snapshot.view.Settings) && deadline.Get(values)-elapsed < reactionTime
 	}
-	members := FilterMembers(listActiveWithout(current.Members, 0), func(member Member) bool {
-		outageDuration := max(current.controlTime.Sub(member.offlineSince), 0)
+	members := FilterMembers(listActiveWithout(snapshot.Members, 0), func(member Member) bool {
+		outageDuration := max(snapshot.controlTime.Sub(member.offlineSince), 0)
 		return (member.Facts.HasAny(fleet.Offline) && expiresSoon(settings.NodeOfflineDisqualifyAfter, outageDuration)) ||
 			(member.Facts.HasAny(fleet.Suspended) && expiresSoon(settings.ReputationDisqualifyDelay, 0)) ||
 			(member.Facts.HasAny(fleet.Contained) && expiresSoon(settings.ContainmentDeadline, 0))
 	})
-	change := current.planFactChange("allow the disqualification of", members, fleet.Disqualified)
+	change := snapshot.planFactChange("allow the disqualification of", members, fleet.Disqualified)
 	change.assumption.Settings = overrides
 	if len(members) > 0 {
 		change.addHazard("restoring the setting does not undo a disqualification")

@@ -165,7 +165,7 @@ func judgeStripe(stripe *Stripe, answers []answer) Result {
 	return result
 }
 
-// convertOutcome leaves the challenge owed after a rejected order. It is retried with a new
+// convertOutcome leaves the challenge pending after a rejected order. It is retried with a new
 // order, which an honest node accepts, and a node that keeps rejecting reaches the deadline.
 func convertOutcome(outcome transfer.Outcome) reputation.Outcome {
 	switch outcome {

@@ -42,8 +42,8 @@ func (auditor *Auditor) ExecuteRound(
 	return report
 }
 
-// executeTask returns an outcome for every holder of task. An offline node owes a new
-// challenge without being dialed, so a regional outage causes no burst of dials.
+// executeTask returns an outcome for every holder of task. An offline node gets a new
+// pending challenge without being dialed, so a regional outage causes no burst of dials.
 func (auditor *Auditor) executeTask(ctx context.Context, task *auditpb.Task, now clustertime.Time) Result {
 	stripe := &Stripe{
 		Segment:  ids.SegmentID(task.Stripe.SegmentId),

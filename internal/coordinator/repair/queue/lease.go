@@ -107,11 +107,11 @@ func (queue *Queue) Defer(id LeaseID, item Item, now time.Time) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if index, found := queue.findLeased(id, item.ID); found {
-		current := &queue.arena.entries[index]
-		current.failureCount = min(current.failureCount+1, maxFailureCount)
-		current.deferredAt = int64(now.Sub(queue.origin))
-		current.isRetryEarly = false
-		current.scanGeneration = queue.scanGeneration
+		entry := &queue.arena.entries[index]
+		entry.failureCount = min(entry.failureCount+1, maxFailureCount)
+		entry.deferredAt = int64(now.Sub(queue.origin))
+		entry.isRetryEarly = false
+		entry.scanGeneration = queue.scanGeneration
 		queue.updateEntry(index, item, stateDeferred)
 	}
 }
@@ -144,11 +144,11 @@ func (queue *Queue) Advance(now time.Time) {
 	}
 	elapsed := now.Sub(queue.origin)
 	for index := queue.deferred.head; index != 0; {
-		current := queue.arena.entries[index]
-		if elapsed-time.Duration(current.deferredAt) >= current.getRetryDelay() {
+		entry := queue.arena.entries[index]
+		if elapsed-time.Duration(entry.deferredAt) >= entry.getRetryDelay() {
 			queue.updateEntry(index, queue.getItem(index), stateWaiting)
 		}
-		index = current.next
+		index = entry.next
 	}
 }
 

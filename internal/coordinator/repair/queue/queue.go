@@ -94,8 +94,8 @@ func (queue *Queue) CompleteScan() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for index := range queue.arena.entries {
-		current := &queue.arena.entries[index]
-		if (current.state == stateWaiting || current.state == stateDeferred) && current.scanGeneration != queue.scanGeneration {
+		entry := &queue.arena.entries[index]
+		if (entry.state == stateWaiting || entry.state == stateDeferred) && entry.scanGeneration != queue.scanGeneration {
 			queue.unlinkEntry(entryIndex(index))
 			queue.deleteEntry(entryIndex(index))
 		}
@@ -164,12 +164,12 @@ func (queue *Queue) makeRoom(rank ranking.Rank) bool {
 // the entry if next is at capacity.
 func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 	queue.unlinkEntry(index)
-	current := &queue.arena.entries[index]
-	if item.Rank < current.rank {
-		current.failureCount = min(current.failureCount, 1) // Earlier failures were of less urgent work.
+	entry := &queue.arena.entries[index]
+	if item.Rank < entry.rank {
+		entry.failureCount = min(entry.failureCount, 1) // Earlier failures were of less urgent work.
 	}
-	current.rank = item.Rank
-	current.byteCount = item.ByteCount
+	entry.rank = item.Rank
+	entry.byteCount = item.ByteCount
 	if (next == stateWaiting && !queue.makeRoom(item.Rank)) ||
 		(next == stateDeferred && queue.deferred.load.SegmentCount >= queue.capacity) {
 		queue.deleteEntry(index)
@@ -179,8 +179,8 @@ func (queue *Queue) updateEntry(index entryIndex, item Item, next state) {
 }
 
 func (queue *Queue) getItem(index entryIndex) Item {
-	current := &queue.arena.entries[index]
-	return Item{ID: current.id, Rank: current.rank, ByteCount: current.byteCount}
+	entry := &queue.arena.entries[index]
+	return Item{ID: entry.id, Rank: entry.rank, ByteCount: entry.byteCount}
 }
 
 func (queue *Queue) getList(member *entry) *list {
@@ -195,18 +195,18 @@ func (queue *Queue) getList(member *entry) *list {
 }
 
 func (queue *Queue) linkEntry(index entryIndex, next state) {
-	current := &queue.arena.entries[index]
-	current.state = next
-	queue.arena.appendEntry(queue.getList(current), index)
-	if next == stateWaiting && current.rank < ranking.RankSalvage {
+	entry := &queue.arena.entries[index]
+	entry.state = next
+	queue.arena.appendEntry(queue.getList(entry), index)
+	if next == stateWaiting && entry.rank < ranking.RankSalvage {
 		queue.waitingRepairCount++
 	}
 }
 
 func (queue *Queue) unlinkEntry(index entryIndex) {
-	current := &queue.arena.entries[index]
-	queue.arena.unlinkEntry(queue.getList(current), index)
-	if current.state == stateWaiting && current.rank < ranking.RankSalvage {
+	entry := &queue.arena.entries[index]
+	queue.arena.unlinkEntry(queue.getList(entry), index)
+	if entry.state == stateWaiting && entry.rank < ranking.RankSalvage {
 		queue.waitingRepairCount--
 	}
 }
