@@ -31,6 +31,9 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Transfer scheduler](transfer-scheduler.md) | How do transfers adapt to each node's link? |
 | | [Real TCP](real-tcp.md) | What did real links show that emulated ones did not? |
 | | [Data path speed](data-path-speed.md) | Where do uploads and downloads spend CPU time? |
+| | [Cost of a kilobyte put](small-put-cost.md) | Why did small uploads become slower, and what recovered them? |
+| | [Transfer tails](transfer-tails.md) | Why is the slowest request much slower than the median? |
+| | [Node fairness](node-fairness.md) | How does a node keep one client from taking all its resources? |
 | | [Client transfers](client-transfers.md) | How did the client hedge before the scheduler? |
 | Storage node | [Piece store](piece-store.md) | How are pieces kept on disk? |
 | | [Store identity](store-identity.md) | How does a node recognize a wrong or outdated disk? |

@@ -78,3 +78,4 @@ The node keeps 3/64 of the allocation, at most 384 MiB, free for compaction.
 
 The newest log has no index file. If more than one byte of a record's header is damaged there while the node is stopped, the
 node cannot tell which piece that was, and only an audit or a read finds it missing.
+[A later comparison](small-put-cost.md) isolated its cost in a cluster.

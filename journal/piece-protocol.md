@@ -81,9 +81,9 @@ HMAC-SHA-256 is computed on the stack, without allocation: 0.54 µs per order ac
 | Message | 8 MiB, 1,024 items | The connection closes. A get item that does not fit has status 8. |
 | Proof or path | 32 KiB | The connection closes. |
 | Unanswered calls per connection | 1,024 | The client fails the call as busy; the node closes the connection. |
-| Node memory for messages | 256 MiB, of which one connection's responses use at most 64 MiB | Refusal, or status 10, after 2 s. |
+| Node memory for messages | 256 MiB, [divided between subnets](node-fairness.md); one connection's responses use at most 64 MiB | Refusal, or status 10, after 2 s. |
 | Requests whose first order is not valid | 16 MiB of that memory | Refusal after 2 s. |
-| Connections to a node | 4,096, or half of its descriptor limit | The longest-idle connection closes. If none is idle, the new one does. |
+| Connections to a node | 4,096, or half of its descriptor limit | The subnet with the most connections [loses one](node-fairness.md), or the new one closes. |
 | Handshake | 10 s at the node, 5 s at the client | The connection closes. |
 | Request in transit | 15 s per frame; 15 s plus 1 s per 4 KiB per message | The node closes the connection. A response has no minimum rate. |
 | A peer that accepts no bytes | 15 s | The connection closes. |

@@ -84,7 +84,7 @@ the profile. `POSIX_FADV_RANDOM` saved nothing for one range and 12% for nine. I
 
 **One reader could make a node busy for all others.** Every queued response held one of the link's permits, although TCP shares the link by
 connection. With one connection's 200 gets blocked, another client was refused. A connection now has two large responses of each priority in
-progress (`TestOneConnectionCannotHoldEveryPermitOfTheLink`). A client with many connections can still take the permits.
+progress (`TestOneConnectionCannotHoldEveryPermitOfTheLink`). A client with many connections could still take the permits, until they were [divided between subnets](node-fairness.md).
 
 **Trickling holders outlasted the duplicate budget.** When 20 of 60 holders fell to 32 KiB/s, which is not a stall, a read took 8.1 s in virtual
 time. A call that has taken 8 times the session's mean, and 1 s, is now duplicated outside the budget: 1.1 s. Thirty-two processes on slow links

@@ -133,6 +133,7 @@ Speed never decides which node stores a piece, only when the piece is sent.
 |---|---|
 | A queued read falls behind | It moves to another holder. |
 | A read in flight falls behind | Another holder is asked too, if that is predicted to take half the time. Such duplicates are limited to 5% of the bytes. |
+| A customer's read has been dialing for 50 ms | A [spare holder](transfer-tails.md#spare-dials) is dialed. |
 | A node is stalled | Its reads and writes also go to other nodes, outside that limit. |
 | A read takes 8 times as long as most others, and at least 1 s | Another holder is asked too, outside that limit. |
 | A node fails or stalls | It is the last choice for 4 s, doubling up to a minute. |
@@ -158,7 +159,7 @@ It keeps about 32 KiB unsent in each socket, so that a small response can pass a
 | Larger, background | While each gets 64 KiB/s, and no foreground response waits | 0.75 s |
 
 One connection has at most two larger responses of each priority in progress. Its further requests wait for those, so a slow or frozen
-reader cannot make the node busy for others.
+reader cannot make the node busy for others. The node also [divides its permits between subnets](node-fairness.md).
 
 Under the owner's `send_limit`, responses above 16 KiB also wait for their share of that rate, for the same times.
 

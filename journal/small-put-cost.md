@@ -1,0 +1,44 @@
+# The CPU cost of a kilobyte put
+
+**Decision.** A node syncs with an ordinary `fdatasync`. Its handlers yield once before the sync and once before the socket write, so that
+all runnable puts share both. A put to an idle node stays about 22% more expensive than in a299222, because each known remedy is unsafe or not portable.
+
+## Problem
+
+`nimbara-lab load --nodes 100 --operation upload` made 1,472 uploads a second where a299222 made 1,852, on disk only. The suspects were the
+removed [sync thread](disk-faults.md#removing-the-sync-thread), and smaller batches from the new transfer scheduler.
+
+## Isolating the cause
+
+Node builds were compared [inside one cluster](data-path-speed.md), so all received the same traffic from the same client. The 100 nodes and all other
+processes shared 12 cores of a virtual machine at a load average of 40 to 100, with ext4 without a journal. Cells are a node's CPU µs per put, and
+its context switches in parentheses. Each column is one run of 2.3 s, so compare only within a column. "Idle" is one client, about 64 puts a second per node.
+
+| Node build | Saturated | Saturated | Idle | Idle |
+|---|---|---|---|---|
+| a299222 | 68 (0.84) | 74 (0.91) | 483 (7.7) | 492 (7.3) |
+| Before, cab667a | 85 (1.52) | | 606 (12.3) | |
+| Yield before the sync | 73 (1.14) | | 601 (12.1) | |
+| **The same, and a yield before the socket write** | 67 (1.09) | 72 (1.16) | 597 (12.0) | 597 (11.4) |
+| Both, with zeros preallocated one page at a time | | 73 (1.19) | | 618 (11.6) |
+| Both, with CUBIC instead of BBR | | 71 (1.15) | | 605 (11.5) |
+| Both, with a raw `pwrite` and `fdatasync` | | 63 (0.86) | | 415 (5.5) |
+
+- **The client was not the cause of the nodes' cost.** With the new client, a cluster of a299222's nodes took 5.4 ms of node CPU per upload,
+  and one of cab667a's 6.8 ms.
+- **An ordinary sync costs 4.5 more context switches.** It wakes the runtime's monitor thread, which polls until it has passed the processor to a
+  second thread, and is woken again by the return. The monitor thread alone had 12% of a saturated node's samples.
+- **Both builds split their batches.** With one processor, the first handler of a socket read synced before the others had run. Each handler then wrote
+  its own receipt. The second yield cut the write calls per put from 1.10 to 0.20.
+
+## The remaining miss on an idle node
+
+The raw calls are the floor of this design: 415 µs against 597. They keep the processor during the sync, so a slow disk would stop reads, heartbeats and
+garbage collection. io_uring would replace the sync thread exactly, but container profiles commonly forbid it, so it needs detection and a second path; it was not built.
+The bare process of `nimbara-lab floor` took 137 µs in a separate run, at three times the rate. The rest of the profile is flat: the sync, the write and the
+socket are most of it, and verification is 2%.
+
+At the peak of 4,000 uploads a second, each of 20,000 nodes gets 16 puts a second, so the miss costs it 0.2% of a core. An idle node's get has one
+context switch and three system calls, as in a299222, and takes about 110 µs.
+
+The client takes 0.4 ms more per upload than in a299222. Its profile is flat too: no function has 5% of the samples by itself.
