@@ -30,7 +30,9 @@ type Incarnation struct {
 	// The addresses that the coordinators of the previous incarnation may have.
 	PreviousAddresses []string `protobuf:"bytes,3,rep,name=previous_addresses,json=previousAddresses,proto3" json:"previous_addresses,omitempty"`
 	// Control time. The state machine sets it.
-	StartedAt     int64 `protobuf:"varint,4,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	StartedAt int64 `protobuf:"varint,4,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// Set by RecordListedNodes.has_marked_absent_pieces. Audits cannot resume without it.
+	AllowsAudits  bool `protobuf:"varint,5,opt,name=allows_audits,json=allowsAudits,proto3" json:"allows_audits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *Incarnation) GetStartedAt() int64 {
 		return x.StartedAt
 	}
 	return 0
+}
+
+func (x *Incarnation) GetAllowsAudits() bool {
+	if x != nil {
+		return x.AllowsAudits
+	}
+	return false
 }
 
 // Command is a log entry of the control group's incarnation module.
@@ -178,11 +187,13 @@ func (*Command_RecordListedNodes) isCommand_Operation() {}
 
 // RecordListedNodes admits nodes to garbage collection, once their pieces have been adopted.
 type RecordListedNodes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Aliases       []uint32               `protobuf:"varint,2,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Aliases     []uint32               `protobuf:"varint,2,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	// Every listed piece has been read or marked lost.
+	HasMarkedAbsentPieces bool `protobuf:"varint,3,opt,name=has_marked_absent_pieces,json=hasMarkedAbsentPieces,proto3" json:"has_marked_absent_pieces,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecordListedNodes) Reset() {
@@ -229,25 +240,34 @@ func (x *RecordListedNodes) GetAliases() []uint32 {
 	return nil
 }
 
+func (x *RecordListedNodes) GetHasMarkedAbsentPieces() bool {
+	if x != nil {
+		return x.HasMarkedAbsentPieces
+	}
+	return false
+}
+
 var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\x92\x01\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xb7\x01\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"lost_since\x18\x02 \x01(\x03R\tlostSince\x12-\n" +
 	"\x12previous_addresses\x18\x03 \x03(\tR\x11previousAddresses\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x04 \x01(\x03R\tstartedAt\"\xbf\x01\n" +
+	"started_at\x18\x04 \x01(\x03R\tstartedAt\x12#\n" +
+	"\rallows_audits\x18\x05 \x01(\bR\fallowsAudits\"\xbf\x01\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodesB\v\n" +
-	"\toperation\"O\n" +
+	"\toperation\"\x88\x01\n" +
 	"\x11RecordListedNodes\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\aaliases\x18\x02 \x03(\rR\aaliasesB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
+	"\aaliases\x18\x02 \x03(\rR\aaliases\x127\n" +
+	"\x18has_marked_absent_pieces\x18\x03 \x01(\bR\x15hasMarkedAbsentPiecesB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
 
 var (
 	file_restorepb_incarnation_proto_rawDescOnce sync.Once

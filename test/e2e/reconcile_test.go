@@ -26,6 +26,14 @@ func isReconciliationPending(status admin.Status) bool {
 	})
 }
 
+func requireAuditsCannotResume(t *testing.T, cluster *devtest.Cluster) {
+	t.Helper()
+	output, err := cluster.NewCommand(t, "nimbara", "admin", "set", "audit.paused=false").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "admin reconcile") {
+		t.Fatalf("admin set printed %q, expected a refusal that asks for reconciliation", output)
+	}
+}
+
 func TestReconcileAdoptsPiecesRebuiltAfterTheBackup(t *testing.T) {
 	t.Parallel()
 	const nodeCount, regionSize, lostRegionCount, objectCount = 140, 20, 5, 60
@@ -53,6 +61,10 @@ func TestReconcileAdoptsPiecesRebuiltAfterTheBackup(t *testing.T) {
 	if report := runVerify(t, cluster); report.Unrecoverable < objectCount/2 {
 		t.Fatalf("%d segments of the backup are unrecoverable, expected most of %d", report.Unrecoverable, objectCount)
 	}
+	if cluster.NewCommand(t, "nimbara", "admin", "reconcile").Run() == nil {
+		t.Error("reconcile succeeded, expected a failure for the pieces of the offline nodes")
+	}
+	requireAuditsCannotResume(t, cluster)
 	result := decodeAdminOutput[backup.Reconciliation](t, cluster, "reconcile", "--mark-unread")
 	if result.UnrecoverableSegments != 0 || result.UnlistedNodes != offlineCount {
 		t.Fatalf("reconcile returned %+v, expected no unrecoverable segment and %d unlisted nodes", result, offlineCount)

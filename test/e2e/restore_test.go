@@ -139,6 +139,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 		t.Errorf("the restored cluster issued %+v, expected values above %+v", after, before)
 	}
 	requireAuditObjects(t, cluster.Cluster, purgedEnd, auditObjectCount)
+	requireAuditsCannotResume(t, cluster.Cluster)
 	if result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile"); result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
 		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable", result, auditObjectCount, purgedEnd)
 	}

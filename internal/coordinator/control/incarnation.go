@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -63,6 +64,11 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 				module.unlistedNodes.remove(change.Store, row)
 			}
 		}
+		if record := module.record.Load(); record != nil && operation.RecordListedNodes.GetHasMarkedAbsentPieces() {
+			record = proto.CloneOf(record)
+			record.AllowsAudits = true
+			module.storeRecord(change, record)
+		}
 		return nil, nil
 	default:
 		return newInvalidArgument("incarnation command has no operation"), nil
@@ -83,8 +89,22 @@ func (module *incarnationModule) replaceRecord(change *Change, record *restorepb
 	for _, node := range change.state.ListNodes() {
 		module.requireListing(change, ids.NodeAlias(node.Alias))
 	}
+	module.storeRecord(change, record)
+}
+
+func (module *incarnationModule) storeRecord(change *Change, record *restorepb.Incarnation) {
 	change.Store.Set(incarnationKey, encodeRecord(record))
 	module.record.Store(record)
+}
+
+// ValidateSettings implements SettingsValidator. Nodes have rightly deleted pieces that only
+// outdated metadata lists, and audits would disqualify them for that.
+func (module *incarnationModule) ValidateSettings(values settings.Values) error {
+	if record := module.record.Load(); record != nil && !record.AllowsAudits && !settings.AuditPaused.Get(values) {
+		return newInvalidArgument(`%s must stay true until "nimbara admin reconcile" has succeeded, `+
+			"or honest nodes would fail audits of deleted pieces", settings.AuditPaused.GetName())
+	}
+	return nil
 }
 
 // GetIncarnation returns the cluster incarnation of the local replica.

@@ -36,8 +36,8 @@ type Reconciliation struct {
 	UnlistedNodes int `json:"unlisted_nodes"`
 	// MarkedPieces were marked lost by this run.
 	MarkedPieces int `json:"marked_pieces"`
-	// UncheckedPieces could not be read from nodes that may return, and are still
-	// exposed to audits.
+	// UncheckedPieces could not be read from nodes that may return. Audits cannot resume
+	// until a run has none.
 	UncheckedPieces int `json:"unchecked_pieces"`
 }
 
@@ -84,7 +84,10 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 
 	// A node of an earlier release never lists, and its pieces matter only to an unrecoverable segment.
 	excusesOldNodes := excusesUnread || isAuditPaused && result.UnrecoverableSegments == 0
-	listed := &restorepb.RecordListedNodes{Incarnation: progress.GetIncarnation().GetNumber()}
+	listed := &restorepb.RecordListedNodes{
+		Incarnation:           progress.GetIncarnation().GetNumber(),
+		HasMarkedAbsentPieces: progress.Incarnation != nil && isAuditPaused && result.UncheckedPieces == 0,
+	}
 	for _, alias := range progress.UnlistedAliases {
 		listError := run.listErrors[ids.NodeAlias(alias)]
 		isListed := listError == nil && !run.hasUnreadOffer[ids.NodeAlias(alias)]
@@ -93,7 +96,7 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		}
 	}
 	result.UnlistedNodes = len(progress.UnlistedAliases) - len(listed.Aliases)
-	if len(listed.Aliases) > 0 {
+	if len(listed.Aliases) > 0 || listed.HasMarkedAbsentPieces {
 		_, err = CallReconciliation(ctx, coordinators, ids.ControlGroup, restorepb.ReconciliationClient.ExecuteCommand,
 			&restorepb.Command{Operation: &restorepb.Command_RecordListedNodes{RecordListedNodes: listed}})
 	}

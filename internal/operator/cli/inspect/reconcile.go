@@ -27,7 +27,7 @@ func newReconcileCommand() *cobra.Command {
 		result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread)
 		if err == nil && result.UncheckedPieces > 0 {
 			err = fmt.Errorf("%d pieces were adopted and %d marked lost, but %d could not be read, "+
-				"and their nodes may fail audits: repeat when they are online, or pass --mark-unread",
+				"so audits cannot resume: repeat when their nodes are online, or pass --mark-unread",
 				result.AdoptedPieces, result.MarkedPieces, result.UncheckedPieces)
 		}
 		return result, err
