@@ -10,8 +10,8 @@ const (
 	// yieldInterval is the time after which a paused goroutine checks the processors again.
 	yieldInterval = time.Millisecond
 	// maxPauseFactor bounds the pauses relative to the work, so that a goroutine runs for a
-	// fifth of the time in a saturated process.
-	maxPauseFactor = 4
+	// tenth of the time in a saturated process.
+	maxPauseFactor = 9
 	// maxPause bounds one pause, since the work before it may have been descheduled.
 	maxPause = 20 * time.Millisecond
 	// rowsPerYield is about 0.5 ms of a scan.
