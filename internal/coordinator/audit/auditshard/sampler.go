@@ -34,19 +34,53 @@ type sampler struct {
 // BeginScan implements checker.Observer.
 func (server *Server) BeginScan(scan checker.Scan) checker.Pass {
 	shard := server.getSampler(scan.Shard)
+	escalatedAliases, isDue := shard.startSampling(scan)
+	if !isDue {
+		return nil
+	}
+	capacity := sample.GetCapacity(server.groups.GetShardCount())
+	samples := sample.NewSet(sample.NewSecureRandom(), scan.Fleet.Nodes.GetAliasLimit(), capacity, escalatedAliases)
+	if hasCopied := shard.copyThresholdsTo(samples); !hasCopied {
+		server.copyAnyThresholdsTo(samples)
+	}
+	return &samplingPass{shard: shard, samples: samples, time: scan.Time}
+}
+
+// copyAnyThresholdsTo spares the first scan after a failover most of its insertions. Objects are
+// spread evenly over the shards, so their thresholds are alike.
+func (server *Server) copyAnyThresholdsTo(samples *sample.Set) {
+	server.mutex.Lock()
+	shards := slices.Collect(maps.Values(server.samplers))
+	server.mutex.Unlock()
+	for _, shard := range shards {
+		if hasCopied := shard.copyThresholdsTo(samples); hasCopied {
+			return
+		}
+	}
+}
+
+// startSampling reports whether scan must replace the samples. If so, it clears escalated.
+func (shard *sampler) startSampling(scan checker.Scan) (escalatedAliases []ids.NodeAlias, isDue bool) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	maxAge := min(maxSampleAge, reputation.NewPolicy(scan.Fleet.Settings).CoverageInterval/2)
 	if shard.samples != nil && scan.Time.Sub(shard.sampledAt) < maxAge {
-		return nil
+		return nil, false
 	}
-	samples := sample.NewSet(sample.NewSecureRandom(), scan.Fleet.Nodes.GetAliasLimit(),
-		sample.GetCapacity(server.groups.GetShardCount()), slices.Collect(maps.Keys(shard.escalated)))
-	if shard.samples != nil {
-		samples.InheritThresholds(shard.samples)
-	}
+	escalatedAliases = slices.Collect(maps.Keys(shard.escalated))
 	clear(shard.escalated)
-	return &samplingPass{shard: shard, samples: samples, time: scan.Time}
+	return escalatedAliases, true
+}
+
+// copyThresholdsTo returns false if the shard has no samples.
+func (shard *sampler) copyThresholdsTo(samples *sample.Set) bool {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if shard.samples == nil {
+		return false
+	}
+	samples.InheritThresholds(shard.samples)
+	return true
 }
 
 type samplingPass struct {
