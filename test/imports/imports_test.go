@@ -115,7 +115,7 @@ func TestPackagesLinkNoForbiddenCode(t *testing.T) {
 		{
 			name:      "coding and placement use no transport or storage",
 			packages:  `^/internal/(coding/.*|auth/order|model/(record|placement|reputation|ranking)|coordinator/audit/schedule)$`,
-			forbidden: `^google.golang.org/grpc$|^/internal/(piecerpc|piecestore|kv|replication)$`,
+			forbidden: `^google.golang.org/grpc$|^/internal/(rpc|node|replication)(/|$)`,
 		},
 		{
 			name:      "only commands and the lab use the commands",
