@@ -18,6 +18,8 @@ const (
 	// maxApplyBatchSize bounds the entries of a batch of several tasks, in bytes. It is about
 	// 16 uploads, which take a millisecond.
 	maxApplyBatchSize = 16 << 10
+	// maxApplyBatchDuration ends a batch whose entries are small but slow, such as sweeps.
+	maxApplyBatchDuration = 2 * time.Millisecond
 )
 
 // queueApply requires h.mutex. updateNode dispatches the queued tasks.
@@ -78,18 +80,27 @@ func (h *Host) runApplyBatches(ctx context.Context, batches <-chan []consensus.A
 	}
 }
 
+// applyBatch passes the tasks that it has not started within maxApplyBatchDuration to the
+// goroutines of their groups.
 func (h *Host) applyBatch(batch []consensus.ApplyTask) error {
-	results := make([]consensus.ApplyResult, len(batch))
-	for index, task := range batch {
+	startedAt := time.Now()
+	results := make([]consensus.ApplyResult, 0, len(batch))
+	for _, task := range batch {
 		result, err := h.groups[task.Group].executeTask(task)
 		if err != nil {
 			return fmt.Errorf("group %s: %w", task.Group, err)
 		}
-		results[index] = result
+		results = append(results, result)
+		if time.Since(startedAt) >= maxApplyBatchDuration {
+			break
+		}
+	}
+	for _, task := range batch[len(results):] {
+		h.groups[task.Group].applyBatches <- []consensus.ApplyTask{task}
 	}
 	h.updateNode(func(node *consensus.Node) {
-		for index, task := range batch {
-			node.FinishApply(task.Group, results[index])
+		for index, result := range results {
+			node.FinishApply(batch[index].Group, result)
 		}
 	})
 	return nil

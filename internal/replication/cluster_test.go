@@ -60,6 +60,8 @@ type testCluster struct {
 	config               replication.BootstrapConfig
 	serverTLS, clientTLS *tls.Config
 	members              []*testMember
+	// stateMachine is shared by all replicas.
+	stateMachine replication.StateMachine
 }
 
 type testMember struct {
@@ -127,7 +129,8 @@ func newEmptyCluster(t testing.TB, memberCount, shardCount, replicaCount int) *t
 	testcheck.RequireNoError(t, err)
 	cluster := &testCluster{
 		t: t, serverTLS: pki.NewCoordinatorServerTLS(certificate), clientTLS: clientTLS,
-		config: replication.BootstrapConfig{ShardCount: shardCount, ReplicaCount: replicaCount, StartTime: testStartTime},
+		config:       replication.BootstrapConfig{ShardCount: shardCount, ReplicaCount: replicaCount, StartTime: testStartTime},
+		stateMachine: mapMachine{},
 	}
 	for range memberCount {
 		cluster.config.Members = append(cluster.config.Members, cluster.newMember().Member)
@@ -177,7 +180,7 @@ func (c *testCluster) newConfig(member *testMember) replication.Config {
 	return replication.Config{
 		Directory: member.directory, Name: member.Name, Members: c.config.Members, ShardCount: c.config.ShardCount,
 		TLS: c.clientTLS, Logger: logger, FeatureVersion: member.featureVersion,
-		NewStateMachine: func(ids.GroupID) replication.StateMachine { return mapMachine{} },
+		NewStateMachine: func(ids.GroupID) replication.StateMachine { return c.stateMachine },
 	}
 }
 
