@@ -110,7 +110,7 @@ func (state *State) ObserveFacts(change *control.Change, alias ids.NodeAlias, _,
 	}
 	update := state.newUpdate(change)
 	reason := cmp.Or(change.RetirementReason, "the node was offline for too long")
-	update.editReputation(alias, true).Disqualify(change.Time, reason)
+	update.editReputation(alias).Disqualify(change.Time, reason)
 	return update.commit()
 }
 
@@ -138,11 +138,16 @@ func (update *update) executeCommand(command *auditpb.Command) (any, error) {
 }
 
 // editReputation returns the entry's private copy of the reputation of alias.
-func (update *update) editReputation(alias ids.NodeAlias, changesHistory bool) *reputation.Record {
+func (update *update) editReputation(alias ids.NodeAlias) *reputation.Record {
+	update.historyChanged[alias] = true
+	return update.editCounters(alias)
+}
+
+// editCounters is editReputation for a change to the fields of auditpb.Counters alone.
+func (update *update) editCounters(alias ids.NodeAlias) *reputation.Record {
 	if update.reputations[alias] == nil {
 		update.reputations[alias] = update.state.GetReputation(alias).Clone()
 	}
-	update.historyChanged[alias] = update.historyChanged[alias] || changesHistory
 	return update.reputations[alias]
 }
 
@@ -211,10 +216,13 @@ func (update *update) recordAttempts(command *auditpb.RecordAttempts) (changedAl
 		}
 		recorded[id] = true
 		if GetRoundID(id) != roundID {
-			update.editReputation(alias, true).RecordRepeat(policy, id, attempt)
+			update.editReputation(alias).RecordRepeat(policy, id, attempt)
 		} else if challenge, found := update.closedRound.FindChallenge(alias, id); found {
-			update.editReputation(alias,
-				attempt.Outcome != reputation.OutcomePassed).RecordFirstAttempt(policy, challenge, attempt)
+			editRecord := update.editReputation
+			if attempt.Outcome == reputation.OutcomePassed {
+				editRecord = update.editCounters
+			}
+			editRecord(alias).RecordFirstAttempt(policy, challenge, attempt)
 		}
 	}
 	for _, alias := range slices.Sorted(maps.Keys(update.reputations)) {
@@ -234,8 +242,7 @@ func (update *update) acceptScrubReports(command *auditpb.AcceptScrubReports) (i
 	if issuedCount > 0 && record.Score == 0 && len(record.Pending) == 0 {
 		return 0, fmt.Errorf("node %d has %d issued challenges: %w", alias, issuedCount, rpcerror.ErrUnavailable)
 	}
-	return update.editReputation(alias,
-		true).AcceptScrubReports(command.ReportCount, command.PieceCount, update.change.Time), nil
+	return update.editReputation(alias).AcceptScrubReports(command.ReportCount, command.PieceCount, update.change.Time), nil
 }
 
 func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error {
@@ -247,9 +254,9 @@ func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error 
 	case facts.IsFinal():
 		return fmt.Errorf("the node is %s, which is final: %w", facts.Summarize(), rpcerror.ErrInvalidArgument)
 	case command.Suspend:
-		update.editReputation(alias, true).Suspend(update.change.Time, command.Reason)
+		update.editReputation(alias).Suspend(update.change.Time, command.Reason)
 	default:
-		update.editReputation(alias, true).Reinstate(update.change.Time, command.Reason)
+		update.editReputation(alias).Reinstate(update.change.Time, command.Reason)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func (state *State) ObserveLoss(change *control.Change) error {
 	}
 	update := state.newUpdate(change)
 	for _, alias := range slices.Sorted(maps.Keys(state.reputations)) {
-		record := update.editReputation(alias, true)
+		record := update.editReputation(alias)
 		record.Pending = nil
 		if record.Status == reputation.StatusSuspended {
 			record.Suspend(change.Time, "suspended in the restored metadata: "+record.StatusReason)

@@ -48,7 +48,7 @@ func (update *update) updateService(command *auditpb.UpdateService) {
 func (update *update) judgeExits(command *auditpb.JudgeExits) {
 	for _, alias := range command.GetAliases() {
 		if update.isMember(ids.NodeAlias(alias)) {
-			update.editReputation(ids.NodeAlias(alias), true).JudgeExit(update.change.Time)
+			update.editReputation(ids.NodeAlias(alias)).JudgeExit(update.change.Time)
 		}
 	}
 }
@@ -58,7 +58,7 @@ func (update *update) overturnDisqualification(command *auditpb.OverturnDisquali
 	if _, found := update.change.GetFacts(alias); !found {
 		return fmt.Errorf("node alias %d: %w", alias, controlerror.ErrNotFound)
 	}
-	update.editReputation(alias, true).Overturn(update.change.Time, command.GetReason())
+	update.editReputation(alias).Overturn(update.change.Time, command.GetReason())
 	update.change.ClearDisqualification(alias)
 	return nil
 }
