@@ -4,7 +4,16 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
+
+// ConfirmLeadership returns nil once a quorum has confirmed that the local replica leads group.
+// Its state machine then has every command that was acknowledged before the call.
+func ConfirmLeadership(ctx context.Context, group Group) error {
+	return group.Read(ctx, func(kv.Reader, clustertime.Time) error { return nil })
+}
 
 // Leadership publishes the terms in which a replica leads, for implementations
 // of Group. It is safe for concurrent use.

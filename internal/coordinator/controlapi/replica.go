@@ -10,11 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -81,7 +79,7 @@ func (replica *replica) checkCurrent() error {
 // readAtLeader returns nil once the state is linearizable, and
 // replication.NotLeaderError on a follower.
 func (replica *replica) readAtLeader(ctx context.Context) error {
-	return replica.group.Read(ctx, func(kv.Reader, clustertime.Time) error { return nil })
+	return replication.ConfirmLeadership(ctx, replica.group)
 }
 
 // synchronize returns nil once the state has every command that was acknowledged

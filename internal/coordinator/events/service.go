@@ -14,10 +14,8 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/replication/kv"
 	pb "github.com/nimbara/nimbara/proto/eventpb"
 )
 
@@ -88,7 +86,7 @@ func (service *Service) GetWebhook(ctx context.Context, request *pb.GetWebhookRe
 
 // GetDelivery implements eventpb.WebhooksServer.
 func (service *Service) GetDelivery(ctx context.Context, _ *pb.GetWebhookRequest) (*pb.WebhookStatus, error) {
-	if err := service.Group.Read(ctx, func(kv.Reader, clustertime.Time) error { return nil }); err != nil {
+	if err := replication.ConfirmLeadership(ctx, service.Group); err != nil {
 		return nil, err
 	}
 	status := &pb.WebhookStatus{

@@ -79,7 +79,7 @@ func (service *Service) proposeCommand(ctx context.Context, command *pb.Command)
 }
 
 func (service *Service) confirmLeadership(ctx context.Context) error {
-	return service.Group.Read(ctx, func(kv.Reader, clustertime.Time) error { return nil })
+	return replication.ConfirmLeadership(ctx, service.Group)
 }
 
 // RevokeCertificate implements securitypb.SecurityServer.

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -22,7 +21,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -199,7 +197,7 @@ func (service *Service) LeaseBytes(ctx context.Context, request *repairpb.LeaseB
 	validFor := time.Since(receivedAt) + bandwidth.LeasePeriod
 	// A quorum confirms the leadership after the lease began, so a later leader's
 	// term began after it too.
-	err = service.groups.GetGroup(ids.ControlGroup).Read(ctx, func(kv.Reader, clustertime.Time) error { return nil })
+	err = replication.ConfirmLeadership(ctx, service.groups.GetGroup(ids.ControlGroup))
 	if err != nil {
 		return nil, err
 	}
