@@ -6,10 +6,26 @@ import (
 	"github.com/nimbara/nimbara/internal/coding/sha256batch"
 )
 
+// PreparedKey is a Key with the part of each MAC that does not depend on the message.
+type PreparedKey struct {
+	// hashed is zero unless sha256batch.IsVectorized.
+	hashed sha256batch.HMACKey
+	key    Key
+}
+
+// PrepareKey costs about as much as two MACs.
+func PrepareKey(key Key) PreparedKey {
+	prepared := PreparedKey{key: key}
+	if sha256batch.IsVectorized() {
+		prepared.hashed = sha256batch.NewHMACKey((*[len(key)]byte)(&key))
+	}
+	return prepared
+}
+
 // Keys has one key per item, such as those of the holders of a segment. Its methods give
-// the results of the methods of Key, about twice as fast with AVX-512. A callback's result
+// the results of the methods of Key, several times faster with AVX-512. A callback's result
 // is read before the next call, so it may reuse one value.
-type Keys []Key
+type Keys []*PreparedKey
 
 // AppendOrderMACs appends the MAC that SignOrder gives each order under its key.
 func (keys Keys) AppendOrderMACs(macs []byte, getOrder func(index int) *Order) []byte {
@@ -36,19 +52,23 @@ func (keys Keys) VisitValidReceipts(macs []byte, getReceipt func(index int) *Rec
 func (keys Keys) computeMACs(appendMessage func(index int, message []byte) []byte, useMAC func(index int, mac MAC)) {
 	messages := messageBuffers.Get().(*sha256batch.HMACMessages)
 	defer messageBuffers.Put(messages)
-	start := 0
-	for sha256batch.IsVectorized() && len(keys)-start >= sha256batch.MinLaneCount {
-		var laneKeys [sha256batch.LaneCount][len(Key{})]byte
-		laneCount := min(len(keys)-start, sha256batch.LaneCount)
-		for lane := range laneCount {
-			laneKeys[lane] = keys[start+lane]
+	if !sha256batch.IsVectorized() {
+		for index, prepared := range keys {
+			useMAC(index, prepared.key.computeMAC(appendMessage(index, messages[0][:0])))
 		}
-		var mac sha256batch.HMAC
-		mac.SetLaneKeys(&laneKeys)
-		computeLaneMACs(&mac, messages, start, laneCount, appendMessage, useMAC)
-		start += laneCount
+		return
 	}
-	for index := start; index < len(keys); index++ {
-		useMAC(index, keys[index].computeMAC(appendMessage(index, messages[0][:0])))
+	var mac sha256batch.HMAC
+	var laneKeys [sha256batch.LaneCount]sha256batch.HMACKey
+	for start := 0; start < len(keys); start += sha256batch.LaneCount {
+		laneCount := min(len(keys)-start, sha256batch.LaneCount)
+		// This loop is separate, so that the processor overlaps its cache misses.
+		for lane := range laneCount {
+			laneKeys[lane] = keys[start+lane].hashed
+		}
+		for lane := range laneCount {
+			mac.SetLaneKey(lane, &laneKeys[lane])
+		}
+		computeLaneMACs(&mac, messages, start, laneCount, appendMessage, useMAC)
 	}
 }

@@ -9,9 +9,11 @@ import (
 func newKeys(count int) Keys {
 	keys := make(Keys, count)
 	for index := range keys {
-		for offset := range keys[index] {
-			keys[index][offset] = byte(31*index + offset)
+		var key Key
+		for offset := range key {
+			key[offset] = byte(31*index + offset)
 		}
+		keys[index] = new(PrepareKey(key))
 	}
 	return keys
 }
@@ -24,8 +26,8 @@ func TestKeysMatchSingleKeys(t *testing.T) {
 		var expectedAccepted, accepted []int
 		for index := range keys {
 			signedOrder, signedReceipt := orders[index], receipts[index]
-			keys[index].SignOrder(&signedOrder)
-			keys[index].SignReceipt(&signedReceipt)
+			keys[index].key.SignOrder(&signedOrder)
+			keys[index].key.SignReceipt(&signedReceipt)
 			if index%7 == 3 {
 				signedReceipt.MAC[index%MACSize] ^= 1
 			} else {
@@ -49,7 +51,7 @@ func BenchmarkSignSegmentOrders(b *testing.B) {
 	b.Run("single", func(b *testing.B) {
 		for b.Loop() {
 			for index := range keys {
-				keys[index].SignOrder(&orders[index])
+				keys[index].key.SignOrder(&orders[index])
 			}
 		}
 	})

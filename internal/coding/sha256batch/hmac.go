@@ -2,7 +2,6 @@ package sha256batch
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 )
@@ -28,9 +27,13 @@ type HMACMessages [LaneCount][2 * blockSize]byte
 // IsVectorized reports whether this processor has the kernel that HMAC requires.
 func IsVectorized() bool { return hasKernel }
 
-// SetKey gives all lanes the same key, with one compression instead of the two of
-// SetLaneKeys. It panics unless IsVectorized.
-func (mac *HMAC) SetKey(key *[sha256.Size]byte) {
+// HMACKey is the hash states after the two key blocks.
+type HMACKey struct {
+	inner, outer [8]uint32
+}
+
+// NewHMACKey panics unless IsVectorized.
+func NewHMACKey(key *[sha256.Size]byte) (prepared HMACKey) {
 	var blocks [2][blockSize]byte
 	for half, pad := range [...]byte{innerPad, outerPad} {
 		copy(blocks[half][:], key[:])
@@ -45,31 +48,26 @@ func (mac *HMAC) SetKey(key *[sha256.Size]byte) {
 	state := initialState
 	compressBlocks(&state, &pointers, 1, len(blocks))
 	for word := range state {
-		for lane := range LaneCount {
-			mac.inner[word][lane], mac.outer[word][lane] = state[word][0], state[word][1]
-		}
+		prepared.inner[word] = state[word][0]
+		prepared.outer[word] = state[word][1]
+	}
+	return prepared
+}
+
+// SetKey gives all lanes the same key. It panics unless IsVectorized.
+func (mac *HMAC) SetKey(key *[sha256.Size]byte) {
+	prepared := NewHMACKey(key)
+	for lane := range LaneCount {
+		mac.SetLaneKey(lane, &prepared)
 	}
 }
 
-// SetLaneKeys gives each lane its own key. It panics unless IsVectorized.
-func (mac *HMAC) SetLaneKeys(keys *[LaneCount][sha256.Size]byte) {
-	mac.inner, mac.outer = hashKeyBlocks(keys, innerPad), hashKeyBlocks(keys, outerPad)
-}
-
-func hashKeyBlocks(keys *[LaneCount][sha256.Size]byte, pad byte) laneState {
-	var padBlock [blockSize]byte
-	for index := range padBlock {
-		padBlock[index] = pad
+// SetLaneKey sets the key of one lane.
+func (mac *HMAC) SetLaneKey(lane int, key *HMACKey) {
+	for word := range key.inner {
+		mac.inner[word][lane] = key.inner[word]
+		mac.outer[word][lane] = key.outer[word]
 	}
-	var blocks [LaneCount][blockSize]byte
-	var pointers [LaneCount]*byte
-	for lane := range blocks {
-		blocks[lane], pointers[lane] = padBlock, &blocks[lane][0]
-		subtle.XORBytes(blocks[lane][:], padBlock[:], keys[lane][:])
-	}
-	state := initialState
-	compressBlocks(&state, &pointers, 1, LaneCount)
-	return state
 }
 
 // ComputeMACs replaces the first messageSize bytes of every lane with their MAC, which has

@@ -51,7 +51,7 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 		return nil, err
 	}
 	issued, timeout := server.newTicket(segmentTicket, cmp.Or(request.GetMaxSize(), ids.MaxSegmentSize), scope)
-	writer, err := server.newPutOrderWriter(issued, scope)
+	template, err := server.newPutTemplate(issued, scope)
 	if err != nil {
 		return nil, err
 	}
@@ -60,14 +60,13 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
 	}
-	writer.addOrders(allPieceNumbers[:], upload.Nodes)
 	key := segment.NewKey()
 	issued.WrappedKey = server.keyWrapper.Wrap(issued.ID, key)
 	return &metadatapb.BeginSegmentResponse{
 		Ticket:                 server.tickets.signTicket(issued, scope),
 		SegmentId:              issued.ID[:],
 		SegmentKey:             key[:],
-		Orders:                 writer.orders,
+		Orders:                 server.signPutOrders(template, allPieceNumbers[:], upload.Nodes),
 		SufficientReceiptCount: uint32(upload.SufficientCount),
 		TimeoutNanos:           int64(timeout),
 		ApplyDeadline:          newApplyDeadline(scope),
@@ -95,13 +94,13 @@ func (server *Server) SelectMoreNodes(ctx context.Context, request *metadatapb.S
 	if err != nil {
 		return nil, err
 	}
-	writer, err := server.newPutOrderWriter(issued, scope)
+	template, err := server.newPutTemplate(issued, scope)
 	if err != nil {
 		return nil, err
 	}
 	selection := placement.Request{Count: len(numbers), Holders: convertAliases(holders), Excluded: convertAliases(excluded)}
-	writer.addOrders(numbers, server.selectors.wholeFleet.GetSelector().SelectNodes(selection, placement.SharedRandom))
-	return &metadatapb.SelectMoreNodesResponse{Orders: writer.orders}, nil
+	nodes := server.selectors.wholeFleet.GetSelector().SelectNodes(selection, placement.SharedRandom)
+	return &metadatapb.SelectMoreNodesResponse{Orders: server.signPutOrders(template, numbers, nodes)}, nil
 }
 
 func convertAliases(field []uint32) []ids.NodeAlias {

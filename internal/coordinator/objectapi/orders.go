@@ -20,45 +20,46 @@ import (
 // GetSegment again.
 const getOrderLifetime = time.Hour
 
-// orderWriter signs orders that differ only in piece number and node.
-type orderWriter struct {
-	keys     *nodeKeyCache
-	template order.Order
-	orders   *metadatapb.Orders
-}
-
-func (server *Server) newOrderWriter(template order.Order) orderWriter {
-	return orderWriter{keys: server.nodeKeys, template: template, orders: &metadatapb.Orders{
-		PieceNumbers:    make([]byte, 0, ids.TotalPieces),
-		Aliases:         make([]uint32, 0, ids.TotalPieces),
-		AddressVersions: make([]uint32, 0, ids.TotalPieces),
-		KeyVersions:     make([]uint32, 0, ids.TotalPieces),
-		Macs:            make([]byte, 0, ids.TotalPieces*order.MACSize),
+// signOrders returns an order for piece numbers[index] on holders[index], for each holder that
+// is not zero. The orders have the other fields of template.
+func (table *holderTable) signOrders(template order.Order, numbers []byte, holders []holder) *metadatapb.Orders {
+	orders := &metadatapb.Orders{
+		PieceNumbers:    make([]byte, 0, len(holders)),
+		Aliases:         make([]uint32, 0, len(holders)),
+		AddressVersions: make([]uint32, 0, len(holders)),
+		KeyVersions:     make([]uint32, 0, len(holders)),
 		SizeLimit:       template.SizeLimit,
 		Expiry:          int64(template.Expiry),
 		CommitDeadline:  int64(template.CommitDeadline),
-	}}
-}
-
-// addOrders adds an order for piece numbers[index] on nodes[index], for each node that is not nil.
-func (writer *orderWriter) addOrders(numbers []byte, nodes []*fleet.Node) {
-	orders, firstIndex := writer.orders, len(writer.orders.PieceNumbers)
-	holders := make([]*fleet.Node, 0, ids.TotalPieces)
-	for index, node := range nodes {
-		if node == nil {
+	}
+	keys := make(order.Keys, 0, ids.TotalPieces)
+	for index, holder := range holders {
+		if holder.alias == 0 {
 			continue
 		}
-		holders = append(holders, node)
+		keys = append(keys, &table.keys[holder.alias].key)
 		orders.PieceNumbers = append(orders.PieceNumbers, numbers[index])
-		orders.Aliases = append(orders.Aliases, uint32(node.Alias))
-		orders.AddressVersions = append(orders.AddressVersions, node.AddressVersion)
-		orders.KeyVersions = append(orders.KeyVersions, uint32(node.KeyVersion))
+		orders.Aliases = append(orders.Aliases, uint32(holder.alias))
+		orders.AddressVersions = append(orders.AddressVersions, holder.addressVersion)
+		orders.KeyVersions = append(orders.KeyVersions, uint32(holder.keyVersion))
 	}
-	keys := writer.keys.appendKeys(make(order.Keys, 0, ids.TotalPieces), holders)
-	orders.Macs = keys.AppendOrderMACs(orders.Macs, func(index int) *order.Order {
-		writer.template.Piece.Number, writer.template.KeyVersion = ids.PieceNumber(orders.PieceNumbers[firstIndex+index]), holders[index].KeyVersion
-		return &writer.template
+	orders.Macs = keys.AppendOrderMACs(make([]byte, 0, len(keys)*order.MACSize), func(index int) *order.Order {
+		template.Piece.Number = ids.PieceNumber(orders.PieceNumbers[index])
+		template.KeyVersion = uint16(orders.KeyVersions[index])
+		return &template
 	})
+	return orders
+}
+
+// signPutOrders is signOrders for nodes that were just selected.
+func (server *Server) signPutOrders(template order.Order, numbers []byte, nodes []*fleet.Node) *metadatapb.Orders {
+	aliases := make([]ids.NodeAlias, 0, ids.TotalPieces)
+	for _, node := range nodes {
+		aliases = append(aliases, node.Alias)
+	}
+	table := server.holders.getTable()
+	holders := getHolders(table, aliases)
+	return table.signOrders(template, numbers, holders[:len(nodes)])
 }
 
 // allPieceNumbers counts from 0.
@@ -73,19 +74,19 @@ func (server *Server) getControlTime() clustertime.Time {
 	return server.config.Groups.GetGroup(ids.ControlGroup).GetTime()
 }
 
-// newPutOrderWriter returns a writer whose orders expire when issued does.
-func (server *Server) newPutOrderWriter(issued ticket, scope scope) (orderWriter, error) {
+// newPutTemplate returns the common fields of the orders that expire when issued does.
+func (server *Server) newPutTemplate(issued ticket, scope scope) (order.Order, error) {
 	layout, err := segment.NewLayout(int(issued.MaxSize))
 	if err != nil {
-		return orderWriter{}, newArgumentError("max_size is %d, expected at most %d", issued.MaxSize, ids.MaxSegmentSize)
+		return order.Order{}, newArgumentError("max_size is %d, expected at most %d", issued.MaxSize, ids.MaxSegmentSize)
 	}
-	return server.newOrderWriter(order.Order{
+	return order.Order{
 		Action:         order.ActionPut,
 		Piece:          ids.PieceID{Segment: issued.ID},
 		SizeLimit:      uint32(layout.PieceLength),
 		Expiry:         server.getControlTime().Add(issued.Deadline.Sub(scope.group.GetTime())),
 		CommitDeadline: issued.Deadline,
-	}), nil
+	}, nil
 }
 
 // describeSegment returns what a customer needs to download the segment.
@@ -107,16 +108,18 @@ func (server *Server) describeSegment(ctx context.Context, view record.View) (*m
 	if peerauth.GetPeer(ctx).Role != pki.RoleGateway {
 		template.CommitDeadline = order.UnreportedRead
 	}
-	writer := server.newOrderWriter(template)
-	nodes := server.getView().Nodes
-	var holders [ids.TotalPieces]*fleet.Node
+	var slots record.Slots
+	var aliases [ids.TotalPieces]ids.NodeAlias
 	for number := range ids.PieceNumber(ids.TotalPieces) {
-		holders[number] = nodes.GetNode(view.GetSlot(number).Alias)
+		slots[number] = view.GetSlot(number)
+		aliases[number] = slots[number].Alias
 	}
-	writer.addOrders(allPieceNumbers[:], holders[:])
-	statuses := make([]byte, 0, ids.TotalPieces)
-	for _, number := range writer.orders.PieceNumbers {
-		statuses = append(statuses, byte(getHolderStatus(view.GetSlot(ids.PieceNumber(number)), holders[number].Facts)))
+	table := server.holders.getTable()
+	holders := getHolders(table, aliases[:])
+	orders := table.signOrders(template, allPieceNumbers[:], holders[:])
+	statuses := make([]byte, len(orders.PieceNumbers))
+	for index, number := range orders.PieceNumbers {
+		statuses[index] = byte(getHolderStatus(slots[number], holders[number].facts))
 	}
 	return &metadatapb.Segment{
 		SegmentId:      id[:],
@@ -125,7 +128,7 @@ func (server *Server) describeSegment(ctx context.Context, view record.View) (*m
 		PieceSize:      view.GetPieceSize(),
 		Root:           root[:],
 		SegmentKey:     key[:],
-		Orders:         writer.orders,
+		Orders:         orders,
 		HolderStatuses: statuses,
 	}, nil
 }

@@ -77,40 +77,51 @@ func (server *Server) verifySegment(ctx context.Context, uploaded *metadatapb.Up
 
 // fillSlots gives each valid receipt its slot, and returns the fleet epoch that has their nodes.
 func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.Receipts) (requiredEpoch fleet.Epoch) {
-	var expected order.Receipt
-	getExpected := func(number byte, node *fleet.Node, keyVersion uint16) *order.Receipt {
-		expected = metadata.NewExpectedReceipt(verified.record, ids.PieceNumber(number), node)
-		expected.CommitDeadline, expected.KeyVersion = verified.ticket.Deadline, keyVersion
+	table := server.holders.getTable()
+	numbers := receipts.GetPieceNumbers()
+	holders := getHolders(table, receipts.GetAliases())
+	expected := metadata.NewExpectedReceipt(verified.record, 0, &fleet.Node{})
+	expected.CommitDeadline = verified.ticket.Deadline
+	getExpected := func(index int) *order.Receipt {
+		expected.Node = table.keys[holders[index].alias].nodeID
+		expected.Piece.Number = ids.PieceNumber(numbers[index])
+		expected.KeyVersion = uint16(receipts.GetKeyVersions()[index])
 		return &expected
 	}
-	fillSlot := func(number byte, node *fleet.Node) {
-		verified.record.Slots[number].Alias = node.Alias
+	fillSlot := func(index int) {
+		verified.record.Slots[numbers[index]].Alias = holders[index].alias
 		verified.validCount++
-		requiredEpoch = max(requiredEpoch, node.ChangedAt)
 	}
 	// These describe the receipts under their node's current key, which are verified together.
-	holders, numbers, macs := make([]*fleet.Node, 0, ids.TotalPieces), make([]byte, 0, ids.TotalPieces), make([]byte, 0, ids.TotalPieces*order.MACSize)
-	nodes := server.getView().Nodes
-	for index, number := range receipts.GetPieceNumbers() {
-		keyVersion, mac := uint16(receipts.GetKeyVersions()[index]), receipts.GetMacs()[index*order.MACSize:][:order.MACSize]
-		switch node := nodes.GetNode(ids.NodeAlias(receipts.GetAliases()[index])); {
-		case node == nil:
+	indexes := make([]int, 0, ids.TotalPieces)
+	keys := make(order.Keys, 0, ids.TotalPieces)
+	macs := make([]byte, 0, ids.TotalPieces*order.MACSize)
+	for index, holder := range holders[:len(numbers)] {
+		mac := receipts.GetMacs()[index*order.MACSize:][:order.MACSize]
+		switch {
+		case holder.alias == 0:
 			verified.unknownCount++
-		case keyVersion == node.KeyVersion:
-			holders, numbers, macs = append(holders, node), append(numbers, number), append(macs, mac...)
+		case uint16(receipts.GetKeyVersions()[index]) == holder.keyVersion:
+			indexes = append(indexes, index)
+			keys = append(keys, &table.keys[holder.alias].key)
+			macs = append(macs, mac...)
 		default:
-			receipt := getExpected(number, node, keyVersion)
+			receipt := getExpected(index)
 			receipt.MAC = order.MAC(mac)
-			if metadata.VerifyReceipt(server.nodeKeys.keyring, verified.record, node, receipt) == nil {
-				fillSlot(number, node)
+			node := table.nodes.GetNode(holder.alias)
+			if metadata.VerifyReceipt(server.config.Keys, verified.record, node, receipt) == nil {
+				fillSlot(index)
 			}
 		}
 	}
-	server.nodeKeys.appendKeys(make(order.Keys, 0, ids.TotalPieces), holders).VisitValidReceipts(macs,
-		func(index int) *order.Receipt {
-			return getExpected(numbers[index], holders[index], holders[index].KeyVersion)
-		},
-		func(index int) { fillSlot(numbers[index], holders[index]) })
+	keys.VisitValidReceipts(macs,
+		func(keyIndex int) *order.Receipt { return getExpected(indexes[keyIndex]) },
+		func(keyIndex int) { fillSlot(indexes[keyIndex]) })
+	for _, slot := range verified.record.Slots {
+		if !slot.IsEmpty() {
+			requiredEpoch = max(requiredEpoch, table.changeEpochs[slot.Alias])
+		}
+	}
 	return requiredEpoch
 }
 

@@ -63,7 +63,7 @@ type Server struct {
 
 	config       Config
 	maintainer   *metadata.Maintainer
-	nodeKeys     *nodeKeyCache
+	holders      *holderCache
 	keyWrapper   *segment.KeyWrapper
 	tickets      ticketSigner
 	selectors    *selectorCache
@@ -75,7 +75,7 @@ func NewServer(config Config) *Server {
 	return &Server{
 		config:       config,
 		maintainer:   metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger),
-		nodeKeys:     newNodeKeyCache(config.Keys),
+		holders:      newHolderCache(config.Fleet, config.Keys),
 		keyWrapper:   segment.NewKeyWrapper(config.MasterKey),
 		tickets:      newTicketSigner(config.MasterKey, config.GetIncarnation),
 		selectors:    newSelectorCache(config.Fleet),

@@ -96,7 +96,7 @@ func (f *fixture) storePieces(begun *metadatapb.BeginSegmentResponse, first, end
 			Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(receipts.GetPieceNumbers()[index])},
 			CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
 		}
-		key := f.nodeKeys.keyring.GetKey(receipt.Node, 0)
+		key := f.config.Keys.GetKey(receipt.Node, 0)
 		key.SignReceipt(&receipt)
 		receipts.Macs = append(receipts.Macs, receipt.MAC[:]...)
 	}
@@ -138,7 +138,7 @@ func TestUploadIsReadBackWithLateReceipts(t *testing.T) {
 	if !bytes.Equal(response.GetSegment().GetSegmentKey(), begun.GetSegmentKey()) || !slices.Equal(orders.GetAliases(), begun.GetOrders().GetAliases()[1:]) {
 		t.Fatalf("segment is %v, expected the key and the last 79 nodes of %v", response.GetSegment(), begun)
 	}
-	key := f.nodeKeys.keyring.GetKey(f.nodes.GetNode(ids.NodeAlias(orders.GetAliases()[0])).ID, 0)
+	key := f.config.Keys.GetKey(f.nodes.GetNode(ids.NodeAlias(orders.GetAliases()[0])).ID, 0)
 	f.expectError(key.CheckOrder(&order.Order{
 		Action:         order.ActionGet,
 		Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: 1},

@@ -32,7 +32,7 @@ func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
 	orders := response.GetSegment().GetOrders()
 	for index, alias := range orders.GetAliases() {
 		node := f.nodes.GetNode(ids.NodeAlias(alias))
-		key := f.nodeKeys.keyring.GetKey(node.ID, node.KeyVersion)
+		key := f.config.Keys.GetKey(node.ID, node.KeyVersion)
 		f.expectError(key.CheckOrder(&order.Order{
 			Action:         order.ActionGet,
 			Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
@@ -42,5 +42,29 @@ func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
 			MAC:            order.MAC(orders.GetMacs()[index*order.MACSize:]),
 			CommitDeadline: order.UnreportedRead,
 		}, order.ActionGet, f.getControlTime()), nil)
+	}
+}
+
+func TestHolderTablesKeepTheKeysOfTheirOwnView(t *testing.T) {
+	keyring := order.NewKeyring(order.RootKey{1})
+	tables := []*holderTable{{nodes: &fleet.Table{}}}
+	for _, change := range []fleet.Node{
+		{Alias: 1, ID: ids.NodeID{1}},
+		{Alias: 2, ID: ids.NodeID{2}},
+		{Alias: 1, ID: ids.NodeID{1}, KeyVersion: 1},
+		{Alias: 2, ID: ids.NodeID{3}}, // An override has lost the first join with this alias.
+		{Alias: 3, ID: ids.NodeID{4}},
+	} {
+		previous := tables[len(tables)-1]
+		nodes := previous.nodes.WithChanges(previous.nodes.GetEpoch()+1, []fleet.Node{change})
+		tables = append(tables, newHolderTable(nodes, keyring, previous))
+	}
+	for epoch, table := range tables {
+		for node := range table.nodes.AllNodes() {
+			expected := holderKey{key: order.PrepareKey(keyring.GetKey(node.ID, node.KeyVersion)), nodeID: node.ID}
+			if actual := table.keys[node.Alias]; actual != expected {
+				t.Errorf("node %d has the key %v at epoch %d, expected %v", node.Alias, actual, epoch, expected)
+			}
+		}
 	}
 }
