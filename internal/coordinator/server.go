@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"runtime"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/callpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
 var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -54,7 +56,7 @@ type server struct {
 }
 
 func newServer(settings *config.Coordinator, access accessControl, incarnationFence *fence.Fence) (server, error) {
-	credentials, err := peerauth.NewServerCredentials(settings.AuthorityPEM, *settings.Certificate)
+	credentials, err := peerauth.NewServerCredentials(settings.AuthorityPEM, *settings.Certificate, callstream.SerialProtocol)
 	if err != nil {
 		return server{}, err
 	}
@@ -91,9 +93,21 @@ func (s server) RegisterService(description *grpc.ServiceDesc, implementation an
 		panic(fmt.Sprintf("service %s has no entry in audiences", description.ServiceName))
 	}
 	s.Server.RegisterService(description, implementation)
-	if description == &metadatapb.Metadata_ServiceDesc {
+	switch description {
+	case &metadatapb.Metadata_ServiceDesc:
 		callpb.RegisterCallsServer(s, callstream.NewServer(description, implementation, s.unaryInterceptor))
+	case &nodepb.NodeService_ServiceDesc:
+		heartbeats := selectMethod(*description, path.Base(nodepb.NodeService_Heartbeat_FullMethodName))
+		s.RegisterSerialService(callstream.NewServer(heartbeats, implementation, s.unaryInterceptor))
 	}
+}
+
+// selectMethod returns service with only the method name.
+func selectMethod(service grpc.ServiceDesc, name string) *grpc.ServiceDesc {
+	service.Methods = slices.DeleteFunc(slices.Clone(service.Methods), func(method grpc.MethodDesc) bool {
+		return method.MethodName != name
+	})
+	return &service
 }
 
 func interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

@@ -203,7 +203,9 @@ type Reply struct {
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Response []byte                 `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
 	// An encoded google.rpc.Status if the call failed.
-	Status        []byte `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Status []byte `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	// The gRPC trailer, like Call.metadata. Only a serial connection carries it.
+	Trailer       [][]byte `protobuf:"bytes,4,rep,name=trailer,proto3" json:"trailer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *Reply) GetStatus() []byte {
 	return nil
 }
 
+func (x *Reply) GetTrailer() [][]byte {
+	if x != nil {
+		return x.Trailer
+	}
+	return nil
+}
+
 var File_callpb_calls_proto protoreflect.FileDescriptor
 
 const file_callpb_calls_proto_rawDesc = "" +
@@ -275,11 +284,12 @@ const file_callpb_calls_proto_rawDesc = "" +
 	"\rtimeout_nanos\x18\x05 \x01(\x03R\ftimeoutNanos\">\n" +
 	"\n" +
 	"ReplyBatch\x120\n" +
-	"\areplies\x18\x01 \x03(\v2\x16.nimbara.call.v1.ReplyR\areplies\"K\n" +
+	"\areplies\x18\x01 \x03(\v2\x16.nimbara.call.v1.ReplyR\areplies\"e\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12\x16\n" +
-	"\x06status\x18\x03 \x01(\fR\x06status2P\n" +
+	"\x06status\x18\x03 \x01(\fR\x06status\x12\x18\n" +
+	"\atrailer\x18\x04 \x03(\fR\atrailer2P\n" +
 	"\x05Calls\x12G\n" +
 	"\bExchange\x12\x1a.nimbara.call.v1.CallBatch\x1a\x1b.nimbara.call.v1.ReplyBatch(\x010\x01B)Z'github.com/nimbara/nimbara/proto/callpbb\x06proto3"
 

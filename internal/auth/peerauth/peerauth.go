@@ -58,13 +58,17 @@ type serverCredentials struct {
 }
 
 // NewServerCredentials returns credentials that verify the client's certificate
-// once per connection and make the result available through GetPeer.
-func NewServerCredentials(authorityPEM []byte, certificate tls.Certificate) (credentials.TransportCredentials, error) {
+// once per connection and make the result available through GetPeer. They prefer
+// the ALPN protocols to HTTP/2.
+func NewServerCredentials(authorityPEM []byte, certificate tls.Certificate, protocols ...string,
+) (credentials.TransportCredentials, error) {
 	authority, err := pki.ParseAuthority(authorityPEM)
 	if err != nil {
 		return nil, err
 	}
-	return serverCredentials{credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate)), authority}, nil
+	config := pki.NewCoordinatorServerTLS(certificate)
+	config.NextProtos = protocols
+	return serverCredentials{credentials.NewTLS(config), authority}, nil
 }
 
 func (server serverCredentials) Clone() credentials.TransportCredentials {

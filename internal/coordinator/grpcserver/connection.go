@@ -118,6 +118,12 @@ func (c *connection) startMetering(memoryPool *pool) {
 	}
 }
 
+func (c *connection) recordRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastRequestAt = time.Since(clockOrigin)
+}
+
 func (c *connection) getActivity() (origin source, lastRequestAt int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

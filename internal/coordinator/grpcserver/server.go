@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
@@ -45,6 +46,7 @@ type Config struct {
 type Server struct {
 	config                                    Config
 	clusterServer, nodeServer, customerServer *grpc.Server
+	serialService                             *callstream.Server
 
 	handshakes, publicConnections, nodeConnections, requestMemory *pool
 }
@@ -129,7 +131,13 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 			pending := &connection{Conn: accepted, handshakeAllowance: maxHandshakeSize}
 			pending.moveToPool(server.handshakes, getSubnetSource(accepted))
 			goroutines.Go(func() {
-				if target, stream, err := server.identifyClient(pending); err == nil {
+				target, stream, err := server.identifyClient(pending)
+				switch {
+				case err != nil:
+				case stream.client.isSerial():
+					// A new goroutine does not keep the large stack of the handshake.
+					goroutines.Go(func() { server.serveSerialCalls(ctx, stream) })
+				default:
 					queues[target].sendStream(stream)
 				}
 			})
@@ -151,8 +159,8 @@ func getSubnetSource(accepted net.Conn) source {
 	return source{subnet: fleet.GetSubnet(address.AddrPort().Addr().Unmap())}
 }
 
-// identifyClient runs the TLS handshake, and returns the gRPC server for the client. It
-// closes pending after an error.
+// identifyClient runs the TLS handshake, and returns the gRPC server for a client that
+// uses gRPC. It closes pending after an error.
 func (server *Server) identifyClient(pending *connection) (*grpc.Server, identifiedStream, error) {
 	_ = pending.SetDeadline(time.Now().Add(server.config.Limits.HandshakeTimeout)) // The handshake reports a closed connection.
 	plaintext, info, err := server.config.Credentials.ServerHandshake(pending)
@@ -169,6 +177,9 @@ func (server *Server) identifyClient(pending *connection) (*grpc.Server, identif
 	pending.startMetering(server.requestMemory)
 	if !server.promoteJoinedNode(caller) {
 		pending.moveToPool(server.publicConnections, getSubnetSource(pending))
+	}
+	if caller.isSerial() {
+		return nil, identifiedStream{plaintext, caller}, nil
 	}
 	stream := identifiedStream{&meteredStream{Conn: plaintext, connection: pending, received: frameScanner{skipCount: clientPrefaceSize}}, caller}
 	if caller.Peer.IsNode {

@@ -27,8 +27,10 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
 const testTimeout = time.Minute
@@ -55,7 +57,8 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 	authority, err := pki.NewAuthority(time.Now())
 	testcheck.RequireNoError(t, err)
 	f := &fixture{t: t, authority: authority}
-	credentials, err := peerauth.NewServerCredentials(authority.CertificatePEM, *f.issueCertificate(pki.RoleCoordinator))
+	certificate := *f.issueCertificate(pki.RoleCoordinator)
+	credentials, err := peerauth.NewServerCredentials(authority.CertificatePEM, certificate, callstream.SerialProtocol)
 	testcheck.RequireNoError(t, err)
 	limits := NewDefaultLimits(1024)
 	adjustLimits(&limits)
@@ -65,6 +68,7 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 		Authorize: func(ctx context.Context, _ *tap.Info) (context.Context, error) { return ctx, nil },
 	})
 	metadatapb.RegisterMetadataServer(f, echoService{})
+	f.RegisterSerialService(callstream.NewServer(&nodepb.NodeService_ServiceDesc, heartbeatService{}, nil))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)
 	f.address = listener.Addr().String()

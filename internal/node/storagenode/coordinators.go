@@ -17,6 +17,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/jointoken"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -84,10 +85,14 @@ func (m *member) listCoordinators(current *session) []string {
 	return addresses
 }
 
-func (m *member) dialCoordinator(address string) (*grpc.ClientConn, error) {
+func (m *member) newDialOptions() []grpc.DialOption {
 	options := append(router.NewDialOptions(m.clientTLS), grpc.WithReadBufferSize(connectionBufferSize), grpc.WithWriteBufferSize(connectionBufferSize))
-	options = append(options, m.incarnations.NewDialOptions()...)
-	return grpc.NewClient("passthrough:///"+address, options...)
+	return append(options, m.incarnations.NewDialOptions()...)
+}
+
+func (m *member) dialCoordinator(address string) (*callstream.SerialClient, error) {
+	const serialMethod = nodepb.NodeService_Heartbeat_FullMethodName
+	return callstream.NewSerialClient(address, serialMethod, m.clientTLS, m.newDialOptions())
 }
 
 // coordinatorClient keeps a connection to the coordinator that last answered, until
@@ -95,7 +100,7 @@ func (m *member) dialCoordinator(address string) (*grpc.ClientConn, error) {
 type coordinatorClient struct {
 	member     *member
 	address    string
-	connection *grpc.ClientConn
+	connection *callstream.SerialClient
 	expiresAt  time.Time
 }
 

@@ -1,5 +1,5 @@
-// Package callstream sends the unary calls of one gRPC service over a single stream, in
-// batches. journal/coordinator-cost.md has the gain.
+// Package callstream sends the unary calls of one gRPC service over a single stream in
+// batches, or one at a time over a serial connection. journal/coordinator-cost.md has the gains.
 package callstream
 
 import (
@@ -7,14 +7,10 @@ import (
 	"errors"
 	"strings"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/nimbara/nimbara/proto/callpb"
 )
 
 // DialFunc returns a new connection to the same server.
@@ -67,7 +63,7 @@ func (client *Client) Invoke(ctx context.Context, method string, request, respon
 	if err := ctx.Err(); err != nil {
 		return status.FromContextError(err).Err()
 	}
-	encoded, err := encodeMessage(request)
+	call, err := newCall(ctx, method, request)
 	if err != nil {
 		return err
 	}
@@ -75,18 +71,11 @@ func (client *Client) Invoke(ctx context.Context, method string, request, respon
 	if err != nil {
 		return err
 	}
-	call := &callpb.Call{Method: method, Metadata: encodeMetadata(ctx), Request: encoded}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		call.TimeoutNanos = max(1, int64(time.Until(deadline)))
-	}
 	reply, err := stream.executeCall(ctx, call)
 	if err != nil {
 		return err
 	}
-	if len(reply.Status) > 0 {
-		return decodeStatus(reply.Status)
-	}
-	return proto.Unmarshal(reply.Response, response.(proto.Message))
+	return decodeReply(reply, response)
 }
 
 func (client *Client) getStream() (*clientStream, error) {

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/proto/callpb"
 )
 
 const (
@@ -54,9 +56,28 @@ func encodeMessage(message any) ([]byte, error) {
 	return encoded, nil
 }
 
-func encodeMetadata(ctx context.Context) (pairs [][]byte) {
+func newCall(ctx context.Context, method string, request any) (*callpb.Call, error) {
+	encoded, err := encodeMessage(request)
+	if err != nil {
+		return nil, err
+	}
 	outgoing, _ := metadata.FromOutgoingContext(ctx)
-	for key, values := range outgoing {
+	call := &callpb.Call{Method: method, Metadata: encodeMetadata(outgoing), Request: encoded}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		call.TimeoutNanos = max(1, int64(time.Until(deadline)))
+	}
+	return call, nil
+}
+
+func decodeReply(reply *callpb.Reply, response any) error {
+	if len(reply.Status) > 0 {
+		return decodeStatus(reply.Status)
+	}
+	return proto.Unmarshal(reply.Response, response.(proto.Message))
+}
+
+func encodeMetadata(entries metadata.MD) (pairs [][]byte) {
+	for key, values := range entries {
 		for _, value := range values {
 			pairs = append(pairs, []byte(key), []byte(value))
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
+	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -156,7 +157,8 @@ type node struct {
 	host        *nodeHost
 	certificate tls.Certificate
 	dialOptions []grpc.DialOption
-	connection  *grpc.ClientConn
+	clientTLS   *tls.Config
+	connection  *callstream.SerialClient
 }
 
 func (host *nodeHost) newNode(nodeIndex int) (*node, error) {
@@ -169,7 +171,7 @@ func (host *nodeHost) newNode(nodeIndex int) (*node, error) {
 		return nil, err
 	}
 	options := append(router.NewDialOptions(clientTLS), grpc.WithReadBufferSize(connectionBufferSize), grpc.WithWriteBufferSize(connectionBufferSize))
-	return &node{host: host, certificate: certificate, dialOptions: options}, nil
+	return &node{host: host, certificate: certificate, dialOptions: options, clientTLS: clientTLS}, nil
 }
 
 // callCoordinator uses the node's connection. After a failure, the next call connects
@@ -177,7 +179,9 @@ func (host *nodeHost) newNode(nodeIndex int) (*node, error) {
 func (n *node) callCoordinator(ctx context.Context, call func(context.Context, nodepb.NodeServiceClient) error) (err error) {
 	if n.connection == nil {
 		address := n.host.Coordinators[rand.IntN(len(n.host.Coordinators))]
-		if n.connection, err = grpc.NewClient("passthrough:///"+address, n.dialOptions...); err != nil {
+		const serialMethod = nodepb.NodeService_Heartbeat_FullMethodName
+		n.connection, err = callstream.NewSerialClient(address, serialMethod, n.clientTLS, n.dialOptions)
+		if err != nil {
 			return err
 		}
 	}
@@ -218,6 +222,7 @@ func (host *nodeHost) startNode(ctx context.Context, nodeIndex int) error {
 	if nodeIndex < host.Dataset.NodeCount && host.Dataset.GetRegion(int(joined.Alias)-1) != region {
 		return fmt.Errorf("node %d of region %d received alias %d, which the loaded records assign to another region", nodeIndex, region, joined.Alias)
 	}
+	started.closeConnection() // Otherwise the node would briefly take two descriptors.
 	host.goroutines.Go(func() { started.sendHeartbeats(ctx, listener.address) })
 	return nil
 }
