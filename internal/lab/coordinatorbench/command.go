@@ -65,6 +65,7 @@ func addPlanFlags(flags *pflag.FlagSet, plan *Plan) {
 func addTrafficFlags(flags *pflag.FlagSet, rates *Rates, duration *time.Duration) {
 	flags.Float64Var(&rates.Uploads, "uploads", 4000, "offered uploads a second")
 	flags.Float64Var(&rates.Downloads, "downloads", 12_000, "offered downloads a second")
+	flags.Float64Var(&rates.Listings, "listings", 0, "listings of a whole bucket a second")
 	flags.Float64Var(&rates.Repairs, "repairs", 0, "repairs a second, of the segments that a --min-health below 52 injures")
 	flags.IntVar(&rates.ConnectionCount, "connections", 4, "number of simulated gateways, each connected to every coordinator")
 	flags.BoolVar(&rates.IsDirect, "direct", false, "simulate Go clients, which make one gRPC call per request, instead of gateways")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	operationTimeout = 15 * time.Second
 	// maxPendingOperations bounds the memory of an overloaded run. Further operations fail.
 	maxPendingOperations = 50_000
+	// maxPendingListings has the same purpose. Further listings wait.
+	maxPendingListings = 256
 	// At most maxReadBackCount acknowledged uploads are read after the measurement.
 	maxReadBackCount    = 50_000
 	readBackConcurrency = 64
@@ -36,8 +39,8 @@ var errTooManyPending = fmt.Errorf("%d operations are pending", maxPendingOperat
 
 // Rates is the offered load.
 type Rates struct {
-	// Uploads and Downloads are per second.
-	Uploads, Downloads float64
+	// Uploads, Downloads and Listings are per second.
+	Uploads, Downloads, Listings float64
 	// Repairs is the number of queued segments that a simulated worker repairs per second.
 	Repairs float64
 	// ConnectionCount is the number of connections to each coordinator.
@@ -60,6 +63,8 @@ type TrafficResult struct {
 	WorstP99Milliseconds    float64 `json:"worst_5s_p99_ms"`
 	UploadP99Milliseconds   float64 `json:"upload_p99_ms"`
 	DownloadP99Milliseconds float64 `json:"download_p99_ms"`
+	ListingP50Milliseconds  float64 `json:"listing_p50_ms,omitempty"`
+	ListingP99Milliseconds  float64 `json:"listing_p99_ms,omitempty"`
 	MaxUploadMilliseconds   float64 `json:"max_upload_ms"`
 	ErrorCount              int     `json:"errors"`
 	FirstError              string  `json:"first_error,omitempty"`
@@ -76,6 +81,7 @@ type trafficRun struct {
 	customers    *simulated.Customers
 	isZipf       bool
 	recorder     measure.Recorder
+	listings     measure.Recorder
 	operations   sync.WaitGroup
 	pendingCount atomic.Int64
 
@@ -113,6 +119,7 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 	var challengeCount int
 	offerContext, stopOffering := context.WithCancel(ctx)
 	generators.Go(func() { run.offerOperations(ctx, offerContext.Done(), rates) })
+	generators.Go(func() { run.offerListings(ctx, offerContext.Done(), rates.Listings) })
 	generators.Go(func() { challengeCount = simulated.AnswerChallenges(offerContext, routers[routerCount]) })
 	err := poll.SleepFor(ctx, warmUpDuration)
 	cpuAtStart, startErr := session.readCPUSeconds(ctx)
@@ -131,6 +138,11 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 	}
 
 	result := summarizeSamples(run.recorder.GetSamples().SelectInterval(start, end), start, end)
+	if listings := run.listings.GetSamples().SelectInterval(start, end); len(listings) > 0 {
+		result.ListingP50Milliseconds = listings.GetQuantileMilliseconds(0.5)
+		result.ListingP99Milliseconds = listings.GetQuantileMilliseconds(0.99)
+		result.ErrorCount += listings.CountFailures()
+	}
 	result.ChallengesPerSecond = float64(challengeCount) / (end.Sub(start) + warmUpDuration).Seconds()
 	result.RepairsPerSecond = float64(repairCount) / result.Seconds
 	if startErr == nil && endErr == nil {
@@ -143,18 +155,44 @@ func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during 
 	return result, err
 }
 
+// generateArrivals yields the time of each Poisson arrival when it is due, until stop is closed.
+func generateArrivals(stop <-chan struct{}, arrivalsPerSecond float64) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		for scheduledAt := time.Now(); arrivalsPerSecond > 0; {
+			scheduledAt = scheduledAt.Add(time.Duration(rand.ExpFloat64() / arrivalsPerSecond * float64(time.Second)))
+			time.Sleep(time.Until(scheduledAt))
+			select {
+			case <-stop:
+				return
+			default:
+			}
+			if !yield(scheduledAt) {
+				return
+			}
+		}
+	}
+}
+
+func (run *trafficRun) offerListings(ctx context.Context, stop <-chan struct{}, listingsPerSecond float64) {
+	var listings errgroup.Group
+	listings.SetLimit(maxPendingListings)
+	for scheduledAt := range generateArrivals(stop, listingsPerSecond) {
+		listings.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+			defer cancel()
+			err := run.customers.ListRandomBucket(ctx)
+			run.listings.Record(scheduledAt, false, err)
+			run.recordError(err)
+			return nil
+		})
+	}
+	_ = listings.Wait() // The errors are recorded.
+}
+
 func (run *trafficRun) offerOperations(ctx context.Context, stop <-chan struct{}, rates Rates) {
 	totalRate := rates.Uploads + rates.Downloads
-	for scheduledAt := time.Now(); ; {
-		scheduledAt = scheduledAt.Add(time.Duration(rand.ExpFloat64() / totalRate * float64(time.Second)))
-		time.Sleep(time.Until(scheduledAt))
-		select {
-		case <-stop:
-			return
-		default:
-		}
+	for operationStart := range generateArrivals(stop, totalRate) {
 		isUpload := rand.Float64()*totalRate < rates.Uploads
-		operationStart := scheduledAt
 		if run.pendingCount.Load() >= maxPendingOperations {
 			run.recordOutcome(operationStart, isUpload, errTooManyPending)
 			continue
@@ -185,6 +223,10 @@ func (run *trafficRun) executeOperation(ctx context.Context, isUpload bool) erro
 
 func (run *trafficRun) recordOutcome(scheduledAt time.Time, isUpload bool, err error) {
 	run.recorder.Record(scheduledAt, isUpload, err)
+	run.recordError(err)
+}
+
+func (run *trafficRun) recordError(err error) {
 	if err == nil {
 		return
 	}
