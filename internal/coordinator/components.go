@@ -64,18 +64,33 @@ func newControlServer(
 
 // registerComponents registers every service, and returns the loops to run.
 func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []func(context.Context) error {
-	host, state, peers, logger := with.host, with.machines.control, with.peers, with.logger
+	host := with.host
+	state := with.machines.control
+	peers := with.peers
+	logger := with.logger
 	controlServer := with.controlServer
 
 	suspects := suspect.NewReporter(peers, logger)
 	keys := state.NewKeyring(with.masterKey)
 	objectServer := objectapi.NewServer(objectapi.Config{
-		Groups: host, Fleet: state, Authorizer: controlServer.GetAuthorizer(), MasterKey: with.masterKey, Logger: logger,
-		Keys: keys, Catalog: state, GetIncarnation: state.GetIncarnation, ReportSuspect: suspects.ReportPiece,
+		Groups:         host,
+		Fleet:          state,
+		Authorizer:     controlServer.GetAuthorizer(),
+		MasterKey:      with.masterKey,
+		Logger:         logger,
+		Keys:           keys,
+		Catalog:        state,
+		GetIncarnation: state.GetIncarnation,
+		ReportSuspect:  suspects.ReportPiece,
 	})
 	auditShards := auditshard.NewServer(host)
 	auditFallback := fallback.NewService(fallback.Config{
-		Fleet: state, Keys: keys, Router: peers, ListCoordinators: func() []string { return listReachableMembers(host) },
+		Fleet:  state,
+		Keys:   keys,
+		Router: peers,
+		ListCoordinators: func() []string {
+			return listReachableMembers(host)
+		},
 		Logger: logger,
 	})
 	fetchReports := func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
@@ -95,7 +110,11 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		SyncFleet: objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
 	})
 	exits := exit.NewMonitor(exit.Config{
-		Groups: host, Fleet: state, FetchReports: fetchReports, HasOpenChallenge: with.machines.audits.HasOpenChallenge, Logger: logger,
+		Groups:           host,
+		Fleet:            state,
+		FetchReports:     fetchReports,
+		HasOpenChallenge: with.machines.audits.HasOpenChallenge,
+		Logger:           logger,
 	})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,
@@ -152,7 +171,8 @@ func setNodeHooks(hooks *controlapi.NodeHooks, machines *stateMachines, auditSer
 				return nil
 			}
 			progress, err := exits.GetProgress(ctx, alias)
-			status.Exit.RemainingPieceCount, status.Exit.Blocker = progress.RemainingPieces, progress.BlockingReason
+			status.Exit.RemainingPieceCount = progress.RemainingPieces
+			status.Exit.Blocker = progress.BlockingReason
 			return err
 		},
 		func(_ context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {

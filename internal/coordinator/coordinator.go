@@ -71,9 +71,15 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	defer listener.Close()
 
 	host, err = replication.Open(replication.Config{
-		Directory: settings.DataDirectory, Name: settings.Name, Members: replication.ListMembers(settings.Members),
-		ShardCount: settings.ShardCount, TLS: routerConfig.TLS, NewStateMachine: machines.getStateMachine, Logger: logger,
-		FeatureVersion: feature.Latest, DialOptions: []grpc.DialOption{guardOption},
+		Directory:       settings.DataDirectory,
+		Name:            settings.Name,
+		Members:         replication.ListMembers(settings.Members),
+		ShardCount:      settings.ShardCount,
+		TLS:             routerConfig.TLS,
+		NewStateMachine: machines.getStateMachine,
+		Logger:          logger,
+		FeatureVersion:  feature.Latest,
+		DialOptions:     []grpc.DialOption{guardOption},
 	})
 	if err != nil {
 		return err
@@ -90,8 +96,16 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	}
 	changeLog.Register(grpcServer)
 	loops := registerComponents(grpcServer, dependencies{
-		machines: machines, host: host, peers: peers, fence: incarnationFence, guard: guard, clusterID: clusterID,
-		controlServer: controlServer, masterKey: settings.MasterKey, dataDirectory: settings.DataDirectory, logger: logger,
+		machines:      machines,
+		host:          host,
+		peers:         peers,
+		fence:         incarnationFence,
+		guard:         guard,
+		clusterID:     clusterID,
+		controlServer: controlServer,
+		masterKey:     settings.MasterKey,
+		dataDirectory: settings.DataDirectory,
+		logger:        logger,
 	})
 
 	loops = append(loops, guard.Run, changeLog.Run)

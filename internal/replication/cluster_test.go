@@ -303,7 +303,9 @@ func (c *testCluster) expectAllOn(member *testMember, value string) {
 			testcheck.RequireNoError(c.t, other.host.Drain(c.t.Context()))
 		}
 	}
-	c.waitUntil(member.Name+" leads every group", func() bool { return countLedGroups(member) == c.config.ShardCount+1 })
+	c.waitUntil(member.Name+" leads every group", func() bool {
+		return countLedGroups(member) == c.config.ShardCount+1
+	})
 	c.expectAll("key", value)
 }
 

@@ -48,7 +48,8 @@ type future struct {
 func newFuture() *future { return &future{done: make(chan struct{})} }
 
 func (f *future) complete(result any, err error) {
-	f.result, f.err = result, err
+	f.result = result
+	f.err = err
 	close(f.done)
 }
 
@@ -116,7 +117,9 @@ func (g *hostedGroup) Propose(ctx context.Context, command []byte) (any, error) 
 		return nil, err
 	}
 	proposal := consensus.NewProposal(command)
-	return g.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) { node.Propose(g.id, proposal, complete) })
+	return g.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) {
+		node.Propose(g.id, proposal, complete)
+	})
 }
 
 func (g *hostedGroup) joinRead() *future {

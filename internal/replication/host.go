@@ -96,7 +96,11 @@ func Open(config Config) (*Host, error) {
 		usesConfiguredAddress: map[AddressConflict]bool{},
 	}
 	h.transport = transport.New(transport.Config{
-		Name: config.Name, ShardCount: config.ShardCount, TLS: config.TLS, Handler: hostAdapter{h}, Logger: config.Logger,
+		Name:        config.Name,
+		ShardCount:  config.ShardCount,
+		TLS:         config.TLS,
+		Handler:     hostAdapter{h},
+		Logger:      config.Logger,
 		DialOptions: config.DialOptions,
 	})
 	if err := h.loadNode(); err != nil {
@@ -119,7 +123,11 @@ func (h *Host) loadNode() error {
 		}
 		record := group.store.GetRecord()
 		replicas[id] = consensus.StoredReplica{
-			ReplicaID: record.ReplicaId, State: record.State, Tombstone: record.Tombstone, Header: header, Entries: entries,
+			ReplicaID: record.ReplicaId,
+			State:     record.State,
+			Tombstone: record.Tombstone,
+			Header:    header,
+			Entries:   entries,
 		}
 	}
 	var seeds []string

@@ -52,7 +52,9 @@ func TestSingleMemberKeepsDataAndTimeAcrossRestart(t *testing.T) {
 	cluster := startCluster(t, 1, 1, 3)
 	member := cluster.members[0]
 	cluster.putAll("key", "value")
-	cluster.waitUntil("idle ticks advance the time", func() bool { return member.host.GetGroup(1).GetTime().Sub(testStartTime) > time.Second })
+	cluster.waitUntil("idle ticks advance the time", func() bool {
+		return member.host.GetGroup(1).GetTime().Sub(testStartTime) > time.Second
+	})
 	timeBefore := member.host.GetGroup(1).GetTime()
 	cluster.stop(member)
 	cluster.start(member)
@@ -158,7 +160,8 @@ func TestFeatureVersionRisesWithLastUpgradeAndBlocksDowngrade(t *testing.T) {
 	})
 	cluster.stop(member)
 	member.featureVersion = 1
-	if _, err := replication.Open(cluster.newConfig(member)); err == nil || !strings.Contains(err.Error(), "feature version 2") {
+	_, err := replication.Open(cluster.newConfig(member))
+	if err == nil || !strings.Contains(err.Error(), "feature version 2") {
 		t.Errorf("Open with feature version 1 returned %v, expected a version error", err)
 	}
 }
@@ -168,11 +171,13 @@ func TestInitializedDirectoryIsNotReused(t *testing.T) {
 	cluster := newEmptyCluster(t, 2, 1, 3)
 	owner, other := cluster.members[0], cluster.members[1]
 	testcheck.RequireNoError(t, replication.Bootstrap(owner.directory, owner.Name, cluster.config))
-	if err := replication.Bootstrap(owner.directory, owner.Name, cluster.config); err == nil || !strings.Contains(err.Error(), "already holds") {
+	err := replication.Bootstrap(owner.directory, owner.Name, cluster.config)
+	if err == nil || !strings.Contains(err.Error(), "already holds") {
 		t.Errorf("a second Bootstrap returned %v, expected a refusal", err)
 	}
 	other.directory = owner.directory
-	if _, err := replication.Open(cluster.newConfig(other)); err == nil || !strings.Contains(err.Error(), "belongs to") {
+	_, err = replication.Open(cluster.newConfig(other))
+	if err == nil || !strings.Contains(err.Error(), "belongs to") {
 		t.Errorf("Open under another name returned %v, expected a refusal", err)
 	}
 }

@@ -94,7 +94,8 @@ func checkServedCertificate(t *testing.T, configPath string) {
 	connection, err := tls.Dial("tcp", coordinator.Listen, routerConfig.TLS)
 	testcheck.RequireNoError(t, err)
 	defer connection.Close()
-	if actual, expected := connection.ConnectionState().PeerCertificates[0], coordinator.GetCertificate(); !actual.Equal(expected) {
+	actual, expected := connection.ConnectionState().PeerCertificates[0], coordinator.GetCertificate()
+	if !actual.Equal(expected) {
 		t.Errorf("coordinator %s presents certificate %s, expected %s", coordinator.Name, actual.SerialNumber, expected.SerialNumber)
 	}
 }

@@ -258,7 +258,8 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 			if ctx == otherAccount && method.Name() == "ResolveNodes" {
 				continue // It names no bucket.
 			}
-			if err := connection.Invoke(ctx, "/nimbara.metadata.v1.Metadata/"+string(method.Name()), request, &emptypb.Empty{}); !errors.Is(err, expected) {
+			err := connection.Invoke(ctx, "/nimbara.metadata.v1.Metadata/"+string(method.Name()), request, &emptypb.Empty{})
+			if !errors.Is(err, expected) {
 				t.Errorf("%s returned %v, expected %v", method.Name(), err, expected)
 			}
 		}
@@ -328,12 +329,15 @@ func testNodeCannotActAsAnother(t *testing.T, cluster *smallCluster) {
 		_, err := member.ReportDamagedPieces(ctx, report)
 		return err
 	})
-	if statuses := getSegment().GetHolderStatuses(); slices.Contains(statuses, byte(metadatapb.HolderStatus_HOLDER_STATUS_LOST)) {
+	statuses := getSegment().GetHolderStatuses()
+	if slices.Contains(statuses, byte(metadatapb.HolderStatus_HOLDER_STATUS_LOST)) {
 		t.Errorf("holder statuses are %v after a report by another node, expected none to be lost", statuses)
 	}
 	nodes, err := cluster.Admin.ListNodes(t.Context())
 	testcheck.RequireNoError(t, err)
-	if len(nodes) != smallClusterNodeCount || slices.ContainsFunc(nodes, func(node admin.Node) bool { return node.Facts.HasAny(fleet.Exiting) }) {
+	if len(nodes) != smallClusterNodeCount || slices.ContainsFunc(nodes, func(node admin.Node) bool {
+		return node.Facts.HasAny(fleet.Exiting)
+	}) {
 		t.Errorf("the nodes are %+v, expected %d and no exit", nodes, smallClusterNodeCount)
 	}
 }

@@ -87,7 +87,9 @@ func TestCoordinatorsAreReplacedWithoutLosingObjects(t *testing.T) {
 		Coordinators []struct{ Name, State string }
 	}
 	testcheck.RequireNoError(t, json.Unmarshal(runCoordinatorAdmin(t, cluster, "list", "--json"), &listing))
-	if actual, expected := fmt.Sprint(listing.Coordinators), "[{coordinator-0 active} {coordinator-2 down} {coordinator-3 active}]"; actual != expected {
+	actual := fmt.Sprint(listing.Coordinators)
+	expected := "[{coordinator-0 active} {coordinator-2 down} {coordinator-3 active}]"
+	if actual != expected {
 		t.Errorf("coordinators are %s, expected %s", actual, expected)
 	}
 }

@@ -144,7 +144,9 @@ func TestOverridePurgesObjectsOfADeletedBucket(t *testing.T) {
 	groups := decodeAdminOutput[struct{ Groups []groupRow }](t, cluster, "coordinator", "list", "--groups").Groups
 	// The outdated survivor has both shards. The current one lacks the first.
 	firstVoters := groups[1].Voters
-	outdatedIndex := slices.IndexFunc(firstVoters, func(name string) bool { return slices.Contains(groups[2].Voters, name) })
+	outdatedIndex := slices.IndexFunc(firstVoters, func(name string) bool {
+		return slices.Contains(groups[2].Voters, name)
+	})
 	outdated := firstVoters[outdatedIndex]
 	excluded := slices.Delete(firstVoters, outdatedIndex, outdatedIndex+1)
 
@@ -153,7 +155,9 @@ func TestOverridePurgesObjectsOfADeletedBucket(t *testing.T) {
 		testcheck.RequireNoError(t, deleted.Delete(t.Context(), deleted.gateway, index))
 	}
 	testcheck.RequireNoError(t, cluster.Client.DeleteBucket(t.Context(), "deleted"))
-	cluster.WaitForStatus(t, "only the kept segments", func(status admin.Status) bool { return status.Segments.Total == keptCount })
+	cluster.WaitForStatus(t, "only the kept segments", func(status admin.Status) bool {
+		return status.Segments.Total == keptCount
+	})
 	testcheck.RequireNoError(t, errors.Join(cluster.Kill(excluded...), cluster.Start(outdated)))
 	devtest.WaitUntil(t, func(context.Context) error {
 		arguments := append([]string{"admin", "coordinator", "override-recovery", "--accept-data-loss"}, excluded...)

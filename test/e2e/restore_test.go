@@ -113,11 +113,15 @@ func TestRestoreFromOldBackup(t *testing.T) {
 
 	// Node 0 hands over and collects all its pieces, which the backup still lists on it.
 	nodes := cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })
-	exitedPieceCount := int(nodes[slices.IndexFunc(nodes, func(node admin.Node) bool { return node.NodeID.String() == cluster.nodes[0].NodeID })].PieceCount)
+	exitedPieceCount := int(nodes[slices.IndexFunc(nodes, func(node admin.Node) bool {
+		return node.NodeID.String() == cluster.nodes[0].NodeID
+	})].PieceCount)
 	requestNodeExit(t, cluster.Cluster, cluster.nodes[0])
 	cluster.waitForState(0, fleet.StateExited)
 	purgedCount := exitedPieceCount + deleteAndCountPieces(t, cluster.Cluster, 0, purgedEnd)
-	purged := waitForFilterResults(t, cluster, fmt.Sprint(purgedCount, " purged pieces"), func(sum piecestore.FilterResult) bool { return sum.PurgedCount >= purgedCount })
+	purged := waitForFilterResults(t, cluster, fmt.Sprint(purgedCount, " purged pieces"), func(sum piecestore.FilterResult) bool {
+		return sum.PurgedCount >= purgedCount
+	})
 	applyAssignments(t, cluster.Cluster, "gc.trash_retention=1h")
 	waitForGCCycles(t, cluster.Cluster, 1)
 	trashedCount := deleteAndCountPieces(t, cluster.Cluster, purgedEnd, trashedEnd)
@@ -135,17 +139,20 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	frozenPeriod := getOpenLedgerPeriod(t, cluster.Cluster)
 	frozenGC := decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
 	frozenNodes := cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })
-	if after := issueIDs(t, cluster, lateNode); after.alias <= before.alias || after.account <= before.account || after.bucket <= before.bucket {
+	after := issueIDs(t, cluster, lateNode)
+	if after.alias <= before.alias || after.account <= before.account || after.bucket <= before.bucket {
 		t.Errorf("the restored cluster issued %+v, expected values above %+v", after, before)
 	}
 	requireAuditObjects(t, cluster.Cluster, purgedEnd, auditObjectCount)
 	requireAuditsCannotResume(t, cluster.Cluster)
-	if result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile"); result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
+	result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile")
+	if result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
 		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable", result, auditObjectCount, purgedEnd)
 	}
 	atRisk := decodeAdminOutput[struct{ Objects []struct{ Key string } }](t, cluster.Cluster, "at-risk", "--below", "29")
 	for index := range purgedEnd {
-		if key := fmt.Sprint("object-", index); len(atRisk.Objects) != purgedEnd || !slices.Contains(atRisk.Objects, struct{ Key string }{key}) {
+		key := fmt.Sprint("object-", index)
+		if len(atRisk.Objects) != purgedEnd || !slices.Contains(atRisk.Objects, struct{ Key string }{key}) {
 			t.Fatalf("at-risk listed %v, expected %d objects including %s", atRisk.Objects, purgedEnd, key)
 		}
 	}
@@ -154,11 +161,14 @@ func TestRestoreFromOldBackup(t *testing.T) {
 			t.Errorf("%v printed %q, expected a refusal while frozen", arguments, output)
 		}
 	}
-	ledger, gcStatus := decodeAdminOutput[ledgeradmin.PeriodList](t, cluster.Cluster, "ledger", "periods"), decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
+	ledger := decodeAdminOutput[ledgeradmin.PeriodList](t, cluster.Cluster, "ledger", "periods")
+	gcStatus := decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
 	if !ledger.Paused || ledger.Periods[len(ledger.Periods)-1] != frozenPeriod || !gcStatus.Paused || gcStatus.Generation != frozenGC.Generation {
 		t.Errorf("the ledger is %+v and garbage collection is %+v, expected no progress while frozen", ledger, gcStatus)
 	}
-	for index, node := range cluster.waitForAllNodes("a record", nil, func(admin.Node) bool { return true })[:auditNodeCount] {
+	for index, node := range cluster.waitForAllNodes("a record", nil, func(admin.Node) bool {
+		return true
+	})[:auditNodeCount] {
 		if node.AuditsPassed != frozenNodes[index].AuditsPassed {
 			t.Errorf("node %s passed an audit while audits were frozen", node.NodeID)
 		}

@@ -46,7 +46,7 @@ func appendPieceLeaves(leaves []byte, number ids.PieceNumber, stripeIndex, share
 			prefixes = appendLeafPrefix(prefixes, number, stripeIndex+index)
 		}
 		leaves = sha256batch.AppendDigests(leaves, prefixes, shares[:count])
-		stripeIndex = stripeIndex + count
+		stripeIndex += count
 	}
 	return leaves
 }

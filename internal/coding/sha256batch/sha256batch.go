@@ -60,7 +60,9 @@ func AppendDigests(digests, prefixes []byte, bodies [][]byte) []byte {
 // appendLaneDigests copies only the first block and the padded end of each message.
 func appendLaneDigests(digests, prefixes []byte, prefixSize int, bodies [][]byte) []byte {
 	messageSize := prefixSize + len(bodies[0])
-	headSize, tailSize, middleBlockCount := blockSize-prefixSize, messageSize%blockSize, messageSize/blockSize-1
+	headSize := blockSize - prefixSize
+	tailSize := messageSize % blockSize
+	middleBlockCount := messageSize/blockSize - 1
 	tailBlockCount := (tailSize + 1 + lengthSize + blockSize - 1) / blockSize
 
 	var heads [LaneCount][blockSize]byte
@@ -74,7 +76,8 @@ func appendLaneDigests(digests, prefixes []byte, prefixSize int, bodies [][]byte
 		copy(tails[lane][:], body[len(body)-tailSize:])
 		tails[lane][tailSize] = 0x80
 		binary.BigEndian.PutUint64(tails[lane][tailBlockCount*blockSize-lengthSize:], 8*uint64(messageSize))
-		headPointers[lane], tailPointers[lane] = &heads[lane][0], &tails[lane][0]
+		headPointers[lane] = &heads[lane][0]
+		tailPointers[lane] = &tails[lane][0]
 		if middleBlockCount > 0 {
 			middlePointers[lane] = &body[headSize]
 		}

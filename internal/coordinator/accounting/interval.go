@@ -129,7 +129,11 @@ func (state *State) extendPeriod(change *control.Change) {
 
 func newPeriod(number uint64, startTime, startWallTime int64) *ledgerpb.Period {
 	return &ledgerpb.Period{
-		Number: number, StartTime: startTime, EndTime: startTime, StartWallTime: startWallTime, EndWallTime: startWallTime,
+		Number:        number,
+		StartTime:     startTime,
+		EndTime:       startTime,
+		StartWallTime: startWallTime,
+		EndWallTime:   startWallTime,
 	}
 }
 

@@ -169,7 +169,10 @@ func TestAdjustmentIsRecordedOnce(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	addAdjustment := func(id, name string, microunits int64, reason string) (*ledgerpb.Period, error) {
 		return f.AddAdjustment(t.Context(), &ledgerpb.AddAdjustmentRequest{
-			Id: id, Kind: kindNode, Name: name, Adjustment: &ledgerpb.Adjustment{Microunits: microunits, Reason: reason},
+			Id:         id,
+			Kind:       kindNode,
+			Name:       name,
+			Adjustment: &ledgerpb.Adjustment{Microunits: microunits, Reason: reason},
 		})
 	}
 	node := ids.NodeID{}.String()

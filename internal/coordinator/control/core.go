@@ -50,7 +50,8 @@ type coreModule struct {
 }
 
 func (core *coreModule) Load(store kv.Reader) error {
-	core.results.keyType, core.results.getKey = 'q', (*controlpb.RequestResult).GetRequestId
+	core.results.keyType = 'q'
+	core.results.getKey = (*controlpb.RequestResult).GetRequestId
 	if err := core.results.load(store); err != nil {
 		return err
 	}
@@ -181,7 +182,8 @@ func (change *Change) setSettings(overrides map[string]string) error {
 	for _, name := range slices.Sorted(maps.Keys(overrides)) {
 		change.state.overrides.put(change.Store, &controlpb.SettingOverride{Name: name, Value: overrides[name]})
 	}
-	change.settings, change.settingsChanged = values, true
+	change.settings = values
+	change.settingsChanged = true
 	if _, found := overrides[settings.NodeMinimumVersion.GetName()]; found {
 		for _, node := range change.state.ListNodes() {
 			change.updateProfileFacts(node)

@@ -181,7 +181,8 @@ func (change *Change) UpdateFacts(alias ids.NodeAlias, add, remove fleet.Facts) 
 		node.OfflineSince = int64(change.Time)
 	}
 	if added.HasAny(fleet.Exiting) {
-		node.ExitEpoch, node.ExitRequestedAt = change.getNextEpoch(), int64(change.Time)
+		node.ExitEpoch = change.getNextEpoch()
+		node.ExitRequestedAt = int64(change.Time)
 	}
 	change.putNode(node)
 	return true

@@ -130,9 +130,11 @@ func (state *State) amendAfterOverride(store kv.Transaction, entry replication.E
 	state.counters.RecoveryEpoch = entry.RecoveryEpoch
 	unusedAliasCount := uint32(record.MaxAlias) - min(state.counters.LastAlias, uint32(record.MaxAlias))
 	state.counters.LastAlias += min(DefaultAliasGap, unusedAliasCount/2)
-	counterGap, addressVersionGap := uint64(overrideCounterGap), uint32(1)
+	counterGap := uint64(overrideCounterGap)
+	addressVersionGap := uint32(1)
 	if entry.FeatureVersion < feature.Version2 {
-		counterGap, addressVersionGap = version1CounterGap, version1AddressVersionGap
+		counterGap = version1CounterGap
+		addressVersionGap = version1AddressVersionGap
 	} else {
 		change.lockAccess(cmp.Or(state.GetAccessLock(), &securitypb.AccessLock{}))
 	}

@@ -55,19 +55,28 @@ type State struct {
 // NewState returns an empty state with the core module.
 func NewState() *State {
 	state := &State{counters: &controlpb.Counters{}, security: newSecurityModule()}
-	state.nodes.keyType, state.nodes.getKey = 'n', (*controlpb.NodeRecord).GetAlias
+	state.nodes.keyType = 'n'
+	state.nodes.getKey = (*controlpb.NodeRecord).GetAlias
 	state.nodes.getName = func(node *controlpb.NodeRecord) string { return string(node.Id) }
-	state.regions.keyType, state.regions.getKey = 'r', (*controlpb.Region).GetId
+	state.regions.keyType = 'r'
+	state.regions.getKey = (*controlpb.Region).GetId
 	state.regions.getName = (*controlpb.Region).GetName
-	state.regionRules.keyType, state.regionRules.getKey = 'm', (*controlpb.RegionRule).GetCidr
-	state.joinTokens.keyType, state.joinTokens.getKey = 't', (*controlpb.JoinToken).GetDigest
-	state.accounts.keyType, state.accounts.getKey = 'a', (*controlpb.Account).GetId
+	state.regionRules.keyType = 'm'
+	state.regionRules.getKey = (*controlpb.RegionRule).GetCidr
+	state.joinTokens.keyType = 't'
+	state.joinTokens.getKey = (*controlpb.JoinToken).GetDigest
+	state.accounts.keyType = 'a'
+	state.accounts.getKey = (*controlpb.Account).GetId
 	state.accounts.getName = getAccountIndexName
-	state.keys.keyType, state.keys.getKey = 'k', (*controlpb.AccessKey).GetId
+	state.keys.keyType = 'k'
+	state.keys.getKey = (*controlpb.AccessKey).GetId
 	state.keys.getOwner = (*controlpb.AccessKey).GetAccountId
-	state.buckets.keyType, state.buckets.getKey = 'b', (*controlpb.Bucket).GetId
-	state.buckets.getName, state.buckets.getOwner = (*controlpb.Bucket).GetName, (*controlpb.Bucket).GetAccountId
-	state.overrides.keyType, state.overrides.getKey = 's', (*controlpb.SettingOverride).GetName
+	state.buckets.keyType = 'b'
+	state.buckets.getKey = (*controlpb.Bucket).GetId
+	state.buckets.getName = (*controlpb.Bucket).GetName
+	state.buckets.getOwner = (*controlpb.Bucket).GetAccountId
+	state.overrides.keyType = 's'
+	state.overrides.getKey = (*controlpb.SettingOverride).GetName
 	state.storeCounters.keyType = 'o'
 	state.storeCounters.getKey = (*controlpb.StoreCounter).GetAlias
 	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
@@ -183,7 +192,8 @@ func (state *State) advanceEpoch(change *Change, previous *fleet.Table) error {
 		node := state.GetNode(alias).ToFleetNode()
 		nodes = append(nodes, node)
 		for _, registered := range state.modules {
-			if observer, observes := registered.module.(FactObserver); observes && node.Facts != change.factsBefore[alias] {
+			observer, observes := registered.module.(FactObserver)
+			if observes && node.Facts != change.factsBefore[alias] {
 				if err := observer.ObserveFacts(change, alias, change.factsBefore[alias], node.Facts); err != nil {
 					return err
 				}

@@ -89,8 +89,11 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 		for _, record := range records {
 			node := &adminpb.NodeStatus{Record: record, JoinedUnixNanos: service.replica.state.ToWallTime(record.JoinedAt)}
 			if status := tracker.GetNodeStatus(ids.NodeAlias(record.Alias)); status.HasHeartbeat {
-				node.HasHeartbeat, node.HeartbeatAge, node.DuplicateInstance = true, int64(now-status.LastContactAt), status.IsDuplicated
-				node.FreeBytes, node.UsedBytes = status.FreeBytes, status.UsedBytes
+				node.HasHeartbeat = true
+				node.HeartbeatAge = int64(now - status.LastContactAt)
+				node.DuplicateInstance = status.IsDuplicated
+				node.FreeBytes = status.FreeBytes
+				node.UsedBytes = status.UsedBytes
 				node.TrashBytes = status.TrashBytes
 			}
 			response.Nodes = append(response.Nodes, node)

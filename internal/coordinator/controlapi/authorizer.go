@@ -123,7 +123,8 @@ func (authorizer *Authorizer) AuthorizeBucket(ctx context.Context, bucket ids.Bu
 }
 
 func (authorizer *Authorizer) authorize(ctx context.Context, checkPermission func(Identity) error) (Identity, error) {
-	accessKeys, secrets := metadata.ValueFromIncomingContext(ctx, AccessKeyHeader), metadata.ValueFromIncomingContext(ctx, SecretKeyHeader)
+	accessKeys := metadata.ValueFromIncomingContext(ctx, AccessKeyHeader)
+	secrets := metadata.ValueFromIncomingContext(ctx, SecretKeyHeader)
 	if len(accessKeys) != 1 || len(secrets) != 1 {
 		return Identity{}, fmt.Errorf("request has %d access keys and %d secret keys, expected one of each: %w",
 			len(accessKeys), len(secrets), rpcerror.ErrUnauthenticated)

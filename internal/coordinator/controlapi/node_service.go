@@ -61,7 +61,8 @@ func (service *nodeService) findCaller(ctx context.Context, limiter *keyedLimite
 	}
 	var node *controlpb.NodeRecord
 	err := service.replica.confirmDenial(ctx, func() error {
-		if node = service.replica.state.FindNode(caller.NodeID); node == nil {
+		node = service.replica.state.FindNode(caller.NodeID)
+		if node == nil {
 			return errNodeUnknown
 		}
 		return nil
@@ -73,7 +74,8 @@ func (service *nodeService) findCaller(ctx context.Context, limiter *keyedLimite
 }
 
 func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinRequest) (*nodepb.JoinResponse, error) {
-	caller, state := peerauth.GetPeer(ctx), service.replica.state
+	caller := peerauth.GetPeer(ctx)
+	state := service.replica.state
 	if !caller.IsNode {
 		return nil, errNotNode
 	}
@@ -146,7 +148,10 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 		return nil, err
 	}
 	heartbeat := liveness.Heartbeat{
-		Alias: alias, InstanceID: request.InstanceId, FreeBytes: clampByteCount(request.FreeBytes), UsedBytes: clampByteCount(request.UsedBytes),
+		Alias:      alias,
+		InstanceID: request.InstanceId,
+		FreeBytes:  clampByteCount(request.FreeBytes),
+		UsedBytes:  clampByteCount(request.UsedBytes),
 		TrashBytes: clampByteCount(request.TrashBytes),
 	}
 	if service.forwarder.isDuplicate(alias, request.InstanceId) {
@@ -156,7 +161,8 @@ func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.Heart
 	response := service.newHeartbeatResponse(node)
 	response.NextStoreCounter = nextStoreCounter
 	isReachable, addressErr := service.addresses.checkLocation(node, request.Address, peerauth.GetPeer(ctx).Address)
-	if answersNoAudit := service.NodeHooks.AnswersNoAudit; isReachable && answersNoAudit != nil && answersNoAudit(alias) {
+	answersNoAudit := service.NodeHooks.AnswersNoAudit
+	if isReachable && answersNoAudit != nil && answersNoAudit(alias) {
 		if err := service.reachability.checkNode(node); err != nil {
 			isReachable = false
 			addressErr = err

@@ -142,7 +142,8 @@ func (replica *replica) proposeCommand(ctx context.Context, command *controlpb.C
 	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
 	defer cancel()
 	if replica.group.CheckLeader() == nil {
-		if _, err := control.ProposeCore(ctx, replica.group, command); err == nil || replica.group.CheckLeader() == nil {
+		_, err := control.ProposeCore(ctx, replica.group, command)
+		if err == nil || replica.group.CheckLeader() == nil {
 			return err
 		}
 	}

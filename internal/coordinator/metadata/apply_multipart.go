@@ -155,8 +155,8 @@ func (apply *applier) readListedParts(complete *shardpb.CompleteUpload) (parts [
 			return nil, 0, err
 		}
 		parts = append(parts, row)
-		size = size + row.GetPart().GetSize()
-		segmentCount = segmentCount + count
+		size += row.GetPart().GetSize()
+		segmentCount += count
 	}
 	switch {
 	case len(parts) == 0:

@@ -180,7 +180,9 @@ func (apply *applier) continueDeletion(kind timerKind, id []byte) (isDone bool, 
 	case timerDeleteObjects:
 		return apply.deleteBucketObjects(decodeBucketID(id))
 	case timerDeleteUploads:
-		return apply.deleteRows(makeIDKey(tableUpload, id), func(row rawRow) error { return apply.deleteUpload(row.key) })
+		return apply.deleteRows(makeIDKey(tableUpload, id), func(row rawRow) error {
+			return apply.deleteUpload(row.key)
+		})
 	default:
 		return false, fmt.Errorf("timer for ID %x has unknown kind %d", id, kind)
 	}

@@ -56,7 +56,7 @@ func (run *benchmark) measureKeys(ctx context.Context) error {
 		group := newKeyGroup(index, (run.KeyCount+index)/len(run.Interfaces))
 		groups = append(groups, group)
 		keys = append(keys, group.keys...)
-		directoryCount = directoryCount + len(group.directories)
+		directoryCount += len(group.directories)
 	}
 	err := run.measureRow(Row{Interface: "client", Operation: "create-empty", Entries: len(keys)}, 1, func(int) error {
 		return workload.ForEachIndex(len(keys), creationConcurrency, func(index int) error {

@@ -77,7 +77,7 @@ func (run *demo) runSteps(ctx context.Context) error {
 	var pieceBytes uint64
 	err := run.VisitSegments(ctx, func(segment record.View) {
 		originals = append(originals, segment)
-		pieceBytes = pieceBytes + uint64(segment.GetPieceSize())
+		pieceBytes += uint64(segment.GetPieceSize())
 	})
 	if err != nil {
 		return err

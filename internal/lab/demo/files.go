@@ -40,7 +40,7 @@ func listFiles(directory string) (*fileSet, error) {
 		info, err := entry.Info()
 		if err == nil && info.Size() <= maxFileSize {
 			files.paths = append(files.paths, path)
-			files.totalSize = files.totalSize + info.Size()
+			files.totalSize += info.Size()
 		}
 		if len(files.paths) == maxFileCount {
 			return fs.SkipAll

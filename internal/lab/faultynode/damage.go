@@ -134,7 +134,7 @@ func corruptPieces(ctx context.Context, store *piecestore.Store, selected []ids.
 			share[random.IntN(len(share))]++
 		}
 		batch = append(batch, piece)
-		batchBytes = batchBytes + len(piece.Data)
+		batchBytes += len(piece.Data)
 		if batchBytes >= rewriteBatchBytes || index == len(selected)-1 {
 			if err := cmp.Or(append(store.Put(batch), store.Compact(ctx))...); err != nil {
 				return err

@@ -74,7 +74,7 @@ func transferAll(syscallNumber, descriptor uintptr, data []byte, offset int64) e
 			return io.ErrUnexpectedEOF
 		}
 		data = data[count:]
-		offset = offset + int64(count)
+		offset += int64(count)
 	}
 	return nil
 }

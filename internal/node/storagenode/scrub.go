@@ -76,7 +76,7 @@ func (n *node) scrubStep(ctx context.Context, position *piecestore.ScrubPosition
 	for remainingBytes := stepBytes; remainingBytes > 0; {
 		next, byteCount, err := n.store.Scrub(ctx, *position, remainingBytes, pace)
 		*position = next
-		remainingBytes = remainingBytes - byteCount
+		remainingBytes -= byteCount
 		if err != nil {
 			return err
 		}

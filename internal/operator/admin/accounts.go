@@ -88,8 +88,11 @@ func convertAccount(record *controlpb.Account) Account {
 
 func convertKey(record *controlpb.AccessKey, controlTime int64) Key {
 	key := Key{
-		AccessKey: record.Id, State: KeyActive, KeyScope: KeyScope{ReadOnly: record.ReadOnly, Buckets: record.BucketNames},
-		CreatedAt: convertTime(record.CreatedAt), ExpiresAt: convertTime(record.ExpiresAt),
+		AccessKey: record.Id,
+		State:     KeyActive,
+		KeyScope:  KeyScope{ReadOnly: record.ReadOnly, Buckets: record.BucketNames},
+		CreatedAt: convertTime(record.CreatedAt),
+		ExpiresAt: convertTime(record.ExpiresAt),
 	}
 	if record.Revoked {
 		key.State = KeyRevoked
@@ -111,7 +114,10 @@ func (client *Client) CreateAccount(ctx context.Context, name string, limits Acc
 func (client *Client) UpdateAccount(ctx context.Context, name string, changes AccountChanges) (Account, error) {
 	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_UpdateAccount{
 		UpdateAccount: &controlpb.UpdateAccount{
-			Name: name, Suspended: changes.Suspended, QuotaBytes: changes.QuotaBytes, RequestsPerSecond: changes.RequestsPerSecond,
+			Name:              name,
+			Suspended:         changes.Suspended,
+			QuotaBytes:        changes.QuotaBytes,
+			RequestsPerSecond: changes.RequestsPerSecond,
 		},
 	}})
 	return convertAccount(response.GetAccount()), err

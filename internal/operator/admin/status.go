@@ -247,7 +247,8 @@ func (status *Status) addReports(reports []*repairpb.ShardReport) {
 		repair.BytesRead += report.Repair.GetBytesRead()
 		repair.BytesWritten += report.Repair.GetBytesWritten()
 	}
-	status.Segments, status.Repair = segments, repair
+	status.Segments = segments
+	status.Repair = repair
 	if segments.Unrecoverable > 0 {
 		status.addCriticalAlert("segments_unrecoverable",
 			"%d segments have fewer than %d retrievable pieces", segments.Unrecoverable, ids.RequiredPieces)

@@ -124,20 +124,24 @@ func markAbsentPieces(ctx context.Context, coordinators *router.Router, config v
 					uncheckedCount++
 				default:
 					slots.PieceNumbers = append(slots.PieceNumbers, uint32(number))
-					slots.Aliases, slots.Generations = append(slots.Aliases, uint32(slot.Alias)), append(slots.Generations, uint32(slot.Generation))
+					slots.Aliases = append(slots.Aliases, uint32(slot.Alias))
+					slots.Generations = append(slots.Generations, uint32(slot.Generation))
 				}
 			}
 			if len(slots.PieceNumbers) > 0 {
-				segments, markedCount = append(segments, slots), markedCount+len(slots.PieceNumbers)
+				segments = append(segments, slots)
+				markedCount += len(slots.PieceNumbers)
 			}
 		}
 		resultMutex.Lock()
-		result.MarkedPieces, result.UncheckedPieces = result.MarkedPieces+markedCount, result.UncheckedPieces+uncheckedCount
+		result.MarkedPieces += markedCount
+		result.UncheckedPieces += uncheckedCount
 		resultMutex.Unlock()
 		return markSlotsLost(ctx, coordinators, segments)
 	}
 	report, err := verify.VerifySegments(ctx, config, verify.NewClusterSource(coordinators, verify.Scope{}))
-	result.Segments, result.UnrecoverableSegments = report.Segments, report.Unrecoverable
+	result.Segments = report.Segments
+	result.UnrecoverableSegments = report.Unrecoverable
 	return result, err
 }
 

@@ -142,7 +142,9 @@ func (restorer *Restorer) RestoreCoordinator(ctx context.Context, dataDirectory,
 	}
 	return replication.Restore(ctx, dataDirectory, name, replication.RestoreConfig{
 		BootstrapConfig: restorer.bootstrap,
-		OpenDump:        func(group ids.GroupID) (io.ReadCloser, error) { return os.Open(getDumpPath(restorer.directory, group)) },
+		OpenDump: func(group ids.GroupID) (io.ReadCloser, error) {
+			return os.Open(getDumpPath(restorer.directory, group))
+		},
 		Amend: func(group ids.GroupID, store kv.Transaction, now clustertime.Time) error {
 			if group != ids.ControlGroup {
 				return nil // Each shard's leader reconciles its buckets, as after an override.

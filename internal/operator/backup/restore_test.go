@@ -48,22 +48,29 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 	createdAt := time.Unix(1_900_000_000, 0)
 	authority := &clustersetup.Authority{CertificatePEM: "first"}
 	_, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)})
-	if advance := authority.StartTime.Sub(replicationtest.StartTime); err != nil || advance != time.Hour+startTimeMargin {
+	advance := authority.StartTime.Sub(replicationtest.StartTime)
+	if err != nil || advance != time.Hour+startTimeMargin {
 		t.Fatalf("a backup of age 1h advanced the time by %s with error %v, expected its age and the margin", advance, err)
 	}
 	for expected, damage := range map[string]func(directory string) error{
-		"not a complete backup": func(directory string) error { return os.Remove(filepath.Join(directory, manifestFileName)) },
-		"dump is corrupt":       func(directory string) error { return os.Truncate(getDumpPath(directory, 1), 20) },
-		"is the dump":           func(directory string) error { return os.Rename(getDumpPath(directory, 1), getDumpPath(directory, 0)) },
-		"correct it first":      func(string) error { return nil },
+		"not a complete backup": func(directory string) error {
+			return os.Remove(filepath.Join(directory, manifestFileName))
+		},
+		"dump is corrupt": func(directory string) error { return os.Truncate(getDumpPath(directory, 1), 20) },
+		"is the dump": func(directory string) error {
+			return os.Rename(getDumpPath(directory, 1), getDumpPath(directory, 0))
+		},
+		"correct it first": func(string) error { return nil },
 	} {
 		directory := writeEmptyBackup(t, authority, createdAt)
 		testcheck.RequireNoError(t, damage(directory))
-		if _, err := NewRestorer(directory, authority, RestoreOptions{WallTime: createdAt.Add(-time.Second)}); err == nil || !strings.Contains(err.Error(), expected) {
+		_, err := NewRestorer(directory, authority, RestoreOptions{WallTime: createdAt.Add(-time.Second)})
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("NewRestorer returned %v, expected an error with %q", err, expected)
 		}
 	}
-	if _, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), &clustersetup.Authority{CertificatePEM: "second"}, RestoreOptions{WallTime: createdAt}); err == nil {
+	_, err = NewRestorer(writeEmptyBackup(t, authority, createdAt), &clustersetup.Authority{CertificatePEM: "second"}, RestoreOptions{WallTime: createdAt})
+	if err == nil {
 		t.Error("NewRestorer accepted the secrets of another cluster")
 	}
 }
@@ -87,14 +94,23 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 	var rounds []*auditstate.Round
 	for range 2 {
 		round, err := proposer.IssueRound(t.Context(), []*auditpb.Stripe{{
-			SegmentId: make([]byte, len(ids.SegmentID{})), Root: make([]byte, len(ids.Hash{})), Aliases: []uint32{1}, PieceNumbers: []uint32{0}, Generations: []uint32{0},
+			SegmentId:    make([]byte, len(ids.SegmentID{})),
+			Root:         make([]byte, len(ids.Hash{})),
+			Aliases:      []uint32{1},
+			PieceNumbers: []uint32{0},
+			Generations:  []uint32{0},
 		}})
 		testcheck.RequireNoError(t, err)
 		rounds = append(rounds, round)
 	}
 	_, err := proposer.RecordAttempts(t.Context(), &auditpb.RecordAttempts{
-		RoundId: uint64(rounds[0].ID), Aliases: []uint32{1}, ChallengeIds: []uint64{uint64(rounds[0].ID.GetChallengeID(0))},
-		Outcomes: []uint32{uint32(reputation.OutcomeUnanswered)}, Online: []bool{true}, Attributable: []bool{true}, PieceCounts: []int64{1},
+		RoundId:      uint64(rounds[0].ID),
+		Aliases:      []uint32{1},
+		ChallengeIds: []uint64{uint64(rounds[0].ID.GetChallengeID(0))},
+		Outcomes:     []uint32{uint32(reputation.OutcomeUnanswered)},
+		Online:       []bool{true},
+		Attributable: []bool{true},
+		PieceCounts:  []int64{1},
 	})
 	testcheck.RequireNoError(t, err)
 	before, _ := core.GetView()

@@ -34,7 +34,9 @@ func (cluster *Cluster) startCoordinators(ctx context.Context, clients *Clients,
 		err := clients.Admin.SetSettings(ctx, overrides)
 		// The first release does not know them, and has no error code for that.
 		if err != nil && strings.Contains(err.Error(), "unknown setting") {
-			maps.DeleteFunc(overrides, func(name, _ string) bool { return feature.GetSettingVersion(name) > feature.Version1 })
+			maps.DeleteFunc(overrides, func(name, _ string) bool {
+				return feature.GetSettingVersion(name) > feature.Version1
+			})
 		}
 		return err
 	})

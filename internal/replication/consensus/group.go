@@ -94,7 +94,10 @@ func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 		return g
 	}
 	if header := stored.Header; header.GetReplicaId() == stored.ReplicaID {
-		g.replicaID, g.term, g.vote, g.commitIndex = stored.ReplicaID, header.Term, header.Vote, header.CommitIndex
+		g.replicaID = stored.ReplicaID
+		g.term = header.Term
+		g.vote = header.Vote
+		g.commitIndex = header.CommitIndex
 		g.log.base = position{header.BaseTerm, header.BaseIndex}
 		g.log.appendEntries(stored.Entries)
 	}
@@ -109,15 +112,22 @@ func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 func (g *group) adoptState(replicaID uint64, state *pb.AppliedState) {
 	last := position{state.GetTerm(), state.GetIndex()}
 	if replicaID != g.replicaID {
-		g.replicaID, g.term, g.vote, g.log = replicaID, 0, 0, memoryLog{}
+		g.replicaID = replicaID
+		g.term = 0
+		g.vote = 0
+		g.log = memoryLog{}
 	}
-	g.applied, g.flushedIndex, g.replicatedIndex = state, last.index, 0
+	g.applied = state
+	g.flushedIndex = last.index
+	g.replicatedIndex = 0
 	g.commitIndex = max(g.commitIndex, last.index)
 	if g.term < last.term {
-		g.term, g.vote = last.term, replicaID
+		g.term = last.term
+		g.vote = replicaID
 	}
 	if state == nil || !g.log.contains(last) {
-		g.log, g.commitIndex = memoryLog{base: last}, last.index
+		g.log = memoryLog{base: last}
+		g.commitIndex = last.index
 		g.writeLog(math.MaxUint64, nil)
 	}
 	g.synced = g.log.getLast()
@@ -135,7 +145,8 @@ func (g *group) markChanged() {
 // startRaft requires that no ApplyTask is pending. It adopts term with that
 // term's vote spent, because the replica may have cast it and lost the record.
 func (g *group) startRaft(term uint64) {
-	g.term, g.vote = max(g.term, term), g.replicaID
+	g.term = max(g.term, term)
+	g.vote = g.replicaID
 	g.writeLog(0, nil)
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: g.replicaID, Storage: raftStorage{&g.log, g}, Applied: g.applied.Index, Logger: raftLogger{g.logger},
@@ -155,7 +166,9 @@ func (g *group) startRaft(term uint64) {
 
 // stopRaft discards the RawNode with its unsent messages and unsaved entries.
 func (g *group) stopRaft() {
-	g.raft, g.role, g.leaderID = nil, raft.StateFollower, raft.None
+	g.raft = nil
+	g.role = raft.StateFollower
+	g.leaderID = raft.None
 	g.endLeadership()
 	g.failProposals()
 	for index := range g.pendingWrites {
@@ -237,11 +250,14 @@ func (g *group) processReady() {
 	for g.raft != nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
 		if ready.SoftState != nil {
-			g.role, g.leaderID = ready.RaftState, ready.Lead
+			g.role = ready.RaftState
+			g.leaderID = ready.Lead
 		}
 		hasCommitted := ready.GetCommit() > g.commitIndex
 		if !raft.IsEmptyHardState(ready.HardState) {
-			g.term, g.vote, g.commitIndex = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+			g.term = ready.GetTerm()
+			g.vote = ready.GetVote()
+			g.commitIndex = ready.GetCommit()
 		}
 		if g.leadership != nil && (g.role != raft.StateLeader || g.leadership.term != g.term) {
 			g.endLeadership()

@@ -88,7 +88,8 @@ func (g *group) endLeadership() {
 	if ended == nil {
 		return
 	}
-	g.leadership, g.leadershipEndTick = nil, g.node.tickCount
+	g.leadership = nil
+	g.leadershipEndTick = g.node.tickCount
 	g.resetElectionTimer()
 	g.publishView() // The completions below read the new leader from the view.
 	g.logger.Info("stopped leading", "term", ended.term)
@@ -106,7 +107,8 @@ func (l *leadership) rejectQueue() {
 	for _, proposal := range l.queue {
 		proposal.complete(nil, ErrNotLeader)
 	}
-	l.queue, l.queuedBytes = nil, 0
+	l.queue = nil
+	l.queuedBytes = 0
 }
 
 func (g *group) tickLeader() {
@@ -164,7 +166,9 @@ func (g *group) submitProposals() {
 		g.proposals = append(g.proposals, pendingProposal{l.term, l.lastProposalID, proposal.complete})
 	}
 	clear(l.queue)
-	l.queue, l.queuedBytes, l.lastProposalTick = l.queue[:0], 0, g.node.tickCount
+	l.queue = l.queue[:0]
+	l.queuedBytes = 0
+	l.lastProposalTick = g.node.tickCount
 }
 
 func (g *group) appendAsLeader(entries ...*raftpb.Entry) bool {

@@ -170,7 +170,8 @@ func (n *Node) RecordFlush(id ids.GroupID, replicaID, index uint64) {
 
 // Drain makes the node hand over every leadership that it has or acquires.
 func (n *Node) Drain() {
-	n.isDraining, n.isGossipDue = true, true
+	n.isDraining = true
+	n.isGossipDue = true
 	n.balanceLeaders()
 }
 

@@ -167,7 +167,7 @@ func (g *group) evaluatePoll() {
 	}
 	replies := r.replies
 	isComplete := r.previousReplies != nil && len(g.listUnanswered(configuration, r.previousReplies)) == 0
-	r.round = r.round + 1
+	r.round++
 	r.replies = map[string]*pb.PollReply{}
 	r.previousReplies = replies
 	if isComplete {

@@ -24,7 +24,10 @@ const serialSize = 8
 func applyEntries(stateMachine replication.StateMachine, rows *kv.Memory, state *pb.AppliedState, entries []*raftpb.Entry) consensus.ApplyResult {
 	result, err := consensus.ApplyEntries(state, entries, feature.Latest, func(state *pb.AppliedState, command []byte) (any, error) {
 		_, err := stateMachine.Apply(rows, replication.Entry{
-			Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion, Command: command[serialSize:],
+			Index:          state.Index,
+			Time:           clustertime.Time(state.Time),
+			FeatureVersion: state.FeatureVersion,
+			Command:        command[serialSize:],
 		})
 		return binary.BigEndian.Uint64(command), err
 	})
@@ -92,10 +95,12 @@ func (h *history) recordEntries(name string, entries []*raftpb.Entry, clock clus
 }
 
 func (h *history) appendEntry(entry *raftpb.Entry, clock clustertime.Time) {
-	previousTime, clock := h.current.state.Time, clock.Add(h.maxTimeLead)
+	previousTime := h.current.state.Time
+	clock = clock.Add(h.maxTimeLead)
 	result := applyEntries(h.stateMachine, h.current.rows, h.current.state, []*raftpb.Entry{entry})
 	h.current.state = result.State
-	h.entries[entry.GetIndex()], h.stores[entry.GetIndex()] = entry, h.current.clone()
+	h.entries[entry.GetIndex()] = entry
+	h.stores[entry.GetIndex()] = h.current.clone()
 	if now := result.State.Time; now < previousTime || now > int64(clock) {
 		failf("time of group %s is %d at entry %d, expected %d to %d", h.group, now, entry.GetIndex(), previousTime, clock)
 	}

@@ -52,9 +52,14 @@ func (m *member) start() {
 		seeds = append(seeds, other.name)
 	}
 	p.node = consensus.NewNode(consensus.Config{
-		Name: m.name, Seeds: seeds, Replicas: m.disk.loadReplicas(), FeatureVersion: s.getFeatureVersion(),
+		Name:             m.name,
+		Seeds:            seeds,
+		Replicas:         m.disk.loadReplicas(),
+		FeatureVersion:   s.getFeatureVersion(),
 		RetainedLogBytes: s.parameters.retainedLogBytes,
-		Random:           rand.New(rand.NewPCG(s.random.Uint64(), 0)), Environment: p, Logger: s.logger.With("node", m.name),
+		Random:           rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Environment:      p,
+		Logger:           s.logger.With("node", m.name),
 	})
 	if s.config.AfterStart != nil {
 		s.config.AfterStart(p.node)
@@ -83,7 +88,8 @@ func (p *process) schedule(delay time.Duration, action func()) {
 // resume runs the deferred actions in random order, as goroutines would.
 func (p *process) resume() {
 	deferred := p.deferred
-	p.isPaused, p.deferred = false, nil
+	p.isPaused = false
+	p.deferred = nil
 	for _, action := range deferred {
 		p.schedule(p.simulation.drawDelay(time.Millisecond), action)
 	}
@@ -119,7 +125,8 @@ func (p *process) startSync() {
 		return
 	}
 	s := p.simulation
-	p.syncingWrites, p.queuedWrites = p.queuedWrites, nil
+	p.syncingWrites = p.queuedWrites
+	p.queuedWrites = nil
 	faultDelay := max(p.member.degradation.syncDelay, p.diskStalledUntil-s.now)
 	p.schedule(faultDelay+s.drawDelay(s.parameters.syncLatency), func() {
 		writes := p.syncingWrites

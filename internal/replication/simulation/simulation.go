@@ -157,7 +157,8 @@ func (s *simulation) foundCluster(memberCount int) {
 	for group := range ids.GroupID(s.parameters.groupCount) {
 		var state *pb.AppliedState
 		for _, member := range s.members {
-			if initial := consensus.NewInitialReplica(membership, group, member.name, 1, startTime); initial.State != nil {
+			initial := consensus.NewInitialReplica(membership, group, member.name, 1, startTime)
+			if initial.State != nil {
 				state = initial.State
 				member.disk.stores[group] = store{replicaID: initial.ReplicaID, state: state, rows: kv.NewMemory()}
 			}

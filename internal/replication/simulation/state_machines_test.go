@@ -64,7 +64,8 @@ func (m countingMachine) Apply(transaction kv.Transaction, entry replication.Ent
 		}
 	}
 	shardResult, _ := result.(*shardpb.Result)
-	if _, isRejected := result.(error); !isRejected && shardResult.GetRejection() == 0 && proto.Unmarshal(encoded, command) == nil {
+	_, isRejected := result.(error)
+	if !isRejected && shardResult.GetRejection() == 0 && proto.Unmarshal(encoded, command) == nil {
 		m.coverage["accepted_"+string(getOperationName(command.ProtoReflect()))]++
 	}
 	return result, err
@@ -141,7 +142,9 @@ func (w *productionWorkload) generateFleetDelta(epoch fleet.Epoch) *shardpb.Flee
 	}}
 	for alias := uint32(1); alias <= shardNodeCount; alias++ {
 		if epoch == 0 || w.random.IntN(4) == 0 {
-			delta.Aliases, delta.Regions, delta.Subnets = append(delta.Aliases, alias), append(delta.Regions, alias%7+1), append(delta.Subnets, uint64(alias%100+1))
+			delta.Aliases = append(delta.Aliases, alias)
+			delta.Regions = append(delta.Regions, alias%7+1)
+			delta.Subnets = append(delta.Subnets, uint64(alias%100+1))
 			delta.Facts = append(delta.Facts, uint32(choose(w.random, 0, 0, 0, 0, 0, fleet.Offline)))
 		}
 	}

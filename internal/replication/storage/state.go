@@ -66,8 +66,9 @@ func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize in
 	options.TargetFileSizes[0] = 8 << 20
 	options.MaxOpenFiles = 4000
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) }
-	options.Experimental.ReadSamplingMultiplier = -1                            // Periodic scans would trigger endless compactions.
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // That path relies on the write-ahead log.
+	options.Experimental.ReadSamplingMultiplier = -1 // Periodic scans would trigger endless compactions.
+	// A flushable ingestion relies on the write-ahead log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Levels[0].BlockSize = stateBlockSize
 	options.Levels[0].IndexBlockSize = indexBlockSize
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -44,7 +44,9 @@ func newOutbox() *outbox {
 func (o *outbox) reset() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.unsent, o.urgent, o.appends = nil, nil, nil
+	o.unsent = nil
+	o.urgent = nil
+	o.appends = nil
 	clear(o.lastAppends)
 }
 
@@ -59,7 +61,8 @@ func (o *outbox) enqueue(message consensus.Message) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if len(o.urgent) >= maxQueuedMessages || len(o.appends) >= maxQueuedMessages {
-		o.urgent, o.appends = nil, nil
+		o.urgent = nil
+		o.appends = nil
 		clear(o.lastAppends)
 	}
 	switch {
@@ -93,14 +96,16 @@ func (o *outbox) flush() {
 func (o *outbox) takeMessages() (urgent, appends []consensus.Message, byteCount int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	urgent, o.urgent = o.urgent, nil
+	urgent = o.urgent
+	o.urgent = nil
 	for len(o.unsent) == 0 && len(o.appends) > 0 {
 		next := o.appends[0]
 		size := consensus.SumEntrySizes(next.Raft.Entries)
 		if len(appends) > 0 && byteCount+size > maxBatchBytes {
 			break
 		}
-		appends, byteCount = append(appends, next), byteCount+size
+		appends = append(appends, next)
+		byteCount += size
 		o.appends[0] = consensus.Message{}
 		o.appends = o.appends[1:]
 		if o.lastAppends[next.Group] == next.Raft {
@@ -132,8 +137,10 @@ func (o *outbox) takeBatch(ctx context.Context) (*pb.MessageBatch, error) {
 	}
 	batch, err := encodeBatch(append(urgent, appends...))
 	if size := min(len(o.unsent), maxBatchBytes); err == nil && size > 0 {
-		batch.Fragment, o.unsent = o.unsent[:size], o.unsent[size:]
-		if batch.IsLastFragment = len(o.unsent) == 0; batch.IsLastFragment {
+		batch.Fragment = o.unsent[:size]
+		o.unsent = o.unsent[size:]
+		batch.IsLastFragment = len(o.unsent) == 0
+		if batch.IsLastFragment {
 			o.unsent = nil
 		}
 	}

@@ -263,7 +263,8 @@ func (pool *Pool) submitAndUnlock(call *Call) {
 func (pool *Pool) retryOrFail(call *Call, err error) {
 	call.mutex.Lock()
 	if !call.isComplete && !call.isRetried && errors.Is(err, ErrConnectionLost) {
-		call.isRetried, call.connection = true, nil
+		call.isRetried = true
+		call.connection = nil
 		pool.submitAndUnlock(call)
 		return
 	}
@@ -337,7 +338,12 @@ func (pool *Pool) ensurePeer(id ids.NodeID) *peer {
 func (pool *Pool) startConnection(node Node, known *peer) *clientConnection {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &clientConnection{
-		pool: pool, node: node, peer: known, cancelDial: cancel, dialed: make(chan struct{}), calls: make(map[uint32]*Call),
+		pool:         pool,
+		node:         node,
+		peer:         known,
+		cancelDial:   cancel,
+		dialed:       make(chan struct{}),
+		calls:        make(map[uint32]*Call),
 		pausesReader: pool.connections.Len() >= pool.config.MaxIdleReaders,
 	}
 	connection.recordProgress(getMonotonicTime())
@@ -353,7 +359,8 @@ func (pool *Pool) recordDialFailure(node Node, err error) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	if known := pool.peers[node.ID]; known != nil {
-		known.dialError, known.failedAddress = err, node.Address
+		known.dialError = err
+		known.failedAddress = node.Address
 		known.dialErrorExpiry = getMonotonicTime() + pool.config.DialFailureTTL
 	}
 }

@@ -48,7 +48,9 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	if actual != [...]ConnectionState{Connected, Disconnected, Connected} {
 		t.Fatalf("the connection states are %v, expected only the second node to be disconnected", actual)
 	}
-	testcheck.WaitUntil(t, "the evicted connection closes", func() bool { return second.server.GetConnectionCount() == 0 })
+	testcheck.WaitUntil(t, "the evicted connection closes", func() bool {
+		return second.server.GetConnectionCount() == 0
+	})
 
 	done := make(chan *Call, 2)
 	blocked := newBlockingGet(third.Node, 1)

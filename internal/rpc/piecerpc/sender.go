@@ -52,7 +52,7 @@ func (message *outgoingMessage) appendFrame(batch []byte) ([]byte, bool) {
 		}
 		batch = append(batch, part...)
 		remaining -= len(part)
-		message.partIndex = message.partIndex + 1
+		message.partIndex++
 		message.partOffset = 0
 	}
 	return batch, message.sentCount == header.size

@@ -95,7 +95,8 @@ func (call *serverCall) dispatchGets(priority Priority, message []byte) error {
 	storage := call.inlineItem[:0]
 	if itemCount := min(len(message)/getItemSize, MaxItems); itemCount > 1 {
 		pooled = getItemSlices.Get(itemCount)
-		storage, call.response.parts = pooled.Items[:0], make([][]byte, 0, itemCount)
+		storage = pooled.Items[:0]
+		call.response.parts = make([][]byte, 0, itemCount)
 	}
 	items, err := parseGetItems(storage, message)
 	if err != nil {
@@ -164,7 +165,8 @@ func (call *serverCall) serveGets(ctx context.Context, priority Priority, items 
 	call.ctx = ctx
 	call.isStarved = false
 	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
-		call.item, call.laterItemCount = &items[index], len(items)-index-1
+		call.item = &items[index]
+		call.laterItemCount = len(items) - index - 1
 		call.appendGetResult(call.connection.server.config.Handler.Get(ctx, priority, call.item, call))
 	}
 	size := call.response.header.size
@@ -208,7 +210,8 @@ func (call *serverCall) Allocate(dataSize, proofSize int) (data, proof []byte, s
 		return nil, nil, StatusTooLarge
 	}
 	size := getResultHeaderSize + dataSize + proofSize
-	if call.result = call.allocateResult(size); call.result == nil {
+	call.result = call.allocateResult(size)
+	if call.result == nil {
 		return nil, nil, StatusUnavailable
 	}
 	encodeGetResultHeader(call.result, StatusOK, dataSize, proofSize)
@@ -219,7 +222,8 @@ func (call *serverCall) Allocate(dataSize, proofSize int) (data, proof []byte, s
 // allocateResult returns size bytes, or nil if no memory is available.
 func (call *serverCall) allocateResult(size int) []byte {
 	if size > maxSharedResultSize {
-		if call.allocated = call.allocateBuffer(size); call.allocated == nil {
+		call.allocated = call.allocateBuffer(size)
+		if call.allocated == nil {
 			return nil
 		}
 		return call.allocated.Bytes
@@ -229,7 +233,8 @@ func (call *serverCall) allocateResult(size int) []byte {
 		if shared == nil {
 			return nil
 		}
-		call.results, call.unused = append(call.results, shared), shared.Bytes
+		call.results = append(call.results, shared)
+		call.unused = shared.Bytes
 	}
 	return call.unused[:size:size]
 }
@@ -246,7 +251,8 @@ func (call *serverCall) allocateBuffer(size int) (allocated *buffer) {
 
 func (call *serverCall) discardAllocation() {
 	call.allocated.release()
-	call.allocated, call.result = nil, nil
+	call.allocated = nil
+	call.result = nil
 }
 
 func (call *serverCall) appendGetResult(status Status) {
@@ -258,7 +264,8 @@ func (call *serverCall) appendGetResult(status Status) {
 		} else {
 			call.unused = call.unused[len(call.result):]
 		}
-		call.allocated, call.result = nil, nil
+		call.allocated = nil
+		call.result = nil
 		return
 	}
 	if status == StatusOK || !status.isValid() {
@@ -287,7 +294,8 @@ func (call *serverCall) interrupt() {
 // refuse replaces the response, which is not queued, with a refusal.
 func (call *serverCall) refuse() {
 	call.releaseBuffers()
-	call.response.header, call.response.parts = frameHeader{kind: frameRefusal, callID: call.id}, nil
+	call.response.header = frameHeader{kind: frameRefusal, callID: call.id}
+	call.response.parts = nil
 	call.connection.sender.enqueue(&call.response)
 	call.connection.sender.flush()
 }
@@ -299,7 +307,9 @@ func (call *serverCall) releaseBuffers() {
 	for _, result := range call.results {
 		result.release()
 	}
-	call.request, call.results, call.unused = nil, nil, nil
+	call.request = nil
+	call.results = nil
+	call.unused = nil
 }
 
 // releaseMessage ends the call once the sender has taken or dropped its response.

@@ -45,8 +45,12 @@ type serverConnection struct {
 
 func newServerConnection(ctx context.Context, server *Server, accepted net.Conn, handlers *handlerPool) *serverConnection {
 	connection := &serverConnection{
-		server: server, goroutines: handlers.goroutines, handlers: handlers, socket: newSocket(accepted), calls: make(map[uint32]*serverCall),
-		clientID: getClientID(accepted),
+		server:     server,
+		goroutines: handlers.goroutines,
+		handlers:   handlers,
+		socket:     newSocket(accepted),
+		calls:      make(map[uint32]*serverCall),
+		clientID:   getClientID(accepted),
 		// One account gets three quarters of a semaphore, which is a quarter of MemoryLimit here.
 		responseBudgets: budgets{fairshare.NewSemaphore(server.config.MemoryLimit / 3), server.responseBudget},
 		transferSlots:   newTransferSlots(),
@@ -102,7 +106,10 @@ func (connection *serverConnection) flushInlineResponses() {
 func (connection *serverConnection) readRequests(stream *tls.Conn) error {
 	connection.socket.beforeRead = connection.flushInlineResponses
 	receiver := receiver{
-		stream: stream, admit: connection.admitRequest, prefix: connection.firstOrder[:], onFrame: connection.recordFrame,
+		stream:   stream,
+		admit:    connection.admitRequest,
+		prefix:   connection.firstOrder[:],
+		onFrame:  connection.recordFrame,
 		deadline: &connection.socket.readDeadline,
 	}
 	defer receiver.close()

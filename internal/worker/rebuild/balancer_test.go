@@ -39,7 +39,9 @@ func TestBalancerShortensQueuesAndKeepsTheDrawnShares(t *testing.T) {
 		for range pieceCount {
 			now += arrivalInterval
 			drawn := weightedNodes[random.IntN(len(weightedNodes))]
-			selected := balancer.selectTarget(drawn, pieceSize, selector, func(*fleet.Node) bool { return allowsExchange })
+			selected := balancer.selectTarget(drawn, pieceSize, selector, func(*fleet.Node) bool {
+				return allowsExchange
+			})
 			surplusCounts[drawn]--
 			surplusCounts[selected]++
 			totalDelay += max(0, idleTimes[selected]-now)

@@ -144,7 +144,9 @@ func (job *job) targetLostHolders(nodes *fleet.Table) {
 		if !output.needsTarget() || !slot.Lost || !nodes.GetFacts(slot.Alias).IsSelectable() {
 			continue
 		}
-		if !slices.ContainsFunc(job.writes, func(write *transfer.Write) bool { return write.Node.Alias == slot.Alias }) {
+		if !slices.ContainsFunc(job.writes, func(write *transfer.Write) bool {
+			return write.Node.Alias == slot.Alias
+		}) {
 			output.target = nodes.GetNode(slot.Alias)
 		}
 	}

@@ -241,7 +241,7 @@ func DrawIndex(random *rand.Rand, count int, getWeight func(index int) float64) 
 	remaining, chosen := random.Float64()*total, -1
 	for index := 0; index < count && remaining >= 0; index++ {
 		if weight := getWeight(index); weight > 0 {
-			remaining = remaining - weight
+			remaining -= weight
 			chosen = index
 		}
 	}

@@ -70,7 +70,9 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isMassFailu
 	previous := node.Facts & verdictFacts
 	hasLostPieces := members.HasLostPieces[node.Alias]
 	isUnserving := state.hasScore(func(score *roleScore) bool { return score.isUnserving })
-	failsAlone := state.hasScore(func(score *roleScore) bool { return score.isolatedFailureCount >= isolatedFailureLimit })
+	failsAlone := state.hasScore(func(score *roleScore) bool {
+		return score.isolatedFailureCount >= isolatedFailureLimit
+	})
 	refusesPieces := state.hasScore((*roleScore).refusesPieces)
 	switch {
 	case !isUnserving && !hasLostPieces:

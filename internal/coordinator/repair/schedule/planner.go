@@ -160,7 +160,7 @@ func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Lo
 			assignment.Load.ByteCount += taken.ByteCount
 		}
 		if isExhausted {
-			rank = rank + 1
+			rank++
 			hasProgress = true
 		}
 	}

@@ -94,11 +94,15 @@ func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
 		fails              func(node *fleet.Node, witnessName string) bool
 		expectedFaultCount int
 	}{
-		"one reaches no node":     {func(_ *fleet.Node, name string) bool { return name == "first" }, 1},
-		"one lacks two regions":   {func(node *fleet.Node, name string) bool { return name == "first" && node.Region < 2 }, 1},
-		"one lacks a single node": {func(node *fleet.Node, name string) bool { return name == "first" && node.Alias == 1 }, 0},
-		"all reach a tenth":       {func(node *fleet.Node, _ string) bool { return node.Alias%10 != 0 }, 2},
-		"all lose a quarter":      {func(*fleet.Node, string) bool { return random.IntN(4) == 0 }, 2},
+		"one reaches no node": {func(_ *fleet.Node, name string) bool { return name == "first" }, 1},
+		"one lacks two regions": {func(node *fleet.Node, name string) bool {
+			return name == "first" && node.Region < 2
+		}, 1},
+		"one lacks a single node": {func(node *fleet.Node, name string) bool {
+			return name == "first" && node.Alias == 1
+		}, 0},
+		"all reach a tenth":  {func(node *fleet.Node, _ string) bool { return node.Alias%10 != 0 }, 2},
+		"all lose a quarter": {func(*fleet.Node, string) bool { return random.IntN(4) == 0 }, 2},
 	} {
 		for _, role := range []servicescore.Role{servicescore.RoleWorker, servicescore.RoleGateway} {
 			t.Run(role.String()+"s of which "+name, func(t *testing.T) {

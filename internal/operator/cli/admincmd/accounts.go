@@ -83,7 +83,8 @@ func newAccountCreateCommand() *cobra.Command {
 			return admin.Account{}, err
 		}
 		return run.Client.CreateAccount(ctx, run.Arguments[0], admin.AccountLimits{
-			QuotaBytes: *cmp.Or(limits.QuotaBytes, new(int64)), RequestsPerSecond: *cmp.Or(limits.RequestsPerSecond, new(uint32)),
+			QuotaBytes:        *cmp.Or(limits.QuotaBytes, new(int64)),
+			RequestsPerSecond: *cmp.Or(limits.RequestsPerSecond, new(uint32)),
 		})
 	}, writeAccount)
 }

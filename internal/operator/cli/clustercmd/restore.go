@@ -70,10 +70,12 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	}
 	for _, member := range replication.ListMembers(authority.Members) {
 		bundleDirectory := filepath.Join(options.outputDirectory, member.Name)
-		if err := authority.WriteBundle(bundleDirectory, newBundle(authority, pki.RoleCoordinator, member.Name)); err != nil {
+		err := authority.WriteBundle(bundleDirectory, newBundle(authority, pki.RoleCoordinator, member.Name))
+		if err != nil {
 			return err
 		}
-		if err := restorer.RestoreCoordinator(command.Context(), filepath.Join(bundleDirectory, clustersetup.DataDirectoryName), member.Name); err != nil {
+		err = restorer.RestoreCoordinator(command.Context(), filepath.Join(bundleDirectory, clustersetup.DataDirectoryName), member.Name)
+		if err != nil {
 			return fmt.Errorf("restore coordinator %s: %w", member.Name, err)
 		}
 		command.Printf("Move %s to the host of %s.\n", bundleDirectory, member.Address)
