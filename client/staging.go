@@ -44,7 +44,7 @@ func (shared *sharedState) newStagedSegment(ctx context.Context, offset int64, c
 		return staged, nil
 	}
 	if capacity > readBufferSize {
-		staged.spill = staged.createSpill(nil)
+		staged.spill = staged.createSpill(ctx, nil)
 	}
 	if staged.spill != nil {
 		return staged, nil
@@ -58,11 +58,11 @@ func (staged *stagedSegment) attachMemory(reservation *membudget.Reservation, ca
 	staged.buffer.Bytes = staged.buffer.Bytes[:staged.size]
 }
 
-// createSpill returns a file with content, or nil if the disk does not allow that.
-func (staged *stagedSegment) createSpill(content []byte) *spillfile.File {
+// createSpill returns a file with content, or nil if the disk or the account's share does not allow that.
+func (staged *stagedSegment) createSpill(ctx context.Context, content []byte) *spillfile.File {
 	spill, err := spillfile.Create()
 	if err == nil {
-		err = spill.Append(content)
+		err = spill.Append(ctx, content)
 	}
 	if err != nil {
 		spill.Close()
@@ -80,7 +80,7 @@ func (staged *stagedSegment) recordSpillFailure(err error) {
 // appendData takes at most the remaining capacity.
 func (staged *stagedSegment) appendData(ctx context.Context, data []byte) error {
 	if staged.spill != nil && (staged.size < minRateSampleSize || staged.isSlow()) {
-		err := staged.spill.Append(data)
+		err := staged.spill.Append(ctx, data)
 		if err == nil {
 			staged.size += len(data)
 			return nil
@@ -122,11 +122,11 @@ func (staged *stagedSegment) moveToMemory(ctx context.Context, capacity int) err
 }
 
 // spillIfSlow releases the memory of a slow segment while others wait for it.
-func (staged *stagedSegment) spillIfSlow() {
+func (staged *stagedSegment) spillIfSlow(ctx context.Context) {
 	if staged.buffer == nil || staged.hasSpillFailed || !staged.isSlow() || !staged.reservation.IsContended() {
 		return
 	}
-	if spill := staged.createSpill(staged.buffer.Bytes); spill != nil {
+	if spill := staged.createSpill(ctx, staged.buffer.Bytes); spill != nil {
 		staged.release()
 		staged.spill = spill
 	}

@@ -183,7 +183,7 @@ func (upload *upload) spillIfSlow() {
 	upload.mutex.Lock()
 	defer upload.mutex.Unlock()
 	if upload.staged != nil {
-		upload.staged.spillIfSlow()
+		upload.staged.spillIfSlow(upload.ctx)
 		upload.spillTimer.Reset(evictionInterval)
 	}
 }

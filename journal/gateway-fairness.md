@@ -1,7 +1,8 @@
 # Fairness between accounts in a gateway
 
-**Decision.** Memory, permits, copy slots, XML buffers and connections each use one semaphore type, `fairshare.Semaphore`. An account gets
-more only while it holds at most three times what would stay free. The waiting account that holds least is served first.
+**Decision.** Memory, spill files, permits, copy slots, XML buffers and connections each use one semaphore type, `fairshare.Semaphore`. An account gets
+more only while it holds at most three times what would stay free. That factor falls once less than a quarter is free.
+The waiting account that holds least is served first.
 
 ## The problem
 
@@ -38,6 +39,18 @@ Only the last was built.
 | A fixed cap per account | A low cap wastes an idle gateway, and a few accounts exhaust a high one. |
 | **A cap relative to the free capacity** | No wait and no setting. Of 256 units, accounts that arrive in turn and never release get 192, 48, 12, 3 and 1. Accounts that release converge to equal shares. |
 
+With a constant factor the free part falls geometrically, so a handful of accounts filled a gateway. Below a quarter, the factor is now
+proportional to the free part, which then falls harmonically: 4,096 units last for 38 accounts instead of 7. A lone account is unaffected.
+Ten accounts that opened stalled uploads in turn, on a gateway process with default limits, got:
+
+| Factor | Connections |
+|---|---|
+| Constant | 3,072, 768, 192, 48, 12, 0, 0, 0, 0, 0 |
+| Proportional | 3,072, 579, 190, 85, 46, 28, 18, 13, 10, 7 |
+
+Dividing by the number of holders would let many small accounts throttle a large one on an idle gateway. No rule without eviction serves
+unlimited accounts, and the refusal is a `SlowDown` that changes nothing.
+
 The cost is that a lone account uses three quarters of a gateway. A caller without an account, such as the command line or a coordinator's
 gate, has the whole capacity in order of arrival, as before.
 
@@ -49,3 +62,8 @@ gate, has the whole capacity in order of arrival, as before.
   key's ID can take that account's share of the XML buffers, and no other's.
 - A request's first wait ends after 20 s with `SlowDown`. Later ones get 5 minutes: an upload also waits for its own earlier segments,
   and a refusal would waste them.
+- Spill files had one limit for the process, so one account could take it and force the slow uploads of others into memory. They take
+  their share in steps of 1 MiB. Reserving whole segments would have ended at 192 slow uploads.
+- A download was cut when no write had progressed for the stall timeout by the clock, which included pauses of the gateway itself. That is a
+  cause of `SlowClientsAreServed` failing under load: with three pauses of 1.1 s it failed in 1 of 3 runs. The gateway now counts eight checks without
+  progress, and the unchanged test passed 3 of 3. A pause during a read, such as of the TLS handshake, still counts.

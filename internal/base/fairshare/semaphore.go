@@ -11,15 +11,17 @@ import (
 
 const (
 	noAccountID = 0
-	// maxHeldPerFreeUnit lets one account take about three quarters of what the others leave.
+	// maxHeldPerFreeUnit lets one account take about three quarters of the capacity.
 	maxHeldPerFreeUnit = 3
+	// scarceFraction is what one account leaves free. Below it, maxHeldPerFreeUnit falls in proportion.
+	scarceFraction = 1.0 / (1 + maxHeldPerFreeUnit)
 )
 
 // Semaphore is a weighted semaphore that isolates accounts. A grant cannot be revoked and
 // may last for minutes, so the order of the queue is not enough (journal/gateway-fairness.md):
 //
 //   - An account gets more only while it holds at most maxHeldPerFreeUnit times what would
-//     stay free. So capacity remains for an account that arrives later.
+//     stay free, and less when little is free. So capacity remains for the accounts that arrive later.
 //   - Of the accounts that wait, the one that holds least is served first.
 //   - The requests of one account are served in order of arrival.
 //
@@ -162,7 +164,9 @@ func (semaphore *Semaphore) isWithinShare(holder *account, size int64) bool {
 	if holder.id == noAccountID {
 		return size <= semaphore.freeSize
 	}
-	return holder.heldSize <= maxHeldPerFreeUnit*(semaphore.freeSize-size)
+	freeFraction := float64(semaphore.freeSize) / float64(max(semaphore.capacity, 1))
+	heldPerFreeUnit := maxHeldPerFreeUnit * min(1, freeFraction/scarceFraction)
+	return size <= semaphore.freeSize && float64(holder.heldSize) <= heldPerFreeUnit*float64(semaphore.freeSize-size)
 }
 
 func (semaphore *Semaphore) newGrant(holder *account, size int64) *Grant {

@@ -33,11 +33,14 @@ func startWaiter(t *testing.T, semaphore *Semaphore, accountID uint64, size int6
 }
 
 func TestEachAccountLeavesCapacityForTheNext(t *testing.T) {
-	semaphore := NewSemaphore(256)
-	for index, expectedCount := range []int{192, 48, 12, 3, 1, 0} {
-		if count := len(acquireShare(t, semaphore, uint64(index+1))); count != expectedCount {
-			t.Errorf("account %d acquired %d units, expected %d", index+1, count, expectedCount)
-		}
+	const capacity = 4096
+	semaphore := NewSemaphore(capacity)
+	var counts []int
+	for semaphore.GetHeldSize() < capacity {
+		counts = append(counts, len(acquireShare(t, semaphore, uint64(len(counts)+1))))
+	}
+	if len(counts) != 38 || counts[0] != capacity*3/4 || counts[1] < capacity/8 {
+		t.Errorf("the accounts acquired %v, expected three quarters, then an eighth, and 38 accounts in all", counts)
 	}
 }
 

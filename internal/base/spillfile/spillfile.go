@@ -3,6 +3,7 @@ package spillfile
 
 import (
 	"cmp"
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -11,21 +12,23 @@ import (
 	"hash/crc32"
 	"os"
 	"slices"
-	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 const (
-	// MaxTotalSize bounds the bytes in all files of the process.
+	// MaxTotalSize bounds the bytes in all files of the process. It is divided between accounts.
 	MaxTotalSize = 16 << 30
+	// minGrantSize bounds the number of grants of a file that grows by small appends.
+	minGrantSize = 1 << 20
 	// defaultDirectory is on disk, unlike /tmp on many systems.
 	defaultDirectory = "/var/tmp"
 	writeBlockSize   = 256 << 10
 )
 
 var (
-	totalSize     atomic.Int64
+	space         = fairshare.NewSemaphore(MaxTotalSize)
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -37,6 +40,9 @@ type File struct {
 	stream   cipher.Stream
 	size     int
 	checksum uint32
+	// grants have grantedSize bytes of space in all, which is at least size.
+	grants      []*fairshare.Grant
+	grantedSize int
 }
 
 // Create returns an empty file in $TMPDIR, or else in /var/tmp. The caller must close it.
@@ -62,10 +68,27 @@ func newKeyStream(block cipher.Block) cipher.Stream {
 	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
 }
 
-// Append adds data. After an error the content is unchanged, and Append must not be called again.
-func (spill *File) Append(data []byte) error {
-	if used := totalSize.Load(); used+int64(len(data)) > MaxTotalSize {
-		return fmt.Errorf("spill files have %d bytes, expected at most %d", used+int64(len(data)), int64(MaxTotalSize))
+// reserveSpace extends the grants to requiredSize bytes.
+func (spill *File) reserveSpace(ctx context.Context, requiredSize int) error {
+	if requiredSize <= spill.grantedSize {
+		return nil
+	}
+	grantSize := max(requiredSize-spill.grantedSize, minGrantSize)
+	grant := space.TryAcquire(ctx, int64(grantSize))
+	if grant == nil {
+		return fmt.Errorf("spill files have %d of %d bytes, and %d more would exceed the account's share",
+			space.GetHeldSize(), int64(MaxTotalSize), grantSize)
+	}
+	spill.grants = append(spill.grants, grant)
+	spill.grantedSize += grantSize
+	return nil
+}
+
+// Append adds data, within the share of the account of ctx. After an error the content is
+// unchanged, and Append must not be called again.
+func (spill *File) Append(ctx context.Context, data []byte) error {
+	if err := spill.reserveSpace(ctx, spill.size+len(data)); err != nil {
+		return err
 	}
 	buffer := bufferpool.Get(min(len(data), writeBlockSize))
 	defer buffer.Release()
@@ -77,7 +100,6 @@ func (spill *File) Append(data []byte) error {
 	}
 	spill.size += len(data)
 	spill.checksum = crc32.Update(spill.checksum, checksumTable, data)
-	totalSize.Add(int64(len(data)))
 	return nil
 }
 
@@ -97,6 +119,8 @@ func (spill *File) ReadContent(destination []byte) error {
 func (spill *File) Close() {
 	if spill != nil {
 		_ = spill.file.Close() // The content is no longer needed.
-		totalSize.Add(-int64(spill.size))
+		for _, grant := range spill.grants {
+			grant.Release()
+		}
 	}
 }
