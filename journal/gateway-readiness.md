@@ -33,7 +33,12 @@ Separate processes, 42 nodes, one coordinator and two gateways, with routing rul
 
 A wrong guess: that the dials would catch `cut-gateway-nodes` of `nimbara-lab faults`. That fault drops packets from about 1 ms after a socket
 opens, and on loopback enough handshakes finish first. With the service reports broken, the gateway stayed ready throughout. With them, the
-alert came after 15 s. A path that loses only large packets would behave alike. Such a gateway returns when the evidence of its failed reads expires.
+alert came after 15 s. A path that loses only large packets would behave alike.
+
+Such a gateway returned only when the leader's record of its failed reads expired, after ten intervals. That memory protects nodes from
+blame, so it stays. The gateway now judges its own route checks, which go to random nodes: it returns when three quarters of a round are served,
+and leaves again below one half. Customers' reads would be biased, since they avoid failing nodes. With 91 nodes, the default
+`service.interval` and a cut of 60 s, `/ready` returned after 23 s instead of 132 s (one run each). The alert still lasts for the ten intervals.
 
 ## What remains
 

@@ -85,12 +85,20 @@ func (r *run) injectPartialFault(ctx context.Context, kind schedule.Kind, random
 func (r *run) waitForRecovery(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
 	defer cancel()
+	start := time.Now()
+	err := poll.WaitUntil(ctx, pollInterval, func() error {
+		_, err := r.environment.processes[name].FetchPage(ctx, "/ready")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.Logf("%s is ready %s after the fault", name, time.Since(start).Round(time.Second))
 	return poll.WaitUntil(ctx, pollInterval, func() error {
 		if alert := r.findAlert(ctx, ".", name); alert != "" {
 			return fmt.Errorf("the fault has ended, but this alert has not: %s", alert)
 		}
-		_, err := r.environment.processes[name].FetchPage(ctx, "/ready")
-		return err
+		return nil
 	})
 }
 

@@ -54,10 +54,11 @@ type Reporter struct {
 	incarnation uint64
 	isIsolated  atomic.Bool
 
-	// Only Run uses sequence and unacknowledged. A report is repeated unchanged until it is
+	// Only Run uses the next three fields. A report is repeated unchanged until it is
 	// acknowledged, so that the leader can count it once. Later reads wait in the Recorder.
 	sequence       uint64
 	unacknowledged *auditpb.ReportServiceRequest
+	isolation      isolationTracker
 
 	// mutex guards results.
 	mutex   sync.Mutex
@@ -69,7 +70,8 @@ func NewReporter(config Config) *Reporter {
 	return &Reporter{config: config, incarnation: rand.Uint64()}
 }
 
-// IsIsolated reports whether the control leader last found that most nodes fail this process.
+// IsIsolated reports whether the control leader last found that most nodes fail this process,
+// and its route checks have not succeeded since.
 func (reporter *Reporter) IsIsolated() bool { return reporter.isIsolated.Load() }
 
 // Run reports until ctx ends, and then once more.
@@ -113,8 +115,9 @@ func (reporter *Reporter) sendReport(ctx context.Context) (*auditpb.ReportServic
 	defer cancel()
 	response, err := reporter.config.Send(ctx, reporter.unacknowledged)
 	if err == nil {
+		results := reporter.unacknowledged.ChallengeResults
+		reporter.isIsolated.Store(reporter.isolation.recordReport(results, response.IsIsolated))
 		reporter.unacknowledged = nil
-		reporter.isIsolated.Store(response.IsIsolated)
 	}
 	return response, err
 }
