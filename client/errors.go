@@ -80,7 +80,7 @@ var ErrClosed = errors.New("closed")
 var transientErrors = []error{
 	ErrTooFewNodes, ErrTooFewPieces, ErrObjectChanged,
 	objecterror.ErrTicketExpired, objecterror.ErrInvalidStream, objecterror.ErrBucketSealed,
-	objecterror.ErrApplyDeadlineExceeded,
+	objecterror.ErrApplyDeadlineExceeded, controlerror.ErrAccessLocked,
 }
 
 // wrapError names the operation in err, and makes transient failures match ErrUnavailable.

@@ -36,7 +36,8 @@ that statement explicit. To support it, the `admin change` line of the process l
 - **An override locks twice.** The state machine locks at the first command of a new recovery epoch, so an interrupted command line leaves
   nothing open, and until that command the replica counts as stale. The command line then adds the names. It also covers an override
   with a quorum, which starts no epoch. An override of shards alone loses no revocation, and does not lock.
-- **Unavailable, not denied.** The first version denied old admins. That ended the fleet watcher of `faults`, as it would end a worker.
+- **An error of its own.** "Permission denied" ended the fleet watcher of `faults`, as it would end a worker. Plain "unavailable" was retried
+  for 15 to 30 s before it showed. `ACCESS_LOCKED` has that gRPC code, but the router returns it at once: S3 and the command line print it in 50 ms.
 - **Nodes lack the new order key until their next heartbeat,** so `access unlock` waits for those, for up to 30 s from the lock.
 - **Excluded coordinators are not waited for.** Each repeated revocation would otherwise take 40 s.
 - Webhook deliveries wait too, since the lost entries may have replaced the URL.

@@ -17,12 +17,20 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
+	"github.com/nimbara/nimbara/proto/callpb"
 	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 )
 
 // maxOverrideCertificateAge allows for carrying a bundle from the offline machine that has the cluster's secrets.
 const maxOverrideCertificateAge = time.Hour
+
+// unlockedMethods reveal nothing to a certificate whose revocation this coordinator lacks.
+var unlockedMethods = map[string]bool{
+	clusterpb.Fencing_ExchangeIdentity_FullMethodName: true, // Old coordinators must learn of a restore.
+	clusterpb.Reachability_ReportLinks_FullMethodName: true, // A refusal would count as a bad link.
+	callpb.Calls_Exchange_FullMethodName:              true, // Each call on the stream needs an access key.
+}
 
 // accessControl decides who may call a method, and which calls are logged.
 type accessControl struct {
@@ -57,10 +65,7 @@ func (access accessControl) checkCertificate(client peerauth.Peer, fullMethod st
 	if client.IsRevoked {
 		return control.NewRevokedError(client.Name)
 	}
-	// These two reveal nothing. Old coordinators must learn of a restore, and a refusal would count as a bad link.
-	isLinkProbe := fullMethod == clusterpb.Fencing_ExchangeIdentity_FullMethodName ||
-		fullMethod == clusterpb.Reachability_ReportLinks_FullMethodName
-	if client.Role == "" || isLinkProbe || getAudience(fullMethod).isPublic {
+	if client.Role == "" || unlockedMethods[fullMethod] || getAudience(fullMethod).isPublic {
 		return nil
 	}
 	// A coordinator without a control leader needs its peers to catch up, or else an admin to recover it.

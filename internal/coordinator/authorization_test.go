@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
@@ -30,7 +31,7 @@ func TestOverrideNeedsANewCertificate(t *testing.T) {
 	access := newLockedAccess(t, &securitypb.AccessLock{})
 	for method, expected := range map[string]error{
 		replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName: rpcerror.ErrPermissionDenied,
-		securitypb.Security_LockAccess_FullMethodName:                  rpcerror.ErrUnavailable,
+		securitypb.Security_LockAccess_FullMethodName:                  controlerror.ErrAccessLocked,
 	} {
 		client := peerauth.Peer{Role: pki.RoleAdmin, Name: "admin", IssuedAt: time.Now()}
 		testcheck.RequireNoError(t, access.checkCertificate(client, method))
@@ -45,19 +46,20 @@ func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
 	stale := accessControl{state: control.NewState(), checkFresh: func() error { return rpcerror.ErrUnavailable }}
 	locked := newLockedAccess(t, &securitypb.AccessLock{AdminName: "new", CoordinatorNames: []string{"a"}})
 	unavailable := rpcerror.ErrUnavailable
+	lockError := controlerror.ErrAccessLocked
 	for _, call := range []struct {
 		role                    pki.Role
 		name, method            string
 		staleError, lockedError error
 	}{
 		{pki.RoleAdmin, "new", replicationpb.CoordinatorAdmin_DumpGroup_FullMethodName, unavailable, nil},
-		{pki.RoleAdmin, "a", replicationpb.CoordinatorAdmin_DumpGroup_FullMethodName, unavailable, unavailable},
-		{pki.RoleAdmin, "old", replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName, nil, unavailable},
-		{pki.RoleViewer, "new", securitypb.Security_GetAccessLock_FullMethodName, unavailable, unavailable},
-		{pki.RoleWorker, "new", controlpb.Fleet_WatchFleet_FullMethodName, unavailable, unavailable},
-		{pki.RoleGateway, "a", controlpb.Credentials_GetCredential_FullMethodName, unavailable, unavailable},
+		{pki.RoleAdmin, "a", replicationpb.CoordinatorAdmin_DumpGroup_FullMethodName, unavailable, lockError},
+		{pki.RoleAdmin, "old", replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName, nil, lockError},
+		{pki.RoleViewer, "new", securitypb.Security_GetAccessLock_FullMethodName, unavailable, lockError},
+		{pki.RoleWorker, "new", controlpb.Fleet_WatchFleet_FullMethodName, unavailable, lockError},
+		{pki.RoleGateway, "a", controlpb.Credentials_GetCredential_FullMethodName, unavailable, lockError},
 		{pki.RoleCoordinator, "a", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, nil},
-		{pki.RoleCoordinator, "old", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, unavailable},
+		{pki.RoleCoordinator, "old", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, lockError},
 		{pki.RoleCoordinator, "old", clusterpb.Fencing_ExchangeIdentity_FullMethodName, nil, nil},
 	} {
 		client := peerauth.Peer{Role: call.role, Name: call.name, IssuedAt: time.Now()}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -104,6 +105,9 @@ func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
 	}
 	if err != nil {
 		cache.logger.Warn("access key lookup failed", "error", err)
+		if errors.Is(err, controlerror.ErrAccessLocked) {
+			return auth.Account{}, errAccessLocked
+		}
 		return auth.Account{}, errServiceUnavailable
 	}
 	account := auth.Account{Access: accessKey, Secret: response.GetSecretKey(), Role: auth.RoleAdmin, UserID: int(response.GetAccountId())}

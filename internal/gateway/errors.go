@@ -15,6 +15,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 )
 
 var (
@@ -25,6 +26,8 @@ var (
 	errAccessDenied   = s3err.GetAPIError(s3err.ErrAccessDenied)
 	errSlowDown       = s3err.GetAPIError(s3err.ErrSlowDown)
 
+	errAccessLocked = newAPIError(http.StatusServiceUnavailable, "ServiceUnavailable",
+		controlerror.ErrAccessLocked.Error())
 	errClientDisconnected = newAPIError(http.StatusBadRequest, "ClientDisconnected",
 		"The client closed its side of the connection before the write was committed.")
 )
@@ -35,6 +38,7 @@ var errorMappings = []struct {
 	response s3err.APIError
 }{
 	{fairshare.ErrTimeout, errSlowDown},
+	{controlerror.ErrAccessLocked, errAccessLocked},
 	{client.ErrUnavailable, errServiceUnavailable},
 	{client.ErrClosed, errServiceUnavailable},
 	{context.DeadlineExceeded, errServiceUnavailable},

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -86,7 +86,7 @@ func (cluster revocationSite) revokeCredentials() {
 	cluster.runCommand("nimbara admin certificate revoke --role admin --name revoked")
 }
 
-func (cluster revocationSite) listBuckets(key admin.Key, timeout time.Duration) error {
+func (cluster revocationSite) listBuckets(key admin.Key) error {
 	authorityPEM, err := os.ReadFile(filepath.Join(cluster.directory, "revoked/authority.pem"))
 	testcheck.RequireNoError(cluster.t, err)
 	customer, err := client.New(client.Options{
@@ -95,7 +95,7 @@ func (cluster revocationSite) listBuckets(key admin.Key, timeout time.Duration) 
 	})
 	testcheck.RequireNoError(cluster.t, err)
 	defer customer.Close()
-	ctx, cancel := context.WithTimeout(cluster.t.Context(), timeout)
+	ctx, cancel := context.WithTimeout(cluster.t.Context(), devtest.WaitTimeout)
 	defer cancel()
 	_, err = customer.ListBuckets(ctx)
 	return err
@@ -104,10 +104,10 @@ func (cluster revocationSite) listBuckets(key admin.Key, timeout time.Duration) 
 // checkLockAndUnlock requires a cluster that has lost the revocations.
 func (cluster revocationSite) checkLockAndUnlock() {
 	t := cluster.t
-	if err := cluster.listBuckets(cluster.revokedKey, time.Second); !errors.Is(err, rpcerror.ErrUnavailable) {
-		t.Errorf("the revoked key received %v, expected %v", err, rpcerror.ErrUnavailable)
+	if err := cluster.listBuckets(cluster.revokedKey); !errors.Is(err, controlerror.ErrAccessLocked) {
+		t.Errorf("the revoked key received %v, expected %v", err, controlerror.ErrAccessLocked)
 	}
-	requireRefusal(t, cluster.newCommandAs("revoked", "nimbara admin access unlock --yes --timeout 1s"), "unavailable")
+	requireRefusal(t, cluster.newCommandAs("revoked", "nimbara admin access unlock --yes"), "access is locked")
 	cluster.startNode("node", cluster.token)
 	devtest.WaitUntil(t, func(context.Context) error {
 		output, _ := cluster.newCommand("nimbara-node status --data-dir node").CombinedOutput() // The node has a problem.
@@ -124,8 +124,8 @@ func (cluster revocationSite) checkLockAndUnlock() {
 	cluster.revokeCredentials()
 	requireRefusal(t, cluster.newCommand("nimbara admin access unlock"), "--yes")
 	cluster.runCommand("nimbara admin access unlock --yes")
-	testcheck.RequireNoError(t, cluster.listBuckets(cluster.keptKey, devtest.WaitTimeout))
-	if err := cluster.listBuckets(cluster.revokedKey, devtest.WaitTimeout); !errors.Is(err, rpcerror.ErrUnauthenticated) {
+	testcheck.RequireNoError(t, cluster.listBuckets(cluster.keptKey))
+	if err := cluster.listBuckets(cluster.revokedKey); !errors.Is(err, rpcerror.ErrUnauthenticated) {
 		t.Errorf("the revoked key received %v, expected %v", err, rpcerror.ErrUnauthenticated)
 	}
 	requireRefusal(t, cluster.newCommandAs("revoked", "nimbara admin settings"), "is revoked")

@@ -163,10 +163,7 @@ func TestAdminAccessIsLimitedLoggedAndRevocable(t *testing.T) {
 	if leader == follower {
 		follower = "coordinator-1"
 	}
-	testcheck.RequireNoError(t, cluster.Pause(follower))
-	cluster.requireRefusal("certificate revoke --role admin --name second --timeout 1s", "deadline exceeded")
-	testcheck.RequireNoError(t, cluster.Resume(follower))
-	cluster.requireSuccess("certificate revoke --role admin --name second")
+	cluster.checkRevocationWaitsFor(follower)
 	cluster.requireSuccess("certificate revoke --role coordinator --name " + leader)
 	cluster.WaitForStatus(t, leader+" to lead nothing", func(status admin.Status) bool {
 		return slices.ContainsFunc(status.Coordinators, func(member router.Coordinator) bool {
@@ -185,6 +182,18 @@ func TestAdminAccessIsLimitedLoggedAndRevocable(t *testing.T) {
 	if len(changes) != 1 || !strings.Contains(changes[0].Request, "repair.paused") {
 		t.Fatalf("the log of the second admin is %+v, expected its one change", changes)
 	}
+}
+
+func (cluster operatedCluster) checkRevocationWaitsFor(follower string) {
+	t := cluster.t
+	testcheck.RequireNoError(t, cluster.Pause(follower))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, _, err := cluster.Admin.RevokeCertificate(ctx, pki.RoleAdmin, "second"); err == nil {
+		t.Errorf("the revocation succeeded while %s was paused, expected a timeout", follower)
+	}
+	testcheck.RequireNoError(t, cluster.Resume(follower))
+	cluster.requireSuccess("certificate revoke --role admin --name second")
 }
 
 func (cluster operatedCluster) checkViewerRole() {

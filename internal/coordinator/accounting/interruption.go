@@ -46,7 +46,8 @@ func (state *State) ObserveLoss(change *control.Change) error {
 // ValidateSettings implements control.SettingsValidator.
 func (state *State) ValidateSettings(values settings.Values) error {
 	if state.period.GetInterruptedAt() != 0 && !settings.AccountingPaused.Get(values) {
-		return newArgumentError(`period %d may already be paid, so only "nimbara admin ledger resume" can clear %s`,
+		return newArgumentError(`period %d may have been paid since the backup: omit %s, and run `+
+			`"nimbara admin ledger resume" with --last-paid FILE or --none-paid`,
 			state.period.Number, settings.AccountingPaused.GetName())
 	}
 	return nil

@@ -15,8 +15,6 @@ import (
 
 var accessLockKey = []byte{byte(TagSecurity), 'a'}
 
-var errAccessLocked = fmt.Errorf("the operator has yet to unlock access after a recovery: %w", rpcerror.ErrUnavailable)
-
 func (module *securityModule) loadAccessLock(store kv.Reader) error {
 	encoded, isLocked, err := store.Get(accessLockKey)
 	if err != nil {
@@ -56,16 +54,15 @@ func (change *Change) unlockAccess(request *securitypb.UnlockAccessRequest) erro
 // GetAccessLock returns nil while access is unlocked.
 func (state *State) GetAccessLock() *securitypb.AccessLock { return state.security.accessLock.Load() }
 
-// CheckUnlocked returns rpcerror.ErrUnavailable while access keys and join tokens are locked.
+// CheckUnlocked returns controlerror.ErrAccessLocked while access keys and join tokens are locked.
 func (state *State) CheckUnlocked() error {
 	if state.GetAccessLock() != nil {
-		return errAccessLocked
+		return controlerror.ErrAccessLocked
 	}
 	return nil
 }
 
-// CheckCertificate refuses the certificates with role and name if they are revoked or locked. A
-// locked process receives rpcerror.ErrUnavailable, so that it resumes by itself.
+// CheckCertificate refuses the certificates with role and name if they are revoked or locked.
 func (state *State) CheckCertificate(role pki.Role, name string) error {
 	// The lock is read first, because the repeated revocations precede its end.
 	lock := state.GetAccessLock()
@@ -74,11 +71,8 @@ func (state *State) CheckCertificate(role pki.Role, name string) error {
 		return NewRevokedError(name)
 	case lock == nil || isExemptFromLock(lock, role, name):
 		return nil
-	case role == pki.RoleAdmin || role == pki.RoleViewer:
-		return fmt.Errorf(`access is locked until admin %q runs "nimbara admin access unlock": %w`,
-			lock.AdminName, rpcerror.ErrUnavailable)
 	default:
-		return errAccessLocked
+		return fmt.Errorf("%w with the bundle of admin %q", controlerror.ErrAccessLocked, lock.AdminName)
 	}
 }
 

@@ -2,10 +2,14 @@ package security
 
 import (
 	"context"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
+
+// unlockPropagationTimeout bounds the wait for the followers, some of which an override has excluded.
+const unlockPropagationTimeout = 2 * time.Second
 
 // LockAccess implements securitypb.SecurityServer.
 func (service *Service) LockAccess(ctx context.Context, request *pb.AccessLock) (*pb.AccessLockResponse, error) {
@@ -18,8 +22,14 @@ func (service *Service) LockAccess(ctx context.Context, request *pb.AccessLock) 
 func (service *Service) UnlockAccess(
 	ctx context.Context, request *pb.UnlockAccessRequest,
 ) (*pb.AccessLockResponse, error) {
-	err := service.proposeCommand(ctx, &pb.Command{Operation: &pb.Command_UnlockAccess{UnlockAccess: request}})
-	return &pb.AccessLockResponse{}, err
+	command := &pb.Command{Operation: &pb.Command_UnlockAccess{UnlockAccess: request}}
+	if err := service.proposeCommand(ctx, command); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, unlockPropagationTimeout)
+	defer cancel()
+	_ = service.WaitForAllCoordinators(ctx) // One that lags only refuses requests for longer.
+	return &pb.AccessLockResponse{}, nil
 }
 
 // GetAccessLock implements securitypb.SecurityServer.

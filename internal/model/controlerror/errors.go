@@ -21,6 +21,9 @@ var (
 	ErrAccountSuspended   = rpcerror.Define(codes.PermissionDenied, "ACCOUNT_SUSPENDED", "the account is suspended")
 	ErrQuotaExceeded      = rpcerror.Define(codes.ResourceExhausted, "QUOTA_EXCEEDED", "storage quota exceeded")
 	ErrRateLimited        = rpcerror.Define(codes.ResourceExhausted, "RATE_LIMITED", "request rate limit exceeded")
+	// ErrAccessLocked is not retried by the router, because only the operator can end it.
+	ErrAccessLocked = rpcerror.Define(codes.Unavailable, "ACCESS_LOCKED",
+		`access is locked after a restore or an override, until the operator runs "nimbara admin access unlock"`)
 )
 
 // Errors that operators and the cluster's own processes receive.

@@ -74,9 +74,12 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 		}
 		// The call waits for the control group's leader.
 		err := run.Client.LockAccess(ctx, slices.Sorted(maps.Keys(current.reports)))
-		if err == nil {
+		switch {
+		case err == nil:
 			confirmation += unlockInstructions
-		} else if !needsUpgrade(err) {
+		case needsUpgrade(err):
+			confirmation += "Access cannot be locked before the upgrade is complete. Repeat recent revocations now.\n"
+		default:
 			return "", fmt.Errorf("no shard was overridden, because access could not be locked: %w", err)
 		}
 	}

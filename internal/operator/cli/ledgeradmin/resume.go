@@ -49,9 +49,25 @@ func newResumeCommand() *cobra.Command {
 	})
 }
 
+// paidStatement has the fields of Statement that a resumption needs.
+type paidStatement struct {
+	Period struct {
+		Number uint64 `json:"number"`
+		Closed bool   `json:"closed"`
+	} `json:"period"`
+	Lines       []paidLine  `json:"lines"`
+	TotalPayout json.Number `json:"total_payout"`
+}
+
+type paidLine struct {
+	Name           string      `json:"name"`
+	Held           json.Number `json:"held"`
+	ClosingBalance json.Number `json:"closing_balance"`
+}
+
 // parsePaidStatement converts the JSON form of a closed period's Statement of nodes.
 func parsePaidStatement(content []byte) (*ledgerpb.CloseInterruptedPeriodRequest, error) {
-	var statement Statement
+	var statement paidStatement
 	if err := json.Unmarshal(content, &statement); err != nil {
 		return nil, err
 	}
@@ -69,10 +85,7 @@ func parsePaidStatement(content []byte) (*ledgerpb.CloseInterruptedPeriodRequest
 	return request, nil
 }
 
-func parseNodeBalance(line Line) (*ledgerpb.CloseInterruptedPeriodRequest_NodeBalance, error) {
-	if line.Settlement == nil {
-		return nil, errors.New("held and closing_balance are missing")
-	}
+func parseNodeBalance(line paidLine) (*ledgerpb.CloseInterruptedPeriodRequest_NodeBalance, error) {
 	var nodeID ids.NodeID
 	if err := nodeID.UnmarshalText([]byte(line.Name)); err != nil {
 		return nil, err
