@@ -39,7 +39,32 @@ After 1 s a copy answers 200 and sends a space each second, as S3 does. Writing 
 been shorter, but could overtake a pipelined response in fasthttp's buffer. So the copy runs on its own goroutine, and the response
 is a stream that waits for it.
 
-## What remains
+## When the close is late
 
-The 5 s start when the FIN reaches the gateway's kernel. A load balancer that keeps the backend connection open hides it. So does a
-partition or a suspended virtual machine, until a retransmission or a TCP keep-alive, which now gives up after 20 s instead of 150.
+The 5 s start when the gateway's kernel learns that the client is gone. In a partition, a TCP keep-alive was meant to do that in 20 s.
+But TCP sends none while bytes are unacknowledged, and a slow copy always has some. It then had the retransmission limit of 15 minutes.
+Reproduced with separate processes: a copy of 600 MiB whose client dropped every packet replaced a PUT that was acknowledged 26 s later.
+A write that lasts over 250 ms now sets `TCP_USER_TIMEOUT` to 20 s, and in the same run the PUT stays. Reads do not set it, because it also ends
+a connection whose receive window stays full.
+
+| Fault | The write can commit until |
+|---|---|
+| A paused gateway process | 5 s after the close |
+| A partition between client and gateway | 25 s after it began |
+| A load balancer that hides the close | The request ends. The deployment guide requires one that forwards it |
+| A suspended machine, or a request that is itself delayed in the network | The request arrives or the machine resumes. A request that was not yet authenticated also needs a valid signature |
+
+What remains is not a wrong result. A call without a response has no end, so it is concurrent with every later call, and a history in
+which it takes effect last is linearizable. It takes effect at most once, and no reader sees the key go back to an earlier value.
+
+Nor can a server prevent it. Compare a run in which the client has left and its FIN is delayed with one in which the client still waits,
+and someone else made the other write. The gateway and the shard receive the same bytes in both, and S3 requests name no predecessor.
+Three ways to narrow the window were considered, and not built:
+
+| Option | Assessment |
+|---|---|
+| Order writes by the date in their signature | It has whole seconds, may be wrong by 15 minutes, and is days old in a presigned URL. A slow clock would lose acknowledged writes. |
+| Refuse a write if its key changed after the write began | It misses a delay before the gateway. It needs a tombstone per delete, and a long upload would never win against short ones. |
+| Await an acknowledgement from the client before each commit | It adds a round trip and an interim response to every write, and only reaches the load balancer. |
+
+A client that needs the order can state it: a write with `If-Match` or `If-None-Match` fails once another has changed the key.

@@ -17,9 +17,11 @@ const (
 	// lingerDuration lets a client that is still sending read the response. Closing a
 	// socket with unread data resets the connection, which can discard the response.
 	lingerDuration = 500 * time.Millisecond
+	// peerTimeout is the time in which a client that has left without its FIN arriving is detected.
+	peerTimeout = 20 * time.Second
 )
 
-// keepAliveConfig detects within 20 s a client that has left without its FIN arriving.
+// keepAliveConfig adds up to peerTimeout.
 var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 3 * time.Second, Count: 5}
 
 // clientListener accepts TCP connections as *clientConnection.
@@ -77,8 +79,9 @@ func (connection *clientConnection) Write(data []byte) (int, error) {
 
 // writeUntilStalled fails once the socket has accepted no byte for stallTimeout. A single deadline
 // cannot measure that: the kernel wakes a writer only after much of its buffer has drained.
+// It counts checks instead of time, so that a pause of this process is not taken for a stall.
 func (connection *clientConnection) writeUntilStalled(data []byte) (writtenSize int, err error) {
-	progressAt := time.Now()
+	stalledCheckCount := 0
 	for !connection.isStalled.Load() {
 		err := connection.SetWriteDeadline(time.Now().Add(connection.stallTimeout / progressCheckCount))
 		if err != nil {
@@ -90,9 +93,10 @@ func (connection *clientConnection) writeUntilStalled(data []byte) (writtenSize 
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return writtenSize, err
 		case size > 0:
-			progressAt = time.Now()
-		case time.Since(progressAt) >= connection.stallTimeout:
-			connection.isStalled.Store(true)
+			stalledCheckCount = 0
+		default:
+			stalledCheckCount++
+			connection.isStalled.Store(stalledCheckCount == progressCheckCount)
 		}
 	}
 	return writtenSize, os.ErrDeadlineExceeded

@@ -25,6 +25,9 @@ func (request *request) cancelOnDisconnect() {
 	}
 	// A request that ends within the first interval starts no goroutine.
 	timer := time.AfterFunc(disconnectCheckInterval, func() {
+		// TCP sends no keep-alive while bytes, such as the spaces of a slow copy, are unacknowledged.
+		setAcknowledgementTimeout(socket, peerTimeout)
+		defer setAcknowledgementTimeout(socket, 0) // It would also end a download with a full receive window.
 		poll.RunNowAndAtEachTick(ctx, disconnectCheckInterval, func() { _ = checkConnection() })
 	})
 	request.ctx = client.WithCommitCheck(ctx, checkConnection)

@@ -1,10 +1,22 @@
 package gateway
 
-import "golang.org/x/sys/unix"
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const peerClosedEvent = unix.POLLRDHUP
 
 // getUnacknowledgedSize returns the number of written bytes that the peer has not acknowledged, also after a reset.
 func getUnacknowledgedSize(descriptor uintptr) (int, error) {
 	return unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+}
+
+// setAcknowledgementTimeout closes socket once sent bytes stay unacknowledged for timeout. 0 is the kernel's default.
+func setAcknowledgementTimeout(socket *net.TCPConn, timeout time.Duration) {
+	_ = controlSocket(socket, func(descriptor uintptr) { // Both calls fail only for a closed socket.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
 }

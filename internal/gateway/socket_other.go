@@ -2,9 +2,17 @@
 
 package gateway
 
-import "golang.org/x/sys/unix"
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const peerClosedEvent = unix.POLLHUP
 
 // getUnacknowledgedSize counts every written byte as acknowledged. Only Linux is a production platform.
 func getUnacknowledgedSize(uintptr) (int, error) { return 0, nil }
+
+// setAcknowledgementTimeout needs an option that only Linux has.
+func setAcknowledgementTimeout(*net.TCPConn, time.Duration) {}
