@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -20,6 +21,9 @@ const (
 	MACSize = 16
 	// OrderSize is the size of an encoded Order in bytes.
 	OrderSize = orderFieldsSize + MACSize
+	// TransferLifetime is the same for downloads, audits and repair, so that a node cannot
+	// distinguish them by it. It lets a 64 MiB segment be read at 20 KB/s.
+	TransferLifetime = time.Hour
 
 	orderFieldsSize = 1 + 16 + 1 + 4 + 8 + 8 + 2
 )

@@ -3,7 +3,6 @@ package objectapi
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
@@ -15,10 +14,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
-
-// getOrderLifetime lets a 64 MiB segment be read at 20 KB/s. A slower reader calls
-// GetSegment again.
-const getOrderLifetime = time.Hour
 
 // signOrders returns an order for piece numbers[index] on holders[index], for each holder that
 // is not zero. The orders have the other fields of template.
@@ -103,7 +98,7 @@ func (server *Server) describeSegment(ctx context.Context, view record.View) (*m
 		Action:    order.ActionGet,
 		Piece:     ids.PieceID{Segment: id},
 		SizeLimit: view.GetPieceSize(),
-		Expiry:    server.getControlTime().Add(getOrderLifetime),
+		Expiry:    server.getControlTime().Add(order.TransferLifetime),
 	}
 	if peerauth.GetPeer(ctx).Role != pki.RoleGateway {
 		template.CommitDeadline = order.UnreportedRead

@@ -110,7 +110,7 @@ func SignGetOrder(
 ) order.Order {
 	getOrder := order.Order{
 		Action: order.ActionGet, Piece: piece, SizeLimit: pieceSize,
-		Expiry: now.Add(transfer.OrderLifetime), KeyVersion: node.KeyVersion,
+		Expiry: now.Add(order.TransferLifetime), KeyVersion: node.KeyVersion,
 	}
 	keys.SignOrder(node.ID, &getOrder)
 	return getOrder

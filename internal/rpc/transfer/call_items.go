@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
@@ -10,10 +9,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
-
-// OrderLifetime equals that of the orders that coordinators give to downloads, so that a node cannot tell
-// an audit by it.
-const OrderLifetime = time.Hour
 
 var (
 	getItemSlices      bufferpool.SlicePool[piecerpc.GetItem]
@@ -90,7 +85,7 @@ func (call *call) signOrders(getOrder func(index int) *order.Order) {
 	if getOrder(0).MAC != (order.MAC{}) || config.Keys == nil {
 		return
 	}
-	expiry := config.GetControlTime().Add(OrderLifetime)
+	expiry := config.GetControlTime().Add(order.TransferLifetime)
 	for index := range call.requests {
 		getOrder(index).Expiry = expiry
 		getOrder(index).KeyVersion = call.node.KeyVersion
