@@ -1,8 +1,8 @@
 # Design review
 
 **Decision.** Each piece of logic exists once, and `test/imports` checks the direction of the dependencies. Packages have since been
-[grouped by process](../docs/development.md#directories), and the collector's settings are now in `processlimit`. The names below are
-the old ones.
+[grouped by process](../docs/development.md#directories), and the collector's settings are now in `processlimit`. The first two reviews
+use the old names.
 
 The packages were written in parallel, so the question was what had been written twice and which dependencies point the wrong way.
 A line-based duplicate search found little outside generated code, because the copies had different names and shapes. Listing
@@ -72,3 +72,66 @@ Left:
   reference of the batch hash, and the others need unexported state from another package.
 - Parsers without a fuzz test that only wrap one library call: `NAME=ADDRESS` and `HOST:PORT` arguments, and the lab's flag values.
   The floor benchmark's request header has none either; only its parent process can send one.
+
+## Third review
+
+It followed the changes to 1,484 files since `a299222`, and consisted of reading the code of the coordinator, the node, the worker,
+the gateway, the client and the RPC packages. It omitted `coding`, `auth`, `operator`, `lab`, the replication transport, most of the
+replication storage, and the audit's schedule, samples and service scores. It found no data race, no leak, no apply path that reads
+outside the log, and no ungated change to a version 1 command.
+
+| Finding | Change |
+|---|---|
+| Repair's load balancer had its own index of alternative targets, without placement's rules. In two tests, 889 of 1,000 pieces went to nodes that had only their repair reserve left, or to one subnet of 90 nodes | `placement.Selector.DrawPeer`. Now 0, and about 100 |
+| A batch of apply tasks was bounded only in bytes. A sweep has a few bytes and takes milliseconds, so the sweeps of all shards ran on one goroutine, and uploads waited for them | After 2 ms the rest of a batch runs in parallel. See below |
+| Of five passes over a shard's rows, only the checker's yielded to requests, and one ignored cancellation | `Yielder.CountRow`. Beside 43 concurrent counts of 700,000 rows on 8 processors, the longest loopback round trip fell from 7–14 ms to 3–5 ms. The counts take 5 to 10% longer. A probe that used timers showed no difference |
+| The import rule for `coding` and `placement` named paths from before the packages were grouped, so an import of the key-value store passed | Current paths |
+| Two node facts had fixed bits in another file, where the next `iota` value would have collided with them | One list, and a test that pins the bits. All 16 are in use |
+| Six lookups of a shard's group, four loops over the led shards, and four empty reads | `replication.GetShardGroup`, `RunWhileShardLeader` and `ConfirmLeadership` |
+| The orders of downloads and of audits need equal lifetimes, and had one constant each | `order.TransferLifetime` |
+| The manual said that some node states earn nothing, but the ledger pays for traffic in every state | Corrected. The notices to owners still say "no pay" |
+| Over 400 assignments of several values, and over 250 assignments inside conditions | Split by a type-checked rewrite of the syntax tree |
+| Receivers named `current`, "debt" for a pending challenge, and a boolean mode of `editReputation` | Renamed |
+
+The apply batches were measured on one host with 128 shards, in three alternating runs of 3 s on a loaded machine. Some shards
+applied a stand-in for a sweep continuously, and 64 others received a small write every millisecond.
+
+| Stand-in | Batches | Sweeps a second | Median write | p99 write |
+|---|---|---|---|---|
+| 64 shards, each blocks for 3 ms | By size | 450–670 | 2 ms | 94–183 ms |
+| | By size and time | 6,200–6,500 | 5–6 ms | 9–27 ms |
+| 6 shards, each computes for 3 ms | By size | 300–360 | 2 ms | 22–46 ms |
+| | By size and time | 840–910 | 5 ms | 8–32 ms |
+
+The median rises, probably because more batches now start with a sweep. The CPU cost of a saturated coordinator was not measured again.
+
+### Line length
+
+`golines` runs once, and is not part of `make lint`. It breaks only argument lists and literals, so it reads badly wherever the
+line needed a named variable instead. Of 2,617 lines over 120 columns:
+
+| Method | Remaining | Added lines | Bad breaks |
+|---|---|---|---|
+| `golines` at 140 columns | 1,905 | Not counted | Not counted |
+| `golines` at 120 columns | Not counted | 10,400 | 179 inside conditions, 95 in chained calls |
+| The rewrite above, then `golines` at 120 | Not counted | 8,600 | 47 such as `) >= f(` |
+| The same, then joining argument lists again | 223 | 5,300 | Not counted |
+
+Shortening comments, reformatting tags and splitting at dots were off. No other formatter was tried.
+
+### Left
+
+- The gateway reads the unexported field `app` of versitygw by reflection, although the design forbids using a dependency's
+  internals. Version 1.8.0 has no accessor. The version is pinned, and the gateway checks the field when it starts.
+- Three mechanisms put a process on probation (`replication/fitness`, `worker/fitness`, `gateway/readiness`), three dial a sample of
+  nodes, and about eight double a delay. Their inputs and policies differ, and each doubling is one line. Two packages are named
+  `fitness` and two `schedule`.
+- A coordinator now accepts calls in three framings: gRPC, batches on a gRPC stream, and serial connections for heartbeats. They share
+  one interceptor chain, and the last two exist to [save CPU time](coordinator-cost.md).
+- The gateway has two routers, its own and its client's. Its link reports measure the first, and object requests use the second.
+- `transfer.WithPieceCount` serves only the lab, and passes through the client in a context.
+- `AdmitUpload` polls, and is not fair between accounts. It waits only on a very slow uplink.
+- A wall clock that steps back across the start of a month also closes a ledger period.
+- The balancer's surplus is per node, so a subnet with many idle nodes still wins more ties: 311 of 1,000 pieces in the test
+  above, when the surpluses were kept.
+- "Owed" and "mass silence" remain in released JSON, protobuf and metric names. About 900 methods have a one-letter receiver.
