@@ -44,6 +44,10 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	// The heap grows by up to the memory budget in the first seconds of a repair.
+	if err := processlimit.RequestHugePages(); err != nil {
+		logger.Info("the heap uses small pages", "error", err)
+	}
 	return RunWithPool(ctx, settings, piecerpc.PoolConfig{}, logger)
 }
 

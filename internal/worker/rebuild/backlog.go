@@ -47,8 +47,8 @@ const (
 	cappedBacklogSpan = 2 * time.Second
 	// minBacklogJobs lets one job read while another writes, whatever their size.
 	minBacklogJobs = 3
-	// maxBacklogJobs is under a second of work on kilobyte pieces.
-	maxBacklogJobs = 4096
+	// maxBacklogJobs is seven batches of kilobyte pieces, which keep 32 cores busy.
+	maxBacklogJobs = 8192
 )
 
 // initialBacklogBytes is small for moves, because all of them may read from one node.
