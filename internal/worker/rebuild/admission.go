@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	// A batch is one large segment, or about 1,000 segments of 29 KiB.
 	maxBatchSegments = 4096
-	maxBatchBytes    = 64 << 20
+	// baseBatchBytes is one large segment, or about 1,200 segments of 29 KiB.
+	baseBatchBytes = 64 << 20
+	// A batch of small segments reads from most nodes, with one call each. In a large fleet,
+	// batchBytesPerNode gives such a call about six pieces of 1 KiB.
+	batchBytesPerNode = 8 << 10
 	// cappedBatchSpan is the size of a batch under a bandwidth limit, as time at
 	// the limit. Work that is leased further ahead would weaken the order.
 	cappedBatchSpan = 250 * time.Millisecond
@@ -87,9 +90,14 @@ func (worker *Worker) hasRoomFor(class workClass, share float64) bool {
 }
 
 func (worker *Worker) getBatchByteLimit() int64 {
-	byteLimit := min(maxBatchBytes, worker.MemoryBudget/4)
+	byteLimit := worker.getUncappedBatchByteLimit()
 	if limit := worker.getBandwidthLimit(); limit != 0 {
 		return min(byteLimit, int64(float64(limit)*cappedBatchSpan.Seconds()))
 	}
 	return byteLimit
+}
+
+func (worker *Worker) getUncappedBatchByteLimit() int64 {
+	view, _ := worker.Fleet.GetView()
+	return min(max(baseBatchBytes, batchBytesPerNode*int64(view.Nodes.GetAliasLimit())), worker.MemoryBudget/4)
 }

@@ -36,7 +36,7 @@ func newBatch(ctx context.Context, worker *Worker, assignments []*repairpb.Lease
 // startJobs runs the batch on tasks. It returns when no job waits for memory any longer.
 func (batch *batch) startJobs(tasks *sync.WaitGroup) {
 	var starting, running sync.WaitGroup
-	for _, jobs := range partitionJobs(batch.jobs) {
+	for _, jobs := range partitionJobs(batch.jobs, batch.worker.getUncappedBatchByteLimit()) {
 		group := newJobGroup(batch, jobs)
 		starting.Add(1)
 		running.Go(func() {
@@ -58,14 +58,14 @@ func (batch *batch) startJobs(tasks *sync.WaitGroup) {
 
 // runRebuilds runs the jobs whose copies have failed.
 func (batch *batch) runRebuilds(jobs []*job) {
-	for _, part := range partitionJobs(jobs) {
+	for _, part := range partitionJobs(jobs, batch.worker.getUncappedBatchByteLimit()) {
 		newJobGroup(batch, part).runJobs(func() {})
 	}
 }
 
 // partitionJobs returns the jobs of each group. Small jobs of one class share a group, and so
-// their calls, up to maxBatchBytes of memory. A large job is alone in its group.
-func partitionJobs(jobs []*job) (groups [][]*job) {
+// their calls, up to maxGroupBytes of memory. A large job is alone in its group.
+func partitionJobs(jobs []*job, maxGroupBytes int64) (groups [][]*job) {
 	var openGroups [workClassCount]struct {
 		index      int
 		memorySize int64
@@ -77,7 +77,7 @@ func partitionJobs(jobs []*job) (groups [][]*job) {
 		}
 		open := &openGroups[added.class]
 		memorySize := max(added.getMemorySize(), 1)
-		if open.memorySize == 0 || open.memorySize+memorySize > maxBatchBytes {
+		if open.memorySize == 0 || open.memorySize+memorySize > maxGroupBytes {
 			open.index = len(groups)
 			open.memorySize = 0
 			groups = append(groups, nil)
