@@ -89,7 +89,7 @@ outside the log, and no ungated change to a version 1 command.
 | Two node facts had fixed bits in another file, where the next `iota` value would have collided with them | One list, and a test that pins the bits. All 16 are in use |
 | Six lookups of a shard's group, four loops over the led shards, and four empty reads | `replication.GetShardGroup`, `RunWhileShardLeader` and `ConfirmLeadership` |
 | The orders of downloads and of audits need equal lifetimes, and had one constant each | `order.TransferLifetime` |
-| The manual said that some node states earn nothing, but the ledger pays for traffic in every state | Corrected. The notices to owners still say "no pay" |
+| The manual said that some node states earn nothing, but the ledger pays for traffic in every state | Corrected, in the notices to owners too |
 | Over 400 assignments of several values, and over 250 assignments inside conditions | Split by a type-checked rewrite of the syntax tree |
 | Receivers named `current`, "debt" for a pending challenge, and a boolean mode of `editReputation` | Renamed |
 

@@ -104,7 +104,7 @@ func TestOwnersLearnOfChangesAcrossAFailover(t *testing.T) {
 	cluster.reconfigureNode(suspended, "--contact", contact)
 	cluster.waitForAdminOutput("node show "+suspended.NodeID, contact)
 	cluster.requireSuccess("node suspend " + suspended.NodeID + " --yes --reason " + reason)
-	cluster.requireOwnerStatus(suspended, reason, "no pay", "What to do")
+	cluster.requireOwnerStatus(suspended, reason, "no storage pay", "What to do")
 	cluster.waitForAdminOutput("webhook show", "status 403")
 	cluster.waitForAdminOutput("status --json", "webhook_failing")
 	testcheck.RequireNoError(t, cluster.Kill(cluster.getControlLeader()))

@@ -22,13 +22,13 @@ var notices = []Notice{
 	},
 	{
 		Fact: Disqualified, Name: "disqualified",
-		Meaning: "The node has left the network. It gets no pieces and no pay, and held pay is forfeited.",
+		Meaning: "The node has left the network. It gets no pieces and no storage pay, and held pay is forfeited.",
 		Action: "If its data is intact, keep it running and ask the network's operator to reinstate it. " +
 			"Otherwise delete its data and create a new node.",
 	},
 	{
 		Fact: Suspended, Name: "suspended",
-		Meaning: "The node gets no new pieces and no pay. If audits caused this, the failed pieces are " +
+		Meaning: "The node gets no new pieces and no storage pay. If audits caused this, the failed pieces are " +
 			"checked again, and the node is then reinstated or disqualified.",
 		Action: "Keep the node running, and check that its disk is mounted and complete. " +
 			"If the network's operator suspended it, only the operator can reinstate it.",
@@ -41,19 +41,19 @@ var notices = []Notice{
 	},
 	{
 		Fact: Offline, Name: "offline",
-		Meaning: "The node gets no new pieces and no pay. Its pieces are gradually rebuilt elsewhere, " +
+		Meaning: "The node gets no new pieces and no storage pay. Its pieces are gradually rebuilt elsewhere, " +
 			"and a long outage disqualifies it.",
 		Action: "Start the node, and check its internet connection.",
 	},
 	{
 		Fact: Unserving, Name: "unserving",
 		Meaning: "Too many reads fail or are too slow, so the node gets no new pieces. " +
-			"It gets no pay either, unless most nodes are affected.",
+			"It gets no storage pay either, unless most nodes are affected.",
 		Action: "Check the node's link, its send_limit and its disk. The state ends once reads succeed.",
 	},
 	{
 		Fact: ContainmentOverdue, Name: "audit_overdue",
-		Meaning: "The node has left an audit unanswered for too long, so it gets no new pieces and no pay.",
+		Meaning: "The node has left an audit unanswered for too long, so it gets no new pieces and no storage pay.",
 		Action:  "Check the node's disk and link. The state ends once it answers the audit.",
 	},
 	{
