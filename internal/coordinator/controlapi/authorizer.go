@@ -8,7 +8,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
@@ -41,6 +40,8 @@ const (
 	AccessWrite
 	// AccessUpload is AccessWrite that is also refused to an account over its quota.
 	AccessUpload
+	// AccessList is AccessRead for one shard's part of a listing, which asks all shards at once.
+	AccessList
 )
 
 // Identity is an authenticated customer. Its records must not be modified.
@@ -53,34 +54,33 @@ type Identity struct {
 // coordinator. It denies a request only after catching up with the control leader,
 // and returns rpcerror.ErrUnavailable if it cannot.
 type Authorizer struct {
-	replica   *replica
-	masterKey [32]byte
-	// secrets caches the derived secret of each existing access key ID.
-	secrets      sync.Map
-	requestRates keyedLimiter[uint64]
+	replica    *replica
+	shardCount int
+	// derivationKey is masterkey.AccessKeySecrets.
+	derivationKey [32]byte
+	requestRates  keyedLimiter[uint64]
 }
 
 // DeriveSecretKey returns the secret of accessKey in the cluster with masterKey.
 func DeriveSecretKey(masterKey [32]byte, accessKey string) string {
-	derivationKey := masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets)
+	return deriveSecret(masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets), accessKey)
+}
+
+func deriveSecret(derivationKey [32]byte, accessKey string) string {
 	mac := hmac.New(sha256.New, derivationKey[:])
 	mac.Write([]byte(accessKey))
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:secretSize])
 }
 
-func newAuthorizer(replica *replica, masterKey [32]byte) *Authorizer {
-	return &Authorizer{replica: replica, masterKey: masterKey}
+func newAuthorizer(replica *replica, masterKey [32]byte, shardCount int) *Authorizer {
+	derivationKey := masterkey.DeriveSubkey(masterKey, masterkey.AccessKeySecrets)
+	return &Authorizer{replica: replica, shardCount: shardCount, derivationKey: derivationKey}
 }
 
 // getSecret returns the secret of key. Secrets are derived, so neither the log, the
 // store nor a backup contains one.
 func (authorizer *Authorizer) getSecret(key *controlpb.AccessKey) string {
-	if secret, found := authorizer.secrets.Load(key.Id); found {
-		return secret.(string)
-	}
-	secret := DeriveSecretKey(authorizer.masterKey, key.Id)
-	authorizer.secrets.Store(key.Id, secret)
-	return secret
+	return deriveSecret(authorizer.derivationKey, key.Id)
 }
 
 var errInvalidCredential = fmt.Errorf("the access key is unknown, revoked or expired, or the secret key is incorrect: %w", rpcerror.ErrUnauthenticated)
@@ -105,14 +105,14 @@ func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
 // Authenticate verifies the credential in the gRPC metadata of ctx, refuses a
 // suspended account, and counts one request toward the account's rate limit.
 func (authorizer *Authorizer) Authenticate(ctx context.Context) (Identity, error) {
-	return authorizer.authorize(ctx, func(Identity) error { return nil })
+	return authorizer.authorize(ctx, AccessRead, func(Identity) error { return nil })
 }
 
 // AuthorizeBucket is Authenticate for a request on the objects of bucket. It returns
 // controlerror.ErrBucketNotFound for a deleted bucket ID, and
 // rpcerror.ErrPermissionDenied for another account's bucket or an insufficient key.
 func (authorizer *Authorizer) AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access Access) (ids.AccountID, error) {
-	identity, err := authorizer.authorize(ctx, func(identity Identity) error {
+	identity, err := authorizer.authorize(ctx, access, func(identity Identity) error {
 		record := authorizer.replica.state.GetBucket(bucket)
 		if record == nil {
 			return fmt.Errorf("bucket ID %d: %w", bucket, controlerror.ErrBucketNotFound)
@@ -122,7 +122,8 @@ func (authorizer *Authorizer) AuthorizeBucket(ctx context.Context, bucket ids.Bu
 	return ids.AccountID(identity.Account.GetId()), err
 }
 
-func (authorizer *Authorizer) authorize(ctx context.Context, checkPermission func(Identity) error) (Identity, error) {
+func (authorizer *Authorizer) authorize(ctx context.Context, access Access, checkPermission func(Identity) error,
+) (Identity, error) {
 	accessKeys := metadata.ValueFromIncomingContext(ctx, AccessKeyHeader)
 	secrets := metadata.ValueFromIncomingContext(ctx, SecretKeyHeader)
 	if len(accessKeys) != 1 || len(secrets) != 1 {
@@ -142,14 +143,32 @@ func (authorizer *Authorizer) authorize(ctx context.Context, checkPermission fun
 		}
 		return checkPermission(identity)
 	})
+	if err == nil {
+		err = authorizer.countRequest(identity.Account, access)
+	}
 	if err != nil {
 		return Identity{}, err
 	}
-	if limit := identity.Account.RequestsPerSecond; limit != 0 &&
-		!authorizer.requestRates.takeToken(identity.Account.Id, rateLimit{rate.Limit(limit), int(limit)}) {
-		return Identity{}, fmt.Errorf("account %q is limited to %d requests a second: %w", identity.Account.Name, limit, controlerror.ErrRateLimited)
-	}
 	return identity, nil
+}
+
+// countRequest applies the rate limit of account. A whole listing counts as at most the
+// requests of one second, because it could otherwise never succeed.
+func (authorizer *Authorizer) countRequest(account *controlpb.Account, access Access) error {
+	limit := int(account.RequestsPerSecond)
+	if limit == 0 {
+		return nil
+	}
+	tokensPerRequest := authorizer.shardCount
+	tokenCount := tokensPerRequest
+	if access == AccessList {
+		tokenCount = min(tokenCount, limit)
+	}
+	tokensPerSecond := limit * tokensPerRequest
+	if !authorizer.requestRates.takeTokens(account.Id, rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}, tokenCount) {
+		return fmt.Errorf("account %q is limited to %d requests a second: %w", account.Name, limit, controlerror.ErrRateLimited)
+	}
+	return nil
 }
 
 func (identity Identity) checkBucket(bucket *controlpb.Bucket, access Access) error {
@@ -164,7 +183,7 @@ func (identity Identity) checkAccess(bucketName string, access Access) error {
 	switch key, account := identity.Key, identity.Account; {
 	case len(key.BucketNames) > 0 && !slices.Contains(key.BucketNames, bucketName):
 		return fmt.Errorf("access key %s does not cover bucket %q: %w", key.Id, bucketName, rpcerror.ErrPermissionDenied)
-	case access != AccessRead && key.ReadOnly:
+	case access != AccessRead && access != AccessList && key.ReadOnly:
 		return fmt.Errorf("access key %s is read-only: %w", key.Id, rpcerror.ErrPermissionDenied)
 	case access == AccessUpload && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:
 		return fmt.Errorf("account %q stores %d bytes, and its quota is %d: %w",

@@ -142,6 +142,22 @@ func TestKeyAndAccountLifeCycle(t *testing.T) {
 	expectError(t, "GetCredential", err, rpcerror.ErrUnauthenticated)
 }
 
+func TestListingOfAllShardsFitsALowerRateLimit(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	bucket := f.createBucket(f.createCustomer("acme"), "photos", nil)
+	reader := controltest.Must(f.operator.CreateKey(t.Context(), "acme", admin.KeyScope{ReadOnly: true}))
+	changes := admin.AccountChanges{RequestsPerSecond: new(uint32(1))}
+	controltest.Must(f.operator.UpdateAccount(t.Context(), "acme", changes))
+	for range controltest.ShardCount {
+		f.expectAccess(reader, bucket, controlapi.AccessList, nil)
+	}
+	testcheck.WaitUntil(t, "listings are rate limited", func() bool {
+		authorizer := f.Follower.Server.GetAuthorizer()
+		_, err := authorizer.AuthorizeBucket(f.newContext(reader), ids.BucketID(bucket), controlapi.AccessList)
+		return errors.Is(err, controlerror.ErrRateLimited)
+	})
+}
+
 func TestLaggingReplicaNeverDeniesNewKey(t *testing.T) {
 	f := newFixture(t, controltest.Options{})
 	f.SetFollowerPaused(true)

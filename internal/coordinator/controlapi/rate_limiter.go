@@ -27,6 +27,11 @@ type rateLimit struct {
 
 // takeToken reports whether the bucket of key had a token.
 func (keyed *keyedLimiter[Key]) takeToken(key Key, limit rateLimit) bool {
+	return keyed.takeTokens(key, limit, 1)
+}
+
+// takeTokens reports whether the bucket of key had tokenCount tokens.
+func (keyed *keyedLimiter[Key]) takeTokens(key Key, limit rateLimit, tokenCount int) bool {
 	keyed.mutex.Lock()
 	defer keyed.mutex.Unlock()
 	now := time.Now()
@@ -38,7 +43,7 @@ func (keyed *keyedLimiter[Key]) takeToken(key Key, limit rateLimit) bool {
 		limiter = rate.NewLimiter(limit.perSecond, limit.burst)
 		keyed.limiters[key] = limiter
 	}
-	return limiter.AllowN(now, 1)
+	return limiter.AllowN(now, tokenCount)
 }
 
 // hasToken reports whether takeToken would succeed.

@@ -101,7 +101,7 @@ func New(config Config) *Server {
 	server := &Server{
 		config:     config,
 		replica:    local,
-		authorizer: newAuthorizer(local, config.MasterKey),
+		authorizer: newAuthorizer(local, config.MasterKey, config.Groups.GetShardCount()),
 		keyring:    config.State.NewKeyring(config.MasterKey),
 		liveness:   leader,
 		forwarder:  newHeartbeatForwarder(local, leader, config.Logger),

@@ -129,7 +129,7 @@ func (server *Server) GetSegment(ctx context.Context, request *metadatapb.GetSeg
 }
 
 func (server *Server) authorizeList(ctx context.Context, request listRequest) (scope, metadata.ListQuery, error) {
-	scope, err := server.authorizeShard(ctx, request.GetBucketId(), request.GetShard(), controlapi.AccessRead)
+	scope, err := server.authorizeShard(ctx, request.GetBucketId(), request.GetShard(), controlapi.AccessList)
 	if err != nil {
 		return scope, metadata.ListQuery{}, err
 	}
