@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
 
@@ -41,20 +42,20 @@ func (heartbeatService) Heartbeat(ctx context.Context, request *nodepb.Heartbeat
 	return &nodepb.HeartbeatResponse{AddressError: peerauth.GetPeer(ctx).NodeID.String()}, nil
 }
 
-func (f *fixture) newSerialClient(certificate *tls.Certificate, options ...grpc.DialOption) nodepb.NodeServiceClient {
+func (f *fixture) newSerialClient(certificate *tls.Certificate, options ...grpc.DialOption) *callstream.SerialClient {
 	config := f.newClientTLS(certificate)
 	options = append(options, router.NewDialOptions(config)...)
 	client, err := callstream.NewSerialClient(f.address, nodepb.NodeService_Heartbeat_FullMethodName, config, options)
 	testcheck.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { testcheck.RequireNoError(f.t, client.Close()) })
-	return nodepb.NewNodeServiceClient(client)
+	return client
 }
 
-func expectHeartbeat(ctx context.Context, t *testing.T, node nodepb.NodeServiceClient, address string,
+func expectHeartbeat(ctx context.Context, t *testing.T, node *callstream.SerialClient, address string,
 	expected codes.Code,
 ) *nodepb.HeartbeatResponse {
 	t.Helper()
-	response, err := node.Heartbeat(ctx, &nodepb.HeartbeatRequest{Address: address})
+	response, err := nodepb.NewNodeServiceClient(node).Heartbeat(ctx, &nodepb.HeartbeatRequest{Address: address})
 	if status.Code(err) != expected {
 		t.Fatalf("Heartbeat returned %v, expected code %s", err, expected)
 	}
@@ -101,6 +102,17 @@ func TestSerialClientRecoversFromATimeoutAndAnOversizedCall(t *testing.T) {
 	defer cancel()
 	expectHeartbeat(ctx, t, node, blockingAddress, codes.DeadlineExceeded)
 	expectHeartbeat(t.Context(), t, node, "", codes.OK)
+}
+
+func TestSerialCallClosesTheConnectionOfOtherMethods(t *testing.T) {
+	f := startServer(t, func(*Limits) {})
+	certificate, _ := f.newNodeCertificate()
+	node := f.newSerialClient(certificate)
+	for range 2 {
+		testcheck.RequireNoError(t, f.sendRequest(metadatapb.NewMetadataClient(node), &metadatapb.CompleteUploadRequest{}))
+		expectHeartbeat(t.Context(), t, node, "", codes.OK)
+		f.waitForUsage(f.publicConnections, 1, 1)
+	}
 }
 
 func TestOnlyNodesMayUseSerialConnections(t *testing.T) {

@@ -6,18 +6,17 @@ import (
 	"crypto/tls"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/callpb"
 )
-
-// grpcIdleTimeout closes the HTTP/2 connection that the call of another method has opened.
-const grpcIdleTimeout = time.Second
 
 var errSerialUnsupported = errors.New("the server has not selected " + SerialProtocol)
 
@@ -28,6 +27,7 @@ type SerialClient struct {
 	address string
 	method  string
 	dialer  tls.Dialer
+	options []grpc.DialOption
 
 	// socket and reader are nil before the first call and after a failure.
 	socket        *tls.Conn
@@ -40,14 +40,37 @@ func NewSerialClient(address, method string, config *tls.Config, options []grpc.
 	config = config.Clone()
 	config.NextProtos = []string{SerialProtocol, "h2"}
 	client := &SerialClient{address: address, method: method, dialer: tls.Dialer{Config: config}}
-	options = append(slices.Clip(options),
-		grpc.WithChainUnaryInterceptor(client.interceptCall), grpc.WithIdleTimeout(grpcIdleTimeout))
-	connection, err := grpc.NewClient("passthrough:///"+address, options...)
-	if err != nil {
+	client.options = append(slices.Clip(options), grpc.WithChainUnaryInterceptor(client.interceptCall))
+	if err := client.createConnection(); err != nil {
 		return nil, err
 	}
-	client.ClientConn = connection
 	return client, nil
+}
+
+// createConnection sets an idle ClientConn, which has no socket until a call needs one.
+func (client *SerialClient) createConnection() error {
+	connection, err := grpc.NewClient("passthrough:///"+client.address, client.options...)
+	if err == nil {
+		client.ClientConn = connection
+	}
+	return err
+}
+
+// Invoke implements grpc.ClientConnInterface. A successful serial call closes the HTTP/2
+// connection that other methods have opened.
+func (client *SerialClient) Invoke(ctx context.Context, method string, request, response any,
+	options ...grpc.CallOption,
+) error {
+	connection := client.ClientConn
+	err := connection.Invoke(ctx, method, request, response, options...)
+	wasSerial := method == client.method && !client.isUnsupported
+	if err != nil || !wasSerial || connection.GetState() == connectivity.Idle {
+		return err
+	}
+	if err := client.createConnection(); err != nil {
+		return err
+	}
+	return connection.Close()
 }
 
 func (client *SerialClient) interceptCall(ctx context.Context, method string, request, response any,
@@ -64,6 +87,7 @@ func (client *SerialClient) interceptCall(ctx context.Context, method string, re
 }
 
 func (client *SerialClient) invokeSerially(ctx context.Context, request, response any, options []grpc.CallOption) error {
+	ctx = metadata.AppendToOutgoingContext(ctx, "user-agent", feature.GetUserAgent())
 	call, err := newCall(ctx, client.method, request)
 	if err != nil {
 		return err

@@ -5,16 +5,66 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/proto/callpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
+
+// countingListener counts the connections that it accepts.
+type countingListener struct {
+	net.Listener
+	acceptedCount atomic.Int32
+}
+
+func (listener *countingListener) Accept() (net.Conn, error) {
+	socket, err := listener.Listener.Accept()
+	if err == nil {
+		listener.acceptedCount.Add(1)
+	}
+	return socket, err
+}
+
+func TestSerialClientKeepsOneGRPCConnectionToAnOlderServer(t *testing.T) {
+	authority, err := pki.NewAuthority(time.Now())
+	testcheck.RequireNoError(t, err)
+	pair, err := pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())
+	testcheck.RequireNoError(t, err)
+	certificate, err := pair.Parse()
+	testcheck.RequireNoError(t, err)
+	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, nil)
+	testcheck.RequireNoError(t, err)
+
+	listener := &countingListener{}
+	listener.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))))
+	metadatapb.RegisterMetadataServer(server, &echoService{})
+	go func() { _ = server.Serve(listener) }() // It returns after Stop.
+	defer server.Stop()
+
+	options := []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(clientTLS))}
+	client, err := NewSerialClient(listener.Addr().String(), metadatapb.Metadata_HeadObject_FullMethodName, clientTLS, options)
+	testcheck.RequireNoError(t, err)
+	defer client.Close()
+	caller := &fixture{client: metadatapb.NewMetadataClient(client)}
+	for range 3 {
+		testcheck.RequireNoError(t, caller.checkEcho(t.Context(), "key", "account"))
+	}
+	if count := listener.acceptedCount.Load(); count != 2 {
+		t.Errorf("the server accepted %d connections, expected the negotiation and one for gRPC", count)
+	}
+}
 
 // scriptedSocket reads from input, and collects what is written to it.
 type scriptedSocket struct {
