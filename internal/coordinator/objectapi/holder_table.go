@@ -1,6 +1,7 @@
 package objectapi
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 // It is immutable, and its slices are indexed by alias.
 type holderTable struct {
 	nodes   *fleet.Table
+	roots   order.RootKeys
 	holders []holder
 	keys    []holderKey
 	// changeEpochs has fleet.Node.ChangedAt.
@@ -54,9 +56,14 @@ func getHolders[Alias ~uint32](table *holderTable, aliases []Alias) (holders [id
 // newHolderTable derives only the keys that previous lacks. It shares the array of keys unless
 // one of them has changed, so each table may be passed as previous once.
 func newHolderTable(nodes *fleet.Table, keyring *order.Keyring, previous *holderTable) *holderTable {
+	roots := keyring.GetRootKeys()
+	if !maps.Equal(roots, previous.roots) {
+		previous = &holderTable{} // After an override, a key version can recur with another root.
+	}
 	aliasLimit := nodes.GetAliasLimit()
 	table := &holderTable{
 		nodes:        nodes,
+		roots:        roots,
 		holders:      make([]holder, aliasLimit),
 		keys:         append(previous.keys, make([]holderKey, max(aliasLimit-len(previous.keys), 0))...),
 		changeEpochs: make([]fleet.Epoch, aliasLimit),

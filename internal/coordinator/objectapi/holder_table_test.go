@@ -68,3 +68,19 @@ func TestHolderTablesKeepTheKeysOfTheirOwnView(t *testing.T) {
 		}
 	}
 }
+
+// After an override, a generation of the lost entries recurs with another root.
+func TestHolderTableFollowsANewRootOfTheSameGeneration(t *testing.T) {
+	roots := order.RootKeys{0: {1}}
+	keyring := order.NewRotatingKeyring(func() order.RootKeys { return roots })
+	node := fleet.Node{Alias: 1, ID: ids.NodeID{1}}
+	nodes := (&fleet.Table{}).WithChanges(1, []fleet.Node{node})
+	previous := newHolderTable(nodes, keyring, &holderTable{})
+
+	roots = order.RootKeys{0: {2}}
+	table := newHolderTable(nodes.WithChanges(2, nil), keyring, previous)
+	expected := order.PrepareKey(keyring.GetKey(node.ID, node.KeyVersion))
+	if actual := table.keys[node.Alias].key; actual != expected {
+		t.Errorf("the key is %v, expected %v", actual, expected)
+	}
+}
