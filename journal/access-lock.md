@@ -32,9 +32,10 @@ that statement explicit. To support it, the `admin change` line of the process l
 ## Details
 
 - **Names, not issue times.** The lock lists the admitted certificates. A restore issues an admin whose name has the incarnation, so no lost
-  entry can have revoked it. An override admits its caller, whose certificate [must be new](stolen-host.md#revocation).
+  entry can have revoked it. An override admits its caller: the remaining coordinators have [every acknowledged revocation](stolen-host.md#revocation) of an admin.
 - **An override locks twice.** The state machine locks at the first command of a new recovery epoch, so an interrupted command line leaves
-  nothing open, and until that command the replica counts as stale. The command line then adds the names. It also covers an override
+  nothing open, and until that command the replica counts as stale. The command line then adds the names. If it was interrupted
+  before that, any admin can unlock, and a repeated command says so. It also covers an override
   with a quorum, which starts no epoch. An override of shards alone loses no revocation, and does not lock.
 - **An error of its own.** "Permission denied" ended the fleet watcher of `faults`, as it would end a worker. Plain "unavailable" was retried
   for 15 to 30 s before it showed. `ACCESS_LOCKED` has that gRPC code, but the router returns it at once: S3 and the command line print it in 50 ms.

@@ -37,9 +37,13 @@ the provisioning API. A stopped member cannot be told from a partitioned one, an
 
 Certificates at first had neither the wait nor the bound: a coordinator that led shards but lacked the control group accepted a revoked
 admin or worker indefinitely. They now share both with keys. Two kinds of call must work on a stale coordinator, or it could never
-stop being stale: those of other coordinators, and an admin's replication status and override. The override therefore needs a
-certificate that is under an hour old, which proves recent access to the cluster's secrets. Without that, a revoked admin could
-override a cut-off coordinator, read everything, and fence the real cluster with the new incarnation.
+stop being stale: those of other coordinators, and an admin's replication status and override. A revoked admin could thus
+override a cut-off coordinator, read everything, and fence the real cluster with the new incarnation. So the revocation of an admin
+is acknowledged only when every coordinator has confirmed it. Otherwise the command fails after 40 s and names the others.
+
+The first fix required a certificate under an hour old for an override, and was removed. It made every override depend on the offline
+secrets and on two wall clocks, so a cluster whose secrets were lost could never be recovered. It also refused the one admin that a
+restore admits, an hour after that restore, and an admin who resumed an interrupted override late.
 
 ## Order key
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/tap"
@@ -19,11 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/proto/callpb"
 	"github.com/nimbara/nimbara/proto/clusterpb"
-	"github.com/nimbara/nimbara/proto/replicationpb"
 )
-
-// maxOverrideCertificateAge allows for carrying a bundle from the offline machine that has the cluster's secrets.
-const maxOverrideCertificateAge = time.Hour
 
 // unlockedMethods reveal nothing to a certificate whose revocation this coordinator lacks.
 var unlockedMethods = map[string]bool{
@@ -74,30 +69,7 @@ func (access accessControl) checkCertificate(client peerauth.Peer, fullMethod st
 			return err
 		}
 	}
-	if client.Role == pki.RoleAdmin {
-		if err := access.checkOverridingAdmin(client, fullMethod); err != nil {
-			return err
-		}
-	}
 	return access.state.CheckCertificate(client.Role, client.Name)
-}
-
-// checkOverridingAdmin requires a new certificate from a recovery override until its LockAccess.
-// The remaining coordinators may lack the revocation of an older one.
-func (access accessControl) checkOverridingAdmin(client peerauth.Peer, fullMethod string) error {
-	age := time.Since(client.IssuedAt)
-	switch {
-	case age <= maxOverrideCertificateAge:
-		return nil
-	case fullMethod == replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName:
-		return fmt.Errorf(`the certificate of %q is %s old, expected at most %s for an override; `+
-			`issue one with "nimbara cluster join --role admin": %w`,
-			client.Name, age.Round(time.Minute), maxOverrideCertificateAge, rpcerror.ErrPermissionDenied)
-	case access.state.GetAccessLock().GetAdminName() == "":
-		return access.state.CheckUnlocked()
-	default:
-		return nil
-	}
 }
 
 func (access accessControl) checkRole(ctx context.Context, fullMethod string) error {

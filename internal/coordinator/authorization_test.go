@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -27,21 +26,6 @@ func newLockedAccess(t *testing.T, lock *securitypb.AccessLock) accessControl {
 	return accessControl{state: state, checkFresh: func() error { return nil }}
 }
 
-func TestOverrideNeedsANewCertificate(t *testing.T) {
-	access := newLockedAccess(t, &securitypb.AccessLock{})
-	for method, expected := range map[string]error{
-		replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName: rpcerror.ErrPermissionDenied,
-		securitypb.Security_LockAccess_FullMethodName:                  controlerror.ErrAccessLocked,
-	} {
-		client := peerauth.Peer{Role: pki.RoleAdmin, Name: "admin", IssuedAt: time.Now()}
-		testcheck.RequireNoError(t, access.checkCertificate(client, method))
-		client.IssuedAt = client.IssuedAt.Add(-2 * maxOverrideCertificateAge)
-		if err := access.checkCertificate(client, method); !errors.Is(err, expected) {
-			t.Errorf("%s with an old certificate returned %v, expected %v", method, err, expected)
-		}
-	}
-}
-
 func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
 	stale := accessControl{state: control.NewState(), checkFresh: func() error { return rpcerror.ErrUnavailable }}
 	locked := newLockedAccess(t, &securitypb.AccessLock{AdminName: "new", CoordinatorNames: []string{"a"}})
@@ -62,7 +46,7 @@ func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
 		{pki.RoleCoordinator, "old", controlpb.ControlPeer_ForwardCommand_FullMethodName, nil, lockError},
 		{pki.RoleCoordinator, "old", clusterpb.Fencing_ExchangeIdentity_FullMethodName, nil, nil},
 	} {
-		client := peerauth.Peer{Role: call.role, Name: call.name, IssuedAt: time.Now()}
+		client := peerauth.Peer{Role: call.role, Name: call.name}
 		if err := stale.checkCertificate(client, call.method); !errors.Is(err, call.staleError) {
 			t.Errorf("a stale coordinator returned %v for %+v, expected staleError", err, call)
 		}

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"net"
 	"net/netip"
-	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -23,8 +22,6 @@ type Peer struct {
 	IsNode  bool
 	NodeID  ids.NodeID
 	Address netip.Addr
-	// IssuedAt is set for a role certificate.
-	IssuedAt time.Time
 	// IsRevoked replaces Role for a certificate that was revoked before the handshake.
 	IsRevoked bool
 }
@@ -87,9 +84,6 @@ func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Con
 		return nil, nil, err
 	}
 	client := Peer{Role: identity.Role, Name: identity.Name, IsNode: identity.IsNode, NodeID: identity.NodeID}
-	if client.Role != "" {
-		client.IssuedAt = pki.GetIssueTime(tlsInfo.State.PeerCertificates[0])
-	}
 	if address, isTCP := rawConnection.RemoteAddr().(*net.TCPAddr); isTCP {
 		client.Address = address.AddrPort().Addr().Unmap()
 	}

@@ -104,9 +104,6 @@ func IssueCertificate(authority KeyPair, role Role, name string, now time.Time) 
 	return createKeyPair(template, &issuer)
 }
 
-// GetIssueTime returns the wall time at which IssueCertificate created leaf.
-func GetIssueTime(leaf *x509.Certificate) time.Time { return leaf.NotBefore.Add(backdating) }
-
 // createKeyPair signs template with issuer, or with its own key if issuer is nil.
 func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (KeyPair, error) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)

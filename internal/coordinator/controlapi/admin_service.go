@@ -48,7 +48,7 @@ func (service adminService) ExecuteCommand(ctx context.Context, request *adminpb
 		return nil, err
 	}
 	if revokesAccess(request.Command) {
-		if err := service.WaitForAllCoordinators(ctx); err != nil {
+		if _, err := service.WaitForAllCoordinators(ctx); err != nil {
 			return nil, err
 		}
 	}

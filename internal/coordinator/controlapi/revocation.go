@@ -32,25 +32,27 @@ func revokesAccess(command *controlpb.OperatorCommand) bool {
 // CheckFresh returns rpcerror.ErrUnavailable if the local state may lack an acknowledged revocation.
 func (server *Server) CheckFresh() error { return server.replica.checkFresh() }
 
-// WaitForAllCoordinators returns nil once no coordinator, other than a revoked or an excluded one,
-// authorizes requests with a state that is older than the local one at the call.
-func (server *Server) WaitForAllCoordinators(ctx context.Context) error {
+// WaitForAllCoordinators succeeds once no coordinator, other than a revoked or an excluded one,
+// passes CheckFresh with a state that is older than the local one at the call. The coordinators in
+// unconfirmedNames may still have such a state.
+func (server *Server) WaitForAllCoordinators(ctx context.Context) (unconfirmedNames []string, err error) {
 	replica := server.replica
 	request := &controlpb.WaitForIndexRequest{AppliedIndex: replica.state.GetAppliedIndex()}
 	delayContext, cancel := context.WithTimeout(ctx, maxRevocationDelay)
 	defer cancel()
 	topology, err := replica.router.GetTopology(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	failures := make([]error, len(topology.Coordinators))
 	var calls sync.WaitGroup
-	for _, member := range topology.Coordinators {
+	for index, member := range topology.Coordinators {
 		if replica.state.CheckCertificate(pki.RoleCoordinator, member.Name) != nil {
 			continue
 		}
 		calls.Go(func() {
 			// A member that has not confirmed within maxRevocationDelay fails CheckFresh.
-			_ = poll.WaitUntil(delayContext, confirmationRetryInterval, func() error {
+			failures[index] = poll.WaitUntil(delayContext, confirmationRetryInterval, func() error {
 				connection, err := replica.router.GetConnection(delayContext, member.Name)
 				if err == nil {
 					_, err = controlpb.NewControlPeerClient(connection).WaitForIndex(delayContext, request)
@@ -60,7 +62,12 @@ func (server *Server) WaitForAllCoordinators(ctx context.Context) error {
 		})
 	}
 	calls.Wait()
-	return ctx.Err()
+	for index, member := range topology.Coordinators {
+		if failures[index] != nil {
+			unconfirmedNames = append(unconfirmedNames, member.Name)
+		}
+	}
+	return unconfirmedNames, ctx.Err()
 }
 
 func (service peerService) WaitForIndex(

@@ -2,6 +2,7 @@ package controlapi_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,5 +35,21 @@ func TestRevocationIsNotAcknowledgedWhileACoordinatorAcceptsTheKey(t *testing.T)
 				t.Error("the follower accepted the key, expected a refusal")
 			}
 		})
+	}
+}
+
+func TestWaitForAllCoordinatorsNamesThoseThatLag(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	f.SetFollowerPaused(true)
+	_, err := f.operator.CreateAccount(t.Context(), "acme", admin.AccountLimits{})
+	expectError(t, "CreateAccount", err, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if names, _ := f.Leader.Server.WaitForAllCoordinators(ctx); !slices.Contains(names, "follower") {
+		t.Errorf("the unconfirmed coordinators are %q, expected the follower", names)
+	}
+	f.SetFollowerPaused(false)
+	if names, err := f.Leader.Server.WaitForAllCoordinators(t.Context()); len(names) > 0 || err != nil {
+		t.Errorf("WaitForAllCoordinators returned %q and %v, expected neither names nor an error", names, err)
 	}
 }

@@ -28,7 +28,7 @@ func (service *Service) UnlockAccess(
 	}
 	ctx, cancel := context.WithTimeout(ctx, unlockPropagationTimeout)
 	defer cancel()
-	_ = service.WaitForAllCoordinators(ctx) // One that lags only refuses requests for longer.
+	_, _ = service.WaitForAllCoordinators(ctx) // One that lags only refuses requests for longer.
 	return &pb.AccessLockResponse{}, nil
 }
 

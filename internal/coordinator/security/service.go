@@ -19,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -42,7 +43,7 @@ type Service struct {
 	// ListConnectedNames is revocation.Guard.ListConnectedNames.
 	ListConnectedNames func(pki.Role) []string
 	// WaitForAllCoordinators is that of controlapi.Server.
-	WaitForAllCoordinators func(context.Context) error
+	WaitForAllCoordinators func(context.Context) (unconfirmedNames []string, err error)
 	Logger                 *slog.Logger
 
 	// revocationMutex orders each quorum check after the previous revocation.
@@ -87,8 +88,15 @@ func (service *Service) RevokeCertificate(ctx context.Context, request *pb.Revoc
 	if err := service.commitRevocation(ctx, request); err != nil {
 		return nil, err
 	}
-	if err := service.WaitForAllCoordinators(ctx); err != nil {
+	unconfirmedNames, err := service.WaitForAllCoordinators(ctx)
+	if err != nil {
 		return nil, err
+	}
+	// A stale coordinator refuses every call of an admin except those that a recovery override needs.
+	if pki.Role(request.Role) == pki.RoleAdmin && len(unconfirmedNames) > 0 {
+		return nil, fmt.Errorf("admin %q can still override the recovery of the coordinators %q; "+
+			"reconnect them, or stop and replace them, and repeat the command: %w",
+			request.Name, unconfirmedNames, controlerror.ErrRevocationIncomplete)
 	}
 	list := service.newRevocationList()
 	list.ConnectedNames = service.ListConnectedNames(pki.Role(request.Role))

@@ -36,4 +36,7 @@ var (
 	ErrConflict = rpcerror.Define(codes.Aborted, "CONTROL_RECORD_CHANGED", "the record changed concurrently")
 	// ErrExitBlocked reports that a condition for starting or completing an exit does not hold.
 	ErrExitBlocked = rpcerror.Define(codes.FailedPrecondition, "EXIT_BLOCKED", "the exit is blocked")
+	// ErrRevocationIncomplete reports a committed revocation that some coordinators have not confirmed.
+	ErrRevocationIncomplete = rpcerror.Define(codes.FailedPrecondition, "REVOCATION_INCOMPLETE",
+		"the revocation is in effect only on the other coordinators")
 )

@@ -19,7 +19,8 @@ const (
 	distributionCheckInterval = 250 * time.Millisecond
 )
 
-func (client *Client) fetchAccessLock(ctx context.Context) (*pb.AccessLock, error) {
+// FetchAccessLock returns nil while access is unlocked.
+func (client *Client) FetchAccessLock(ctx context.Context) (*pb.AccessLock, error) {
 	request := &pb.GetAccessLockRequest{}
 	response, err := callControl(ctx, client, pb.NewSecurityClient, pb.SecurityClient.GetAccessLock, request)
 	return response.GetLock(), err
@@ -35,7 +36,7 @@ func (client *Client) LockAccess(ctx context.Context, coordinatorNames []string)
 // UnlockAccess ends the access lock, if there is one. It first waits until the nodes have the
 // order key that came with the lock, so that the first transfers do not fail.
 func (client *Client) UnlockAccess(ctx context.Context) error {
-	lock, err := client.fetchAccessLock(ctx)
+	lock, err := client.FetchAccessLock(ctx)
 	if lock == nil {
 		return err
 	}

@@ -169,7 +169,7 @@ func (client *Client) fetchLeaderSources(ctx context.Context, maxAge time.Durati
 	calls.Go(func() { sources.gateways = client.fetchGateways(ctx) })
 	calls.Go(func() { sources.reconciliation = client.fetchReconciliation(ctx) })
 	// The alert control_unavailable covers a failure of this call.
-	calls.Go(func() { sources.accessLock, _ = client.fetchAccessLock(ctx) })
+	calls.Go(func() { sources.accessLock, _ = client.FetchAccessLock(ctx) })
 	calls.Go(func() { sources.delivery = client.fetchDelivery(ctx) })
 	calls.Go(func() { sources.workers = client.fetchWorkers(ctx) })
 	calls.Wait()

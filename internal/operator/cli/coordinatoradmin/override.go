@@ -24,12 +24,12 @@ import (
 )
 
 const (
-	unlockInstructions = `Access is locked, except for this admin and the running coordinators. Repeat each revocation, key
-rotation, suspension and account deletion that only the others may have had, and run "nimbara admin access unlock --yes".
+	unlockInstructions = `Access is locked. With this admin bundle, repeat each revocation, key rotation, suspension and
+account deletion that only the excluded coordinators may have had, and run "nimbara admin access unlock --yes".
 `
 	resumeInstructions = `Restart, replace or remove the excluded coordinators.
 Audits, garbage collection and accounting are paused. When the nodes are online, run "nimbara admin reconcile",
-"nimbara admin set audit.paused=false gc.paused=false" and "nimbara admin ledger resume".`
+"nimbara admin set audit.paused=false gc.paused=false" and "nimbara admin ledger resume --last-paid FILE".`
 )
 
 func newOverrideCommand() *cobra.Command {
@@ -64,7 +64,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if err := current.checkOverride(run.Arguments); err != nil {
 		return "", err
 	}
-	if current.checkLeaders() == nil {
+	if current.checkLeaders() == nil && !isAccessLocked(ctx, run) {
 		return "Every group has a leader; nothing was overridden.", nil
 	}
 	confirmation := "Every group has a leader again.\n"
@@ -82,6 +82,8 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 		default:
 			return "", fmt.Errorf("no shard was overridden, because access could not be locked: %w", err)
 		}
+	} else if isAccessLocked(ctx, run) {
+		confirmation += unlockInstructions
 	}
 	if err := run.Client.SetSettings(ctx, control.NewFreezeOverrides()); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err)
@@ -93,6 +95,12 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 		return "", err
 	}
 	return confirmation + resumeInstructions, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
+}
+
+// isAccessLocked detects the lock of an interrupted run. A cluster at feature.Version1 may fail the call.
+func isAccessLocked(ctx context.Context, run adminaction.Invocation) bool {
+	lock, _ := run.Client.FetchAccessLock(ctx)
+	return lock != nil
 }
 
 // startIncarnation fences the excluded coordinators, as a restore does.
