@@ -22,6 +22,9 @@ const (
 	syncLatencyTolerance = 50 * time.Millisecond
 	// demotedToleranceDivisor narrows the tolerances of a demoted node, whose load is lower.
 	demotedToleranceDivisor = 3
+	// failoverLoadTicks is how long the scans of a lost member's groups and the reconnection of its
+	// nodes may overload a survivor. A demotion would then repeat that work on fewer members.
+	failoverLoadTicks = 200
 )
 
 // findSymptoms compares the node with its peers, so a fault that all of them share is no symptom.
@@ -75,7 +78,25 @@ func (n *Node) findTypicalLatency(localLatency time.Duration, peerLatencies []ti
 	return typical, latency.IsOutlier(localLatency, typical, tolerance)
 }
 
+// hasRecentlyLostMember reports whether every reachable member has lost the same one, whose last
+// gossip is less than failoverLoadTicks old.
+func (n *Node) hasRecentlyLostMember() bool {
+	lostMembers := slices.DeleteFunc(n.listDisconnectedMembers(), func(member string) bool {
+		known := n.peers[member]
+		return known == nil || n.tickCount-known.lastGossipTick >= failoverLoadTicks || n.IsReachable(member)
+	})
+	for _, report := range n.listFitnessReports() {
+		lostMembers = slices.DeleteFunc(lostMembers, func(member string) bool {
+			return !slices.Contains(report.DisconnectedMembers, member)
+		})
+	}
+	return len(lostMembers) > 0
+}
+
 func (n *Node) describeSlowNetwork() string {
+	if n.hasRecentlyLostMember() {
+		return ""
+	}
 	var peerDelays []time.Duration
 	for _, report := range n.listFitnessReports() {
 		if report.OtherLinksDelayNanos != nil {

@@ -339,3 +339,17 @@ func TestWipedMemberDoesNotRequestAllSnapshotsAtOnce(t *testing.T) {
 		})
 	})
 }
+
+func TestSurvivorThatIsSlowAfterAFailoverKeepsItsGroupsAtFirst(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		killed := s.getControlLeader()
+		survivor := s.chooseMemberExcept(killed)
+		s.injectKill(killed, time.Hour)
+		survivor.degradation = degradations["delay"](s)
+		s.advance(adaptationTimeout)
+		if survivor.countLedGroups() == 0 {
+			failf("%s leads no group %s after the failover", survivor.name, adaptationTimeout)
+		}
+		s.waitUntil("the survivor is demoted", 2*adaptationTimeout, func() bool { return survivor.countLedGroups() == 0 })
+	})
+}
