@@ -46,7 +46,7 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 	}
 	// The heap grows by up to the memory budget in the first seconds of a repair.
 	if err := processlimit.RequestHugePages(); err != nil {
-		logger.Info("the heap uses small pages", "error", err)
+		logger.Warn("running without huge pages", "error", err)
 	}
 	return RunWithPool(ctx, settings, piecerpc.PoolConfig{}, logger)
 }
