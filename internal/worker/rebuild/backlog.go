@@ -36,14 +36,15 @@ const (
 	// Beyond its initial size, a backlog has at most queuedSpan of work that waits for its first range, and
 	// unfinishedSpan of work in all. So the worker leases less when its jobs wait for each other, and up to its
 	// memory budget when they are merely slow. unfinishedSpan is far below the commit deadline.
-	queuedSpan     = 2 * time.Second
+	queuedSpan     = 8 * time.Second
 	unfinishedSpan = 30 * time.Second
 	// The initial size stands in for a measured rate. It decays with initialSpan to minInitialFraction.
 	initialSpan        = 4 * time.Second
 	minInitialFraction = 1.0 / 32
 	// Jobs that start no transfer for maxIdleDuration wait for stalled nodes, and must not block others.
 	maxIdleDuration = time.Second
-	// cappedBacklogSpan bounds the initial size under a bandwidth limit, as time at the limit.
+	// cappedBacklogSpan bounds the initial size and the queued work under a bandwidth limit, each as time at
+	// the limit.
 	cappedBacklogSpan = 2 * time.Second
 	// minBacklogJobs lets one job read while another writes, whatever their size.
 	minBacklogJobs = 3
@@ -158,15 +159,16 @@ func (backlog *backlog) getByteLimits(
 	initialFraction := max(minInitialFraction, getDecayFactor(now.Sub(backlog.busySince), initialSpan))
 	initialBytes := initialBacklogBytes[class] * initialFraction
 	recentBytes := backlog.getRecentBytes(now)
-	bytesPerSecond := recentBytes / unfinishedSpan.Seconds()
+	queuedBytes := recentBytes * queuedSpan.Seconds() / unfinishedSpan.Seconds()
 	if limits.bandwidthLimit != 0 {
-		initialBytes = min(initialBytes, float64(limits.bandwidthLimit)*cappedBacklogSpan.Seconds())
-		bytesPerSecond = min(bytesPerSecond, float64(limits.bandwidthLimit))
+		cappedBytes := float64(limits.bandwidthLimit) * cappedBacklogSpan.Seconds()
+		initialBytes = min(initialBytes, cappedBytes)
+		queuedBytes = min(queuedBytes, cappedBytes)
 	}
 	unfinishedLimit = initialBytes + recentBytes
 	if class == classMove || class == classBackground {
 		// A job holds about half of its bytes in memory, so each class gets a quarter of the budget.
 		unfinishedLimit = min(unfinishedLimit, float64(limits.memoryBudget)/2)
 	}
-	return initialBytes + bytesPerSecond*queuedSpan.Seconds(), unfinishedLimit
+	return initialBytes + queuedBytes, unfinishedLimit
 }

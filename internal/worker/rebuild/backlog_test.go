@@ -87,9 +87,12 @@ func TestSlowJobsOnIdleLinksAreLimitedOnlyByMemoryOrBandwidth(t *testing.T) {
 
 func TestSaturatedLinksKeepTheBacklogShort(t *testing.T) {
 	fleet := simulatedFleet{bytesPerSecond: 46e6, firstReadDuration: time.Second, jobDuration: 8 * time.Second}
-	rate, maxWait := simulateBacklog(fleet, classNormal, 0)
-	if rate < 0.95*fleet.bytesPerSecond || maxWait > 10*time.Second {
-		t.Errorf("rate is %.0f MB/s and jobs waited for up to %s, expected 46 MB/s and at most 10s", rate/1e6, maxWait)
+	for bandwidthLimit, expectedMaxWait := range map[int64]time.Duration{0: 15 * time.Second, 46e6: 5 * time.Second} {
+		rate, maxWait := simulateBacklog(fleet, classNormal, bandwidthLimit)
+		if rate < 0.95*fleet.bytesPerSecond || maxWait > expectedMaxWait {
+			t.Errorf("with limit %d, rate is %.0f MB/s and jobs waited for up to %s, expected 46 MB/s and at most %s",
+				bandwidthLimit, rate/1e6, maxWait, expectedMaxWait)
+		}
 	}
 }
 
