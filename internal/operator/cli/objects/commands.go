@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
 )
 
@@ -33,6 +34,7 @@ func withClient(operation func(*client.Client) error) error {
 			os.Getenv(config.ClientVariable), config.ClientVariable)
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), options.GetRuntimeMemoryLimit()))
+	processlimit.DelayNextCollection()
 	cluster, err := client.New(options)
 	if err != nil {
 		return err
