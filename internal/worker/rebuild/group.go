@@ -35,9 +35,7 @@ type jobGroup struct {
 	markUrgent       context.CancelFunc
 	// lastAssessor is that of the last call of promoteIfUrgent.
 	lastAssessor *ranking.Assessor
-	// targetSeed orders the targets. It is the same for every selection, so that the
-	// replacements of failed targets share the calls to the others.
-	targetSeed uint64
+	targets      targetSubset
 
 	memory *reservation
 	// memorySize is the memory that the jobs need from now on.
@@ -57,7 +55,7 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 		ctx:             batch.ctx,
 		jobs:            jobs,
 		backlog:         &worker.backlogs[jobs[0].class],
-		targetSeed:      rand.Uint64(),
+		targets:         targetSubset{seed: rand.Uint64()},
 		memory:          &reservation{},
 		readingCount:    len(jobs),
 		unfinishedCount: len(jobs),

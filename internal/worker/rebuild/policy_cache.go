@@ -10,9 +10,12 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
 
-// maxTargetPolicyAge is the delay with which selection learns of a failing node. Building a
-// policy visits every node.
-const maxTargetPolicyAge = 100 * time.Millisecond
+// The lifetime of a targetPolicy is the delay with which selection learns of a failing node.
+// Building one takes about 1% of targetPolicyLifetimePerNode for each node of the fleet.
+const (
+	minTargetPolicyLifetime     = 100 * time.Millisecond
+	targetPolicyLifetimePerNode = 50 * time.Microsecond
+)
 
 // policyCache holds what the jobs derive from one fleet view. A change of settings also
 // replaces the view's table. It is safe for concurrent use.
@@ -25,7 +28,7 @@ type policyCache struct {
 // targetPolicy is the state from which targets are selected. It is immutable.
 type targetPolicy struct {
 	view      fleet.View
-	createdAt time.Time
+	expiresAt time.Time
 	// responsive omits the nodes whose transfers fail, and getFallback includes them.
 	responsive  *placement.Selector
 	getFallback func() *placement.Selector
@@ -44,7 +47,7 @@ func (cache *policyCache) getTargetPolicy(view fleet.View, listFailingNodes func
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cached := cache.targets
-	if cached == nil || cached.view.Nodes != view.Nodes || time.Since(cached.createdAt) > maxTargetPolicyAge {
+	if cached == nil || cached.view.Nodes != view.Nodes || time.Now().After(cached.expiresAt) {
 		cache.targets = newTargetPolicy(view, listFailingNodes())
 	}
 	return cache.targets
@@ -61,9 +64,10 @@ func newTargetPolicy(view fleet.View, failingNodes []ids.NodeAlias) *targetPolic
 	}
 	responsiveView := view
 	responsiveView.Nodes = view.Nodes.WithChanges(view.Nodes.GetEpoch(), changes)
+	lifetime := max(minTargetPolicyLifetime, time.Duration(view.Nodes.GetAliasLimit())*targetPolicyLifetimePerNode)
 	return &targetPolicy{
 		view:        view,
-		createdAt:   time.Now(),
+		expiresAt:   time.Now().Add(lifetime),
 		responsive:  placement.NewSelector(responsiveView),
 		getFallback: sync.OnceValue(func() *placement.Selector { return placement.NewSelector(view) }),
 	}

@@ -17,6 +17,25 @@ const (
 	minSubsetSize = ids.TotalPieces * 6 / 5
 )
 
+// targetSubset is the targets of one group of small jobs. Its seed is constant, so that the
+// replacements of failed targets share the calls to the others.
+type targetSubset struct {
+	seed uint64
+	// selector has size nodes of parent. Building it sorts all of them.
+	parent, selector *placement.Selector
+	size             int
+}
+
+// getSelector returns a subset of parent with at least minSize nodes, if parent has as many.
+func (subset *targetSubset) getSelector(parent *placement.Selector, minSize int) *placement.Selector {
+	if subset.parent != parent || subset.size < minSize {
+		subset.parent = parent
+		subset.size = max(subset.size, minSize)
+		subset.selector = parent.NewRandomSubset(subset.size, subset.seed)
+	}
+	return subset.selector
+}
+
 func (worker *Worker) getTargetPolicy() *targetPolicy {
 	view, _ := worker.Fleet.GetView()
 	return worker.policies.getTargetPolicy(view, worker.Transfers.ListFailingNodes)
@@ -73,7 +92,7 @@ func (group *jobGroup) selectTargets(jobs []*job, policy *targetPolicy) {
 	}
 	preferred := policy.responsive
 	if len(group.jobs) > 1 {
-		preferred = preferred.NewRandomSubset(max(pieceCount/piecesPerTarget, minSubsetSize), group.targetSeed)
+		preferred = group.targets.getSelector(preferred, max(pieceCount/piecesPerTarget, minSubsetSize))
 	}
 	for _, job := range jobs {
 		job.selectTargets(preferred)
