@@ -15,6 +15,9 @@ const (
 	// nodes and regions are candidates for the next.
 	maxPieceChallenges = 256
 	maxRouteChecks     = 32
+	// maxMassFailureChallenges keeps a backlog of routine challenges from delaying the end of an
+	// outage. Those that receive no byte then use a small part of the budget.
+	maxMassFailureChallenges = maxPieceChallenges / 2
 	// excusedRetryDivisor divides Policy.ChallengeInterval to give the delay after a challenge that the
 	// node's load has excused, while that load lasts. Immediate repeats would add to it and use up the budget.
 	excusedRetryDivisor = 10
@@ -29,6 +32,8 @@ type challengeOrder int
 const (
 	// orderSuspect is a node whose pieces count as healthy, although its last interval was failing.
 	orderSuspect challengeOrder = iota
+	// orderMassFailure has up to maxMassFailureChallenges of the nodes that a mass failure has made unserving.
+	orderMassFailure
 	// orderRoutine includes the nodes that are recovering.
 	orderRoutine
 	// orderUnserving is an unserving node that still fails. A few dozen can use the whole budget.
@@ -108,14 +113,21 @@ func (tracker *Tracker) listCandidates(
 		if score.routineChallengeAt == 0 {
 			score.routineChallengeAt = now.Add(time.Duration(tracker.random.Float64() * float64(policy.ChallengeInterval)))
 		}
-		isDue := state.isChallengeDue(witness.Role, now)
-		if isDue && witness.hasRouteTo(node.Region) && !tracker.awaitsSecondWitness(witness, node, score) {
-			order := score.getChallengeOrder()
+		if !state.isChallengeDue(witness.Role, now) {
+			continue
+		}
+		isReachable := witness.hasRouteTo(node.Region) || witness.canEndVerdict(policy, node, now)
+		if isReachable && !tracker.awaitsSecondWitness(witness, node, score) {
+			order := score.getChallengeOrder(node.Facts)
 			candidates[order] = append(candidates[order], node)
 		}
 	}
 	for _, nodes := range candidates {
 		tracker.shuffleNodes(nodes)
+	}
+	if failed := candidates[orderMassFailure]; len(failed) > maxMassFailureChallenges {
+		candidates[orderMassFailure] = failed[:maxMassFailureChallenges]
+		candidates[orderUnserving] = append(candidates[orderUnserving], failed[maxMassFailureChallenges:]...)
 	}
 	return slices.Concat(candidates[:]...)
 }
@@ -132,10 +144,12 @@ func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	}
 }
 
-func (score *roleScore) getChallengeOrder() challengeOrder {
+func (score *roleScore) getChallengeOrder(facts fleet.Facts) challengeOrder {
 	switch {
 	case score.servedStreak > 0 || !score.needsFollowUp():
 		return orderRoutine
+	case score.isUnserving && facts.HasAny(fleet.PayProtected):
+		return orderMassFailure
 	case score.isUnserving:
 		return orderUnserving
 	default:

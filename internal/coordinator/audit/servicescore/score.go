@@ -194,15 +194,19 @@ func (score *roleScore) isFailing() bool { return score.getValue() > 0 && score.
 
 func (score *roleScore) getValue() float64 { return max(score.allReads.value, score.realReads.value) }
 
+// lowerValues follows a recovery. A node that relapses reaches the limit in half the time.
+func (score *roleScore) lowerValues() {
+	score.allReads.value = min(score.allReads.value, ScoreLimit/2)
+	score.realReads.value = min(score.realReads.value, ScoreLimit/2)
+}
+
 func (score *roleScore) updateVerdict(isCorroborated bool) {
 	switch {
 	case score.isUnserving:
 		score.penaltyIntervalCount = max(0, score.penaltyIntervalCount-1)
 		if score.servedStreak >= recoveryCount && score.penaltyIntervalCount == 0 {
 			score.isUnserving = false
-			// A node that relapses reaches the limit in half the time.
-			score.allReads.value = min(score.allReads.value, ScoreLimit/2)
-			score.realReads.value = min(score.realReads.value, ScoreLimit/2)
+			score.lowerValues()
 		}
 	case score.getValue() == ScoreLimit && isCorroborated:
 		score.isUnserving = true

@@ -167,7 +167,10 @@ func (tracker *Tracker) addReads(
 	}
 	reporter.recordReads(policy, node, reads, now)
 	if !reporter.canTestify(policy, node.Region, now) {
-		return nil
+		if reads.ServedCount == 0 || !reporter.canEndVerdict(policy, node, now) {
+			return nil
+		}
+		reads = Reads{ServedCount: reads.ServedCount, ServedBytes: reads.ServedBytes}
 	}
 	score := &state.scores[witness.Role]
 	score.allReads.reads.addReads(reads)

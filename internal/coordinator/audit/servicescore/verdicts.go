@@ -41,9 +41,20 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 			changes.PayProtected = append(changes.PayProtected, node.Alias)
 		default:
 			changes.Serving = append(changes.Serving, node.Alias)
+			tracker.lowerScoresAfterMassFailure(node)
 		}
 	}
 	return changes
+}
+
+// lowerScoresAfterMassFailure covers a role whose score the failure has left just below ScoreLimit.
+// One more unserved read would otherwise cost the node its pay.
+func (tracker *Tracker) lowerScoresAfterMassFailure(node *fleet.Node) {
+	if node.Facts.HasAny(fleet.PayProtected) {
+		for role := range roleCount {
+			tracker.getNode(node).scores[role].lowerValues()
+		}
+	}
 }
 
 // isMajorityFailing reports whether over faultyFraction of the online nodes with pieces are failing.

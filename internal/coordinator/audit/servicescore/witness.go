@@ -172,6 +172,12 @@ func (witness *witnessState) canTestify(policy *Policy, region fleet.RegionID, n
 	return witness.hasRouteTo(region) && (witness.isConfirmed || policy.isRecent(witness.servedAt, now))
 }
 
+// canEndVerdict reports whether the reads that node serves count although the witness has a fault.
+// That fault may have caused the mass failure, and the resulting repair would prolong a congestion.
+func (witness *witnessState) canEndVerdict(policy *Policy, node *fleet.Node, now clustertime.Time) bool {
+	return node.Facts.HasAny(fleet.PayProtected) && policy.isRecent(witness.servedAt, now)
+}
+
 func (witness *witnessState) listFaultyRegions() (regions []fleet.RegionID) {
 	for region, route := range witness.routes {
 		if route.isFaulty {

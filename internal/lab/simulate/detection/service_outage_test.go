@@ -52,22 +52,41 @@ func TestHealthFollowsAnOutageOfMostNodesOfAFullFleet(t *testing.T) {
 	t.Logf("the last node was unserving after %s, and healthy %s after the outage", detectionTime, recoveryTime)
 }
 
-// A saturated link that all readers and the coordinators share loses reads at random.
+// runWithCongestion loses reads at random, as a saturated link does that all readers and the coordinators share.
+func (model *serviceFleet) runWithCongestion(random *rand.Rand, duration time.Duration, lostFraction float64) {
+	deliverHonestly := model.deliver
+	model.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
+		if random.Float64() < lostFraction {
+			return delivery{}
+		}
+		return deliverHonestly(alias, witness, byteCount)
+	}
+	model.runFor(duration, 20)
+	model.deliver = deliverHonestly
+}
+
 func TestCongestionOfTheClustersOwnLinkMakesNoNodeUnserving(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, lostFraction := range []float64{0.25, 0.5, 0.75} {
 		nodes := newTestServiceFleet()
-		deliverHonestly := nodes.deliver
-		nodes.deliver = func(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) delivery {
-			if random.Float64() < lostFraction {
-				return delivery{}
-			}
-			return deliverHonestly(alias, witness, byteCount)
-		}
-		nodes.runFor(2*time.Hour, 20)
+		nodes.runWithCongestion(random, 2*time.Hour, lostFraction)
 		if nodes.unservingCount > 0 {
 			t.Errorf("with %v of the reads lost, %d nodes became unserving, expected 0", lostFraction, nodes.unservingCount)
 		}
+	}
+}
+
+// Unserving nodes cause repair, which would prolong the congestion.
+func TestNodesRecoverFromAnOutageOfTheClustersOwnLinkWhileItIsCongested(t *testing.T) {
+	const nodeCount = 2000
+	for _, lostFraction := range []float64{0.25, 0.5} {
+		random := rand.New(rand.NewPCG(3, 4))
+		nodes := newServiceFleet(random, settings.Values{}, nodeCount)
+		nodes.runFor(time.Minute, 0)
+		nodes.runWithCongestion(random, 20*time.Minute, 1)
+		nodes.requireUnserving(t, func(*fleet.Node) bool { return true })
+		nodes.runWithCongestion(random, 15*time.Minute, lostFraction)
+		nodes.requireUnserving(t, func(*fleet.Node) bool { return false })
 	}
 }
 
