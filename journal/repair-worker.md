@@ -5,7 +5,8 @@
 The worker leaves flow control to the [transfer scheduler](transfer-scheduler.md), and keeps four policies:
 
 - It rebuilds each 128 KiB range as it arrives, and frees each output at its receipt.
-- It leases as much as it finished in the last 4 s, separately for urgent, normal, move and background work.
+- It leases until 8 s of work wait for their first range, or 30 s are unfinished, separately for urgent, normal, move and background work.
+  Batches grow with the fleet.
 - It exchanges a busy target for an idle peer, and reverses the exchange later.
 - It assesses running jobs again when the fleet changes.
 
@@ -123,6 +124,115 @@ Two later groups took 0.2 and 0.4 s from their start to their first read. `place
 cause. The overloaded host distorts all of these times, so the next step is the same trace on a quiet one, with `maxBacklogJobs` at
 4,096 and at 8,192.
 
+### The causes: page faults and four batches in progress
+
+A trace of every group, and `perf record -e cpu-clock -g` on the worker, showed three things. Go's profiler had hidden the first,
+because it charges a page fault to whichever function touches the page.
+
+- **Page faults were 29% of the worker's CPU time** in a storm of 28,000 segments. a299222 limited its heap to 896 MiB. With a budget
+  of 2 GiB and `GOGC=400`, 650 MB of live memory grow the heap to about 2 GB. A page cost about 16 µs on these virtual machines.
+- **Four batches ran in step.** A batch has 1,200 jobs, so the end of one brought the backlog below 4,096, and all four lease loops
+  leased at once. They read together, coded together and wrote together.
+- **Target selection waited for a core behind coding**, for up to 390 ms on a loaded machine, and blocked its lease loop. It needs
+  about 15 ms for a batch, so it now runs on the group's goroutine.
+
+A patched lab restored 60,000 segments before each run, with the default traffic, on 32 idle cores without AVX-512. Every row has the new
+backlog rule, the selection without a core, and pooled request arrays, which had been a quarter of the garbage. Those three were not timed apart.
+
+| Variant, cumulative | Segments a second, two runs | Worker's CPU, ms a segment |
+|---|---|---|
+| 4,096 jobs | 5,465 (contended host); 10,410 | 0.78; 0.59 |
+| [Two hash lanes](#the-cpu-cost-of-large-segments), and each further lease loop needs more room | 9,397; 9,833 | 0.54; 0.53 |
+| 8,192 jobs | 10,184; 11,015 | 0.55; 0.56 |
+| **Huge pages** | 11,756; 12,979 | 0.48; 0.47 |
+| Not adopted: `GOGC=100` | 11,446; 12,857 | 0.52; 0.49 |
+| Not adopted: 12,288 jobs | 10,029; 13,697 | 0.52; 0.48 |
+
+**A wrong guess:** separating the lease loops was expected to be the main gain. It made the progress even, but no faster, since the
+loops' overshoot had added jobs. It stays because it bounds that overshoot, which would be 11,600 jobs with the batches of a large fleet.
+
+### Large fleets
+
+With 20,000 nodes, a batch of 64 MiB reads under three pieces a call. A batch now has 8 KiB for each node of the fleet, which gives
+about six. To imitate that, a patch limited the read calls to 800 nodes, and the worker had 3 cores of a loaded machine:
+
+| Pieces a call; jobs | Segments a second | Worker's CPU, ms | Nodes' CPU, ms |
+|---|---|---|---|
+| 3; 4,096 | 2,277; 1,907 | 1.02; 1.08 | 1.92; 1.69 |
+| 6; 8,192 | 2,660; 2,518 | 0.96; 0.91 | 1.41; 1.47 |
+
+Calls to one node share system calls there, which they cannot do in a real fleet.
+
+- In profiles from 20,000 real nodes, building the target policy took 4 to 8% of a worker's CPU time, and selecting targets 3%. A policy now
+  lasts 1 s at that size, and a group keeps its subset. The gain was not measured.
+- **Rejected:** sending the small calls of an uncapped session without a goroutine each. Stack growth had 8% of the samples, but
+  with two pieces a call the worker took 1.37 instead of 1.09 ms a segment (one run each). System calls rose from 8% to 27% of its samples.
+
+## The backlog of slow jobs
+
+The first rule allowed 256 MiB plus the work of the last 4 s. By Little's law, jobs that take T > 4 s then reach 256 MiB / (T - 4 s),
+however idle the links are. The rule could not tell a slow job from one that waits behind others.
+
+| Option | Verdict |
+|---|---|
+| Allow 30 s instead of 4 | Not built. Under a bandwidth limit, 30 s of work would be leased ahead of segments with a lower health. |
+| Count only the bytes that have not been sent | Not built. A job's later ranges wait behind its own first ones, so this only moves the threshold. |
+| **Bound the jobs that have not ended a read, and all jobs by 30 s** | Link queues are ordered by a job's age, so its first range measures the queue. A job that a later one overtakes no longer counts. |
+
+`backlog_test.go` simulates jobs of 60 MB and 8 s on idle links, with one lease loop:
+
+| MB/s | First rule | Now, at least 95% of |
+|---|---|---|
+| Normal repair | 89 | 420, the memory's limit |
+| With a limit of 100 MB/s | 73 | 100 |
+| Background repair; moves | 26; 23 | 134, their memory's limit |
+
+**Real processes showed no gain** at the size that one machine holds: `storm --links slow --nodes 600`, single runs on a loaded machine.
+
+| Useful MB/s | First rule | 2 s may wait | 8 s may wait |
+|---|---|---|---|
+| 220 segments of 32 MiB | 351 | 330 | |
+| 130 segments of 64 MiB | 292 | 274 | 294 |
+
+Those jobs took only 4 and 6.5 s, and the first rule's four lease loops each exceeded its limit by one job. Two seconds were too few:
+jobs that share some holders wait for each other while a third of the links are idle.
+
+## The CPU cost of large segments
+
+A useful GB is hashed once and encrypted or decrypted once, and 24 of its 53 pieces are coded. No byte was hashed twice, and only
+new heap was cleared. Without AVX-512, the shares were hashed one by one, and each round of SHA-256 waits for the previous one.
+Interleaving two shares hashes 2.1 instead of 1.4 GB/s. It also lets such processors batch their MACs, which takes 70 instead of 193 µs in
+`BenchmarkSignCall`.
+
+The profile is from the storm with 1,008 nodes, on 12 cores of a loaded machine with `GODEBUG=cpu.avx512f=off`. The floors of hashing
+and coding are one-core benchmarks on that machine. AES-GCM and the socket calls are library and kernel code, so their floor is taken as measured.
+
+| CPU-seconds per GB | Measured | Floor |
+|---|---|---|
+| SHA-256 (1.0 with one lane, in a run with 400 nodes) | 0.61 | 0.48 |
+| Coding with AVX2 | 0.38 | 0.27 |
+| AES-GCM | 0.31 | 0.31 |
+| System calls, with the loopback's receive path | 0.38 | 0.38 |
+| First use of 2.3 GB of heap | 0.53 | 0 in a long repair |
+| Copies into frames and out of TLS records | 0.12 | |
+| Scheduling, reviews, collection and the rest | 0.54 | |
+| Total | 2.87 | 1.44 |
+
+Huge pages did not remove the cost of new heap on that machine: clearing a page took as long per byte, presumably because the host has to supply it.
+Prefetch instructions in the AVX2 coding kernel gained nothing (3.6 to 4.2 GB/s on cold buffers against 3.7 to 3.8), and were reverted.
+
+## Repair that stores nothing
+
+Four seeds of `faults` logged every job. Their useful fractions were 0.88 to 0.92, so the 0.62 of an earlier seed was not reproduced.
+Jobs read without storing for three reasons:
+
+- 20 to 43 of the 91 nodes had just been stopped. Their targets were not yet offline, or were offline by the time of the writes, and
+  so small a fleet has no others. These jobs had at most 0.64 MB of a run's 25 to 46 MB.
+- Too few holders answered, for the same reason: at most 0.9 MB.
+- The job was canceled. One such job, for a segment of 5 MiB, was planned with 11.6 of its run's 30 MB, and ended before its first range.
+
+So the fraction can depend on when one large job is canceled. Nothing was changed.
+
 ## Slow links, limits and customers
 
 These are single runs of `storm` on a machine with other work. A processor with AVX-512 and GFNI took 2.8 and 3.6 CPU-seconds per GB in two smaller runs.
@@ -136,12 +246,29 @@ These are single runs of `storm` on a machine with other work. A processor with 
 | | Customer p99 over calm: during the repair; in the worst 10 s after the freeze | 1.7; 2.9 | 2 |
 | `--links internet --nodes 160 --segments 60 --size 32MiB --bandwidth-limit 100MB --cheaters=48 --wipe`, which destroys 15 segments | Time over useful bytes / limit | 1.14 | 1.2 |
 
+With the present backlog rule, 32 workers on slow links took 1.20 times what the links need. The run with 64 MiB segments took 1.089 times
+useful bytes / limit. Of that, 1.042 is the [limiter's utilization](bandwidth-cap.md). The other 1.5 s do not grow with the repair: they
+are mostly its last puts, which take a second on the slowest links.
+
+### Customer latency
+
 Without a limit, customer p99 in the worst 10 s was 3.0 times calm in a run with 1,008 nodes, in which repair, nodes and gateway shared the cores.
+Giving the worker its own cores does not meet the target of 2. With 400 nodes on `internet` links and 40 requests of 1 MiB a second, on a loaded machine:
+
+| p50; p99, ms | Calm | Region frozen, before any repair | During the repair |
+|---|---|---|---|
+| GET | 44; 100 | 93; 643 | 182; 614 |
+| PUT | 100; 202 | 186; 313 | 288; 616 |
+
+Each cell has only 37 to 298 requests. The worst reads precede the repair: a download waits for a frozen holder until a duplicate is
+predicted to be twice as fast, and 15% of the substitutes are frozen too. Only reading spare ranges in advance would avoid that, against the target of
+1.1 for bytes on the links. During the repair, the scheduler keeps 100 ms queued in each direction of a link, and a request waits for the
+slowest of 29 links. By calculation that alone adds up to 200 ms to a calm 100. A shorter queue for background calls was not tried.
 
 ## The rules in detail
 
 1. Each shard leader reports a histogram of its queue to the control leader.
-2. A worker asks the control leader for a batch of at most 64 MiB, and leases the segments from the named shards. The
+2. A worker asks the control leader for a batch of at most 64 MiB, or 8 KiB for each node of a larger fleet, and leases the segments from the named shards. The
    shard leader reads each record again and drops those that need no work.
 3. The worker selects targets, and reads nothing if they are too few. It reads each 128 KiB range of a segment's pieces from the
    29 online holders that are predicted to finish first.
@@ -154,8 +281,8 @@ Without a limit, customer p99 in the worst 10 s was 3.0 times calm in a run with
    the holder and generation that the worker read. A stale worker therefore changes nothing.
 
 A job reserves the size of its 29 inputs or of its outputs, whichever is larger, and frees each output once it is stored. A worker leases
-at most 256 MiB beyond the work that it finished in the last 4 s, so it leaves most of its budget unused when the nodes are slow. Only in the
-first seconds of a repair, before it knows their speed, does it lease up to the whole budget.
+at most 256 MiB beyond the work that it finished in the last 30 s. Of that work, 8 s may wait for their first range, or 2 s under a bandwidth
+limit. In the first seconds of a repair, before it knows the nodes' speed, it leases up to the whole budget.
 
 ### Urgent work
 
