@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,8 +67,7 @@ func (r *StagedRows) Discard() error { return r.state.deleteGenerations(r.genera
 
 // Amend applies the writes of modify to the rows. State.Install makes them durable.
 func (r *StagedRows) Amend(modify func(kv.Transaction) error) error {
-	batch := r.state.database.NewIndexedBatch()
-	transaction := &Transaction{rowReader: r.state.newRowReader(batch, r.generation), batch: batch}
+	transaction := r.state.newTransaction(r.generation)
 	defer transaction.Close()
 	if err := modify(transaction); err != nil {
 		return err
@@ -77,5 +75,5 @@ func (r *StagedRows) Amend(modify func(kv.Transaction) error) error {
 	if transaction.writeError != nil {
 		return transaction.writeError
 	}
-	return batch.Commit(pebble.NoSync)
+	return r.state.writes.commitBatch(transaction.batch)
 }
