@@ -58,22 +58,30 @@ type Transaction struct {
 
 // Begin starts a transaction, which the caller must close.
 func (s *GroupStore) Begin() *Transaction {
-	record := s.GetRecord()
-	transaction := s.state.newTransaction(record.Generation)
-	transaction.store = s
-	transaction.record = record
-	return transaction
-}
-
-func (s *State) newTransaction(generation uint32) *Transaction {
 	batch := s.database.NewIndexedBatch()
-	rows := s.newRowReader(batch, generation, s.writes.flushed.getEpoch())
-	rows.expectsAbsentKeys = true
-	return &Transaction{rowReader: rows, batch: batch}
+	record := s.GetRecord()
+	return &Transaction{rowReader: s.state.newRowReader(batch, record.Generation), store: s, record: record, batch: batch}
 }
 
 // GetState returns the applied state at the start of the transaction.
 func (t *Transaction) GetState() *pb.AppliedState { return t.record.State }
+
+// Get implements kv.Reader. Most keys that a command reads do not exist yet, so unlike
+// pebble.Batch.Get it consults the filters of the lowest level before it reads a block.
+func (t *Transaction) Get(key []byte) (value []byte, found bool, err error) {
+	iterator, err := t.batch.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, false, fmt.Errorf("read key %x: %w", key, err)
+	}
+	found = iterator.SeekPrefixGE(t.encodeKey(key))
+	if found {
+		value = append([]byte{}, iterator.Value()...)
+	}
+	if err := iterator.Close(); err != nil {
+		return nil, false, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return value, found, nil
+}
 
 // Set implements kv.Transaction.
 func (t *Transaction) Set(key, value []byte) {
@@ -89,7 +97,6 @@ func (t *Transaction) Delete(key []byte) {
 
 func (t *Transaction) finishOperation(operation *pebble.DeferredBatchOp, key []byte) {
 	t.appendKey(operation.Key[:0], key)
-	t.state.writes.recordWrite(operation.Key) // The transaction must read its own writes.
 	if err := operation.Finish(); err != nil && t.writeError == nil {
 		t.writeError = err
 	}
@@ -104,7 +111,7 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if err := t.state.writes.commitBatch(t.batch); err != nil {
+	if err := t.batch.Commit(pebble.NoSync); err != nil {
 		return fmt.Errorf("commit state of group %s: %w", store.group, err)
 	}
 	store.record = record
@@ -122,15 +129,11 @@ const emptyGeneration = math.MaxUint32 - 1
 type rowReader struct {
 	reader     pebble.Reader
 	generation uint32
-	state      *State
-	// flushedEpoch is writeFilter.flushed from before the creation of reader.
-	flushedEpoch flushEpoch
-	// expectsAbsentKeys makes Get consult the filters of the lowest level before it reads a block.
-	expectsAbsentKeys bool
+	failure    *failureSignal
 }
 
-func (s *State) newRowReader(reader pebble.Reader, generation uint32, flushedEpoch flushEpoch) rowReader {
-	return rowReader{reader: reader, generation: cmp.Or(generation, emptyGeneration), state: s, flushedEpoch: flushedEpoch}
+func (s *State) newRowReader(reader pebble.Reader, generation uint32) rowReader {
+	return rowReader{reader: reader, generation: cmp.Or(generation, emptyGeneration), failure: s.failureSignal}
 }
 
 func (r rowReader) appendKey(buffer, key []byte) []byte {
@@ -139,6 +142,20 @@ func (r rowReader) appendKey(buffer, key []byte) []byte {
 
 func (r rowReader) encodeKey(key []byte) []byte {
 	return r.appendKey(make([]byte, 0, prefixSize+len(key)), key)
+}
+
+// Get implements kv.Reader.
+func (r rowReader) Get(key []byte) ([]byte, bool, error) {
+	value, closer, err := r.reader.Get(r.encodeKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		r.failure.reportFailure(err)
+		return nil, false, fmt.Errorf("read key %x: %w", key, r.failure.GetFailure())
+	}
+	owned := append([]byte{}, value...)
+	return owned, true, closer.Close()
 }
 
 // NewIterator implements kv.Reader.
@@ -167,8 +184,8 @@ func (i *rowIterator) Key() []byte            { return i.Iterator.Key()[prefixSi
 
 func (i *rowIterator) Close() error {
 	if err := i.Iterator.Close(); err != nil {
-		i.rows.state.reportFailure(err)
-		return i.rows.state.GetFailure()
+		i.rows.failure.reportFailure(err)
+		return i.rows.failure.GetFailure()
 	}
 	return nil
 }

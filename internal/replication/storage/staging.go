@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,7 +68,8 @@ func (r *StagedRows) Discard() error { return r.state.deleteGenerations(r.genera
 
 // Amend applies the writes of modify to the rows. State.Install makes them durable.
 func (r *StagedRows) Amend(modify func(kv.Transaction) error) error {
-	transaction := r.state.newTransaction(r.generation)
+	batch := r.state.database.NewIndexedBatch()
+	transaction := &Transaction{rowReader: r.state.newRowReader(batch, r.generation), batch: batch}
 	defer transaction.Close()
 	if err := modify(transaction); err != nil {
 		return err
@@ -75,5 +77,5 @@ func (r *StagedRows) Amend(modify func(kv.Transaction) error) error {
 	if transaction.writeError != nil {
 		return transaction.writeError
 	}
-	return r.state.writes.commitBatch(transaction.batch)
+	return batch.Commit(pebble.NoSync)
 }

@@ -47,7 +47,6 @@ type State struct {
 	stagingDirectory string
 	lastGeneration   atomic.Uint32
 	groups           []*GroupStore
-	writes           *writeFilter
 	// readPermits bounds the concurrent point reads of views. Each one that misses the
 	// block cache write-locks a part of it. With hundreds of readers, each handover of that
 	// lock waits for the run queue, and so do the reads of transactions, which need no permit.
@@ -80,7 +79,7 @@ func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize in
 	}
 	state := &State{
 		failureSignal: failure, database: database, options: options,
-		stagingDirectory: fileSystem.PathJoin(directory, "staging"), writes: newWriteFilter(),
+		stagingDirectory: fileSystem.PathJoin(directory, "staging"),
 	}
 	state.readPermits = make(chan struct{}, max(minReadPermits, runtime.GOMAXPROCS(0)))
 	if err := state.load(groupCount); err != nil {
@@ -136,12 +135,7 @@ func (s *State) deleteGenerations(first, end uint32) error {
 	if err := iterator.Close(); err != nil || !hasRows {
 		return err
 	}
-	batch := s.database.NewBatch()
-	defer batch.Close()
-	if err := batch.DeleteRange(encodePrefix(first), encodePrefix(end), nil); err != nil {
-		return err
-	}
-	return s.writes.commitBatch(batch)
+	return s.database.DeleteRange(encodePrefix(first), encodePrefix(end), pebble.NoSync)
 }
 
 // GetGroup returns the store of group.
@@ -157,14 +151,12 @@ func (s *State) Flush() ([]*pb.ReplicaRecord, error) {
 		records[group] = store.GetRecord()
 		store.releaseSnapshot()
 	}
-	epoch := s.writes.endEpoch()
 	flushed, err := s.database.AsyncFlush()
 	if err != nil {
 		return nil, fmt.Errorf("flush state: %w", err)
 	}
 	select {
 	case <-flushed:
-		s.writes.flushed.raiseTo(epoch)
 		return records, nil
 	case <-s.WatchFailure():
 		return nil, s.GetFailure()
@@ -200,7 +192,7 @@ func (s *State) Install(replacements ...Replacement) error {
 			return err
 		}
 	}
-	if err := s.writes.commitBatch(batch); err != nil {
+	if err := batch.Commit(pebble.NoSync); err != nil {
 		return fmt.Errorf("install replica: %w", err)
 	}
 	// The old rows are deleted only after no new view can refer to them.

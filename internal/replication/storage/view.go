@@ -11,9 +11,8 @@ import (
 
 // sharedSnapshot serves all views of one commit.
 type sharedSnapshot struct {
-	snapshot     *pebble.Snapshot
-	record       *pb.ReplicaRecord
-	flushedEpoch flushEpoch
+	snapshot *pebble.Snapshot
+	record   *pb.ReplicaRecord
 	// referenceCount includes GroupStore.shared. Once it is zero, it stays zero.
 	referenceCount atomic.Int64
 	wasOpened      atomic.Bool
@@ -41,8 +40,7 @@ func (s *sharedSnapshot) release() {
 
 // newSnapshot requires mutex.
 func (s *GroupStore) newSnapshot() *sharedSnapshot {
-	flushedEpoch := s.state.writes.flushed.getEpoch()
-	created := &sharedSnapshot{snapshot: s.database.NewSnapshot(), record: s.record, flushedEpoch: flushedEpoch}
+	created := &sharedSnapshot{snapshot: s.database.NewSnapshot(), record: s.record}
 	created.referenceCount.Store(1)
 	return created
 }
@@ -87,7 +85,7 @@ func (s *GroupStore) OpenView() *View {
 		shared.tryAcquire() // It succeeds, because s.shared keeps its reference while mutex is held.
 		s.mutex.Unlock()
 	}
-	rows := s.state.newRowReader(shared.snapshot, shared.record.Generation, shared.flushedEpoch)
+	rows := s.state.newRowReader(shared.snapshot, shared.record.Generation)
 	return &View{rowReader: rows, Record: shared.record, store: s, shared: shared}
 }
 
