@@ -31,6 +31,19 @@ its context switches in parentheses. Each column is one run of 2.3 s, so compare
 - **Both builds split their batches.** With one processor, the first handler of a socket read synced before the others had run. Each handler then wrote
   its own receipt. The second yield cut the write calls per put from 1.10 to 0.20.
 
+## Result
+
+The command above with `--duration 5s`, alternating on an idle 32-core machine. 5bd6c12 also has other changes to the coordinators and the client.
+
+| Figure | a299222 | 5bd6c12 |
+|---|---|---|
+| Uploads a second | 1,794, 2,128, 1,987 | 1,956, 1,988, 1,990 |
+| Nodes' CPU per upload, ms | 5.02, 4.03, 4.28 | 4.39, 4.32, 4.33 |
+| Client's CPU per upload, ms | 1.67, 1.53, 1.66 | 1.89, 1.91, 1.85 |
+| Disk writes of the whole command, thousands | 252, 277, 261 | 214, 233, 231 |
+
+On 12 cores of the loaded machine, a299222 made 5,543, 5,304 and 5,455 downloads a second, and 95d36b9 made 5,667, 5,247 and 5,580.
+
 ## The remaining miss on an idle node
 
 The raw calls are the floor of this design: 415 µs against 597. They keep the processor during the sync, so a slow disk would stop reads, heartbeats and
@@ -41,4 +54,4 @@ socket are most of it, and verification is 2%.
 At the peak of 4,000 uploads a second, each of 20,000 nodes gets 16 puts a second, so the miss costs it 0.2% of a core. An idle node's get has one
 context switch and three system calls, as in a299222, and takes about 110 µs.
 
-The client takes 0.4 ms more per upload than in a299222. Its profile is flat too: no function has 5% of the samples by itself.
+The client takes 0.2 ms more per upload than in a299222. Its profile is flat too: no function has 5% of the samples by itself.

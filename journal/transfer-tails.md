@@ -47,3 +47,44 @@ a second, because an overloaded process [must not cause more dials](fleet-scale.
 ## Link bytes of 1 MiB GETs
 
 The links carried 1.41 times the useful bytes with a cold gateway, 1.25 times with a warm one, and 1.01 times with `audit.paused` too.
+
+## Result
+
+Commit 5bd6c12 on an idle 32-core machine, three runs. The links carried 1.01 times the useful bytes of the GETs in each.
+
+| Request | Requests per run | Median, ms | Slowest, ms |
+|---|---|---|---|
+| 1 MiB GET | 63 or 64 | 93, 92, 93 | 98, 96, 97 |
+| 32 MiB PUT | 14 | 356, 356, 355 | 382, 365, 364 |
+| 1 GiB PUT | 2 or 3 | 2,817, 2,533, 2,408 | 3,248, 2,682, 2,601; with the generation of the content 6,180, 7,394, 7,643 |
+
+## Sizes that were not tuned
+
+`nimbara-lab breadth --sizes 100B,300KiB,5MiB,70MiB,200MiB --keys 30000` on loopback and the same machine. Cells are the medians of three alternating
+runs in ms, for a299222 and then 5bd6c12.
+
+| Operation | S3 | Go client | CLI |
+|---|---|---|---|
+| Upload 100 bytes | 8.7, 9.8 | 7.2, 8.6 | 71, 84 |
+| Upload 300 KiB | 11.6, 12.4 | 11.4, 11.9 | 72, 78 |
+| Upload 5 MiB | 37, 37 | 25, 24 | 106, 112 |
+| Upload 70 MiB | 241, 237 | 138, 121 | 369, 361 |
+| Upload 200 MiB | 477, 510 | 343, 272 | 640, 626 |
+| Download 100 bytes | 2.7, 3.5 | 1.9, 2.6 | 55, 63 |
+| Download 300 KiB | 3.9, 4.2 | 3.0, 3.2 | 60, 65 |
+| Download 5 MiB | 13.9, 12.4 | 10.5, 10.2 | 79, 95 |
+| Download 70 MiB | 61, 67 | 48, 44 | **144, 194** |
+| Download 200 MiB | 155, 154 | 132, 93 | 303, 328 |
+| List 30,000 keys | 684, 710 | 104, 121 | 210, 251 |
+| The same with a delimiter | 25, 22 | 19, 34 | 141, 163 |
+
+The CLI's download of 70 MiB lost the most time. Its read-ahead, which real links need, doubles its page faults, and the heap was collected six times while it grew.
+These are medians of 15 or 21 alternating commands at a load average near 200, so compare only within a row:
+
+| Variant | ms: a299222, before, after | CPU ms: the same |
+|---|---|---|
+| A read-ahead of 8 MiB, not kept | 329, 436, 416 | 440, 619, 544 |
+| **No collection until the heap has 128 MiB** | 183, 243, 217 | 430, 597, 476 |
+
+That closes about two fifths of the gap, for 15 MiB more memory. A lone client's transfers of 100 bytes lost 0.7 to 1.4 ms. The likely cause is that the scheduler
+writes the requests from one goroutine where a299222 used four; that was not isolated, and it disappears beside a real round trip. Listings now ask 128 shards instead of 16.
