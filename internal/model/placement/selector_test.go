@@ -164,6 +164,17 @@ func TestMoreNodesInOneSubnetAttractNoMorePieces(t *testing.T) {
 	}
 }
 
+func TestRotatingSubsetIsAPrefixOfTheRing(t *testing.T) {
+	selector := NewSelector(newView(5000, 7, nil))
+	expected := selector.ListRing(3, 0.7)
+	for _, size := range []int{0, 1, 96, 2048, 4999, 5000} {
+		actual := selector.NewRotatingSubset(size, 3, 0.7).ListRing(3, 0.7)
+		if !slices.Equal(actual, expected[:size]) {
+			t.Errorf("the subset has %d nodes, expected the first %d of the ring", len(actual), size)
+		}
+	}
+}
+
 func TestRotatingSubsetChangesSlowly(t *testing.T) {
 	selector := NewSelector(newView(10_000, 7, nil))
 	subset := selector.NewRotatingSubset(2000, 7, 0.95)
@@ -241,7 +252,7 @@ func BenchmarkBuildSelector(b *testing.B) {
 	selector := NewSelector(view)
 	for name, build := range map[string]func() *Selector{
 		"fleet":    func() *Selector { return NewSelector(view) },
-		"rotating": func() *Selector { return selector.NewRotatingSubset(2000, 1, 0.5) },
+		"rotating": func() *Selector { return selector.NewRotatingSubset(8192, 1, 0.5) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
