@@ -17,9 +17,10 @@ import (
 type clientConnection struct {
 	pool *Pool
 	node Node
-	// element is the position in Pool.connections. Pool.mutex guards it and *peer.
-	element *list.Element
-	peer    *peer
+	// element is the position in poolList. Pool.mutex guards both, and *peer.
+	poolList *list.List
+	element  *list.Element
+	peer     *peer
 	// isRecentlyUsed is set by each call after the first, and cleared by eviction.
 	isRecentlyUsed atomic.Bool
 	cancelDial     context.CancelFunc
@@ -29,6 +30,8 @@ type clientConnection struct {
 	// lastProgress is the monotonic time of the last received bytes, of the last
 	// accepted fragment, or at which calls became non-empty.
 	lastProgress atomic.Int64
+	// hasUnansweredCalls is set while calls is not empty.
+	hasUnansweredCalls atomic.Bool
 	// probedProgress is the value of lastProgress at the last probe.
 	probedProgress atomic.Int64
 	sender         sender
@@ -65,6 +68,7 @@ func (connection *clientConnection) enqueue(call *Call) (callCount int, err erro
 		return 0, fmt.Errorf("%d calls are unanswered: %w", len(connection.calls), ErrBusy)
 	case len(connection.calls) == 0:
 		connection.recordProgress(getMonotonicTime())
+		connection.hasUnansweredCalls.Store(true)
 	}
 	for isUsed := true; isUsed; {
 		connection.lastCallID++
@@ -95,7 +99,7 @@ func (connection *clientConnection) abandon(call *Call) {
 	connection.calls[callID] = nil
 	switch withdrawn {
 	case withdrawnUnsent:
-		delete(connection.calls, callID)
+		connection.deleteCall(callID)
 	case notQueued:
 		connection.sender.enqueueCancel(callID)
 	case withdrawnIncomplete:
@@ -226,11 +230,17 @@ func (connection *clientConnection) takeCall(callID uint32) *Call {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	call := connection.calls[callID]
-	delete(connection.calls, callID)
+	connection.deleteCall(callID)
 	if call != nil {
 		connection.activeCount--
 	}
 	return call
+}
+
+// deleteCall is called with mutex held.
+func (connection *clientConnection) deleteCall(callID uint32) {
+	delete(connection.calls, callID)
+	connection.hasUnansweredCalls.Store(len(connection.calls) > 0)
 }
 
 func (connection *clientConnection) closeAfterIOError(err error) {

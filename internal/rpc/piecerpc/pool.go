@@ -69,10 +69,12 @@ type Pool struct {
 	mutex    sync.RWMutex
 	isClosed bool
 	peers    map[ids.NodeID]*peer
-	// connections lists each *clientConnection. Eviction examines the back.
-	connections list.List
-	// retention numbers the current list of WarmConnections.
-	retention uint64
+	// Each *clientConnection is in one of these lists. Eviction examines their backs.
+	retainedConnections list.List
+	otherConnections    list.List
+	// retainedNodes is the current list of WarmConnections, and retention is its number.
+	retainedNodes []Node
+	retention     uint64
 }
 
 // peer is the state of a node that outlives its connections.
@@ -187,6 +189,8 @@ type ConnectionStatus struct {
 	// ProgressAt is the last time at which the node sent or accepted bytes, or owed no answer. It is
 	// the start of a dial in progress, and zero without one.
 	ProgressAt time.Time
+	// HasUnansweredCalls includes canceled ones, which a node answers too. It is set only in the state Connected.
+	HasUnansweredCalls bool
 }
 
 // GetConnectionStatus returns the status of the connection to node.
@@ -200,9 +204,10 @@ func (pool *Pool) GetConnectionStatus(node ids.NodeID) ConnectionStatus {
 		return ConnectionStatus{State: Expected}
 	case known.connection.isEstablished.Load():
 		return ConnectionStatus{
-			State:             Connected,
-			HandshakeDuration: known.connection.socket.handshakeDuration,
-			ProgressAt:        known.connection.getProgressTime(),
+			State:              Connected,
+			HandshakeDuration:  known.connection.socket.handshakeDuration,
+			ProgressAt:         known.connection.getProgressTime(),
+			HasUnansweredCalls: known.connection.hasUnansweredCalls.Load(),
 		}
 	default:
 		return ConnectionStatus{State: Expected, ProgressAt: known.connection.getProgressTime()}
@@ -213,7 +218,7 @@ func (pool *Pool) GetConnectionStatus(node ids.NodeID) ConnectionStatus {
 func (pool *Pool) GetConnectionCount() int {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
-	return pool.connections.Len()
+	return pool.countConnections()
 }
 
 // GetMaxConnections returns the effective PoolConfig.MaxConnections.
@@ -304,7 +309,7 @@ func (pool *Pool) acquire(node Node) (*clientConnection, error) {
 	if known.failedAddress == node.Address && now < known.dialErrorExpiry {
 		return nil, known.dialError
 	}
-	if pool.connections.Len() >= pool.config.MaxConnections && !pool.evictIdleConnection() {
+	if pool.countConnections() >= pool.config.MaxConnections && !pool.evictIdleConnection() {
 		return nil, fmt.Errorf("all %d connections have active calls: %w", pool.config.MaxConnections, ErrLocal)
 	}
 	known.lastDial, known.connection = now, pool.startConnection(node, known)
@@ -344,13 +349,13 @@ func (pool *Pool) startConnection(node Node, known *peer) *clientConnection {
 		cancelDial:   cancel,
 		dialed:       make(chan struct{}),
 		calls:        make(map[uint32]*Call),
-		pausesReader: pool.connections.Len() >= pool.config.MaxIdleReaders,
+		pausesReader: pool.countConnections() >= pool.config.MaxIdleReaders,
 	}
 	connection.recordProgress(getMonotonicTime())
 	connection.sender.goroutines = &pool.goroutines
 	connection.sender.onError = connection.closeAfterIOError
 	connection.sender.onProgress = func() { connection.recordProgress(getMonotonicTime()) }
-	connection.element = pool.connections.PushFront(connection)
+	pool.assignList(connection)
 	pool.goroutines.Go(func() { connection.dial(ctx, &known.sessions) })
 	return connection
 }

@@ -1,29 +1,69 @@
 package piecerpc
 
-import "time"
+import (
+	"container/list"
+	"time"
+)
 
 func (connection *clientConnection) isStalledFor(duration time.Duration) bool {
 	_, isWaiting, idleTime := connection.getActivity()
 	return isWaiting && idleTime >= duration
 }
 
-// evictIdleConnection is the CLOCK algorithm, in which a call only sets a flag. The first
-// revolution clears the flags, and only the third evicts a retained connection. It is
+// getLists returns the lists of connections in the order of eviction.
+func (pool *Pool) getLists() [2]*list.List {
+	return [2]*list.List{&pool.otherConnections, &pool.retainedConnections}
+}
+
+// countConnections is called with mutex held.
+func (pool *Pool) countConnections() int {
+	return pool.otherConnections.Len() + pool.retainedConnections.Len()
+}
+
+// assignList moves connection to the list that matches its retention. It is called with mutex held.
+func (pool *Pool) assignList(connection *clientConnection) {
+	poolList := &pool.otherConnections
+	if pool.isRetained(connection.peer) {
+		poolList = &pool.retainedConnections
+	}
+	if connection.poolList == poolList {
+		return
+	}
+	if connection.poolList != nil {
+		connection.poolList.Remove(connection.element)
+	}
+	connection.poolList = poolList
+	connection.element = poolList.PushFront(connection)
+}
+
+// evictIdleConnection evicts a dial last, because a caller of Connect would repeat it. It is
 // called with mutex held.
 func (pool *Pool) evictIdleConnection() bool {
-	connectionCount := pool.connections.Len()
-	for step := range 3 * connectionCount {
-		element := pool.connections.Back()
-		connection := element.Value.(*clientConnection)
-		if !connection.isRecentlyUsed.Swap(false) && !pool.isRetained(connection.peer) || step >= 2*connectionCount {
-			if activeCount, _, _ := connection.getActivity(); activeCount == 0 {
+	for _, includesDials := range []bool{false, true} {
+		for _, poolList := range pool.getLists() {
+			if connection := findIdleConnection(poolList, includesDials); connection != nil {
 				pool.evict(connection)
 				return true
 			}
 		}
-		pool.connections.MoveToFront(element)
 	}
 	return false
+}
+
+// findIdleConnection is the CLOCK algorithm, in which a call only sets a flag. The first
+// revolution clears the flags, and the second ignores them.
+func findIdleConnection(poolList *list.List, includesDials bool) *clientConnection {
+	for step := range 2 * poolList.Len() {
+		connection := poolList.Back().Value.(*clientConnection)
+		isUnused := !connection.isRecentlyUsed.Swap(false) || step >= poolList.Len()
+		if isUnused && (includesDials || connection.isEstablished.Load()) {
+			if activeCount, _, _ := connection.getActivity(); activeCount == 0 {
+				return connection
+			}
+		}
+		poolList.MoveToFront(connection.element)
+	}
+	return nil
 }
 
 // evict is called with mutex held. The close needs another goroutine, because it
@@ -42,6 +82,6 @@ func (pool *Pool) remove(connection *clientConnection) {
 func (pool *Pool) unlink(connection *clientConnection) {
 	if connection.peer.connection == connection {
 		connection.peer.connection = nil
-		pool.connections.Remove(connection.element)
+		connection.poolList.Remove(connection.element)
 	}
 }

@@ -8,9 +8,16 @@ import (
 func (pool *Pool) listConnections() []*clientConnection {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
-	connections := make([]*clientConnection, 0, pool.connections.Len())
-	for element := pool.connections.Front(); element != nil; element = element.Next() {
-		connections = append(connections, element.Value.(*clientConnection))
+	return pool.copyConnections()
+}
+
+// copyConnections is called with mutex held.
+func (pool *Pool) copyConnections() []*clientConnection {
+	connections := make([]*clientConnection, 0, pool.countConnections())
+	for _, poolList := range pool.getLists() {
+		for element := poolList.Front(); element != nil; element = element.Next() {
+			connections = append(connections, element.Value.(*clientConnection))
+		}
 	}
 	return connections
 }

@@ -2,6 +2,7 @@ package piecerpc
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -52,9 +53,16 @@ func (pool *Pool) StartDial(node Node) {
 func (pool *Pool) retainNodes(nodes []Node) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
+	if slices.Equal(nodes, pool.retainedNodes) {
+		return
+	}
+	pool.retainedNodes = slices.Clone(nodes)
 	pool.retention++
 	for _, node := range nodes {
 		pool.ensurePeer(node.ID).retention = pool.retention
+	}
+	for _, connection := range pool.copyConnections() {
+		pool.assignList(connection)
 	}
 }
 

@@ -1,8 +1,10 @@
 package piecerpc
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -66,6 +68,24 @@ func TestRetainedConnectionIsEvictedIfAllOthersAreActive(t *testing.T) {
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(nodes[2])))
 	if state := pool.GetConnectionStatus(nodes[0].ID).State; state != Expected {
 		t.Errorf("the retained node has state %d, expected %d", state, Expected)
+	}
+}
+
+func TestDialInProgressIsEvictedLast(t *testing.T) {
+	nodes := startNodes(t, 3)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == nodes[0].Address {
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	pool := newTestPool(t, PoolConfig{MaxConnections: 2, Dial: dial, DialTimeout: time.Minute})
+	pool.StartDial(nodes[0])
+	for _, node := range nodes[1:] {
+		testcheck.RequireNoError(t, pool.Connect(t.Context(), node))
+	}
+	if state := pool.GetConnectionStatus(nodes[0].ID).State; state != Expected {
+		t.Errorf("the node with the slow dial has state %d, expected %d", state, Expected)
 	}
 }
 
