@@ -157,13 +157,6 @@ func (estimate *roundTripEstimate) addSample(sample time.Duration, wasIdle bool,
 	estimate.sampledAt = now
 }
 
-func (estimate *roundTripEstimate) getRoundTrip() time.Duration {
-	if estimate.minimum == 0 {
-		return initialRoundTrip
-	}
-	return estimate.minimum
-}
-
 // backoff is a period that doubles with each consecutive event. Events within one period count once.
 type backoff struct {
 	period time.Duration

@@ -227,5 +227,5 @@ func (link *link) getAdmissionDelay(call *call, now time.Time) time.Duration {
 		return untilCompletion
 	}
 	service := link.getBulkService(now)
-	return service.predictCompletion(activeSize) - link.peer.roundTrip.getRoundTrip() - queueTarget
+	return service.predictCompletion(activeSize) - link.getRoundTrip() - queueTarget
 }

@@ -33,9 +33,18 @@ func (forecast *forecast) predictCompletion(byteCount int) time.Duration {
 	return forecast.startDelay + getTransferTime(byteCount, forecast.bytesPerSecond)
 }
 
+// getRoundTrip assumes that a node without a sample is no farther than the typical one. Otherwise a read would wait
+// long for a dead holder before it asked an unknown one. The mutex is held.
+func (link *link) getRoundTrip() time.Duration {
+	if measured := link.peer.roundTrip.minimum; measured != 0 {
+		return measured
+	}
+	return min(initialRoundTrip, link.typical.getLatency())
+}
+
 // getServiceStart returns when the bytes of a bulk call that was sent at sentAt began to arrive.
 func (link *link) getServiceStart(sentAt time.Time) time.Time {
-	return getLaterTime(link.lanes[laneBulk].lastCompletedAt, sentAt.Add(link.peer.roundTrip.getRoundTrip()))
+	return getLaterTime(link.lanes[laneBulk].lastCompletedAt, sentAt.Add(link.getRoundTrip()))
 }
 
 func getLaterTime(left, right time.Time) time.Time {
@@ -49,7 +58,7 @@ func getLaterTime(left, right time.Time) time.Time {
 // call is overdue, it is assumed to be half complete. The mutex is held.
 func (link *link) getBulkService(now time.Time) forecast {
 	service := forecast{
-		startDelay:     link.peer.roundTrip.getRoundTrip(),
+		startDelay:     link.getRoundTrip(),
 		bytesPerSecond: link.rate.getRate(link.typical, now),
 	}
 	active := link.lanes[laneBulk].active
@@ -74,7 +83,7 @@ func (link *link) getBulkService(now time.Time) forecast {
 // getSmallDelay returns the expected duration of a small call. The mutex is held.
 func (link *link) getSmallDelay(now time.Time) time.Duration {
 	lane := &link.lanes[laneSmall]
-	latency := link.latency.getLatency(link.peer.roundTrip.getRoundTrip(), now)
+	latency := link.latency.getLatency(link.getRoundTrip(), now)
 	if len(lane.active) > 0 {
 		latency = max(latency, now.Sub(getLaterTime(lane.activeSince, lane.lastCompletedAt)))
 	}
@@ -86,12 +95,16 @@ func (link *link) getForecast(connection piecerpc.ConnectionStatus, kind laneKin
 	link.peer.mutex.Lock()
 	defer link.peer.mutex.Unlock()
 	link.peer.roundTrip.observeHandshake(connection.HandshakeDuration, now)
-	roundTrip := link.peer.roundTrip.getRoundTrip()
+	roundTrip := link.getRoundTrip()
 	lane := &link.lanes[kind]
 
 	result := link.getBulkService(now)
 	if kind == laneSmall {
 		result.startDelay = link.getSmallDelay(now)
+		if connection.HasUnansweredCalls {
+			// This outlasts the cancellation of a duplicated call, and covers both directions.
+			result.startDelay = max(result.startDelay, now.Sub(connection.ProgressAt))
+		}
 	} else {
 		backlogSize := lane.activeSize + sumSizes(lane.queued[:lane.findPosition(rank)])
 		result.startDelay = max(roundTrip, result.predictCompletion(backlogSize))
@@ -111,7 +124,7 @@ func (link *link) getDialDelay(connection piecerpc.ConnectionStatus, now time.Ti
 	if connection.State == piecerpc.Connected {
 		return 0
 	}
-	delay := max(2*link.peer.roundTrip.getRoundTrip(), dialLatencyFactor*link.typical.getLatency())
+	delay := max(2*link.getRoundTrip(), dialLatencyFactor*link.typical.getLatency())
 	if connection.State == piecerpc.Expected {
 		delay = delay * 3 / 4
 	}
@@ -133,7 +146,7 @@ func (link *link) getCallForecast(call *call, now time.Time) callForecast {
 	link.peer.mutex.Lock()
 	defer link.peer.mutex.Unlock()
 	result := callForecast{
-		roundTrip:      link.peer.roundTrip.getRoundTrip(),
+		roundTrip:      link.getRoundTrip(),
 		bytesPerSecond: link.rate.getRate(link.typical, now),
 	}
 	lane := &link.lanes[call.lane]

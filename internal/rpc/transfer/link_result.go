@@ -86,7 +86,7 @@ func (link *link) recordCancellation(call *call) {
 		link.peer.recordTimeout(now)
 	case phase != phaseSent:
 	case call.lane == laneSmall:
-		if age := now.Sub(sentAt); age > 2*link.latency.getLatency(link.peer.roundTrip.getRoundTrip(), now) {
+		if age := now.Sub(sentAt); age > 2*link.latency.getLatency(link.getRoundTrip(), now) {
 			link.latency.addSample(2*age, link.typical, now)
 		}
 	case link.lanes[laneBulk].active[0] == call:

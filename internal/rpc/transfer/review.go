@@ -38,9 +38,10 @@ const (
 	maxUnobservedTime      = 40 * time.Second
 
 	// A read that makes progress trickles after trickleLatencyFactor times the mean latency, and at least
-	// minTrickleAge.
+	// minTrickleAge. A small one has no bytes on the link by then, so minSmallTrickleAge applies.
 	trickleLatencyFactor = 8
 	minTrickleAge        = time.Second
+	minSmallTrickleAge   = 50 * time.Millisecond
 
 	// A write that makes progress straggles only if it needs minStragglerRemainder more than
 	// stragglerLatencyFactor times the mean latency. Slow nodes would otherwise lose their share of the pieces.
@@ -238,7 +239,11 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 // of any link. Nodes that send just enough to avoid a stall could otherwise exhaust the duplicate budget.
 func (session *Session) isTrickling(call *call, now time.Time) bool {
 	meanLatency, isComparable := session.latencies[call.direction].getMeanLatency()
-	return isComparable && call.getAge(now) >= max(trickleLatencyFactor*meanLatency, minTrickleAge)
+	minAge := minTrickleAge
+	if call.lane == laneSmall {
+		minAge = minSmallTrickleAge
+	}
+	return isComparable && call.getAge(now) >= max(trickleLatencyFactor*meanLatency, minAge)
 }
 
 func (session *Session) reportSlowWrite(call *call, remaining time.Duration, now time.Time) {
