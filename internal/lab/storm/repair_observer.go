@@ -176,7 +176,8 @@ func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, e
 		line = append(line, current)
 		if time.Since(loggedAt) >= 2*time.Second {
 			loggedAt = time.Now()
-			observer.session.Logf("  %d repaired, %d queued", repairedCount, current.queued)
+			observer.session.Logf("  %d repaired, %d queued, %d below the threshold",
+				repairedCount, current.queued, current.belowThreshold)
 		}
 	}
 }
