@@ -187,6 +187,16 @@ func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool)
 	return isFailing
 }
 
+// shortenRecovery lets one served interval end the verdict of a mass failure. recoveryCount pieces
+// from each node would take the budget of days, and repair would rebuild intact pieces meanwhile.
+// A relapse keeps its penalty.
+func (score *roleScore) shortenRecovery() {
+	score.servedStreak = recoveryCount
+	if score.relapseCount <= 1 {
+		score.penaltyIntervalCount = 0
+	}
+}
+
 func (score *roleScore) refusesPieces() bool { return score.refusedStreak >= refusalLimit }
 
 // isFailing reports whether no large read has followed the last failing interval.

@@ -124,9 +124,8 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMas
 				score.routineChallengeAt = now // It is tested as soon as that is possible again.
 			}
 		}
-		// After a mass failure, recoveryCount pieces from each node would take the budget of days.
 		if score.hasLargeRead && node.Facts.HasAny(fleet.PayProtected) {
-			score.servedStreak = recoveryCount
+			score.shortenRecovery()
 		}
 		isFailing := score.closeInterval(routedCounts[role], now < state.challengedUntil)
 		if isMassFailure || !score.isUnserving {
