@@ -269,3 +269,45 @@ used one gateway. **The run with 1 million segments failed its own verification*
    repair is bound by memory. Charging small pieces twice while the pool is large would avoid both. Neither reaches 1 GiB.
 3. **The p99 is near its target**, and the leader's death decides it: about 0.5% of a 10 s window took over 400 ms.
 4. A gateway that receives its full rate before `/ready` succeeds has a p99 of 3 s for its first 5 s.
+
+## Rehearsals after the redesign
+
+These used 100 node machines of one core, of which 15 were cut off, and machines of 4 cores for 5 coordinators (5 replicas, 128 shards),
+9 gateways and the workers. Processes had 20,000 descriptors. A routing rule on the lost machines dropped all packets that their nodes
+sent, from the same instant within 50 ms. Each run had 4 cheaters and 4 audit-only nodes, and its control leader was killed at about a third.
+
+| Run | Commit | Nodes | Workers | Requests a second | Injured | Safe, s | p99, worst 10 s, ms | Checks |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Before `418f651` | 20,000 | 4 | 611 | 87,566 | 49.7 | 640 | One host's keys were read; a fault of the script prevented `verify` |
+| 2 | After `418f651` | 2,300 | 4 | 1,798 | 113,262 | 18.0 | 654 | `verify` failed: too early, see below |
+| 3 | The same, with the fixes below but the first | 20,000 | 2 | 614 | 59,584 | 34.0 | 536 | The same |
+
+No request failed, and no answer was wrong. With 200 processes on a core, the node machines were saturated at 1,800 requests a second, so
+those runs had a third of that. In run 1 the preload starved processes on five machines for up to 30 s, and 74 nodes went offline and returned.
+
+### Faults that need many nodes
+
+| Fault | Evidence | Fix | Gain by itself |
+|---|---|---|---|
+| A node without a sample was assumed to be 50 ms away, so a dial and a read were predicted to take 150 ms. A duplicate must halve the time, so a read waited 300 ms for a dead holder | From the loss until its detection, the read p99 was 400 to 600 ms with 20,000 nodes, and under 100 ms with 2,300, which are all connected | It is assumed to be no farther than the typical node | Three gateways each, side by side, worst 5 s after a loss: 363 to 417 ms before, 46 to 163 after |
+| A read chose a node that had left a write or a canceled read unanswered | Reading the code | The connection's idle time bounds the prediction of a small call | In virtual time, 1,592 to 30 ms. None visible in run 3 |
+| Once the duplicate budget was spent, a small read waited for a stall | Reading the code | It is duplicated at 8 times the mean latency, and at least 50 ms | In virtual time, 305 to 64 ms. None visible in run 3 |
+| Each dial of a full pool scanned the retained connections under the pool's lock, and could evict another dial | 6% of a worker's CPU, and about 2,900 goroutines waiting for mutexes | Retained connections have their own list, and dials are evicted last | Not isolated. With the larger batches of `418f651`, a worker repaired about 1,150 segments a second instead of 800 |
+| After each change of the fleet, a coordinator sorted all nodes for each of 16 upload subsets | Reading the code. It did not appear in a profile with 9 gateways | Only the last bucket of distances is sorted | 5.5 to 6.3 ms a subset before, 1.9 to 2.2 after |
+
+**A wrong guess:** the second and third rows were meant to fix the first row's p99, and run 3 showed that they did not. The first comparison
+of gateways also showed nothing, because its segments had been repaired, and so had enough connected holders. Dialing a spare holder
+as soon as a sent read is overdue gave 94 to 129 ms in the second comparison. That is within the noise, so it was not kept.
+
+### Other findings
+
+- **A verdict during `verify` fails it.** Audit-only nodes became unserving 170 to 190 s after they began to refuse reads. In runs 2 and 3,
+  `verify` stopped waiting before that, and then found up to 2 segments a host that awaited the resulting repair. The timeout was the fault.
+- **`audit-only` serves every piece of a 29 KiB segment**, since those are smaller than a share. The runs therefore start with 92 nodes and
+  16 objects of 16 MiB, before the others join. Two of the four nodes use `retries-only`, which needs no large piece.
+- **More workers cost the customers.** In run 2, four workers repaired 10,000 segments a second, saturated the node machines, and raised the
+  customers' p50 from 21 to 140 ms. A node prefers foreground calls, but cannot take the core from the 22 other nodes of its machine.
+- **The observer overstates the time to safety.** It waits for an empty queue. In run 1, about 1,500 jobs stayed leased for up to 10 s
+  after their segments had been committed, probably waiting for one starved machine. It now also logs the segments below the threshold.
+- In run 1, a coordinator found itself unfit to lead 5 s after the kill, and led no shard 25 s later. In run 3, three did while the nodes joined.
+- Not fixed: every shard compares all nodes after each change of the fleet, which took 7% of a coordinator's CPU during the detection.

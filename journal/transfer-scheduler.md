@@ -135,7 +135,7 @@ Speed never decides which node stores a piece, only when the piece is sent.
 | A read in flight falls behind | Another holder is asked too, if that is predicted to take half the time. Such duplicates are limited to 5% of the bytes. |
 | A customer's read has been dialing for 50 ms | A [spare holder](transfer-tails.md#spare-dials) is dialed. |
 | A node is stalled | Its reads and writes also go to other nodes, outside that limit. |
-| A read takes 8 times as long as most others, and at least 1 s | Another holder is asked too, outside that limit. |
+| A read takes 8 times as long as most others, and at least 1 s, or 50 ms up to 16 KiB | Another holder is asked too, outside that limit. |
 | A node fails or stalls | It is the last choice for 4 s, doubling up to a minute. |
 | A node answers "busy" | It gets no call for 0.1 s, doubling up to 2 s. The read goes to the best holder, which may be the same one. |
 | A connection moves no byte for 2 s | If a new connection to the node works, it replaces the old one and the calls are repeated. |
