@@ -100,6 +100,9 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 		}
 	}
 	validCount := len(pendingIndexes)
+	if validCount > 1 {
+		ctx = withRateLimitRetries(ctx)
+	}
 	_, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (struct{}, error) {
 		client.deleteByShard(ctx, resolved, objects, pendingIndexes, results)
 		// Only refused deletions are repeated, so that none is applied twice.

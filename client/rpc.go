@@ -35,7 +35,13 @@ func callShard[Request, Response any](ctx context.Context, client *Client, shard
 ) (Response, error) {
 	ctx, cancel := client.newCallContext(ctx)
 	defer cancel()
-	return router.CallMethod(ctx, client.shared.router, shard.Group(), metadatapb.NewMetadataClient, call, request)
+	for {
+		response, err := router.CallMethod(ctx, client.shared.router, shard.Group(),
+			metadatapb.NewMetadataClient, call, request)
+		if !waitForRateLimit(ctx, err) {
+			return response, err
+		}
+	}
 }
 
 func callControl[Request, Response any](ctx context.Context, client *Client,
