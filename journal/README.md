@@ -23,6 +23,7 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Containment](containment.md) | What happens to an unanswered challenge? |
 | | [Audit verdicts](audit-verdicts.md) | Whose fault is a timeout? |
 | | [Service score](service-score.md) | How is a node found that serves only audits? |
+| | [Faults on both releases](scenario-checks.md) | How does each fault of health, repair order and disks show in a299222, and now? |
 | | [Mass failure](mass-failure.md) | What happens to health and pay when most nodes fail? |
 | | [Liveness](liveness.md) | When is a node offline? |
 | Transfers | [Piece format](piece-format.md) | Which share size and hash? |

@@ -318,7 +318,7 @@ The checks are those of `nimbara-lab faults`.
 | A download returns the uploaded bytes or an error | `TestReadsNeedExactly29GoodPieces`, `TestSourcesAreReplacedMidStream`, `TestReaderNeverMixesVersions` |  | `exact_bytes` |
 | Reads see every acknowledged write | `TestClientInvariantsHoldWhileProcessesFail`, `TestMergedPagesEqualSortedKeys`, `TestOutdatedBucketIDIsResolvedAgain`, `TestBucketDeletionIsUndoneOrResumed`, `TestRetriedDeleteDoesNotApplyToRecreatedBucket` |  | `linearizable`, `no_wrong_refusal`, `availability` |
 | Going offline does not escape an audit | `TestRefusingWorkersDoesNotEscapeAnAudit`, `TestWipedNodeIsDisqualifiedAlthoughRepairRefillsIt`, `TestWipedNodeCannotExitAndIntactNodeCanReturn` | 1 to 4 and 6 | `challenge_kept`, `cheater_caught` |
-| A piece is healthy only while its node serves it | `TestNodesThatServeSelectivelyLoseHealthAndPay`, `TestManySelectiveNodesAreFoundAndRecover`, `TestServingEveryChallengeDoesNotConcealUnservedReads`, `TestServingSmallReadsDoesNotConcealRefusedPieces`, `TestUnservingNodesDoNotStarveOtherChallenges`, `TestFailingMajorityLosesHealthAndIsRepaired`, `TestLoadExcusesNothingAfterItHasEnded`, `TestRegularFailoversDoNotConcealACheater` |  | `cheater_caught` |
+| A piece is healthy only while its node serves it | `TestNodesThatServeSelectivelyLoseHealthAndPay`, `TestManySelectiveNodesAreFoundAndRecover`, `TestServingEveryChallengeDoesNotConcealUnservedReads`, `TestServingSmallReadsDoesNotConcealRefusedPieces`, `TestUnservingNodesDoNotStarveOtherChallenges`, `TestFailingMajorityLosesHealthAndIsRepaired`, `TestUnresponsiveMajorityLosesOnlyHealthAndRecovers`, `TestLoadExcusesNothingAfterItHasEnded`, `TestRegularFailoversDoNotConcealACheater` |  | `cheater_caught` |
 | A node exits only after its pieces are replaced | `TestNodeExitsOnlyWhenNothingBlocksIt`, `TestExitConditionsAreCheckedAtApply`, `TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt` | 3 and 16 | `exit_after_replacement`, `fence` |
 | A stale writer drops no good piece and revives no deleted one | `TestGateway`, `TestNoWriteIsAppliedAfterItsApplyDeadline`, `TestColdStartWithoutOneCoordinatorNeedsOverride`, `TestDeleteOfTheLostHistoryIsNotReplayed`, `TestCoordinatorsThatMissedARestoreServeNothing`, `TestVersion1NodesFollowARestore`, `TestReconcileAdoptsPiecesRebuiltAfterTheBackup`, `TestOverrideReusesNoIdentifierOfTheLostEntries`, `TestOverrideContinuesWithOneSurvivor` | 11 to 14 and 20 | `no_revival`, `good_piece_kept`, `linearizable` |
 | Repair is capped, ordered and leaves room for uploads | `TestLimitHoldsInEveryWindow`, `TestCappedRepairLeasesLowestHealthFirst`, `TestPlannerServesLowestRankFirstAcrossShards`, `TestStormRepairsEveryInjuredSegment` |  | `repair_cap`, `repair_order` |

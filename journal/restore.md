@@ -28,6 +28,16 @@ rightly collected. Each mismatch either loses data or penalizes an honest node.
   fleet epoch. The price is a bucket that is deleted during the backup: its segments survived without a name, until
   the restore learned to purge them (input-limits.md).
 
+## Audits wait for reconciliation
+
+The manual alone used to order the two steps. With 40 of 150 objects deleted and purged after the backup, and audits resumed without
+reconciliation, 20 of 98 honest nodes were disqualified within 30 s (local timers, one run). The control group now refuses
+`audit.paused=false` until one run has read or marked every listed piece.
+
+Excusing "not found" at nodes that reconciliation has not reached was rejected: a cheater would refuse to list its pieces and stay
+excused. The price of the refusal is that a fleet with offline nodes needs `--mark-unread`. Their pieces stay on them until repair
+replaces them, since filters include lost slots, and are read as a last resort.
+
 ## Adoption
 
 With 5 of 7 regions lost one at a time after a backup, a299222 lost 59 of 60 objects whose rebuilt pieces were all on online

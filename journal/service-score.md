@@ -111,7 +111,7 @@ keeps a rate for the witnesses ahead of them.
 
 | Observation | Effect |
 |---|---|
-| Over 60% of the online nodes fail a witness | Its reads do not count |
+| Over 60% of the online nodes fail a witness | Its reads do not count, unless [cross-checks](mass-failure.md#timeouts) confirm them |
 | Over 60% of a region fail a witness, while another of its kind reaches that region | Its reads in that region do not count |
 | A witness loses some of its reads at all nodes | Twice that fraction is tolerated in addition |
 | A node fails only one of several gateways, or of several workers | It does not become unserving |
