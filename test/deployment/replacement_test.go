@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
@@ -74,9 +75,14 @@ func TestRestoreStartsWithTheMembersOfTheBackup(t *testing.T) {
 		site.stopService(name)
 	}
 	testcheck.RequireNoError(t, os.Rename(filepath.Join(site.directory, "cluster"), filepath.Join(site.directory, "lost")))
-	output := site.runCommand("nimbara cluster restore --dir lost --backup backup --output cluster")
+	output := site.runCommand("nimbara cluster restore --dir lost --backup backup --output cluster --metrics-listen 127.0.0.1:7119")
 	if bytes.Contains(output, []byte("cluster/c ")) || !bytes.Contains(output, []byte("cluster/d ")) {
 		t.Fatalf("the restore printed %q, expected a bundle for d and none for c", output)
+	}
+	restored, err := config.LoadCoordinator(filepath.Join(site.directory, "cluster/d/nimbara.toml"))
+	testcheck.RequireNoError(t, err)
+	if restored.MetricsListen != "127.0.0.1:7119" {
+		t.Fatalf("metrics_listen is %q, expected 127.0.0.1:7119", restored.MetricsListen)
 	}
 	site.startCoordinators(hosts)
 	site.runCommand("nimbara admin account show customer")

@@ -1,6 +1,7 @@
 package clustercmd
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -25,7 +26,7 @@ Garbage collection, audits and accounting stay paused. Once the nodes are online
 `
 
 type restoreOptions struct {
-	backupDirectory, outputDirectory string
+	backupDirectory, outputDirectory, metricsListen string
 	backup.RestoreOptions
 }
 
@@ -43,6 +44,7 @@ func newRestoreCommand(directory *string) *cobra.Command {
 	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
 	command.Flags().StringVar(&options.outputDirectory, "output", "", "empty or new directory for the secrets and the bundles; it replaces --dir in later commands")
 	command.Flags().StringToStringVar(&options.Members, "coordinator", nil, "NAME=HOST:PORT of a coordinator (repeat; default: those of the backup)")
+	command.Flags().StringVar(&options.metricsListen, "metrics-listen", "", metricsListenHelp)
 	command.Flags().Uint32Var(&options.AliasGap, "alias-gap", backup.DefaultAliasGap, "node aliases to skip; at least the number of nodes that joined after the backup")
 	command.Flags().Uint64Var((*uint64)(&options.PreviousIncarnation), "after-incarnation", 0,
 		"cluster incarnation to supersede, if an earlier restore or override ran with a clock that was ahead")
@@ -51,6 +53,9 @@ func newRestoreCommand(directory *string) *cobra.Command {
 }
 
 func (options *restoreOptions) restoreCluster(command *cobra.Command, directory string) error {
+	if err := checkOptionalAddress("--metrics-listen", options.metricsListen); err != nil {
+		return err
+	}
 	authority, err := clustersetup.LoadAuthority(directory)
 	if err != nil {
 		return err
@@ -70,8 +75,9 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	}
 	for _, member := range replication.ListMembers(authority.Members) {
 		bundleDirectory := filepath.Join(options.outputDirectory, member.Name)
-		err := authority.WriteBundle(bundleDirectory, newBundle(authority, pki.RoleCoordinator, member.Name))
-		if err != nil {
+		bundle := newBundle(authority, pki.RoleCoordinator, member.Name)
+		bundle.MetricsListen = cmp.Or(options.metricsListen, bundle.MetricsListen)
+		if err := authority.WriteBundle(bundleDirectory, bundle); err != nil {
 			return err
 		}
 		err = restorer.RestoreCoordinator(command.Context(), filepath.Join(bundleDirectory, clustersetup.DataDirectoryName), member.Name)
