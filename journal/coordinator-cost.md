@@ -1,9 +1,11 @@
 # The CPU cost of a metadata operation
 
 **Decision.** A gateway sends its metadata calls over one stream per coordinator, in batches. A busy coordinator collects the
-requests of all groups for 2 ms, and a shard's followers apply their entries every 20 ms. Commands consult the filters of the
-lowest level. The process requests huge pages itself, and forces no garbage collection. New clusters have 128 shards.
-The target of 250 µs an operation is **not** reached. [Sizing](../docs/sizing.md) has the figures on separate machines.
+requests of all groups for 2 ms, and confirms their reads with one query per peer. One goroutine applies the entries of several
+shards, on followers every 20 ms. Orders come from a dense table of prepared keys. Nodes send heartbeats over TLS without HTTP/2.
+The process requests huge pages itself, and forces no garbage collection. New clusters have 128 shards.
+The target of 250 µs an operation is **not** reached: it takes [about 400](#what-remains). [Sizing](../docs/sizing.md) has the
+figures on separate machines.
 
 ## Problem
 
@@ -107,21 +109,108 @@ On one machine, one run each, without huge pages:
 | 128 | 14.3 | 2.0 | 6.1 GB |
 
 The extra cost is in apply, whose batches are smaller, and in compactions. The repair queues now share one bound. A listing asks
-all shards at once, which a gateway sends as a few batches. Its cost at 128 shards was not measured. Local clusters keep 16.
+all shards at once, which a gateway sends as a few batches. [Its cost](#listings) is below. Local clusters keep 16.
+
+## Second round
+
+The first round's profile hid two costs. Code that runs once per wake-up runs on cold caches: decoding and checking a command took
+17 µs. And a cache miss in these virtual machines is slow enough that signing 80 orders took 37 µs in a coordinator.
+
+### What each change gained
+
+"Shared" figures are cores in the profiles of three coordinators at 3,000 + 9,000 operations a second, on 12 cores of a machine at a
+load average of 55 to 100, one run each. Parts that no change touched varied by up to a quarter between such runs.
+"Dedicated" figures are from the full benchmark on 32 otherwise idle cores, but before and after are not from the same machine.
+
+| Change | Part | Before | After | Method |
+|---|---|---|---|---|
+| One goroutine applies several shards | Apply | 1.00 | 0.86 | Shared |
+| One query per peer confirms all reads | µs a read | 116, 91, 110 | 83, 84, 66 | `BenchmarkThreeReplicas` with 128 shards and 64 clients, alternating |
+| No separate message for a shard's commit | µs a write | 319, 410, 407 | 359, 341, 307 | The same. The ranges overlap |
+| A filter spares new mutations the lookup of their result | Point reads of commands, over those of requests | 0.48 | 0.37 | Shared, together with the next row |
+| A memtable of 128 MiB instead of 64 | Compactions | 0.48, 0.52, 0.13, 0.46 | 0.07, 0.08 | Shared. This overstates the gain, since a short run now ends before the compaction. By calculation it is half |
+| Dense table of keys with precomputed HMAC states | Orders and receipts, over point reads of requests | 0.59 | 0.57 | Shared, with AVX-512, and overloaded afterwards: no gain established |
+| The same | Handlers without point reads, placement and authorization | 1.65 to 1.86 | 1.00 to 1.10 | Dedicated |
+| Heartbeats without HTTP/2 | Cores without traffic | 1.69 to 1.89 | 1.24 to 1.42 | Dedicated, with cheaper scans and the previous row |
+| Secrets derived per request instead of cached | Authorization | 0.17 to 0.23 | 0.17 to 0.19 | Dedicated. It removes 300,000 heap objects |
+
+The memtable filled shortly before each of the host's own flushes, so each interval made two tables, and two tables start a compaction.
+
+Node connections were about 1.5 of the 4 million heap objects that each collection marked. On the dedicated machines, the collector fell
+from 0.19 to 0.23 cores to 0.12 to 0.16. Nodes of a299222 still use gRPC, and a new node uses it with an old coordinator.
+
+### What remains
+
+The benchmark at d31ea9a took 9.73 and 9.58 cores, with a p99 of 11.1 and 10.2 ms. The profiler was running. This is the second run:
+
+| Part | Cores |
+|---|---|
+| Sending and receiving batches of calls and of Raft messages | 1.63 |
+| The Go scheduler, over half of it in `futex` | 1.01 |
+| Point reads of requests, 28 µs each | 1.00 |
+| Apply without its reads: decoding 0.24, admission 0.23, insertion 0.27 | 0.99 |
+| Placement, authorization and the rest of the handlers | 0.70 |
+| Orders and receipts | 0.65 |
+| Protobuf, contexts and interceptors of each call | 0.60 |
+| Writing and syncing the log | 0.47 |
+| Raft | 0.46 |
+| Scans and audits | 0.41 |
+| Point reads of commands | 0.38 |
+| Heartbeats, 95 µs each | 0.34 |
+| The collector, compactions and the rest | 0.35 |
+| Process time that the profile does not sample | 0.59 |
+
+Pebble's reads and insertions, the log, Raft and the system calls on sockets add up to about 3.3 cores, or 140 µs an operation, before
+compactions. That is the floor with these libraries on these machines, so 6 cores are not ruled out. But messages and wake-ups alone take
+3.1 cores with the log, and the only lever found for them is a longer batch interval, which costs latency:
+
+| Variant of a88dfb0, one run each | Cores | Messages, log and scheduler | p50, ms | p99, ms | Wait for the host's CPUs |
+|---|---|---|---|---|---|
+| Unchanged | 11.9 | 3.6 | 4.9 | 17 | 30 s |
+| Profile-guided optimization | 12.4 | 3.6 | 5.2 | 23 | 131 s |
+| `GOMAXPROCS=8` | 11.9 | 3.5 | 4.6 | 14 | 44 s |
+| `GOMAXPROCS=5` | 10.4 | 2.8 | 4.6 | 17 | 3 s |
+| Calls and replies collected for 2 ms | 9.8 | 2.8 | 6.0 | 16 | 3 s |
+| The same, and requests for 4 ms | 10.3 | 2.5 | 7.9 | 18 | 9 s |
+
+The host explains more of the differences than the variants do. I kept the intervals, because a saturated coordinator forms larger
+batches by itself: longer intervals would add latency but no capacity.
+
+### Listings
+
+`--listings 100` adds listings of buckets with 50 objects. Each took 6.6 ms in the handlers, which is 52 µs a shard, at a p50 of 6.9 ms and
+a p99 of 14 ms. So a small listing is quick, but costs as much as about 17 other operations. **It was not made cheaper.** Each shard makes one seek
+for the objects and one read for the bucket's seal. Keeping seals in memory would save under half. Only a record of the shards that a
+bucket occupies would remove the seeks, and every first write to a shard would then have to update it beforehand.
+
+The fan-out also broke accounts with a low rate limit. On a local cluster with 128 shards and `--rate 20`, every listing failed, and
+`rm -r` deleted none of 200 objects, because its first calls used up the limit of its commits. A listing now counts as at most one second
+of the limit, and the client repeats the refused calls of a bulk deletion or of a listing's later rounds. The deletion took 4 s.
+
+## Tried and reverted
+
+**Skipping the memtables** (041f591). Their skip lists have no Bloom filter, and took 5 to 14% of the profiles. A table of the last flush
+interval in which each key hash was written let most point reads use an iterator over the tables alone. Three alternating runs took 9.73,
+9.58 and 9.98 cores without it, and 9.47, 9.86 and 10.94 with it; the third pair had listings. The search fell only from about 4.1 to 3.3%,
+since insertions search too, and insertions became dearer.
 
 ## Not built
 
-- **A confirmation round of its own for all groups' reads.** With collected requests, Raft's heartbeats of all groups already
-  share one message per peer. Raft's state machine is 5 to 7% of the profile, which bounds the further gain.
-- **One lookup for an object with one segment.** It would save about a twentieth, but scans need the records by segment ID,
+- **One lookup for an object with one segment.** It would save about a twentieth, but scans and repair need the records by segment ID,
   so it means a second copy of each record or a new format.
+- **Reads without allocation.** Without cgo, Pebble allocates each block that it reads. The copies that we add are small beside that.
 - **Orders for only some holders.** The transfer scheduler chooses among all holders, range by range. Gateways cannot derive
-  orders, because a node's key also signs receipts.
-- **Cheaper node connections.** Heartbeats of 20,000 nodes are most of the 1.2 cores that a cluster with 16 shards used without
-  traffic, and each connection still has three goroutines. This needs a second protocol with its own limits on input, or a process
-  of its own. It is the next step.
+  orders, because a node's key also signs receipts. A second key per node would save at most 0.4 cores.
+- **Splitting tables at each shard's segment records**, which are appended in order and need not be rewritten. Pebble splits flushes at the
+  same keys, which would leave hundreds of small tables per flush.
 
 ## Wrong guesses
 
 - I expected the stream alone to save a fifth. It saved nothing measurable until its messages were collected: the cost is in
   system calls and wake-ups, not in headers.
+- I expected reads to cause most of Raft's work, since they are three quarters of the requests. Writes do: the shared query moved Raft from
+  0.43 to 0.39 cores.
+- The simulation's 60 default seeds still passed when a read accepted an older query's report, another term or a passive replica.
+  `TestReadNeedsCurrentReportsFromAQuorumOfVoters` and `TestPassiveReplicaReportsNoTerm` fail for those.
+- A node first closed its HTTP/2 connection by an idle timeout. With an older coordinator, every heartbeat then needed a handshake, and
+  20,000 nodes overloaded the cluster. It now closes that connection only after a heartbeat has succeeded without it.

@@ -98,6 +98,9 @@ connections of the source that uses the most, until a sixteenth of the limit is 
 `nimbara_coordinator_closed_connections_total` counts these closures by limit. A cluster process counts toward these limits
 only during its handshake.
 
+A node's [serial connection](coordinator-cost.md#second-round) counts like its others. It carries one heartbeat at a time, of at most
+4 KiB, which must arrive and be answered within 15 s. Its memory is not metered, and a closure for those two limits is not counted.
+
 Each coordinator also limits these rates.
 
 | Rate | Value |

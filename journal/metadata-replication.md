@@ -53,7 +53,8 @@ Memory is bounded by the cache, four memtables and the retained log, not by the 
 ## Messages per write
 
 A write cost four messages per follower: append, acknowledgement, a second append with the commit index, and its
-acknowledgement. The transport now lets the empty append of a shard wait for the next batch. `BenchmarkThreeReplicas`,
+acknowledgement. A shard's leader now [omits the second append](coordinator-cost.md#second-round).
+At first it only waited for the next batch. `BenchmarkThreeReplicas`,
 CPU µs per 600-byte write over all three replicas, old and new alternating, cgo build:
 
 | Clients | Before | After |
