@@ -79,14 +79,20 @@ type lane struct {
 // rank orders the calls in a queue.
 type rank struct {
 	priority piecerpc.Priority
-	dueAt    time.Time
+	// health is that of Session.Promote, and otherwise 0.
+	health int
+	dueAt  time.Time
 }
 
 // lastRank follows the rank of every call.
 var lastRank = rank{priority: piecerpc.Background + 1}
 
 func compareRanks(left, right rank) int {
-	return cmp.Or(cmp.Compare(left.priority, right.priority), left.dueAt.Compare(right.dueAt))
+	return cmp.Or(
+		cmp.Compare(left.priority, right.priority),
+		cmp.Compare(left.health, right.health),
+		left.dueAt.Compare(right.dueAt),
+	)
 }
 
 // findPosition returns the index at which a call of the given rank would be queued.
@@ -140,9 +146,9 @@ func (link *link) withdrawCall(call *call) bool {
 	return removeCall(&link.lanes[call.lane].queued, call)
 }
 
-func (link *link) promoteCall(promoted *call) {
+func (link *link) promoteCall(promoted *call, rank rank) {
 	link.updateLink(func() {
-		promoted.rank.priority = piecerpc.Foreground
+		promoted.rank = rank
 		slices.SortStableFunc(link.lanes[promoted.lane].queued, func(left, right *call) int {
 			return compareRanks(left.rank, right.rank)
 		})

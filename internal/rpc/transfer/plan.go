@@ -70,10 +70,6 @@ func (plan *plan) release() {
 	planPool.Put(plan)
 }
 
-func (plan *plan) getRank() rank {
-	return rank{priority: plan.session.getPriority(), dueAt: plan.session.createdAt.Add(plan.session.config.Slack)}
-}
-
 // getNode returns a pointer that is valid until the next call.
 func (plan *plan) getNode(node *fleet.Node) *plannedNode {
 	if index, isKnown := plan.nodeIndexes[node.Alias]; isKnown {
@@ -85,7 +81,7 @@ func (plan *plan) getNode(node *fleet.Node) *plannedNode {
 	plan.nodeIndexes[node.Alias] = len(plan.nodes)
 	plan.nodes = append(plan.nodes, plannedNode{
 		link:        link,
-		forecast:    link.getForecast(connection, plan.lane, plan.getRank(), plan.now),
+		forecast:    link.getForecast(connection, plan.lane, plan.session.getRank(), plan.now),
 		isConnected: connection.State == piecerpc.Connected,
 	})
 	return &plan.nodes[len(plan.nodes)-1]
@@ -98,7 +94,7 @@ func (plan *plan) addRequest(node *fleet.Node, added request) *call {
 	if planned.openCall == nil || !plan.canExtendCall(planned.openCall, size) {
 		created := newCall(plan.session, planned.link, node)
 		created.direction = plan.direction
-		created.rank = plan.getRank()
+		created.rank = plan.session.getRank()
 		created.createdAt = plan.now
 		planned.openCall = created
 		plan.calls = append(plan.calls, plannedCall{call: created, isConnected: planned.isConnected})

@@ -186,9 +186,33 @@ func TestPromotedSessionPassesEarlierOnes(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		promotedAt := time.Now()
-		session.Promote()
+		session.Promote(ids.RequiredPieces)
 		waitForReads(t, session, len(reads))
 		checkAtMost(t, "the duration", time.Since(promotedAt), getLinkTime(stored.Geometry.PieceLength, 4*megabit)*2)
+	})
+}
+
+func TestPromotedSessionsRunInTheOrderOfTheirCurrentHealth(t *testing.T) {
+	runWithFleet(t, 1, []nodeProfile{slowProfile}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(segmentSize)
+		scheduler := cluster.newScheduler(nil)
+		var sessions []*transfer.Session
+		for _, health := range []int{35, 35, 35, 35, 35, 31} {
+			session := scheduler.NewSession(background)
+			defer session.Close()
+			session.Promote(health)
+			session.AddReads(stored.newReads(cluster.holders, 1)...)
+			sessions = append(sessions, session)
+			time.Sleep(200 * time.Millisecond)
+		}
+		checkRunsNext := func(name string, session *transfer.Session) {
+			startedAt := time.Now()
+			waitForReads(t, session, len(stored.newReads(nil, 1)))
+			checkAtMost(t, name, time.Since(startedAt), getLinkTime(stored.Geometry.PieceLength, 4*megabit)*2)
+		}
+		checkRunsNext("the duration of the newest session", sessions[5])
+		sessions[4].Promote(30)
+		checkRunsNext("the duration of a session whose health has fallen", sessions[4])
 	})
 }
 

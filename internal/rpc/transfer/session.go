@@ -68,6 +68,8 @@ type Session struct {
 	mutex         sync.Mutex
 	isLoopRunning bool
 	isClosed      bool
+	// health is that of the last call of Promote.
+	health int
 	// calls holds those that have not been delivered, by the Tag of their rpc field.
 	calls     map[int]*call
 	lastTag   int
@@ -115,16 +117,18 @@ func (session *Session) Wait(ctx context.Context) (Events, error) {
 	}
 }
 
-// Promote gives foreground priority to all calls that have not been sent.
-func (session *Session) Promote() {
+// Promote gives foreground priority to all calls that have not been sent. They leave a node's queue before
+// those of promoted sessions with a higher health, which is not negative. A later call replaces health.
+func (session *Session) Promote(health int) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	if session.getPriority() == piecerpc.Foreground {
+	if session.isPromoted.Load() && session.health == health {
 		return
 	}
 	session.isPromoted.Store(true)
+	session.health = health
 	for _, call := range session.calls {
-		call.link.promoteCall(call)
+		call.link.promoteCall(call, session.getRank())
 	}
 }
 
@@ -148,6 +152,15 @@ func (session *Session) getPriority() piecerpc.Priority {
 		return piecerpc.Foreground
 	}
 	return session.config.Priority
+}
+
+// getRank is called with the mutex held.
+func (session *Session) getRank() rank {
+	return rank{
+		priority: session.getPriority(),
+		health:   session.health,
+		dueAt:    session.createdAt.Add(session.config.Slack),
+	}
 }
 
 // submitPlan queues the calls of plan on their links, and signals new events. The mutex is held.

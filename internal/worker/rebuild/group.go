@@ -3,10 +3,12 @@ package rebuild
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -72,30 +74,37 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 		},
 	})
 	if jobs[0].class == classUrgent {
-		group.promoteJobs()
+		lowestHealth := ids.TotalPieces
+		for _, job := range jobs {
+			lowestHealth = min(lowestHealth, job.plan.Counts.Health)
+		}
+		group.promoteJobs(lowestHealth)
 	}
 	return group
 }
 
 func (group *jobGroup) isUrgent() bool { return group.nonUrgentContext.Err() != nil }
 
-func (group *jobGroup) promoteJobs() {
-	group.session.Promote()
+func (group *jobGroup) promoteJobs(lowestHealth int) {
+	group.session.Promote(lowestHealth)
 	group.markUrgent()
 }
 
 // promoteIfUrgent gives the group the memory, cores and link share of urgent work if one of its
-// segments has become urgent since it was leased.
+// segments is now urgent. The lowest health of such segments orders it among the urgent groups.
 func (group *jobGroup) promoteIfUrgent(assessor *ranking.Assessor) {
-	if group.isUrgent() || assessor == group.lastAssessor {
+	if assessor == group.lastAssessor {
 		return
 	}
 	group.lastAssessor = assessor
+	var urgentHealths []int
 	for _, job := range group.jobs {
 		if assessment := assessor.AssessRecord(job.record); classifyWork(&assessment) == classUrgent {
-			group.promoteJobs()
-			return
+			urgentHealths = append(urgentHealths, assessment.Counts.Health)
 		}
+	}
+	if len(urgentHealths) > 0 {
+		group.promoteJobs(slices.Min(urgentHealths))
 	}
 }
 
