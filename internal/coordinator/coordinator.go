@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +19,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/monitoring"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/coordinator/fence"
+	"github.com/nimbara/nimbara/internal/coordinator/grpcserver"
 	"github.com/nimbara/nimbara/internal/coordinator/security"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -64,7 +64,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer peers.Close()
-	listener, err := net.Listen("tcp", settings.Listen)
+	listener, err := grpcserver.Listen(ctx, settings.Listen)
 	if err != nil {
 		return err
 	}
