@@ -8,7 +8,7 @@ The worker leaves flow control to the [transfer scheduler](transfer-scheduler.md
 - It leases until 8 s of work wait for their first range, or 30 s are unfinished, separately for urgent, normal, move and background work.
   Batches grow with the fleet.
 - It exchanges a busy target for an idle peer, and reverses the exchange later.
-- It assesses running jobs again when the fleet changes.
+- It assesses running jobs again when the fleet changes, and serves the urgent ones by lowest health.
 
 [The rules](#the-rules-in-detail) are below.
 
@@ -151,6 +151,26 @@ backlog rule, the selection without a core, and pooled request arrays, which had
 **A wrong guess:** separating the lease loops was expected to be the main gain. It made the progress even, but no faster, since the
 loops' overshoot had added jobs. It stays because it bounds that overshoot, which would be 11,600 jobs with the batches of a large fleet.
 
+### The result
+
+The unpatched lab ran alternately on 32 idle cores. Every run passed its verification, without a failed request. Each round of 69a09b7 also
+ran the storm of 32 MiB segments.
+
+| Figure | a299222 | 69a09b7 |
+|---|---|---|
+| Wait for the host's CPUs, s | 112, 2, 7 | 20, 2, 4 |
+| 100,000 segments of 29 KiB: segments a second | 10,498, 13,967, 13,804 | 10,082, 12,136, 13,056 |
+| Worker's CPU, ms a segment | 0.53, 0.46, 0.47 | 0.50, 0.48, 0.46 |
+| Nodes' CPU less the calm rate, ms a segment | 0.82, 0.53, 0.47 | 0.70, 0.65, 0.51 |
+| All CPU with the traffic's, ms a segment | 2.66, 2.07, 2.09 | 2.74, 2.37, 2.19 |
+| 300 segments of 32 MiB: useful MB/s | | 1,764, 1,920, 1,459 |
+| Worker's CPU-seconds per GB | | 3.70, 3.16, 3.21 |
+| Worker's peak, MiB | | 2,387, 2,395, 2,394 |
+| Share of the slowest sixth | | 0.89, 0.85, 0.84 |
+
+The medians differ by 12%, which still misses the target of 10%. The worker now costs what it did, and is a fifth of the machine's CPU time. The rest of the
+difference is in the other processes, and was not profiled.
+
 ### Large fleets
 
 With 20,000 nodes, a batch of 64 MiB reads under three pieces a call. A batch now has 8 KiB for each node of the fleet, which gives
@@ -161,7 +181,9 @@ about six. To imitate that, a patch limited the read calls to 800 nodes, and the
 | 3; 4,096 | 2,277; 1,907 | 1.02; 1.08 | 1.92; 1.69 |
 | 6; 8,192 | 2,660; 2,518 | 0.96; 0.91 | 1.41; 1.47 |
 
-Calls to one node share system calls there, which they cannot do in a real fleet.
+Calls to one node share system calls there, which they cannot do in a real fleet. With 20,000 real nodes, a worker of 4 cores went from
+about 800 to 1,150 segments a second, in one run each. That includes huge pages and a fix of the pool's eviction. It used 2.4 cores, of which garbage
+collection took 21% and dials 12%, and its batches still ended together.
 
 - In profiles from 20,000 real nodes, building the target policy took 4 to 8% of a worker's CPU time, and selecting targets 3%. A policy now
   lasts 1 s at that size, and a group keeps its subset. The gain was not measured.
@@ -221,6 +243,14 @@ and coding are one-core benchmarks on that machine. AES-GCM and the socket calls
 Huge pages did not remove the cost of new heap on that machine: clearing a page took as long per byte, presumably because the host has to supply it.
 Prefetch instructions in the AVX2 coding kernel gained nothing (3.6 to 4.2 GB/s on cold buffers against 3.7 to 3.8), and were reverted.
 
+## The order of urgent jobs
+
+Link queues served urgent jobs by age, so [a new one waited for 61 s](scenario-checks.md#time-until-urgent-work-starts) whatever its health.
+They now compare the current health first. In `TestPromotedSessionsRunInTheOrderOfTheirCurrentHealth`, the newest of six jobs needed 5.9 s before,
+and now meets its limit of 2.3 s. In `storm --links slow --nodes 140 --segments 30 --size 32MiB --set repair.urgent_threshold=52`, 27 jobs
+with a health of 42 to 51 were leased within 0.3 s. They ended over 15 s, and none before a job whose health was more than 2 lower.
+Memory is still granted in the order of the leases, and each worker orders only its own jobs.
+
 ## Repair that stores nothing
 
 Four seeds of `faults` logged every job. Their useful fractions were 0.88 to 0.92, so the 0.62 of an earlier seed was not reproduced.
@@ -260,7 +290,10 @@ Giving the worker its own cores does not meet the target of 2. With 400 nodes on
 | GET | 44; 100 | 93; 643 | 182; 614 |
 | PUT | 100; 202 | 186; 313 | 288; 616 |
 
-Each cell has only 37 to 298 requests. The worst reads precede the repair: a download waits for a frozen holder until a duplicate is
+With 1,008 nodes on an idle machine, and 8 of its 32 cores for the worker alone, the p99 was 215 ms calm, 456 ms during the repair and 630 ms in the
+worst 10 s. That one run repaired 2,151 MB/s at 3.00 CPU-seconds per GB, and the worker peaked at 2,500 MiB.
+
+Each cell of the table has only 37 to 298 requests. The worst reads precede the repair: a download waits for a frozen holder until a duplicate is
 predicted to be twice as fast, and 15% of the substitutes are frozen too. Only reading spare ranges in advance would avoid that, against the target of
 1.1 for bytes on the links. During the repair, the scheduler keeps 100 ms queued in each direction of a link, and a request waits for the
 slowest of 29 links. By calculation that alone adds up to 200 ms to a calm 100. A shorter queue for background calls was not tried.

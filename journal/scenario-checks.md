@@ -36,4 +36,5 @@ are from the moment when polling first showed one of its nodes offline, and come
 | 2 | 61 ms | 0.81 s | 16 s | 71 s |
 | 3 | 20 ms | 0.85 s | 10 s | 68 s |
 
-Urgent jobs are not ordered by health among themselves. In run 2, the new jobs received their first range after 61 s, behind 28 promoted ones.
+In run 2, the new jobs received their first range after 61 s, behind 28 promoted ones. Urgent jobs have since been
+[ordered by health](repair-worker.md#the-order-of-urgent-jobs).
