@@ -169,7 +169,6 @@ type fixture struct {
 	view                                  fleet.View
 	viewChanged                           chan struct{}
 	rowCount, completedCount, failedCount int
-	scanDuration                          time.Duration
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -192,16 +191,7 @@ func (f *fixture) GetView() (view fleet.View, changed <-chan struct{}) {
 	return view, changed
 }
 
-func (f *fixture) BeginScan(Scan) Pass {
-	var duration time.Duration
-	f.update(func() {
-		f.rowCount = 0
-		duration = f.scanDuration
-	})
-	time.Sleep(duration)
-	return f
-}
-
+func (f *fixture) BeginScan(Scan) Pass                         { f.update(func() { f.rowCount = 0 }); return f }
 func (f *fixture) ObserveSegment(record.View, []ids.NodeAlias) { f.update(func() { f.rowCount++ }) }
 func (f *fixture) Complete()                                   { f.update(func() { f.completedCount++ }) }
 func (f *fixture) Fail(error)                                  { f.update(func() { f.failedCount++ }) }
@@ -266,27 +256,6 @@ func TestRemainderOfAnOutageIsScannedAtOnce(t *testing.T) {
 		f.setOfflineCount(31)
 		f.checkScans(3+int(elapsed/minScanPeriod), 0)
 	})
-}
-
-func TestLongScanWaitsUntilNoFurtherNodeIsFoundOffline(t *testing.T) {
-	const epochInterval = 200 * time.Millisecond
-	timeout := getSettlingDuration(settings.Values{})
-	for outageDuration, expectedCount := range map[time.Duration]int{timeout / 2: 2, timeout * 3 / 2: 3} {
-		synctest.Test(t, func(t *testing.T) {
-			f := startFixture(t)
-			f.update(func() { f.scanDuration = longScanDuration })
-			time.Sleep(minScanPeriod + longScanDuration)
-			f.checkScans(2, 0)
-			for epoch := range int(outageDuration / epochInterval) {
-				f.setOfflineCount(2 + epoch)
-				time.Sleep(epochInterval)
-			}
-			f.checkScans(expectedCount, 0)
-			f.update(func() { f.scanDuration = 0 })
-			time.Sleep(2 * stableDuration)
-			f.checkScans(expectedCount+1, 0)
-		})
-	}
 }
 
 func TestGetSummaryHonorsFreshness(t *testing.T) {

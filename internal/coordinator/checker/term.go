@@ -22,10 +22,6 @@ const (
 	scheduleCheckInterval = 250 * time.Millisecond
 	// failureDelay follows a failed scan.
 	failureDelay = time.Second
-	// A scan of longScanDuration or more waits until the ranking of the nodes has not changed for
-	// stableDuration, which exceeds the interval between two epochs of one outage.
-	longScanDuration = 500 * time.Millisecond
-	stableDuration   = 300 * time.Millisecond
 )
 
 // term is the state of one shard during one term of leadership.
@@ -119,9 +115,6 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 				term.settledAt = time.Now().Add(getSettlingDuration(view.Settings))
 			}
 			if change != noChange && last.startedAt.Before(term.settledAt) {
-				if last.summary.Duration >= longScanDuration {
-					term.waitUntilRankingIsStable(ctx, getSettlingDuration(view.Settings))
-				}
 				return false
 			}
 		}
@@ -140,22 +133,6 @@ func (term *term) waitUntilDue(ctx context.Context) (isPeriodic bool) {
 		case <-term.requested:
 		case <-ctx.Done():
 			return false
-		}
-	}
-}
-
-// waitUntilRankingIsStable returns after timeout at the latest. A scan that starts while nodes are
-// still found offline must be repeated, and delays the scans that have the final view.
-func (term *term) waitUntilRankingIsStable(ctx context.Context, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for {
-		before := term.checker.GetAssessor()
-		if err := poll.SleepFor(ctx, stableDuration); err != nil {
-			return
-		}
-		if compareAssessors(before, term.checker.GetAssessor()) == noChange {
-			return
 		}
 	}
 }
