@@ -47,6 +47,8 @@ Older entries say *debt* for a pending challenge, *silence* for a timeout and *b
 | | [Feature versions](feature-versions.md) | How do replicated commands change between releases? |
 | | [Dates](wall-clock-dates.md) | How is replicated time shown as a date? |
 | Coordinator failures | [Failover](failover.md) | How fast is a dead leader replaced? |
+| | [Load after a failover](failover-load.md) | Why did a kill overload the survivors? |
+| | [Stalled call streams](call-stream-stalls.md) | Why did one connection hang for 20 s? |
 | | [Fitness to lead](fitness-to-lead.md) | What happens to a slow or partly reachable leader? |
 | | [Replica recovery](replica-recovery.md) | When may a restarted replica vote? |
 | | [Storage faults](coordinator-storage-faults.md) | What happens on a full or corrupt disk? |

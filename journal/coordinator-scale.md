@@ -271,7 +271,7 @@ request waits for up to 3 s. That limit was set to 1 s in the rows of 3 to 12 co
 
 ## Fourth round: batched calls and 128 shards
 
-The build is 8a77e2f, and docs/sizing.md has its results. Clusters of 3, 5 and 12 coordinators ran at the same time on separate
+The build is 8a77e2f, and docs/sizing.md of commit 72586a9 has its results. Clusters of 3, 5 and 12 coordinators ran at the same time on separate
 machines. Loading took 95 to 140 s for 10 million replicas, and about 4 minutes for 22.5 million. 20,000 nodes joined in 23 to 32 s.
 The machines differ from those of earlier rounds, so the comparison isolates no change.
 
@@ -345,12 +345,11 @@ completed 103,000 of 110,000, and 102,000 of 160,000.
 
 ## Open
 
-- **A kill still overloads a small cluster.** See [above](#why-a-kill-overloads-the-survivors).
-- **1,471 operations failed in 10 minutes without a fault**, all on one of two generators, the first at its timeout of 15 s.
-  That is about what one call stream gives if it stalls for 20 s, the keepalive's limit. The coordinators logged no election and
-  no error, and that machine had no more TCP timeouts than the other. A later run of 270 s without repairs had no error and a p99 of 32 ms.
-- **Twelve coordinators complete about 115,000 of 160,000**, and their processes use 5 of 8 cores. The target needs a test on
-  dedicated machines without a tunnel.
-- **The queue takes 16 to 19 s, not 15**, since scans are three times slower.
+The fourth round left refusals after a kill, and 1,471 operations that timed out in 10 minutes without a fault.
+[The load after a failover](failover-load.md) and [stalled call streams](call-stream-stalls.md) continue from there.
+
+- **Twelve coordinators complete 138,000 of 160,000** at becfe97, and their processes use at most 5 of 8 cores. Calls take 51% of that,
+  apply 14%, gRPC 12%, Raft 6% and compactions 4%. The target needs a test on dedicated machines without a tunnel.
+- **The queue takes 18 s, not 15.** It took 16.3 and 19.0 s in the fourth round.
 - **The largest completion** still delays its shard by at least 0.25 s. Removing that needs a replicated bound on the health
   lost since a check outside the log, which is a format change.

@@ -1,7 +1,8 @@
 # Failover after a process dies
 
 **Decision.** When a leader's machine refuses connections, one chosen follower starts an election at once.
-[Fitness to lead](fitness-to-lead.md) covers a leader that is slow instead of dead.
+[Fitness to lead](fitness-to-lead.md) covers a leader that is slow instead of dead, and
+[the load after a failover](failover-load.md) the work of the survivors.
 
 ## Problem
 

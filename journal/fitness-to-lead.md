@@ -130,7 +130,8 @@ measurement that is much worse than theirs. A cluster that is slow everywhere ha
 
 A link's delay excludes distance, which is its shortest round trip, up to 200 ms. So a coordinator at a distant site keeps
 its leaders, unless it is over about 230 ms from most others. A delay or a slow sync counts only if it affects three of the
-last five seconds.
+last five seconds. `slow_network` does not apply for 20 s after all coordinators have lost the same peer, because
+[a failover overloads its survivors unevenly](failover-load.md#a-demotion-after-the-kill).
 
 A symptom that has lasted 2 s makes the coordinator *unfit*. It transfers each of its groups to the fit replica with the
 lowest load, and keeps a group that has none. It still votes and replicates, and campaigns last in an election. After 6 s
