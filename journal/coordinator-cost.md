@@ -4,7 +4,7 @@
 requests of all groups for 2 ms, and confirms their reads with one query per peer. One goroutine applies the entries of several
 shards, on followers every 20 ms. Orders come from a dense table of prepared keys. Nodes send heartbeats over TLS without HTTP/2.
 The process requests huge pages itself, and forces no garbage collection. New clusters have 128 shards.
-The target of 250 µs an operation is **not** reached: it takes [about 400](#what-remains). [Sizing](../docs/sizing.md) has the
+The target of 250 µs an operation is **not** reached: it takes [about 430](#what-remains). [Sizing](../docs/sizing.md) has the
 figures on separate machines.
 
 ## Problem
@@ -131,7 +131,7 @@ load average of 55 to 100, one run each. Parts that no change touched varied by 
 | A memtable of 128 MiB instead of 64 | Compactions | 0.48, 0.52, 0.13, 0.46 | 0.07, 0.08 | Shared. This overstates the gain, since a short run now ends before the compaction. By calculation it is half |
 | Dense table of keys with precomputed HMAC states | Orders and receipts, over point reads of requests | 0.59 | 0.57 | Shared, with AVX-512, and overloaded afterwards: no gain established |
 | The same | Handlers without point reads, placement and authorization | 1.65 to 1.86 | 1.00 to 1.10 | Dedicated |
-| Heartbeats without HTTP/2 | Cores without traffic | 1.69 to 1.89 | 1.24 to 1.42 | Dedicated, with cheaper scans and the previous row |
+| Heartbeats without HTTP/2 | Cores without traffic | 1.69 to 1.89 | 1.24 to 1.42 | Dedicated, with other changes in between |
 | Secrets derived per request instead of cached | Authorization | 0.17 to 0.23 | 0.17 to 0.19 | Dedicated. It removes 300,000 heap objects |
 
 The memtable filled shortly before each of the host's own flushes, so each interval made two tables, and two tables start a compaction.
@@ -141,12 +141,27 @@ from 0.19 to 0.23 cores to 0.12 to 0.16. Nodes of a299222 still use gRPC, and a 
 
 ### What remains
 
-The benchmark at d31ea9a took 9.73 and 9.58 cores, with a p99 of 11.1 and 10.2 ms. The profiler was running. This is the second run:
+The benchmark ran for 45 s, so that it includes more compactions, in three alternating runs on 32 cores without AVX-512.
+No request failed. 69b446c also has cheaper scans and one node table for all shards.
+
+| Figure | cab667a | 69b446c | Target |
+|---|---|---|---|
+| Cores | 13.5, 12.9, 12.8 | 9.9, 10.2, 10.3 | 6 |
+| p99, ms | 23, 379, 18 | 11.5, 28, 11.4 | 10 |
+| p99 of the worst 5 s, ms | 83, 828, 52 | 13, 236, 16 | |
+| Cores without traffic | 2.1, 2.0, 2.0 | 1.4, 1.4, 1.4 | |
+| Peak memory, GB | 5.8, 6.2, 6.0 | 5.3, 5.4, 5.3 | |
+| Wait for the host's CPUs, s | 61, 362, 35 | 29, 179, 8 | |
+
+In the two quieter runs, downloads had a p99 of 9 ms and uploads of 15 ms. An upload makes two calls, so by calculation it waits up to 6 ms
+in five batch intervals, besides the sync of the log.
+
+For 20 s, the benchmark at d31ea9a took 9.73 and 9.58 cores, with a p99 of 11.1 and 10.2 ms. The profiler was running. This is the second run:
 
 | Part | Cores |
 |---|---|
 | Sending and receiving batches of calls and of Raft messages | 1.63 |
-| The Go scheduler, over half of it in `futex` | 1.01 |
+| The Go scheduler | 1.01 |
 | Point reads of requests, 28 µs each | 1.00 |
 | Apply without its reads: decoding 0.24, admission 0.23, insertion 0.27 | 0.99 |
 | Placement, authorization and the rest of the handlers | 0.70 |
