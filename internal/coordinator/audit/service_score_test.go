@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -29,6 +31,22 @@ func TestRegularFailoversDoNotConcealACheater(t *testing.T) {
 		h.failOver()
 	}
 	h.requireUnhealthy(isSubject)
+}
+
+// A new leader can close a service interval before it has the result of any audit.
+func TestFailoverIsNoMassFailure(t *testing.T) {
+	h := newHarness(t, 50)
+	h.setSetting("service.challenge_interval", "1m")
+	worker := &testWorker{name: "only", refusesPieces: isSubject, hasErrorStatus: true}
+	h.runWorkers(5*time.Minute, func() {}, worker)
+	h.requireUnhealthy(isSubject)
+
+	h.failOver()
+	h.groups.AdvanceTime(15 * time.Second)
+	h.reportService(peerauth.WithPeer(t.Context(), peerauth.Peer{Role: pki.RoleWorker, Name: worker.name}), worker)
+	if facts := h.getFacts(subject); facts&(fleet.Unserving|fleet.PayProtected) != fleet.Unserving {
+		t.Fatalf("facts are %b, expected the node to be unserving and unpaid", facts)
+	}
 }
 
 func TestRegularFailoversDoNotConcealABrokenRoute(t *testing.T) {

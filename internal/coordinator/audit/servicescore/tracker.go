@@ -17,7 +17,7 @@ const maxLoadCredit = 32 * time.Second
 type Fleet struct {
 	Nodes         *fleet.Table
 	GetPieceCount func(ids.NodeAlias) int64
-	// IsBreakerOpen is set while the audit circuit breaker allows no verdict.
+	// IsBreakerOpen is set while most audited nodes fail. Too few results, as at a new leader, do not set it.
 	IsBreakerOpen bool
 	// IsPaused is audit.paused. After a restore, the metadata may list pieces that were rightly deleted.
 	IsPaused bool
