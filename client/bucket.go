@@ -101,7 +101,11 @@ type resolvedBucket struct {
 }
 
 func (bucket resolvedBucket) locate(key string) location {
-	return location{bucketID: bucket.id, key: key, shard: ids.LocateShard(ids.BucketID(bucket.id), key, bucket.shardCount)}
+	return location{
+		bucketID: bucket.id,
+		key:      key,
+		shard:    ids.LocateShard(ids.BucketID(bucket.id), key, bucket.shardCount),
+	}
 }
 
 func (client *Client) resolveBucket(ctx context.Context, name string) (resolvedBucket, error) {
@@ -123,7 +127,9 @@ func (client *Client) resolveBucket(ctx context.Context, name string) (resolvedB
 
 // withBucket runs operation with the ID of the named bucket, and again whenever
 // the coordinator refuses an ID that may be outdated.
-func withBucket[Result any](ctx context.Context, client *Client, name string, operation func(resolvedBucket) (Result, error)) (Result, error) {
+func withBucket[Result any](
+	ctx context.Context, client *Client, name string, operation func(resolvedBucket) (Result, error),
+) (Result, error) {
 	var zero Result
 	if bucket, isCached := client.shared.buckets.get(name); isCached {
 		// The name may now belong to this account and the cached ID to another.

@@ -70,10 +70,16 @@ func requireValue[Value any](value Value, err error) Value {
 
 func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 	authority := requireValue(pki.NewAuthority(time.Now()))
-	certificate := requireValue(requireValue(pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())).Parse())
+	certificate := requireValue(
+		requireValue(pki.IssueCertificate(authority, pki.RoleCoordinator, "coordinator", time.Now())).Parse(),
+	)
 	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	cluster := &fakeCluster{
-		options:         Options{Coordinators: []string{listener.Addr().String()}, AuthorityPEM: authority.CertificatePEM, NodeTimeout: time.Minute},
+		options: Options{
+			Coordinators: []string{listener.Addr().String()},
+			AuthorityPEM: authority.CertificatePEM,
+			NodeTimeout:  time.Minute,
+		},
 		bucketID:        1,
 		segments:        map[string]*pb.UploadedSegment{},
 		streams:         map[string]map[uint64]*pb.UploadedSegment{},
@@ -84,7 +90,10 @@ func startFakeCluster(t testing.TB, nodeCount int) *fakeCluster {
 	for range nodeCount {
 		cluster.nodes = append(cluster.nodes, piecetest.StartNode(t, piecetest.Config{}))
 	}
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))), grpc.UnaryInterceptor(cluster.interceptCall))
+	server := grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(pki.NewCoordinatorServerTLS(certificate))),
+		grpc.UnaryInterceptor(cluster.interceptCall),
+	)
 	pb.RegisterMetadataServer(server, cluster)
 	pb.RegisterUploadRingServer(server, cluster)
 	controlpb.RegisterBucketsServer(server, cluster)
@@ -112,7 +121,9 @@ func (cluster *fakeCluster) runLocked(operation func()) {
 	operation()
 }
 
-func (cluster *fakeCluster) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (cluster *fakeCluster) interceptCall(
+	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	scoped, isScoped := request.(interface{ GetBucketId() uint64 })
@@ -131,7 +142,9 @@ func (cluster *fakeCluster) interceptCall(ctx context.Context, request any, _ *g
 	return proto.Clone(response.(proto.Message)), nil
 }
 
-func (cluster *fakeCluster) GetTopology(context.Context, *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
+func (cluster *fakeCluster) GetTopology(
+	context.Context, *clusterpb.GetTopologyRequest,
+) (*clusterpb.GetTopologyResponse, error) {
 	leadership := &clusterpb.Leadership{Leader: "coordinator", Term: 1}
 	return &clusterpb.GetTopologyResponse{
 		Name: "coordinator", Current: true, Groups: []*clusterpb.Leadership{leadership, leadership},
@@ -139,14 +152,18 @@ func (cluster *fakeCluster) GetTopology(context.Context, *clusterpb.GetTopologyR
 	}, nil
 }
 
-func (cluster *fakeCluster) ResolveBucket(_ context.Context, request *controlpb.ResolveBucketRequest) (*controlpb.BucketInfo, error) {
+func (cluster *fakeCluster) ResolveBucket(
+	_ context.Context, request *controlpb.ResolveBucketRequest,
+) (*controlpb.BucketInfo, error) {
 	if request.Name != testBucket || cluster.bucketID == 0 {
 		return nil, ErrBucketNotFound
 	}
 	return &controlpb.BucketInfo{Id: cluster.bucketID}, nil
 }
 
-func (cluster *fakeCluster) ResolveNodes(_ context.Context, request *pb.ResolveNodesRequest) (*pb.ResolveNodesResponse, error) {
+func (cluster *fakeCluster) ResolveNodes(
+	_ context.Context, request *pb.ResolveNodesRequest,
+) (*pb.ResolveNodesResponse, error) {
 	return &pb.ResolveNodesResponse{Nodes: convertAll(request.Aliases, func(alias uint32) *pb.NodeAddress {
 		endpoint := cluster.nodes[alias-1].Node
 		return &pb.NodeAddress{Alias: alias, NodeId: endpoint.ID[:], Address: endpoint.Address}
@@ -155,7 +172,14 @@ func (cluster *fakeCluster) ResolveNodes(_ context.Context, request *pb.ResolveN
 
 func newOrders(numbers []byte, aliases []uint32) *pb.Orders {
 	zeros := make([]uint32, len(numbers))
-	return &pb.Orders{PieceNumbers: numbers, Aliases: aliases, AddressVersions: zeros, KeyVersions: zeros, Macs: make([]byte, len(numbers)*order.MACSize), SizeLimit: 4 << 20}
+	return &pb.Orders{
+		PieceNumbers:    numbers,
+		Aliases:         aliases,
+		AddressVersions: zeros,
+		KeyVersions:     zeros,
+		Macs:            make([]byte, len(numbers)*order.MACSize),
+		SizeLimit:       4 << 20,
+	}
 }
 
 func (cluster *fakeCluster) assignNodes(numbers []byte, excludedAliases []uint32) *pb.Orders {
@@ -182,15 +206,23 @@ func (cluster *fakeCluster) BeginSegment(context.Context, *pb.BeginSegmentReques
 	}, nil
 }
 
-func (cluster *fakeCluster) SelectMoreNodes(_ context.Context, request *pb.SelectMoreNodesRequest) (*pb.SelectMoreNodesResponse, error) {
-	return &pb.SelectMoreNodesResponse{Orders: cluster.assignNodes(request.PieceNumbers, slices.Concat(request.HolderAliases, request.ExcludedAliases))}, nil
+func (cluster *fakeCluster) SelectMoreNodes(
+	_ context.Context, request *pb.SelectMoreNodesRequest,
+) (*pb.SelectMoreNodesResponse, error) {
+	return &pb.SelectMoreNodesResponse{
+		Orders: cluster.assignNodes(
+			request.PieceNumbers, slices.Concat(request.HolderAliases, request.ExcludedAliases),
+		),
+	}, nil
 }
 
 func (*fakeCluster) BeginMutation(context.Context, *pb.BeginMutationRequest) (*pb.BeginMutationResponse, error) {
 	return &pb.BeginMutationResponse{Ticket: newIdentifier()}, nil
 }
 
-func (cluster *fakeCluster) CommitSegment(_ context.Context, request *pb.CommitSegmentRequest) (*pb.CommitSegmentResponse, error) {
+func (cluster *fakeCluster) CommitSegment(
+	_ context.Context, request *pb.CommitSegmentRequest,
+) (*pb.CommitSegmentResponse, error) {
 	if cluster.streams[string(request.StreamId)] == nil {
 		cluster.streams[string(request.StreamId)] = map[uint64]*pb.UploadedSegment{}
 	}
@@ -203,20 +235,31 @@ func (*fakeCluster) AbortStream(context.Context, *pb.AbortStreamRequest) (*pb.Ab
 	return &pb.AbortStreamResponse{}, nil
 }
 
-func (cluster *fakeCluster) CommitObject(_ context.Context, request *pb.CommitObjectRequest) (*pb.CommitObjectResponse, error) {
+func (cluster *fakeCluster) CommitObject(
+	_ context.Context, request *pb.CommitObjectRequest,
+) (*pb.CommitObjectResponse, error) {
 	content := request.Content
 	stored := fakeObject{
 		object:   &pb.Object{Key: request.Key, Version: newIdentifier(), Size: content.Size, Etag: request.Etag},
 		segments: maps.Clone(cluster.streams[string(content.StreamId)]),
 	}
 	if only := content.Segment; only != nil {
-		stored.object.Size, stored.segments, cluster.segments[string(only.Ticket)] = uint64(only.Size), map[uint64]*pb.UploadedSegment{0: only}, only
+		stored.object.Size, stored.segments, cluster.segments[string(only.Ticket)] = uint64(
+			only.Size,
+		), map[uint64]*pb.UploadedSegment{
+			0: only,
+		}, only
 	}
 	cluster.objects[request.Key] = stored
-	return &pb.CommitObjectResponse{Object: stored.object, PieceCount: uint32(len(content.GetSegment().GetReceipts().GetAliases()))}, nil
+	return &pb.CommitObjectResponse{
+		Object:     stored.object,
+		PieceCount: uint32(len(content.GetSegment().GetReceipts().GetAliases())),
+	}, nil
 }
 
-func (cluster *fakeCluster) AddReceipts(_ context.Context, request *pb.AddReceiptsRequest) (*pb.AddReceiptsResponse, error) {
+func (cluster *fakeCluster) AddReceipts(
+	_ context.Context, request *pb.AddReceiptsRequest,
+) (*pb.AddReceiptsResponse, error) {
 	receipts, late := cluster.segments[string(request.Segment.Ticket)].Receipts, request.Segment.Receipts
 	receipts.PieceNumbers = append(receipts.PieceNumbers, late.PieceNumbers...)
 	receipts.Aliases = append(receipts.Aliases, late.Aliases...)
@@ -237,7 +280,9 @@ func describeSegment(stored *pb.UploadedSegment) *pb.Segment {
 	}
 }
 
-func (cluster *fakeCluster) GetObject(ctx context.Context, request *pb.GetObjectRequest) (*pb.GetObjectResponse, error) {
+func (cluster *fakeCluster) GetObject(
+	ctx context.Context, request *pb.GetObjectRequest,
+) (*pb.GetObjectResponse, error) {
 	stored, exists := cluster.objects[request.Key]
 	if request.Version != nil && !slices.Equal(request.Version, stored.object.GetVersion()) {
 		return nil, ErrObjectChanged
@@ -256,11 +301,15 @@ func (cluster *fakeCluster) GetObject(ctx context.Context, request *pb.GetObject
 	return response, nil
 }
 
-func (cluster *fakeCluster) GetSegment(_ context.Context, request *pb.GetSegmentRequest) (*pb.GetSegmentResponse, error) {
+func (cluster *fakeCluster) GetSegment(
+	_ context.Context, request *pb.GetSegmentRequest,
+) (*pb.GetSegmentResponse, error) {
 	return &pb.GetSegmentResponse{Segment: describeSegment(cluster.segments[string(request.SegmentId)])}, nil
 }
 
-func (cluster *fakeCluster) ReportPieces(_ context.Context, request *pb.ReportPiecesRequest) (*pb.ReportPiecesResponse, error) {
+func (cluster *fakeCluster) ReportPieces(
+	_ context.Context, request *pb.ReportPiecesRequest,
+) (*pb.ReportPiecesResponse, error) {
 	for _, alias := range request.Aliases {
 		cluster.reportedAliases[alias] = true
 	}

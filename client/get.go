@@ -58,7 +58,9 @@ func (options GetOptions) validate() error {
 	return validatePartNumber(options.PartNumber, 0)
 }
 
-func (client *Client) openReader(ctx context.Context, bucket, key string, version []byte, options GetOptions) (*Reader, error) {
+func (client *Client) openReader(
+	ctx context.Context, bucket, key string, version []byte, options GetOptions,
+) (*Reader, error) {
 	request := &metadatapb.GetObjectRequest{Key: key, PartNumber: uint32(options.PartNumber), Version: version}
 	if options.Range != nil {
 		request.Offset = options.Range.Offset

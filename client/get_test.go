@@ -31,7 +31,8 @@ func TestGetReturnsExactRanges(t *testing.T) {
 	for byteRange, expected := range expectations {
 		actual, err := readContent(newTestContext(t), client, "key", GetOptions{Range: &byteRange})
 		if err != nil || !bytes.Equal(actual, expected) {
-			t.Errorf("range %+v returned %d bytes and %v, expected %d matching bytes", byteRange, len(actual), err, len(expected))
+			t.Errorf("range %+v returned %d bytes and %v, expected %d matching bytes",
+				byteRange, len(actual), err, len(expected))
 		}
 	}
 	_, err := readContent(newTestContext(t), client, "key", GetOptions{Range: &Range{Offset: size}})
@@ -147,7 +148,8 @@ func TestReaderNeverMixesVersions(t *testing.T) {
 	defer reader.Close()
 	putContent(t, client, "key", make([]byte, len(content)))
 	if actual, err := io.ReadAll(reader); !errors.Is(err, ErrObjectChanged) || !bytes.HasPrefix(content, actual) {
-		t.Fatalf("Read returned %d bytes and %v, expected a prefix of the first version and %v", len(actual), err, ErrObjectChanged)
+		t.Fatalf("Read returned %d bytes and %v, expected a prefix of the first version and %v",
+			len(actual), err, ErrObjectChanged)
 	}
 }
 

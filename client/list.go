@@ -52,25 +52,41 @@ func (client *Client) List(ctx context.Context, bucket string, options ListOptio
 		return ObjectPage{}, wrapError("list", bucket, "", err)
 	}
 	merged, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (listPage[*metadatapb.Object], error) {
-		return mergeShards(ctx, resolved.shardCount, listPosition{key: options.StartAfter}, options.getLimit(),
+		return mergeShards(
+			ctx,
+			resolved.shardCount,
+			listPosition{key: options.StartAfter},
+			options.getLimit(),
 			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[*metadatapb.Object], error) {
-				response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListObjects, &metadatapb.ListObjectsRequest{
-					BucketId:   resolved.id,
-					Shard:      uint32(shard),
-					Prefix:     options.Prefix,
-					Delimiter:  options.Delimiter,
-					StartAfter: after.key,
-					Limit:      uint32(limit),
-				})
+				response, err := callShard(
+					ctx,
+					client,
+					shard,
+					metadatapb.MetadataClient.ListObjects,
+					&metadatapb.ListObjectsRequest{
+						BucketId:   resolved.id,
+						Shard:      uint32(shard),
+						Prefix:     options.Prefix,
+						Delimiter:  options.Delimiter,
+						StartAfter: after.key,
+						Limit:      uint32(limit),
+					},
+				)
 				return newListPage(response.GetObjects(), response.GetCommonPrefixes(), response.GetIsTruncated(),
 					func(object *metadatapb.Object) listPosition { return listPosition{key: object.GetKey()} }), err
-			})
+			},
+		)
 	})
 	if err != nil {
 		return ObjectPage{}, wrapError("list", bucket, "", err)
 	}
 	objects, commonPrefixes, next := merged.split()
-	return ObjectPage{Objects: convertAll(objects, convertObject), CommonPrefixes: commonPrefixes, IsTruncated: merged.isTruncated, NextStartAfter: next.key}, nil
+	return ObjectPage{
+		Objects:        convertAll(objects, convertObject),
+		CommonPrefixes: commonPrefixes,
+		IsTruncated:    merged.isTruncated,
+		NextStartAfter: next.key,
+	}, nil
 }
 
 // ListPages iterates over all pages of List. It stops after an error.
@@ -89,23 +105,41 @@ func (client *Client) ListPages(ctx context.Context, bucket string, options List
 // ListUploads returns one page of unfinished multipart uploads. If
 // startAfterUploadID is set, the later uploads of key options.StartAfter are
 // included.
-func (client *Client) ListUploads(ctx context.Context, bucket string, options ListOptions, startAfterUploadID string) (UploadPage, error) {
+func (client *Client) ListUploads(
+	ctx context.Context, bucket string, options ListOptions, startAfterUploadID string,
+) (UploadPage, error) {
 	uploadID, err := decodeIdentifier("upload ID", startAfterUploadID, ErrInvalidArgument)
 	if err = errors.Join(err, options.validate()); err != nil {
 		return UploadPage{}, wrapError("list uploads in", bucket, "", err)
 	}
 	merged, err := withBucket(ctx, client, bucket, func(resolved resolvedBucket) (listPage[*metadatapb.Upload], error) {
-		return mergeShards(ctx, resolved.shardCount, listPosition{key: options.StartAfter, uploadID: string(uploadID)}, options.getLimit(),
+		return mergeShards(
+			ctx,
+			resolved.shardCount,
+			listPosition{key: options.StartAfter, uploadID: string(uploadID)},
+			options.getLimit(),
 			func(ctx context.Context, shard ids.ShardID, after listPosition, limit int) (listPage[*metadatapb.Upload], error) {
-				response, err := callShard(ctx, client, shard, metadatapb.MetadataClient.ListUploads, &metadatapb.ListUploadsRequest{
-					BucketId: resolved.id, Shard: uint32(shard), Prefix: options.Prefix, Delimiter: options.Delimiter,
-					StartAfter: after.key, StartAfterUploadId: []byte(after.uploadID), Limit: uint32(limit),
-				})
+				response, err := callShard(
+					ctx,
+					client,
+					shard,
+					metadatapb.MetadataClient.ListUploads,
+					&metadatapb.ListUploadsRequest{
+						BucketId:           resolved.id,
+						Shard:              uint32(shard),
+						Prefix:             options.Prefix,
+						Delimiter:          options.Delimiter,
+						StartAfter:         after.key,
+						StartAfterUploadId: []byte(after.uploadID),
+						Limit:              uint32(limit),
+					},
+				)
 				return newListPage(response.GetUploads(), response.GetCommonPrefixes(), response.GetIsTruncated(),
 					func(upload *metadatapb.Upload) listPosition {
 						return listPosition{key: upload.GetKey(), uploadID: string(upload.GetUploadId())}
 					}), err
-			})
+			},
+		)
 	})
 	if err != nil {
 		return UploadPage{}, wrapError("list uploads in", bucket, "", err)

@@ -39,7 +39,9 @@ type listPage[Item any] struct {
 	isTruncated bool
 }
 
-func newListPage[Item any](items []Item, commonPrefixes []string, isTruncated bool, getPosition func(Item) listPosition) listPage[Item] {
+func newListPage[Item any](
+	items []Item, commonPrefixes []string, isTruncated bool, getPosition func(Item) listPosition,
+) listPage[Item] {
 	entries := make([]listEntry[Item], 0, len(items)+len(commonPrefixes))
 	for _, item := range items {
 		entries = append(entries, listEntry[Item]{position: getPosition(item), item: item})
@@ -72,7 +74,9 @@ type shardLister[Item any] func(ctx context.Context, shard ids.ShardID, after li
 // are hashed to shards, so it first asks each for its expected share plus three
 // standard deviations. A shard needs a second call mainly for common prefixes,
 // which can occur in every shard.
-func mergeShards[Item any](ctx context.Context, shardCount int, start listPosition, limit int, listShard shardLister[Item]) (listPage[Item], error) {
+func mergeShards[Item any](
+	ctx context.Context, shardCount int, start listPosition, limit int, listShard shardLister[Item],
+) (listPage[Item], error) {
 	expectedCount := float64(limit) / float64(shardCount)
 	shardLimit := int(expectedCount+3*math.Sqrt(expectedCount)) + 1
 	unmerged := make([]listPage[Item], shardCount)
@@ -106,7 +110,9 @@ func mergeShards[Item any](ctx context.Context, shardCount int, start listPositi
 
 func (page listPage[Item]) needsRefill() bool { return page.isTruncated && len(page.entries) == 0 }
 
-func refillShards[Item any](ctx context.Context, pages []listPage[Item], after listPosition, limit int, listShard shardLister[Item]) error {
+func refillShards[Item any](
+	ctx context.Context, pages []listPage[Item], after listPosition, limit int, listShard shardLister[Item],
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentShardCalls)
 	for shard := range pages {

@@ -45,7 +45,8 @@ func listAllPages(t *testing.T, keys []string, shardCount, limit int) (names []s
 	for after := (listPosition{}); ; {
 		page := requireValue(mergeShards(t.Context(), shardCount, after, limit, listShard))
 		pageNames, _, next := page.split()
-		if len(pageNames) > limit || (page.isTruncated && len(pageNames) < limit) || (len(pageNames) == 0 && len(names) > 0) {
+		if len(pageNames) > limit || (page.isTruncated && len(pageNames) < limit) ||
+			(len(pageNames) == 0 && len(names) > 0) {
 			t.Fatalf("page has %d entries and isTruncated %t, with limit %d", len(pageNames), page.isTruncated, limit)
 		}
 		if names, after = append(names, pageNames...), next; !page.isTruncated {

@@ -13,19 +13,27 @@ import (
 
 // CreateUpload starts a multipart upload and returns its ID. checksum has the
 // algorithm and type that the parts will use, or is zero.
-func (client *Client) CreateUpload(ctx context.Context, bucket, key string, attributes Attributes, checksum Checksum) (uploadID string, err error) {
+func (client *Client) CreateUpload(
+	ctx context.Context, bucket, key string, attributes Attributes, checksum Checksum,
+) (uploadID string, err error) {
 	if err := attributes.validate(); err != nil {
 		return "", wrapError("create upload of", bucket, key, err)
 	}
-	response, err := withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.CreateUploadResponse, error) {
-		return commitWrite(ctx, client, write, metadatapb.MetadataClient.CreateUpload,
-			func(applyDeadline int64) *metadatapb.CreateUploadRequest {
-				return &metadatapb.CreateUploadRequest{
-					BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
-					Attributes: attributes.toProto(), Checksum: checksum.toProto(),
-				}
-			})
-	})
+	response, err := withTicket(
+		ctx,
+		client,
+		bucket,
+		key,
+		func(write pendingWrite) (*metadatapb.CreateUploadResponse, error) {
+			return commitWrite(ctx, client, write, metadatapb.MetadataClient.CreateUpload,
+				func(applyDeadline int64) *metadatapb.CreateUploadRequest {
+					return &metadatapb.CreateUploadRequest{
+						BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
+						Attributes: attributes.toProto(), Checksum: checksum.toProto(),
+					}
+				})
+		},
+	)
 	return hex.EncodeToString(response.GetUploadId()), wrapError("create upload of", bucket, key, err)
 }
 
@@ -40,7 +48,9 @@ type PartOptions struct {
 
 // PutPart stores a part, replacing an earlier one with the same number. body and
 // size are as in Put.
-func (client *Client) PutPart(ctx context.Context, bucket, key, uploadID string, partNumber int, body io.Reader, size int64, options PartOptions) (Part, error) {
+func (client *Client) PutPart(
+	ctx context.Context, bucket, key, uploadID string, partNumber int, body io.Reader, size int64, options PartOptions,
+) (Part, error) {
 	decodedID, err := decodeUploadID(uploadID)
 	if err = errors.Join(err, validatePartNumber(partNumber, 1)); err != nil {
 		return Part{}, wrapError("put part of", bucket, key, err)
@@ -79,7 +89,9 @@ type PartPage struct {
 
 // ListParts returns up to limit parts with a number above startAfterNumber. A
 // limit of 0 means MaxListLimit.
-func (client *Client) ListParts(ctx context.Context, bucket, key, uploadID string, startAfterNumber, limit int) (PartPage, error) {
+func (client *Client) ListParts(
+	ctx context.Context, bucket, key, uploadID string, startAfterNumber, limit int,
+) (PartPage, error) {
 	decodedID, err := decodeUploadID(uploadID)
 	if err != nil {
 		return PartPage{}, wrapError("list parts of", bucket, key, err)
@@ -88,11 +100,15 @@ func (client *Client) ListParts(ctx context.Context, bucket, key, uploadID strin
 }
 
 // ListObjectParts is ListParts for the parts of the current object.
-func (client *Client) ListObjectParts(ctx context.Context, bucket, key string, startAfterNumber, limit int) (PartPage, error) {
+func (client *Client) ListObjectParts(
+	ctx context.Context, bucket, key string, startAfterNumber, limit int,
+) (PartPage, error) {
 	return client.listParts(ctx, bucket, key, nil, startAfterNumber, limit)
 }
 
-func (client *Client) listParts(ctx context.Context, bucket, key string, uploadID []byte, startAfterNumber, limit int) (PartPage, error) {
+func (client *Client) listParts(
+	ctx context.Context, bucket, key string, uploadID []byte, startAfterNumber, limit int,
+) (PartPage, error) {
 	options := ListOptions{Limit: limit}
 	if err := options.validate(); err != nil {
 		return PartPage{}, wrapError("list parts of", bucket, key, err)
@@ -106,7 +122,11 @@ func (client *Client) listParts(ctx context.Context, bucket, key string, uploadI
 			Limit:            uint32(options.getLimit()),
 		})
 	})
-	page := PartPage{Upload: convertUpload(response.GetUpload()), Parts: convertAll(response.GetParts(), convertPart), IsTruncated: response.GetIsTruncated()}
+	page := PartPage{
+		Upload:      convertUpload(response.GetUpload()),
+		Parts:       convertAll(response.GetParts(), convertPart),
+		IsTruncated: response.GetIsTruncated(),
+	}
 	return page, wrapError("list parts of", bucket, key, err)
 }
 
@@ -128,27 +148,37 @@ type CompleteOptions struct {
 }
 
 // CompleteUpload atomically makes parts, in ascending order, the object's content.
-func (client *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []CompletedPart, options CompleteOptions) (Object, error) {
+func (client *Client) CompleteUpload(
+	ctx context.Context, bucket, key, uploadID string, parts []CompletedPart, options CompleteOptions,
+) (Object, error) {
 	request, err := newCompleteRequest(key, uploadID, parts, options)
 	if err != nil {
 		return Object{}, wrapError("complete upload of", bucket, key, err)
 	}
-	response, err := withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.CompleteUploadResponse, error) {
-		return commitWrite(ctx, client, write, metadatapb.MetadataClient.CompleteUpload,
-			func(applyDeadline int64) *metadatapb.CompleteUploadRequest {
-				request.BucketId = write.bucketID
-				request.Ticket = write.ticket
-				request.ApplyDeadline = applyDeadline
-				return request
-			})
-	})
+	response, err := withTicket(
+		ctx,
+		client,
+		bucket,
+		key,
+		func(write pendingWrite) (*metadatapb.CompleteUploadResponse, error) {
+			return commitWrite(ctx, client, write, metadatapb.MetadataClient.CompleteUpload,
+				func(applyDeadline int64) *metadatapb.CompleteUploadRequest {
+					request.BucketId = write.bucketID
+					request.Ticket = write.ticket
+					request.ApplyDeadline = applyDeadline
+					return request
+				})
+		},
+	)
 	if err != nil {
 		return Object{}, wrapError("complete upload of", bucket, key, err)
 	}
 	return convertObject(response.GetObject()), nil
 }
 
-func newCompleteRequest(key, uploadID string, parts []CompletedPart, options CompleteOptions) (request *metadatapb.CompleteUploadRequest, err error) {
+func newCompleteRequest(
+	key, uploadID string, parts []CompletedPart, options CompleteOptions,
+) (request *metadatapb.CompleteUploadRequest, err error) {
 	request = &metadatapb.CompleteUploadRequest{Key: key, Checksum: options.Checksum.toProto()}
 	if request.UploadId, err = decodeUploadID(uploadID); err != nil {
 		return nil, err
@@ -164,7 +194,10 @@ func newCompleteRequest(key, uploadID string, parts []CompletedPart, options Com
 		if err != nil {
 			return nil, err
 		}
-		request.Parts = append(request.Parts, &metadatapb.CompletedPart{Number: uint32(part.Number), Etag: part.ETag, ChecksumValue: part.ChecksumValue})
+		request.Parts = append(
+			request.Parts,
+			&metadatapb.CompletedPart{Number: uint32(part.Number), Etag: part.ETag, ChecksumValue: part.ChecksumValue},
+		)
 	}
 	return request, nil
 }
@@ -173,15 +206,21 @@ func newCompleteRequest(key, uploadID string, parts []CompletedPart, options Com
 func (client *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
 	decodedID, err := decodeUploadID(uploadID)
 	if err == nil {
-		_, err = withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.AbortUploadResponse, error) {
-			return commitWrite(ctx, client, write, metadatapb.MetadataClient.AbortUpload,
-				func(applyDeadline int64) *metadatapb.AbortUploadRequest {
-					return &metadatapb.AbortUploadRequest{
-						BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
-						UploadId: decodedID,
-					}
-				})
-		})
+		_, err = withTicket(
+			ctx,
+			client,
+			bucket,
+			key,
+			func(write pendingWrite) (*metadatapb.AbortUploadResponse, error) {
+				return commitWrite(ctx, client, write, metadatapb.MetadataClient.AbortUpload,
+					func(applyDeadline int64) *metadatapb.AbortUploadRequest {
+						return &metadatapb.AbortUploadRequest{
+							BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
+							UploadId: decodedID,
+						}
+					})
+			},
+		)
 	}
 	return wrapError("abort upload of", bucket, key, err)
 }
@@ -195,7 +234,8 @@ func decodeUploadID(uploadID string) ([]byte, error) {
 
 func validatePartNumber(partNumber, minimum int) error {
 	if partNumber < minimum || partNumber > objectlimit.MaxPartCount {
-		return fmt.Errorf("part number is %d, expected 1 to %d: %w", partNumber, objectlimit.MaxPartCount, ErrInvalidArgument)
+		return fmt.Errorf("part number is %d, expected 1 to %d: %w",
+			partNumber, objectlimit.MaxPartCount, ErrInvalidArgument)
 	}
 	return nil
 }

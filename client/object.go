@@ -54,16 +54,28 @@ func (client *Client) Update(ctx context.Context, bucket, key string, options Up
 	if err = errors.Join(err, options.Attributes.validate()); err != nil {
 		return Object{}, wrapError("update", bucket, key, err)
 	}
-	response, err := withTicket(ctx, client, bucket, key, func(write pendingWrite) (*metadatapb.UpdateObjectResponse, error) {
-		return commitWrite(ctx, client, write, metadatapb.MetadataClient.UpdateObject,
-			func(applyDeadline int64) *metadatapb.UpdateObjectRequest {
-				return &metadatapb.UpdateObjectRequest{
-					BucketId: write.bucketID, Key: key, Ticket: write.ticket, ApplyDeadline: applyDeadline,
-					Attributes: options.Attributes.toProto(), Checksum: options.Checksum.toProto(),
-					ReplaceMetadata: options.ReplaceMetadata, ReplaceTags: options.ReplaceTags, Conditions: conditions,
-				}
-			})
-	})
+	response, err := withTicket(
+		ctx,
+		client,
+		bucket,
+		key,
+		func(write pendingWrite) (*metadatapb.UpdateObjectResponse, error) {
+			return commitWrite(ctx, client, write, metadatapb.MetadataClient.UpdateObject,
+				func(applyDeadline int64) *metadatapb.UpdateObjectRequest {
+					return &metadatapb.UpdateObjectRequest{
+						BucketId:        write.bucketID,
+						Key:             key,
+						Ticket:          write.ticket,
+						ApplyDeadline:   applyDeadline,
+						Attributes:      options.Attributes.toProto(),
+						Checksum:        options.Checksum.toProto(),
+						ReplaceMetadata: options.ReplaceMetadata,
+						ReplaceTags:     options.ReplaceTags,
+						Conditions:      conditions,
+					}
+				})
+		},
+	)
 	if err != nil {
 		return Object{}, wrapError("update", bucket, key, err)
 	}
@@ -127,7 +139,9 @@ func (client *Client) DeleteMany(ctx context.Context, bucket string, deletions [
 }
 
 // deleteByShard deletes the objects at indexes and stores their results.
-func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, indexes []int, results []error) {
+func (client *Client) deleteByShard(
+	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, indexes []int, results []error,
+) {
 	indexesByShard := make(map[ids.ShardID][]int)
 	for _, index := range indexes {
 		shard := bucket.locate(objects[index].GetKey()).shard
@@ -138,9 +152,13 @@ func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, 
 	for _, shardIndexes := range indexesByShard {
 		for batch := range slices.Chunk(shardIndexes, objectlimit.MaxDeleteKeys) {
 			group.Go(func() error {
-				outcomes, err := client.deleteBatch(ctx, bucket, convertAll(batch, func(index int) *metadatapb.ObjectToDelete {
-					return objects[index]
-				}))
+				outcomes, err := client.deleteBatch(
+					ctx,
+					bucket,
+					convertAll(batch, func(index int) *metadatapb.ObjectToDelete {
+						return objects[index]
+					}),
+				)
 				for batchIndex, index := range batch {
 					results[index] = err
 					if err == nil {
@@ -155,7 +173,9 @@ func (client *Client) deleteByShard(ctx context.Context, bucket resolvedBucket, 
 }
 
 // deleteBatch deletes objects of one shard.
-func (client *Client) deleteBatch(ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete) ([]metadatapb.DeleteOutcome, error) {
+func (client *Client) deleteBatch(
+	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete,
+) ([]metadatapb.DeleteOutcome, error) {
 	keys := convertAll(objects, (*metadatapb.ObjectToDelete).GetKey)
 	write, err := client.beginWrite(ctx, bucket.locate(keys[0]), keys...)
 	if err != nil {

@@ -9,7 +9,9 @@ import (
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-func (cluster *fakeCluster) DeleteObjects(_ context.Context, request *pb.DeleteObjectsRequest) (*pb.DeleteObjectsResponse, error) {
+func (cluster *fakeCluster) DeleteObjects(
+	_ context.Context, request *pb.DeleteObjectsRequest,
+) (*pb.DeleteObjectsResponse, error) {
 	response := &pb.DeleteObjectsResponse{}
 	for _, object := range request.Objects {
 		delete(cluster.objects, object.Key)
@@ -38,7 +40,8 @@ func TestRetriedDeleteDoesNotApplyToRecreatedBucket(t *testing.T) {
 		err := client.Delete(newTestContext(t), testBucket, "key", Conditions{})
 		cluster.runLocked(func() {
 			if _, isPresent := cluster.objects["key"]; !isPresent || !errors.Is(err, ErrUnavailable) {
-				t.Errorf("after %q, Delete returned %v and the new object's presence is %t, expected %v and true", refusal, err, isPresent, ErrUnavailable)
+				t.Errorf("after %q, Delete returned %v and the new object's presence is %t, expected %v and true",
+					refusal, err, isPresent, ErrUnavailable)
 			}
 		})
 		// A call that starts with an outdated cached ID still reaches the new bucket.

@@ -39,7 +39,9 @@ type PutResult struct {
 // If it returns nil, every segment is durably committed with at least 35 pieces.
 // A read error, which is returned wrapped, and ErrBodySize commit nothing. body
 // is read only on the calling goroutine.
-func (client *Client) Put(ctx context.Context, bucket, key string, body io.Reader, size int64, options PutOptions) (PutResult, error) {
+func (client *Client) Put(
+	ctx context.Context, bucket, key string, body io.Reader, size int64, options PutOptions,
+) (PutResult, error) {
 	var conditions *metadatapb.Conditions
 	var response *metadatapb.CommitObjectResponse
 	pieceCount, err := client.uploadContent(ctx, uploadRequest{

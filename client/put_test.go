@@ -42,7 +42,9 @@ func makeContent(size int) []byte {
 
 func putContent(t testing.TB, client *Client, key string, content []byte) PutResult {
 	t.Helper()
-	result, err := client.Put(newTestContext(t), testBucket, key, bytes.NewReader(content), int64(len(content)), PutOptions{})
+	result, err := client.Put(
+		newTestContext(t), testBucket, key, bytes.NewReader(content), int64(len(content)), PutOptions{},
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,7 +72,8 @@ func requireContent(t testing.TB, client *Client, key string, expected []byte) {
 	t.Helper()
 	actual, err := readContent(newTestContext(t), client, key, GetOptions{})
 	if err != nil || !bytes.Equal(actual, expected) {
-		t.Fatalf("read of %q returned %d bytes and %v, expected the %d stored bytes", key, len(actual), err, len(expected))
+		t.Fatalf("read of %q returned %d bytes and %v, expected the %d stored bytes",
+			key, len(actual), err, len(expected))
 	}
 }
 
@@ -94,10 +97,18 @@ func TestPutStoresEverySize(t *testing.T) {
 	for _, size := range []int{0, 1, 29 << 10, readBufferSize, 300_000, 300_001, 900_000, 1_000_000} {
 		for _, declaredSize := range []int64{int64(size), UnknownSize} {
 			content := makeContent(size)
-			result, err := client.Put(newTestContext(t), testBucket, "key", iotest.HalfReader(bytes.NewReader(content)), declaredSize, PutOptions{
-				Finalize: func(options *PutOptions) error { options.ETag = "final"; return nil },
-			})
-			if err != nil || result.Size != int64(size) || result.ETag != "final" || (size > 0 && result.PieceCount < 60) {
+			result, err := client.Put(
+				newTestContext(t),
+				testBucket,
+				"key",
+				iotest.HalfReader(bytes.NewReader(content)),
+				declaredSize,
+				PutOptions{
+					Finalize: func(options *PutOptions) error { options.ETag = "final"; return nil },
+				},
+			)
+			if err != nil || result.Size != int64(size) || result.ETag != "final" ||
+				(size > 0 && result.PieceCount < 60) {
 				t.Fatalf("Put of %d bytes, declared as %d, returned %+v and %v", size, declaredSize, result, err)
 			}
 			requireContent(t, client, "key", content)
@@ -197,7 +208,8 @@ func TestLateReceiptsAreAdded(t *testing.T) {
 	cluster.runLocked(func() {
 		count := len(cluster.objects["key"].segments[0].Receipts.Aliases)
 		if countAtCommit > 70 || count != ids.TotalPieces {
-			t.Errorf("segment had %d pieces and has %d, expected at most 70 and then %d", countAtCommit, count, ids.TotalPieces)
+			t.Errorf("segment had %d pieces and has %d, expected at most 70 and then %d",
+				countAtCommit, count, ids.TotalPieces)
 		}
 	})
 }

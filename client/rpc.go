@@ -27,7 +27,9 @@ type location struct {
 }
 
 func (client *Client) newCallContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(metadata.NewOutgoingContext(ctx, client.credentials), client.shared.options.MetadataTimeout)
+	return context.WithTimeout(
+		metadata.NewOutgoingContext(ctx, client.credentials), client.shared.options.MetadataTimeout,
+	)
 }
 
 func callShard[Request, Response any](ctx context.Context, client *Client, shard ids.ShardID,
@@ -55,14 +57,22 @@ func callControl[Request, Response any](ctx context.Context, client *Client,
 func (client *Client) resolveNodes(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error) {
 	ctx, cancel := client.newCallContext(ctx)
 	defer cancel()
-	response, err := router.CallAny(ctx, client.shared.router, func(ctx context.Context, connection grpc.ClientConnInterface) (*metadatapb.ResolveNodesResponse, error) {
-		return metadatapb.NewMetadataClient(connection).ResolveNodes(ctx, &metadatapb.ResolveNodesRequest{Aliases: aliases})
-	})
+	response, err := router.CallAny(
+		ctx,
+		client.shared.router,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*metadatapb.ResolveNodesResponse, error) {
+			return metadatapb.NewMetadataClient(connection).ResolveNodes(
+				ctx, &metadatapb.ResolveNodesRequest{Aliases: aliases},
+			)
+		},
+	)
 	return response.GetNodes(), err
 }
 
 // withKey is withBucket for an operation on one key.
-func withKey[Result any](ctx context.Context, client *Client, bucket, key string, operation func(location) (Result, error)) (Result, error) {
+func withKey[Result any](
+	ctx context.Context, client *Client, bucket, key string, operation func(location) (Result, error),
+) (Result, error) {
 	if err := validateKey(key); err != nil {
 		var zero Result
 		return zero, err

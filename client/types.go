@@ -76,7 +76,11 @@ type Conditions struct {
 }
 
 func (attributes Attributes) toProto() *metadatapb.Attributes {
-	return &metadatapb.Attributes{ContentHeaders: attributes.ContentHeaders, UserMetadata: attributes.UserMetadata, Tags: attributes.Tags}
+	return &metadatapb.Attributes{
+		ContentHeaders: attributes.ContentHeaders,
+		UserMetadata:   attributes.UserMetadata,
+		Tags:           attributes.Tags,
+	}
 }
 
 func (checksum Checksum) toProto() *metadatapb.Checksum {
@@ -88,7 +92,11 @@ func (checksum Checksum) toProto() *metadatapb.Checksum {
 
 func (conditions Conditions) toProto() (*metadatapb.Conditions, error) {
 	version, err := decodeIdentifier("version", conditions.IfVersion, ErrInvalidArgument)
-	return &metadatapb.Conditions{IfMatch: conditions.IfMatch, IfNoneMatch: conditions.IfNoneMatch, IfVersion: version}, err
+	return &metadatapb.Conditions{
+		IfMatch:     conditions.IfMatch,
+		IfNoneMatch: conditions.IfNoneMatch,
+		IfVersion:   version,
+	}, err
 }
 
 // identifierSize is the size of a version, an upload ID, a stream ID and a request ID in bytes.
@@ -109,7 +117,11 @@ func decodeIdentifier(name, text string, cause error) ([]byte, error) {
 func convertTime(unixNanoseconds int64) time.Time { return time.Unix(0, unixNanoseconds).UTC() }
 
 func convertAttributes(message *metadatapb.Attributes) Attributes {
-	return Attributes{ContentHeaders: message.GetContentHeaders(), UserMetadata: message.GetUserMetadata(), Tags: message.GetTags()}
+	return Attributes{
+		ContentHeaders: message.GetContentHeaders(),
+		UserMetadata:   message.GetUserMetadata(),
+		Tags:           message.GetTags(),
+	}
 }
 
 func convertChecksum(message *metadatapb.Checksum) Checksum {

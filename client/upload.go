@@ -67,11 +67,7 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 	}
 	// An invalid key or an unknown bucket is refused before the body is read.
 	if _, err := withKey(
-		ctx,
-		client,
-		request.bucket,
-		request.key,
-		func(target location) (location, error) { return target, nil },
+		ctx, client, request.bucket, request.key, func(target location) (location, error) { return target, nil },
 	); err != nil {
 		return 0, err
 	}
@@ -133,12 +129,8 @@ func (upload *upload) write(data []byte, isEnd bool) error {
 	case declaredSize != UnknownSize && (totalSize > declaredSize || (isEnd && totalSize < declaredSize)):
 		return fmt.Errorf("read %d bytes, expected %d: %w", totalSize, declaredSize, ErrBodySize)
 	case totalSize > upload.request.maxSize:
-		return fmt.Errorf(
-			"read %d bytes, expected at most %d: %w",
-			totalSize,
-			upload.request.maxSize,
-			ErrObjectTooLarge,
-		)
+		return fmt.Errorf("read %d bytes, expected at most %d: %w",
+			totalSize, upload.request.maxSize, ErrObjectTooLarge)
 	case isEnd:
 		declaredSize = totalSize
 	}

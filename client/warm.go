@@ -50,10 +50,17 @@ func (client *Client) listRingNodes(ctx context.Context) ([]piecerpc.Node, error
 	shared := client.shared
 	ctx, cancel := context.WithTimeout(ctx, shared.options.MetadataTimeout)
 	defer cancel()
-	request := &metadatapb.ListRingNodesRequest{Count: uint32(shared.pool.GetMaxRetained()), SubsetSeed: shared.subsetSeed}
-	response, err := router.CallAny(ctx, shared.router, func(ctx context.Context, connection grpc.ClientConnInterface) (*metadatapb.ListRingNodesResponse, error) {
-		return metadatapb.NewUploadRingClient(connection).ListRingNodes(ctx, request)
-	})
+	request := &metadatapb.ListRingNodesRequest{
+		Count:      uint32(shared.pool.GetMaxRetained()),
+		SubsetSeed: shared.subsetSeed,
+	}
+	response, err := router.CallAny(
+		ctx,
+		shared.router,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*metadatapb.ListRingNodesResponse, error) {
+			return metadatapb.NewUploadRingClient(connection).ListRingNodes(ctx, request)
+		},
+	)
 	if err != nil {
 		return nil, err
 	}

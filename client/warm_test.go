@@ -9,7 +9,9 @@ import (
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-func (cluster *fakeCluster) ListRingNodes(ctx context.Context, request *pb.ListRingNodesRequest) (*pb.ListRingNodesResponse, error) {
+func (cluster *fakeCluster) ListRingNodes(
+	ctx context.Context, request *pb.ListRingNodesRequest,
+) (*pb.ListRingNodesResponse, error) {
 	cluster.onListRing()
 	aliases := make([]uint32, min(int(request.Count), len(cluster.nodes)))
 	for index := range aliases {
@@ -34,7 +36,8 @@ func TestUploadsUseTheWholeRingOnlyOnceItIsDialed(t *testing.T) {
 	defer cancel()
 	warmer.Go(func() { client.KeepConnectionsWarm(ctx, recordLimit) })
 	if coldLimit, warmLimit := <-limits, <-limits; coldLimit != 1 || warmLimit != maxConnections {
-		t.Errorf("uploads may use %d nodes before the dials and %d after, expected 1 and %d", coldLimit, warmLimit, maxConnections)
+		t.Errorf("uploads may use %d nodes before the dials and %d after, expected 1 and %d",
+			coldLimit, warmLimit, maxConnections)
 	}
 	if actual, expected := client.GetConnectionCount(), client.shared.pool.GetMaxRetained(); actual != expected {
 		t.Errorf("the client has %d connections, expected %d", actual, expected)

@@ -24,7 +24,11 @@ func listConfigFlags(config *storagenode.Config) []configFlag {
 		{"token", "join token from the network's operator; - reads it from standard input", &config.JoinToken},
 		{"address", "HOST:PORT at which clients reach this node", &config.Address},
 		{"allocation", "disk space that the node may use, such as 1TB or 500GiB", &config.Allocation},
-		{"listen-address", "local HOST:PORT (default: the port of --address on every interface)", &config.ListenAddress},
+		{
+			"listen-address",
+			"local HOST:PORT (default: the port of --address on every interface)",
+			&config.ListenAddress,
+		},
 		{"status-address", "loopback HOST:PORT of the status page (default: no page)", &config.StatusAddress},
 		{"send-limit", "bytes a second that the node may send, such as 5MB (default: 0, no limit)", &config.SendLimit},
 		{"payout-address", "where the network's operator sends the pay, such as an IBAN", &config.PayoutAddress},
@@ -63,19 +67,28 @@ func warnOfSmallAllocation(command *cobra.Command, config storagenode.Config) {
 }
 
 func newInitCommand() *cobra.Command {
-	command := newNodeCommand("init", "Create the identity and the configuration of a new node", func(command *cobra.Command, dataDirectory string) error {
-		var config storagenode.Config
-		if _, err := applyConfigFlags(command, &config); err != nil {
+	command := newNodeCommand(
+		"init",
+		"Create the identity and the configuration of a new node",
+		func(command *cobra.Command, dataDirectory string) error {
+			var config storagenode.Config
+			if _, err := applyConfigFlags(command, &config); err != nil {
+				return err
+			}
+			id, err := storagenode.Init(dataDirectory, config)
+			if err != nil {
+				return err
+			}
+			warnOfSmallAllocation(command, config)
+			_, err = fmt.Fprintf(
+				command.OutOrStdout(),
+				"Created node %s\nStart it with: nimbara-node run --data-dir %q\n",
+				id,
+				dataDirectory,
+			)
 			return err
-		}
-		id, err := storagenode.Init(dataDirectory, config)
-		if err != nil {
-			return err
-		}
-		warnOfSmallAllocation(command, config)
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Created node %s\nStart it with: nimbara-node run --data-dir %q\n", id, dataDirectory)
-		return err
-	})
+		},
+	)
 	command.Use += " --token TOKEN --address HOST:PORT --allocation SIZE"
 	addConfigFlags(command)
 	for _, name := range []string{"token", "address", "allocation"} {
@@ -85,25 +98,29 @@ func newInitCommand() *cobra.Command {
 }
 
 func newConfigureCommand() *cobra.Command {
-	command := newNodeCommand("configure", "Change the address, the allocation or another setting", func(command *cobra.Command, dataDirectory string) error {
-		config, err := storagenode.LoadConfig(dataDirectory)
-		if err != nil {
+	command := newNodeCommand(
+		"configure",
+		"Change the address, the allocation or another setting",
+		func(command *cobra.Command, dataDirectory string) error {
+			config, err := storagenode.LoadConfig(dataDirectory)
+			if err != nil {
+				return err
+			}
+			flagCount, err := applyConfigFlags(command, &config)
+			if err != nil {
+				return err
+			}
+			if flagCount == 0 {
+				return errors.New("no setting given, expected a flag such as --address or --allocation")
+			}
+			if err := storagenode.SaveConfig(dataDirectory, config); err != nil {
+				return err
+			}
+			warnOfSmallAllocation(command, config)
+			_, err = fmt.Fprintln(command.OutOrStdout(), "Saved. The change takes effect when the node next starts.")
 			return err
-		}
-		flagCount, err := applyConfigFlags(command, &config)
-		if err != nil {
-			return err
-		}
-		if flagCount == 0 {
-			return errors.New("no setting given, expected a flag such as --address or --allocation")
-		}
-		if err := storagenode.SaveConfig(dataDirectory, config); err != nil {
-			return err
-		}
-		warnOfSmallAllocation(command, config)
-		_, err = fmt.Fprintln(command.OutOrStdout(), "Saved. The change takes effect when the node next starts.")
-		return err
-	})
+		},
+	)
 	addConfigFlags(command)
 	return command
 }

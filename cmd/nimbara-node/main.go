@@ -36,43 +36,64 @@ func newNodeCommand(name, summary string, run func(command *cobra.Command, dataD
 			return run(command, dataDirectory)
 		},
 	}
-	command.Flags().StringVar(&dataDirectory, "data-dir", "", "directory of the node's identity, configuration and pieces")
+	command.Flags().StringVar(
+		&dataDirectory, "data-dir", "", "directory of the node's identity, configuration and pieces",
+	)
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagDirname("data-dir"))
 	return command
 }
 
 func newRunCommand() *cobra.Command {
-	return newNodeCommand("run", "Join the network and serve pieces until SIGINT or SIGTERM", func(command *cobra.Command, dataDirectory string) error {
-		return storagenode.Run(command.Context(), dataDirectory, storagenode.Options{Logger: cli.NewLogger(), Version: cli.GetVersion(), TuneRuntime: true})
-	})
+	return newNodeCommand(
+		"run",
+		"Join the network and serve pieces until SIGINT or SIGTERM",
+		func(command *cobra.Command, dataDirectory string) error {
+			return storagenode.Run(
+				command.Context(),
+				dataDirectory,
+				storagenode.Options{Logger: cli.NewLogger(), Version: cli.GetVersion(), TuneRuntime: true},
+			)
+		},
+	)
 }
 
 func newStatusCommand() *cobra.Command {
 	var asJSON bool
-	command := newNodeCommand("status", "Show space, earnings, audits and exit progress of a running or stopped node", func(command *cobra.Command, dataDirectory string) error {
-		status, err := storagenode.GetStatus(command.Context(), dataDirectory)
-		if err != nil {
+	command := newNodeCommand(
+		"status",
+		"Show space, earnings, audits and exit progress of a running or stopped node",
+		func(command *cobra.Command, dataDirectory string) error {
+			status, err := storagenode.GetStatus(command.Context(), dataDirectory)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return cli.WriteJSON(command.OutOrStdout(), status)
+			}
+			_, err = fmt.Fprint(command.OutOrStdout(), status)
 			return err
-		}
-		if asJSON {
-			return cli.WriteJSON(command.OutOrStdout(), status)
-		}
-		_, err = fmt.Fprint(command.OutOrStdout(), status)
-		return err
-	})
+		},
+	)
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON document")
 	return command
 }
 
 func newExitCommand() *cobra.Command {
-	command := newNodeCommand("exit", "Leave the network permanently, after every piece has a replacement (irrevocable)", func(command *cobra.Command, dataDirectory string) error {
-		if err := storagenode.RequestExit(command.Context(), dataDirectory); err != nil {
+	command := newNodeCommand(
+		"exit",
+		"Leave the network permanently, after every piece has a replacement (irrevocable)",
+		func(command *cobra.Command, dataDirectory string) error {
+			if err := storagenode.RequestExit(command.Context(), dataDirectory); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(
+				command.OutOrStdout(),
+				`Exit requested. Keep the node running until "nimbara-node status" shows the state "exited".`,
+			)
 			return err
-		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), `Exit requested. Keep the node running until "nimbara-node status" shows the state "exited".`)
-		return err
-	})
+		},
+	)
 	command.Long = `Leave the network permanently.
 
 The exit is irrevocable, and this command does not ask for confirmation. The node

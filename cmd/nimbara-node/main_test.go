@@ -32,13 +32,27 @@ func runCommand(t *testing.T, input string, arguments ...string) string {
 
 func getStatus(t *testing.T, dataDirectory string) (status storagenode.Status) {
 	t.Helper()
-	testcheck.RequireNoError(t, json.Unmarshal([]byte(runCommand(t, "", "status", "--json", "--data-dir", dataDirectory)), &status))
+	testcheck.RequireNoError(
+		t, json.Unmarshal([]byte(runCommand(t, "", "status", "--json", "--data-dir", dataDirectory)), &status),
+	)
 	return status
 }
 
 func TestOwnerCommands(t *testing.T) {
 	network, dataDirectory := nodetest.NewNetwork(t, 1), filepath.Join(t.TempDir(), "node")
-	runCommand(t, network.Token+"\n", "init", "--data-dir", dataDirectory, "--token", "-", "--address", "127.0.0.1:1", "--allocation", "1GB")
+	runCommand(
+		t,
+		network.Token+"\n",
+		"init",
+		"--data-dir",
+		dataDirectory,
+		"--token",
+		"-",
+		"--address",
+		"127.0.0.1:1",
+		"--allocation",
+		"1GB",
+	)
 	address := nodetest.FindFreeAddress(t)
 	runCommand(t, "", "configure", "--data-dir", dataDirectory, "--address", address)
 	node := network.LoadNode(t, dataDirectory)
@@ -46,7 +60,8 @@ func TestOwnerCommands(t *testing.T) {
 	node.WaitForKeys(t)
 	node.StorePieces(t, node.NewPut(t, 1000))
 	status := getStatus(t, dataDirectory)
-	if !status.Running || status.NodeID != node.ID || status.Address != address || status.AllocationBytes != 1e9 || status.State != "online" {
+	if !status.Running || status.NodeID != node.ID || status.Address != address || status.AllocationBytes != 1e9 ||
+		status.State != "online" {
 		t.Fatalf("status is %+v, expected a running online node with the configured values", status)
 	}
 
@@ -61,7 +76,11 @@ func TestOwnerCommands(t *testing.T) {
 			PaidPieceCount: 9,
 			Earnings:       &nodepb.Earnings{PeriodMicrounits: 1_250_000, Currency: "USD"},
 			FailedAudits:   []*nodepb.AuditRecord{{SegmentId: []byte{0xab}, PieceNumber: 3, Cause: "not found"}},
-			Exit:           &nodepb.ExitProgress{InitialPieceCount: 9, RemainingPieceCount: 4, Blocker: "no eligible node"},
+			Exit: &nodepb.ExitProgress{
+				InitialPieceCount:   9,
+				RemainingPieceCount: 4,
+				Blocker:             "no eligible node",
+			},
 		}
 	})
 	text := runCommand(t, "", "status", "--data-dir", dataDirectory)
@@ -73,7 +92,8 @@ func TestOwnerCommands(t *testing.T) {
 
 	stop()
 	network.Coordinators[0].Stop()
-	if status := getStatus(t, dataDirectory); status.Running || status.Space.PieceCount != 1 || status.NetworkError == "" {
+	if status := getStatus(t, dataDirectory); status.Running || status.Space.PieceCount != 1 ||
+		status.NetworkError == "" {
 		t.Fatalf("status is %+v, expected a stopped node with 1 piece and a network error", status)
 	}
 	for _, name := range []string{"identity.key", "node.toml", "session.json"} {

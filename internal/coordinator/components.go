@@ -103,7 +103,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers},
 		Fallback: auditFallback, Keys: keys, RecordTraffic: ledger.RecordTraffic, Router: peers, Logger: logger,
 	})
-	segmentChecker := checker.New(checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger})
+	segmentChecker := checker.New(
+		checker.Config{Groups: host, Fleet: state, Observers: []checker.Observer{auditShards}, Logger: logger},
+	)
 	with.machines.checker.Store(segmentChecker)
 	repairService := repair.NewService(repair.Config{
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, ReportLoss: suspects.ReportLoss,
@@ -158,7 +160,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 }
 
 // setNodeHooks connects the node service to the components that are created after it.
-func setNodeHooks(hooks *controlapi.NodeHooks, machines *stateMachines, auditService *audit.Service, exits *exit.Monitor) {
+func setNodeHooks(
+	hooks *controlapi.NodeHooks, machines *stateMachines, auditService *audit.Service, exits *exit.Monitor,
+) {
 	hooks.AllowsDisqualification = auditService.AllowsDisqualification
 	hooks.AnswersNoAudit = auditService.AnswersNoAudit
 	hooks.AuditBeforeExit = auditService.AuditBeforeExit

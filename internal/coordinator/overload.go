@@ -38,7 +38,9 @@ var refusableMethods = map[string]bool{
 // newGateInterceptor passes the customers' metadata requests through a gate. Raft,
 // heartbeats, repair and administration never wait there.
 func newGateInterceptor(permitCount int) grpc.UnaryServerInterceptor {
-	gate := overload.NewGate(overload.Limits{PermitCount: permitCount, BurstTimeout: burstTimeout, OverloadTimeout: overloadTimeout})
+	gate := overload.NewGate(
+		overload.Limits{PermitCount: permitCount, BurstTimeout: burstTimeout, OverloadTimeout: overloadTimeout},
+	)
 	prefix := "/" + metadatapb.Metadata_ServiceDesc.ServiceName + "/"
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if strings.HasPrefix(info.FullMethod, prefix) {

@@ -44,7 +44,9 @@ func TestFinishedRequestReleasesItsPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intercept, start := newGateInterceptor(1), time.Now()
 		for range 2 {
-			testcheck.RequireNoError(t, callInterceptor(t, intercept, metadatapb.Metadata_GetObject_FullMethodName, func() {}))
+			testcheck.RequireNoError(
+				t, callInterceptor(t, intercept, metadatapb.Metadata_GetObject_FullMethodName, func() {}),
+			)
 		}
 		if elapsed := time.Since(start); elapsed != 0 {
 			t.Errorf("the second request waited %s, expected 0", elapsed)
@@ -56,8 +58,12 @@ func TestRequestForAStalledShardCausesNoRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intercept := newGateInterceptor(1)
 		callWhileStalled := func() {
-			testcheck.RequireNoError(t, callInterceptor(t, intercept, metadatapb.Metadata_GetObject_FullMethodName, func() {}))
+			testcheck.RequireNoError(
+				t, callInterceptor(t, intercept, metadatapb.Metadata_GetObject_FullMethodName, func() {}),
+			)
 		}
-		testcheck.RequireNoError(t, callInterceptor(t, intercept, metadatapb.Metadata_CommitObject_FullMethodName, callWhileStalled))
+		testcheck.RequireNoError(
+			t, callInterceptor(t, intercept, metadatapb.Metadata_CommitObject_FullMethodName, callWhileStalled),
+		)
 	})
 }

@@ -56,7 +56,9 @@ type server struct {
 }
 
 func newServer(settings *config.Coordinator, access accessControl, incarnationFence *fence.Fence) (server, error) {
-	credentials, err := peerauth.NewServerCredentials(settings.AuthorityPEM, *settings.Certificate, callstream.SerialProtocol)
+	credentials, err := peerauth.NewServerCredentials(
+		settings.AuthorityPEM, *settings.Certificate, callstream.SerialProtocol,
+	)
 	if err != nil {
 		return server{}, err
 	}
@@ -110,7 +112,9 @@ func selectMethod(service grpc.ServiceDesc, name string) *grpc.ServiceDesc {
 	return &service
 }
 
-func interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func interceptUnary(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
 	start := time.Now()
 	response, err := handler(ctx, request)
 	err = convertError(err)
@@ -118,7 +122,9 @@ func interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo
 	return response, err
 }
 
-func interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+func interceptStream(
+	service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler,
+) error {
 	return convertError(handler(service, stream))
 }
 

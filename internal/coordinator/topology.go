@@ -18,11 +18,14 @@ type topologyService struct {
 	fence *fence.Fence
 }
 
-func (service topologyService) GetTopology(context.Context, *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
+func (service topologyService) GetTopology(
+	context.Context, *clusterpb.GetTopologyRequest,
+) (*clusterpb.GetTopologyResponse, error) {
 	topology := service.host.GetTopology()
 	response := &clusterpb.GetTopologyResponse{
-		Name:        topology.Name,
-		Current:     service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil && service.fence.CheckCurrent() == nil,
+		Name: topology.Name,
+		Current: service.host.GetGroup(ids.ControlGroup).CheckCurrent() == nil &&
+			service.fence.CheckCurrent() == nil,
 		Incarnation: uint64(service.state.GetIncarnation()),
 		Demoted:     topology.IsDemoted,
 	}

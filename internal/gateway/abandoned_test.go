@@ -30,7 +30,9 @@ func testAbandonedWritesAreDropped(t *testing.T, cluster *devtest.Cluster) {
 	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", nil))
 	content := []byte("later")
 	f.put(t, "source", []byte("stale"))
-	upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("a")})
+	upload, err := f.s3.CreateMultipartUpload(
+		t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("a")},
+	)
 	testcheck.RequireNoError(t, err)
 	uploadPath := "/a?uploadId=" + *upload.UploadId
 	f.checkStatus(t, f.newRequest(t, http.MethodPut, uploadPath+"&partNumber=1", []byte("part")), http.StatusOK)

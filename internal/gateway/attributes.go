@@ -19,7 +19,15 @@ const (
 	redirectHeader = "X-Amz-Website-Redirect-Location"
 )
 
-var contentHeaderNames = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Type", "Expires", redirectHeader}
+var contentHeaderNames = []string{
+	"Cache-Control",
+	"Content-Disposition",
+	"Content-Encoding",
+	"Content-Language",
+	"Content-Type",
+	"Expires",
+	redirectHeader,
+}
 
 // parseAttributes returns the content headers and tags of the request, with userMetadata.
 func (request *request) parseAttributes(userMetadata map[string]string) (client.Attributes, error) {
@@ -66,13 +74,20 @@ func (*clusterBackend) GetObjectTagging(ctx context.Context, bucket, key, versio
 	return object.Attributes.Tags, request.convertError(err)
 }
 
-func (*clusterBackend) PutObjectTagging(ctx context.Context, bucket, key, versionID string, tags map[string]string) error {
+func (*clusterBackend) PutObjectTagging(
+	ctx context.Context, bucket, key, versionID string, tags map[string]string,
+) error {
 	if err := checkVersionID(versionID); err != nil {
 		return err
 	}
 	request := getRequest(ctx)
 	name := newObjectName(&bucket, &key)
-	_, err := request.getClient().Update(request.ctx, name.bucket, name.key, client.UpdateOptions{Attributes: client.Attributes{Tags: tags}, ReplaceTags: true})
+	_, err := request.getClient().Update(
+		request.ctx,
+		name.bucket,
+		name.key,
+		client.UpdateOptions{Attributes: client.Attributes{Tags: tags}, ReplaceTags: true},
+	)
 	return request.convertError(err)
 }
 

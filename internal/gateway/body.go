@@ -57,7 +57,10 @@ type wireBody struct {
 
 func newWireBody(exchange *fasthttp.RequestCtx, stallTimeout time.Duration) *wireBody {
 	expectsContinue := restoreExpectation(&exchange.Request.Header)
-	body := &wireBody{stream: exchange.Request.BodyStream(), declaredSize: int64(exchange.Request.Header.ContentLength())}
+	body := &wireBody{
+		stream:       exchange.Request.BodyStream(),
+		declaredSize: int64(exchange.Request.Header.ContentLength()),
+	}
 	if body.stream == nil || (body.declaredSize <= 0 && body.declaredSize != chunkedContentLength) {
 		return &wireBody{err: io.EOF}
 	}

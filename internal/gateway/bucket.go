@@ -28,12 +28,17 @@ func newBackend() *clusterBackend {
 
 func (*clusterBackend) String() string { return "Nimbara" }
 
-func (*clusterBackend) ListBuckets(ctx context.Context, input s3response.ListBucketsInput) (s3response.ListAllMyBucketsResult, error) {
+func (*clusterBackend) ListBuckets(
+	ctx context.Context, input s3response.ListBucketsInput,
+) (s3response.ListAllMyBucketsResult, error) {
 	request := getRequest(ctx)
 	if err := request.admitAccount(); err != nil {
 		return s3response.ListAllMyBucketsResult{}, err
 	}
-	result := s3response.ListAllMyBucketsResult{Owner: s3response.CanonicalUser{ID: request.getOwnerID()}, Prefix: input.Prefix}
+	result := s3response.ListAllMyBucketsResult{
+		Owner:  s3response.CanonicalUser{ID: request.getOwnerID()},
+		Prefix: input.Prefix,
+	}
 	buckets, err := request.getClient().ListBuckets(request.ctx)
 	listed := &result.Buckets.Bucket
 	for _, bucket := range buckets {
@@ -88,8 +93,10 @@ func (cluster *clusterBackend) GetBucketAcl(ctx context.Context, input *s3.GetBu
 	}
 	owner := request.getOwnerID()
 	return json.Marshal(auth.ACL{
-		Owner:    owner,
-		Grantees: []auth.Grantee{{Permission: auth.PermissionFullControl, Access: owner, Type: types.TypeCanonicalUser}},
+		Owner: owner,
+		Grantees: []auth.Grantee{
+			{Permission: auth.PermissionFullControl, Access: owner, Type: types.TypeCanonicalUser},
+		},
 	})
 }
 

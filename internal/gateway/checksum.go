@@ -158,7 +158,9 @@ func combineChecksums(scheme client.Checksum, parts []client.Part) (client.Check
 	var err error
 	scheme.Value = parts[0].Checksum.Value
 	for index := 1; index < len(parts) && err == nil; index++ {
-		scheme.Value, err = utils.AddCRCChecksum(types.ChecksumAlgorithm(scheme.Algorithm), scheme.Value, parts[index].Checksum.Value, parts[index].Size)
+		scheme.Value, err = utils.AddCRCChecksum(
+			types.ChecksumAlgorithm(scheme.Algorithm), scheme.Value, parts[index].Checksum.Value, parts[index].Size,
+		)
 	}
 	return scheme, err
 }

@@ -24,10 +24,13 @@ func FuzzChunkFraming(f *testing.F) {
 		accepted, _ := io.ReadAll(newValidator())
 		acceptedBytewise, _ := io.ReadAll(iotest.OneByteReader(newValidator()))
 		if string(accepted) != string(acceptedBytewise) || !strings.HasPrefix(wire, string(accepted)) {
-			t.Errorf("accepted %q, and %q in single bytes, expected one prefix of the input", accepted, acceptedBytewise)
+			t.Errorf("accepted %q, and %q in single bytes, expected one prefix of the input",
+				accepted, acceptedBytewise)
 		}
 		if isSigned {
-			decoder, err := utils.NewSignedChunkReader(newValidator(), utils.AuthData{}, "", nil, time.Time{}, "", false, 1)
+			decoder, err := utils.NewSignedChunkReader(
+				newValidator(), utils.AuthData{}, "", nil, time.Time{}, "", false, 1,
+			)
 			testcheck.RequireNoError(t, err)
 			if _, err := io.ReadAll(decoder); err == nil {
 				t.Error("the body was decoded without a valid signature")

@@ -77,7 +77,9 @@ func TestGateway(t *testing.T) {
 	t.Run("AccountsAreIsolated", func(t *testing.T) { testStalledAccountLeavesCapacityForAnother(t, cluster) })
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
 	t.Run("UnreachableDataIsUnavailable", func(t *testing.T) {
-		testUnreachableDataIsUnavailable(t, newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", useSmallSegments)))
+		testUnreachableDataIsUnavailable(
+			t, newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", useSmallSegments)),
+		)
 	})
 }
 
@@ -107,7 +109,9 @@ func (f fixture) withNewBucket(t *testing.T) *fixture {
 }
 
 func (f *fixture) tryPut(t *testing.T, key string, content []byte) error {
-	_, err := f.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: bytes.NewReader(content)})
+	_, err := f.s3.PutObject(
+		t.Context(), &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: bytes.NewReader(content)},
+	)
 	return err
 }
 

@@ -16,7 +16,9 @@ import (
 	"github.com/nimbara/nimbara/client"
 )
 
-func (*clusterBackend) CompleteMultipartUpload(ctx context.Context, input *s3.CompleteMultipartUploadInput) (output s3response.CompleteMultipartUploadResult, versionID string, err error) {
+func (*clusterBackend) CompleteMultipartUpload(
+	ctx context.Context, input *s3.CompleteMultipartUploadInput,
+) (output s3response.CompleteMultipartUploadResult, versionID string, err error) {
 	request := getRequest(ctx)
 	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	parts, partError := convertCompletedParts(input.MultipartUpload.Parts)
@@ -49,7 +51,10 @@ func (*clusterBackend) CompleteMultipartUpload(ctx context.Context, input *s3.Co
 func convertCompletedParts(listed []types.CompletedPart) ([]client.CompletedPart, error) {
 	parts := make([]client.CompletedPart, len(listed))
 	for index := range listed {
-		part := client.CompletedPart{Number: int(aws.ToInt32(listed[index].PartNumber)), ETag: unquoteETag(aws.ToString(listed[index].ETag))}
+		part := client.CompletedPart{
+			Number: int(aws.ToInt32(listed[index].PartNumber)),
+			ETag:   unquoteETag(aws.ToString(listed[index].ETag)),
+		}
 		checksums := listChecksumFields(&listed[index])
 		switch {
 		case listed[index].PartNumber == nil || listed[index].ETag == nil:
@@ -71,7 +76,9 @@ func convertCompletedParts(listed []types.CompletedPart) ([]client.CompletedPart
 // computeObjectChecksum combines the checksums of the stored parts and compares
 // the result with declared. It sets each ChecksumValue in parts, so that the
 // completion fails if a part is replaced meanwhile.
-func (request *request) computeObjectChecksum(name uploadName, parts []client.CompletedPart, declared client.Checksum) (client.Checksum, error) {
+func (request *request) computeObjectChecksum(
+	name uploadName, parts []client.CompletedPart, declared client.Checksum,
+) (client.Checksum, error) {
 	upload, err := request.getUpload(name)
 	if err != nil {
 		return client.Checksum{}, err
@@ -109,7 +116,9 @@ func (request *request) findStoredParts(name uploadName, parts []client.Complete
 			return nil, err
 		}
 		if len(page.Parts) == 0 || page.Parts[0].Number != parts[len(stored)].Number {
-			return nil, s3err.GetInvalidPartErr(name.uploadID, int32(parts[len(stored)].Number), parts[len(stored)].ETag)
+			return nil, s3err.GetInvalidPartErr(
+				name.uploadID, int32(parts[len(stored)].Number), parts[len(stored)].ETag,
+			)
 		}
 		for _, part := range page.Parts {
 			if len(stored) < len(parts) && part.Number == parts[len(stored)].Number {

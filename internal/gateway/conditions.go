@@ -75,7 +75,8 @@ func (request *request) getWriteConditions() (client.Conditions, error) {
 	case conditions.IfNoneMatch != "" && conditions.IfNoneMatch != "*":
 		return conditions, s3err.GetNotImplementedErr("If-None-Match", s3err.NmpAdditionalMessageIfNoneMatch)
 	case conditions.IfNoneMatch != "" && conditions.IfMatch != "":
-		return conditions, s3err.GetNotImplementedErr("If-Match,If-None-Match", s3err.NmpAdditionalMessageMultipleCondHeaders)
+		return conditions, s3err.GetNotImplementedErr("If-Match,If-None-Match",
+			s3err.NmpAdditionalMessageMultipleCondHeaders)
 	case request.getHeader("If-Unmodified-Since") != "":
 		return conditions, newNotImplementedError("If-Unmodified-Since on a write")
 	}

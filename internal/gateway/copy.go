@@ -56,7 +56,9 @@ func (source copySource) checkConditions(object client.Object) error {
 }
 
 // readSource calls consume with the bytes of source.
-func (cluster *clusterBackend) readSource(request *request, source copySource, consume func(reader *client.Reader) error) error {
+func (cluster *clusterBackend) readSource(
+	request *request, source copySource, consume func(reader *client.Reader) error,
+) error {
 	options := client.GetOptions{Check: func(object client.Object) error {
 		offset, length, err := backend.ParseCopySourceRange(object.Size, source.rangeHeader)
 		if err == nil && min(length, object.Size-offset) > objectlimit.MaxPartSize {
@@ -84,11 +86,21 @@ func (cluster *clusterBackend) readSource(request *request, source copySource, c
 	return consume(reader)
 }
 
-func (cluster *clusterBackend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
+func (cluster *clusterBackend) CopyObject(
+	ctx context.Context, input s3response.CopyObjectInput,
+) (output s3response.CopyObjectOutput, err error) {
 	request := getRequest(ctx)
 	destination := newObjectName(input.Bucket, input.Key)
-	source, sourceError := request.parseCopySource(*input.CopySource, *input.ExpectedSourceBucketOwner,
-		readConditions{input.CopySourceIfMatch, input.CopySourceIfNoneMatch, input.CopySourceIfModifiedSince, input.CopySourceIfUnmodifiedSince})
+	source, sourceError := request.parseCopySource(
+		*input.CopySource,
+		*input.ExpectedSourceBucketOwner,
+		readConditions{
+			input.CopySourceIfMatch,
+			input.CopySourceIfNoneMatch,
+			input.CopySourceIfModifiedSince,
+			input.CopySourceIfUnmodifiedSince,
+		},
+	)
 	attributes, attributeError := request.parseAttributes(input.Metadata)
 	conditions, conditionError := request.getWriteConditions()
 	if err := cmp.Or(sourceError, attributeError, conditionError); err != nil {
@@ -121,7 +133,9 @@ func newCopyResult(object client.Object, err error) (s3response.CopyObjectResult
 }
 
 // copyToOtherKey uploads the bytes again, because an object's segments live in its key's shard.
-func (cluster *clusterBackend) copyToOtherKey(request *request, source copySource, destination objectName, changes client.UpdateOptions) (object client.Object, err error) {
+func (cluster *clusterBackend) copyToOtherKey(
+	request *request, source copySource, destination objectName, changes client.UpdateOptions,
+) (object client.Object, err error) {
 	err = cluster.readSource(request, source, func(reader *client.Reader) error {
 		attributes := reader.Object.Attributes
 		delete(attributes.ContentHeaders, redirectHeader) // S3 never copies it.
@@ -132,7 +146,11 @@ func (cluster *clusterBackend) copyToOtherKey(request *request, source copySourc
 		if changes.ReplaceTags {
 			attributes.Tags = changes.Attributes.Tags
 		}
-		body, err := newDigestReader(reader, client.Checksum{Algorithm: cmp.Or(changes.Checksum.Algorithm, reader.Object.Checksum.Algorithm)}, "")
+		body, err := newDigestReader(
+			reader,
+			client.Checksum{Algorithm: cmp.Or(changes.Checksum.Algorithm, reader.Object.Checksum.Algorithm)},
+			"",
+		)
 		if err == nil {
 			object, err = request.putObject(destination, body, reader.Length, attributes, changes.Conditions)
 		}
@@ -142,7 +160,9 @@ func (cluster *clusterBackend) copyToOtherKey(request *request, source copySourc
 }
 
 // updateInPlace stores no piece. It reads the object only for a new checksum.
-func (cluster *clusterBackend) updateInPlace(request *request, source copySource, changes client.UpdateOptions) (object client.Object, err error) {
+func (cluster *clusterBackend) updateInPlace(
+	request *request, source copySource, changes client.UpdateOptions,
+) (object client.Object, err error) {
 	switch {
 	case changes.Checksum.Algorithm != "":
 		err = cluster.readSource(request, source, func(reader *client.Reader) error {
@@ -168,10 +188,20 @@ func (cluster *clusterBackend) updateInPlace(request *request, source copySource
 	return request.getClient().Update(request.ctx, source.bucket, source.key, changes)
 }
 
-func (cluster *clusterBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (output s3response.CopyPartResult, err error) {
+func (cluster *clusterBackend) UploadPartCopy(
+	ctx context.Context, input *s3.UploadPartCopyInput,
+) (output s3response.CopyPartResult, err error) {
 	request := getRequest(ctx)
-	source, err := request.parseCopySource(*input.CopySource, *input.ExpectedSourceBucketOwner,
-		readConditions{input.CopySourceIfMatch, input.CopySourceIfNoneMatch, input.CopySourceIfModifiedSince, input.CopySourceIfUnmodifiedSince})
+	source, err := request.parseCopySource(
+		*input.CopySource,
+		*input.ExpectedSourceBucketOwner,
+		readConditions{
+			input.CopySourceIfMatch,
+			input.CopySourceIfNoneMatch,
+			input.CopySourceIfModifiedSince,
+			input.CopySourceIfUnmodifiedSince,
+		},
+	)
 	if err != nil {
 		return output, err
 	}

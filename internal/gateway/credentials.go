@@ -34,9 +34,15 @@ type credentialFetcher func(ctx context.Context, accessKey string) (*controlpb.G
 
 func newCredentialFetcher(coordinators *router.Router) credentialFetcher {
 	return func(ctx context.Context, accessKey string) (*controlpb.GetCredentialResponse, error) {
-		return router.CallAny(ctx, coordinators, func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.GetCredentialResponse, error) {
-			return controlpb.NewCredentialsClient(connection).GetCredential(ctx, &controlpb.GetCredentialRequest{AccessKey: accessKey})
-		})
+		return router.CallAny(
+			ctx,
+			coordinators,
+			func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.GetCredentialResponse, error) {
+				return controlpb.NewCredentialsClient(connection).GetCredential(
+					ctx, &controlpb.GetCredentialRequest{AccessKey: accessKey},
+				)
+			},
+		)
 	}
 }
 
@@ -110,7 +116,12 @@ func (cache *credentialCache) refresh(accessKey string) (auth.Account, error) {
 		}
 		return auth.Account{}, errServiceUnavailable
 	}
-	account := auth.Account{Access: accessKey, Secret: response.GetSecretKey(), Role: auth.RoleAdmin, UserID: int(response.GetAccountId())}
+	account := auth.Account{
+		Access: accessKey,
+		Secret: response.GetSecretKey(),
+		Role:   auth.RoleAdmin,
+		UserID: int(response.GetAccountId()),
+	}
 
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

@@ -36,11 +36,14 @@ func (*clusterBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectI
 	return &s3.DeleteObjectOutput{}, request.convertDeleteError(err, conditions)
 }
 
-func (*clusterBackend) DeleteObjects(ctx context.Context, input *s3.DeleteObjectsInput) (result s3response.DeleteResult, err error) {
+func (*clusterBackend) DeleteObjects(
+	ctx context.Context, input *s3.DeleteObjectsInput,
+) (result s3response.DeleteResult, err error) {
 	request := getRequest(ctx)
 	// versitygw does not pass Quiet on.
 	var document struct{ Quiet bool }
-	if xml.Unmarshal(request.http.Request.Body(), &document) != nil || len(input.Delete.Objects) > objectlimit.MaxDeleteKeys {
+	if xml.Unmarshal(request.http.Request.Body(), &document) != nil ||
+		len(input.Delete.Objects) > objectlimit.MaxDeleteKeys {
 		return result, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	var accepted []types.ObjectIdentifier

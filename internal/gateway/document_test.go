@@ -12,9 +12,13 @@ import (
 )
 
 func newTestBody(stream io.Reader, declaredSize int64) *wireBody {
-	return &wireBody{stream: stream, declaredSize: declaredSize, timer: stallTimer{timeout: defaultStallTimeout, setDeadline: func(time.Time) error {
-		return nil
-	}}}
+	return &wireBody{
+		stream:       stream,
+		declaredSize: declaredSize,
+		timer: stallTimer{timeout: defaultStallTimeout, setDeadline: func(time.Time) error {
+			return nil
+		}},
+	}
 }
 
 func TestReadDocumentEnforcesSizeAndMemory(t *testing.T) {

@@ -21,7 +21,9 @@ import (
 var (
 	errServiceUnavailable = newAPIError(http.StatusServiceUnavailable, "ServiceUnavailable",
 		"Too few coordinators or storage nodes are reachable. Retry the request.")
-	errRequestTimeout = newAPIError(http.StatusBadRequest, "RequestTimeout", "The request body made no progress within the timeout.")
+	errRequestTimeout = newAPIError(
+		http.StatusBadRequest, "RequestTimeout", "The request body made no progress within the timeout.",
+	)
 	errIncompleteBody = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	errAccessDenied   = s3err.GetAPIError(s3err.ErrAccessDenied)
 	errSlowDown       = s3err.GetAPIError(s3err.ErrSlowDown)
@@ -50,19 +52,30 @@ var errorMappings = []struct {
 	{client.ErrBucketAlreadyOwned, s3err.GetAPIError(s3err.ErrBucketAlreadyOwnedByYou)},
 	{client.ErrBucketNotEmpty, s3err.GetAPIError(s3err.ErrBucketNotEmpty)},
 	{client.ErrInvalidBucketName, s3err.GetAPIError(s3err.ErrInvalidBucketName)},
-	{client.ErrTooManyBuckets, newAPIError(http.StatusBadRequest, "TooManyBuckets", "The account has reached its bucket limit.")},
+	{
+		client.ErrTooManyBuckets,
+		newAPIError(http.StatusBadRequest, "TooManyBuckets", "The account has reached its bucket limit."),
+	},
 	{client.ErrPreconditionFailed, s3err.GetAPIError(s3err.ErrPreconditionFailed)},
 	{client.ErrObjectTooLarge, s3err.GetAPIError(s3err.ErrEntityTooLarge)},
 	{client.ErrKeyTooLong, s3err.GetAPIError(s3err.ErrKeyTooLong)},
 	{client.ErrMetadataTooLarge, s3err.GetAPIError(s3err.ErrMetadataTooLarge)},
-	{client.ErrInvalidTags, newAPIError(http.StatusBadRequest, "InvalidTag", "The tags exceed a count or length limit.")},
+	{
+		client.ErrInvalidTags,
+		newAPIError(http.StatusBadRequest, "InvalidTag", "The tags exceed a count or length limit."),
+	},
 	{client.ErrInvalidRange, s3err.GetAPIError(s3err.ErrInvalidRange)},
 	{client.ErrBodySize, s3err.GetAPIError(s3err.ErrContentLengthMismatch)},
 	{client.ErrInvalidPart, s3err.GetAPIError(s3err.ErrInvalidPart)},
 	{client.ErrInvalidPartOrder, s3err.GetAPIError(s3err.ErrInvalidPartOrder)},
 	{client.ErrPartTooSmall, s3err.GetAPIError(s3err.ErrEntityTooSmall)},
 	{client.ErrPartNumberOutOfRange, s3err.GetAPIError(s3err.ErrInvalidPartNumberRange)},
-	{client.ErrSizeMismatch, newAPIError(http.StatusBadRequest, "InvalidRequest", "x-amz-mp-object-size differs from the total size of the parts.")},
+	{
+		client.ErrSizeMismatch,
+		newAPIError(
+			http.StatusBadRequest, "InvalidRequest", "x-amz-mp-object-size differs from the total size of the parts.",
+		),
+	},
 	{client.ErrAccountSuspended, newAPIError(http.StatusForbidden, "AccountProblem", "The account is suspended.")},
 	{client.ErrQuotaExceeded, s3err.GetAPIError(s3err.ErrQuotaExceeded)},
 	{client.ErrRateLimited, errSlowDown},
@@ -76,7 +89,9 @@ func newAPIError(status int, code, description string) s3err.APIError {
 }
 
 func newNotImplementedError(format string, arguments ...any) s3err.APIError {
-	return newAPIError(http.StatusNotImplemented, "NotImplemented", fmt.Sprintf(format, arguments...)+" is not supported.")
+	return newAPIError(
+		http.StatusNotImplemented, "NotImplemented", fmt.Sprintf(format, arguments...)+" is not supported.",
+	)
 }
 
 // convertError returns the unwrapped S3 error that versitygw requires, or nil for nil.

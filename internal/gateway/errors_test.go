@@ -22,7 +22,8 @@ func TestClientErrorsMapToS3Errors(t *testing.T) {
 	} {
 		actual := findS3Error(fmt.Errorf("call: %w", testCase.cause)).BaseError()
 		if actual.HTTPStatusCode != testCase.expectedStatus || actual.Code != testCase.expectedCode {
-			t.Errorf("%q maps to %d %s, expected %d %s", testCase.cause, actual.HTTPStatusCode, actual.Code, testCase.expectedStatus, testCase.expectedCode)
+			t.Errorf("%q maps to %d %s, expected %d %s",
+				testCase.cause, actual.HTTPStatusCode, actual.Code, testCase.expectedStatus, testCase.expectedCode)
 		}
 	}
 }

@@ -85,7 +85,12 @@ func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 		Domain:        file.Domain,
 		MetricsListen: file.MetricsListen,
 		Logger:        logger,
-		Client:        client.Options{Coordinators: file.Coordinators, AuthorityPEM: file.AuthorityPEM, Certificate: file.Certificate, Logger: logger},
+		Client: client.Options{
+			Coordinators: file.Coordinators,
+			AuthorityPEM: file.AuthorityPEM,
+			Certificate:  file.Certificate,
+			Logger:       logger,
+		},
 	}
 	converted.Client.MemoryLimit = file.MemoryLimitBytes
 	if file.TLSCertificateFile != "" {
@@ -102,7 +107,9 @@ func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 func Run(ctx context.Context, settings Config) error {
 	settings.Region = cmp.Or(settings.Region, config.DefaultRegion)
 	settings.MaxConnections = cmp.Or(settings.MaxConnections, defaultMaxConnections)
-	settings.MaxActiveRequests = cmp.Or(settings.MaxActiveRequests, max(minPermitCount, permitsPerCore*runtime.GOMAXPROCS(0)))
+	settings.MaxActiveRequests = cmp.Or(
+		settings.MaxActiveRequests, max(minPermitCount, permitsPerCore*runtime.GOMAXPROCS(0)),
+	)
 	settings.StallTimeout = cmp.Or(settings.StallTimeout, defaultStallTimeout)
 	settings.Logger = cmp.Or(settings.Logger, slog.New(slog.DiscardHandler))
 
@@ -211,9 +218,12 @@ func serve(ctx context.Context, app *fiber.App, settings Config) error {
 	}
 	listener = clientListener{Listener: listener, stallTimeout: settings.StallTimeout}
 	if settings.Certificate != nil {
-		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*settings.Certificate}, MinVersion: tls.VersionTLS12})
+		listener = tls.NewListener(
+			listener, &tls.Config{Certificates: []tls.Certificate{*settings.Certificate}, MinVersion: tls.VersionTLS12},
+		)
 	}
-	settings.Logger.Info("serving S3", "address", listener.Addr(), "https", settings.Certificate != nil, "region", settings.Region)
+	settings.Logger.Info("serving S3",
+		"address", listener.Addr(), "https", settings.Certificate != nil, "region", settings.Region)
 	if settings.OnListen != nil {
 		settings.OnListen(listener.Addr())
 	}

@@ -30,7 +30,9 @@ type selection struct {
 }
 
 // selectBytes evaluates the conditions and the Range header against object.
-func (request *request) selectBytes(object client.Object, conditions readConditions, rangeHeader string) (selection, error) {
+func (request *request) selectBytes(
+	object client.Object, conditions readConditions, rangeHeader string,
+) (selection, error) {
 	selected := selection{object: object}
 	err := conditions.evaluate(object)
 	if errors.Is(err, errNotModified) {
@@ -73,7 +75,11 @@ func (selected *selection) getChecksum(mode types.ChecksumMode) client.Checksum 
 	case mode != types.ChecksumModeEnabled:
 		return client.Checksum{}
 	case selected.part.Number != 0 && selected.object.PartCount > 0:
-		return client.Checksum{Algorithm: selected.part.Checksum.Algorithm, Type: selected.object.Checksum.Type, Value: selected.part.Checksum.Value}
+		return client.Checksum{
+			Algorithm: selected.part.Checksum.Algorithm,
+			Type:      selected.object.Checksum.Type,
+			Value:     selected.part.Checksum.Value,
+		}
 	case selected.length == selected.object.Size:
 		return selected.object.Checksum
 	default:
@@ -185,11 +191,17 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 	}
 	request := getRequest(ctx)
 	name := newObjectName(input.Bucket, input.Key)
-	object, part, err := request.getClient().HeadPart(request.ctx, name.bucket, name.key, int(aws.ToInt32(input.PartNumber)))
+	object, part, err := request.getClient().HeadPart(
+		request.ctx, name.bucket, name.key, int(aws.ToInt32(input.PartNumber)),
+	)
 	if err != nil {
 		return nil, request.convertError(err)
 	}
-	selected, err := request.selectBytes(object, readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince}, *input.Range)
+	selected, err := request.selectBytes(
+		object,
+		readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince},
+		*input.Range,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -219,7 +231,9 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 	return output, nil
 }
 
-func (*clusterBackend) GetObjectAttributes(ctx context.Context, input *s3.GetObjectAttributesInput) (output s3response.GetObjectAttributesResponse, err error) {
+func (*clusterBackend) GetObjectAttributes(
+	ctx context.Context, input *s3.GetObjectAttributesInput,
+) (output s3response.GetObjectAttributesResponse, err error) {
 	if err := checkVersionID(*input.VersionId); err != nil {
 		return output, err
 	}
@@ -229,7 +243,12 @@ func (*clusterBackend) GetObjectAttributes(ctx context.Context, input *s3.GetObj
 	if err != nil {
 		return output, request.convertError(err)
 	}
-	output = s3response.GetObjectAttributesResponse{ETag: &object.ETag, ObjectSize: &object.Size, StorageClass: storageClass, LastModified: &object.ModifiedAt}
+	output = s3response.GetObjectAttributesResponse{
+		ETag:         &object.ETag,
+		ObjectSize:   &object.Size,
+		StorageClass: storageClass,
+		LastModified: &object.ModifiedAt,
+	}
 	if object.Checksum.Value != "" {
 		output.Checksum = &types.Checksum{ChecksumType: types.ChecksumType(object.Checksum.Type)}
 		object.Checksum.Value, _, _ = strings.Cut(object.Checksum.Value, "-")
@@ -237,7 +256,9 @@ func (*clusterBackend) GetObjectAttributes(ctx context.Context, input *s3.GetObj
 	}
 	if object.PartCount > 0 {
 		marker, _ := strconv.Atoi(*input.PartNumberMarker)
-		output.ObjectParts, err = request.listObjectParts(name, marker, cmp.Or(int(aws.ToInt32(input.MaxParts)), client.MaxListLimit))
+		output.ObjectParts, err = request.listObjectParts(
+			name, marker, cmp.Or(int(aws.ToInt32(input.MaxParts)), client.MaxListLimit),
+		)
 	}
 	return output, request.convertError(err)
 }

@@ -45,9 +45,19 @@ func (f *fixture) newRequest(t *testing.T, method, path string, body []byte, hea
 	for header := range slices.Chunk(headers, 2) {
 		request.Header.Set(header[0], header[1])
 	}
-	testcheck.RequireNoError(t, v4.NewSigner().SignHTTP(t.Context(), aws.Credentials{AccessKeyID: f.key.AccessKey, SecretAccessKey: f.key.SecretKey},
-		request, request.Header.Get(payloadHeader), "s3", config.DefaultRegion, time.Now(),
-		func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }))
+	testcheck.RequireNoError(
+		t,
+		v4.NewSigner().SignHTTP(
+			t.Context(),
+			aws.Credentials{AccessKeyID: f.key.AccessKey, SecretAccessKey: f.key.SecretKey},
+			request,
+			request.Header.Get(payloadHeader),
+			"s3",
+			config.DefaultRegion,
+			time.Now(),
+			func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true },
+		),
+	)
 	setBody(request, body)
 	return request
 }
@@ -78,7 +88,14 @@ func computeHMAC(key []byte, message string) []byte {
 
 // newChunkedPut returns a PUT of content in an aws-chunked encoding, and its body.
 func (f *fixture) newChunkedPut(t *testing.T, path, encoding string, content []byte) (*http.Request, []byte) {
-	headers := []string{payloadHeader, encoding, "Content-Encoding", "aws-chunked", "X-Amz-Decoded-Content-Length", strconv.Itoa(len(content))}
+	headers := []string{
+		payloadHeader,
+		encoding,
+		"Content-Encoding",
+		"aws-chunked",
+		"X-Amz-Decoded-Content-Length",
+		strconv.Itoa(len(content)),
+	}
 	if encoding != signedChunks {
 		headers = append(headers, "X-Amz-Trailer", "x-amz-checksum-crc32")
 	}
@@ -92,7 +109,9 @@ func (f *fixture) newChunkedPut(t *testing.T, path, encoding string, content []b
 	}
 	_, signature, _ := strings.Cut(request.Header.Get("Authorization"), "Signature=")
 	signNext := func(kind string, digests ...string) string {
-		lines := append([]string{"AWS4-HMAC-SHA256-" + kind, timestamp, strings.Join(scope, "/"), signature}, digests...)
+		lines := append(
+			[]string{"AWS4-HMAC-SHA256-" + kind, timestamp, strings.Join(scope, "/"), signature},
+			digests...)
 		signature = hex.EncodeToString(computeHMAC(signingKey, strings.Join(lines, "\n")))
 		return signature
 	}
@@ -216,13 +235,20 @@ func testTruncatedBodyStoresNoObject(t *testing.T, f *fixture) {
 			request, body := encode("/object", content)
 			connection := f.sendPrefix(t, request, body, sentSize)
 			testcheck.RequireNoError(t, connection.CloseWrite())
-			f.checkRejected(t, fmt.Sprintf("%s closed after %d of %d bytes", name, sentSize, len(body)), "object", readStatus(t, connection))
+			f.checkRejected(
+				t,
+				fmt.Sprintf("%s closed after %d of %d bytes", name, sentSize, len(body)),
+				"object",
+				readStatus(t, connection),
+			)
 
 			if len(body) > len(content) {
 				request, body = encode("/object", content)
 				setBody(request, body[:sentSize])
 				status, _ := f.send(t, request)
-				f.checkRejected(t, fmt.Sprintf("%s with Content-Length %d of %d", name, sentSize, len(body)), "object", status)
+				f.checkRejected(
+					t, fmt.Sprintf("%s with Content-Length %d of %d", name, sentSize, len(body)), "object", status,
+				)
 			}
 		}
 	}
@@ -232,12 +258,20 @@ func testBatchDeleteVerifiesEitherChecksum(t *testing.T, f *fixture) {
 	for header, compute := range map[string]func([]byte) string{"Content-MD5": computeMD5, "X-Amz-Checksum-Crc32": computeCRC32} {
 		for quiet, expectedDeletedCount := range map[bool]int{false: 2, true: 0} {
 			f.put(t, "object", []byte("content"))
-			document := fmt.Appendf(nil, "<Delete><Quiet>%t</Quiet><Object><Key>object</Key></Object><Object><Key>absent</Key></Object></Delete>", quiet)
-			status, _ := f.send(t, f.newRequest(t, http.MethodPost, "?delete", document, header, compute([]byte("other"))))
+			document := fmt.Appendf(
+				nil,
+				"<Delete><Quiet>%t</Quiet><Object><Key>object</Key></Object><Object><Key>absent</Key></Object></Delete>",
+				quiet,
+			)
+			status, _ := f.send(
+				t, f.newRequest(t, http.MethodPost, "?delete", document, header, compute([]byte("other"))),
+			)
 			checkEqual(t, "status with a wrong "+header, status, http.StatusBadRequest)
 			f.checkContent(t, "object", s3.GetObjectInput{}, []byte("content"))
 
-			status, response := f.send(t, f.newRequest(t, http.MethodPost, "?delete", document, header, compute(document)))
+			status, response := f.send(
+				t, f.newRequest(t, http.MethodPost, "?delete", document, header, compute(document)),
+			)
 			checkEqual(t, "status with "+header, status, http.StatusOK)
 			checkEqual(t, "reported deletions", strings.Count(response, "<Deleted>"), expectedDeletedCount)
 			f.checkAbsent(t, "object")

@@ -52,7 +52,9 @@ type objectListing struct {
 }
 
 // listObjects returns an empty page if options.Limit is 0.
-func (request *request) listObjects(bucket string, options client.ListOptions, includeOwner bool) (listing objectListing, err error) {
+func (request *request) listObjects(
+	bucket string, options client.ListOptions, includeOwner bool,
+) (listing objectListing, err error) {
 	if listing.encoding, err = request.getKeyEncoding(); err != nil {
 		return listing, err
 	}
@@ -83,14 +85,26 @@ func (request *request) listObjects(bucket string, options client.ListOptions, i
 		listing.contents = append(listing.contents, entry)
 	}
 	for _, prefix := range listing.CommonPrefixes {
-		listing.commonPrefixes = append(listing.commonPrefixes, types.CommonPrefix{Prefix: new(listing.encoding.encode(prefix))})
+		listing.commonPrefixes = append(
+			listing.commonPrefixes, types.CommonPrefix{Prefix: new(listing.encoding.encode(prefix))},
+		)
 	}
 	return listing, request.convertError(err)
 }
 
-func (*clusterBackend) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
-	listing, err := getRequest(ctx).listObjects(*input.Bucket,
-		client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.Marker, Limit: int(*input.MaxKeys)}, true)
+func (*clusterBackend) ListObjects(
+	ctx context.Context, input *s3.ListObjectsInput,
+) (s3response.ListObjectsResult, error) {
+	listing, err := getRequest(ctx).listObjects(
+		*input.Bucket,
+		client.ListOptions{
+			Prefix:     *input.Prefix,
+			Delimiter:  *input.Delimiter,
+			StartAfter: *input.Marker,
+			Limit:      int(*input.MaxKeys),
+		},
+		true,
+	)
 	encoding := listing.encoding
 	return s3response.ListObjectsResult{
 		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: encoding.name,
@@ -100,10 +114,14 @@ func (*clusterBackend) ListObjects(ctx context.Context, input *s3.ListObjectsInp
 	}, err
 }
 
-func (*clusterBackend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
+func (*clusterBackend) ListObjectsV2(
+	ctx context.Context, input *s3.ListObjectsV2Input,
+) (s3response.ListObjectsV2Result, error) {
 	lastKey, err := base64.RawURLEncoding.DecodeString(*input.ContinuationToken)
 	if err != nil {
-		return s3response.ListObjectsV2Result{}, newAPIError(http.StatusBadRequest, "InvalidArgument", "The continuation token is invalid.")
+		return s3response.ListObjectsV2Result{}, newAPIError(
+			http.StatusBadRequest, "InvalidArgument", "The continuation token is invalid.",
+		)
 	}
 	listing, err := getRequest(ctx).listObjects(*input.Bucket, client.ListOptions{
 		Prefix:     *input.Prefix,
@@ -113,22 +131,39 @@ func (*clusterBackend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV
 	}, *input.FetchOwner)
 	encoding := listing.encoding
 	return s3response.ListObjectsV2Result{
-		Name: input.Bucket, MaxKeys: input.MaxKeys, EncodingType: encoding.name,
-		Prefix: new(encoding.encode(*input.Prefix)), Delimiter: encoding.encodeOptional(*input.Delimiter),
-		StartAfter:            encoding.encodeOptional(*input.StartAfter),
-		ContinuationToken:     backend.GetPtrFromString(*input.ContinuationToken),
-		NextContinuationToken: backend.GetPtrFromString(base64.RawURLEncoding.EncodeToString([]byte(listing.NextStartAfter))),
-		KeyCount:              new(int32(len(listing.contents) + len(listing.commonPrefixes))),
-		IsTruncated:           &listing.IsTruncated, Contents: listing.contents, CommonPrefixes: listing.commonPrefixes,
+		Name:              input.Bucket,
+		MaxKeys:           input.MaxKeys,
+		EncodingType:      encoding.name,
+		Prefix:            new(encoding.encode(*input.Prefix)),
+		Delimiter:         encoding.encodeOptional(*input.Delimiter),
+		StartAfter:        encoding.encodeOptional(*input.StartAfter),
+		ContinuationToken: backend.GetPtrFromString(*input.ContinuationToken),
+		NextContinuationToken: backend.GetPtrFromString(
+			base64.RawURLEncoding.EncodeToString([]byte(listing.NextStartAfter)),
+		),
+		KeyCount:       new(int32(len(listing.contents) + len(listing.commonPrefixes))),
+		IsTruncated:    &listing.IsTruncated,
+		Contents:       listing.contents,
+		CommonPrefixes: listing.commonPrefixes,
 	}, err
 }
 
-func (*clusterBackend) ListObjectVersions(ctx context.Context, input *s3.ListObjectVersionsInput) (s3response.ListVersionsResult, error) {
+func (*clusterBackend) ListObjectVersions(
+	ctx context.Context, input *s3.ListObjectVersionsInput,
+) (s3response.ListVersionsResult, error) {
 	if err := checkVersionID(*input.VersionIdMarker); err != nil {
 		return s3response.ListVersionsResult{}, err
 	}
-	listing, err := getRequest(ctx).listObjects(*input.Bucket,
-		client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.KeyMarker, Limit: int(*input.MaxKeys)}, true)
+	listing, err := getRequest(ctx).listObjects(
+		*input.Bucket,
+		client.ListOptions{
+			Prefix:     *input.Prefix,
+			Delimiter:  *input.Delimiter,
+			StartAfter: *input.KeyMarker,
+			Limit:      int(*input.MaxKeys),
+		},
+		true,
+	)
 	encoding := listing.encoding
 	result := s3response.ListVersionsResult{
 		Name:            input.Bucket,
@@ -162,7 +197,9 @@ func (*clusterBackend) ListObjectVersions(ctx context.Context, input *s3.ListObj
 	return result, err
 }
 
-func (*clusterBackend) ListMultipartUploads(ctx context.Context, input *s3.ListMultipartUploadsInput) (result s3response.ListMultipartUploadsResult, err error) {
+func (*clusterBackend) ListMultipartUploads(
+	ctx context.Context, input *s3.ListMultipartUploadsInput,
+) (result s3response.ListMultipartUploadsResult, err error) {
 	request := getRequest(ctx)
 	bucket := strings.Clone(*input.Bucket)
 	encoding, err := request.getKeyEncoding()
@@ -177,8 +214,17 @@ func (*clusterBackend) ListMultipartUploads(ctx context.Context, input *s3.ListM
 	if *input.MaxUploads == 0 {
 		_, err = request.getClient().GetBucket(request.ctx, bucket)
 	} else {
-		page, err = request.getClient().ListUploads(request.ctx, bucket,
-			client.ListOptions{Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.KeyMarker, Limit: int(*input.MaxUploads)}, uploadIDMarker)
+		page, err = request.getClient().ListUploads(
+			request.ctx,
+			bucket,
+			client.ListOptions{
+				Prefix:     *input.Prefix,
+				Delimiter:  *input.Delimiter,
+				StartAfter: *input.KeyMarker,
+				Limit:      int(*input.MaxUploads),
+			},
+			uploadIDMarker,
+		)
 	}
 	result = s3response.ListMultipartUploadsResult{
 		Bucket:             bucket,

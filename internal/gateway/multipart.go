@@ -33,15 +33,26 @@ func (request *request) getUpload(name uploadName) (client.Upload, error) {
 }
 
 func (request *request) putPart(name uploadName, partNumber int, body *digestReader, size int64) (client.Part, error) {
-	return request.getClient().PutPart(request.ctx, name.bucket, name.key, name.uploadID, partNumber, body, size, client.PartOptions{
-		Finalize: func(options *client.PartOptions) error {
-			options.ETag, options.Checksum = body.getDigests()
-			return nil
+	return request.getClient().PutPart(
+		request.ctx,
+		name.bucket,
+		name.key,
+		name.uploadID,
+		partNumber,
+		body,
+		size,
+		client.PartOptions{
+			Finalize: func(options *client.PartOptions) error {
+				options.ETag, options.Checksum = body.getDigests()
+				return nil
+			},
 		},
-	})
+	)
 }
 
-func (*clusterBackend) CreateMultipartUpload(ctx context.Context, input s3response.CreateMultipartUploadInput) (output s3response.InitiateMultipartUploadResult, err error) {
+func (*clusterBackend) CreateMultipartUpload(
+	ctx context.Context, input s3response.CreateMultipartUploadInput,
+) (output s3response.InitiateMultipartUploadResult, err error) {
 	request := getRequest(ctx)
 	name := newObjectName(input.Bucket, input.Key)
 	attributes, err := request.parseAttributes(input.Metadata)
@@ -107,7 +118,12 @@ func (*clusterBackend) ListParts(ctx context.Context, input *s3.ListPartsInput) 
 		IsTruncated:       page.IsTruncated,
 	}
 	for _, part := range page.Parts {
-		entry := s3response.Part{PartNumber: part.Number, LastModified: part.ModifiedAt, ETag: *quoteETag(part.ETag), Size: part.Size}
+		entry := s3response.Part{
+			PartNumber:   part.Number,
+			LastModified: part.ModifiedAt,
+			ETag:         *quoteETag(part.ETag),
+			Size:         part.Size,
+		}
 		if page.Upload.Checksum.Algorithm != "" {
 			setChecksumField(&entry, part.Checksum)
 		}

@@ -68,7 +68,12 @@ func testRangesSelectExactBytes(t *testing.T, f *fixture) {
 		"bytes=-99999999":       {0, size},
 	} {
 		output := f.checkContent(t, "object", s3.GetObjectInput{Range: &header}, content[bounds[0]:bounds[1]])
-		checkEqual(t, "Content-Range", aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-%d/%d", bounds[0], bounds[1]-1, size))
+		checkEqual(
+			t,
+			"Content-Range",
+			aws.ToString(output.ContentRange),
+			fmt.Sprintf("bytes %d-%d/%d", bounds[0], bounds[1]-1, size),
+		)
 	}
 	f.checkGetError(t, "object", s3.GetObjectInput{Range: new(fmt.Sprintf("bytes=%d-", size))}, "InvalidRange")
 	f.put(t, "empty", nil)
@@ -99,17 +104,26 @@ func testAttributesAreStored(t *testing.T, f *fixture) {
 	head, err := f.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: f.bucket, Key: new("object")})
 	testcheck.RequireNoError(t, err)
 	checkEqual(t, "metadata", head.Metadata, metadata)
-	checkEqual(t, "headers", aws.ToStringSlice([]*string{head.ContentType, head.ContentEncoding, head.CacheControl, head.ETag}),
-		[]string{contentType, "br", "no-cache", computeETag(content)})
+	checkEqual(
+		t,
+		"headers",
+		aws.ToStringSlice([]*string{head.ContentType, head.ContentEncoding, head.CacheControl, head.ETag}),
+		[]string{contentType, "br", "no-cache", computeETag(content)},
+	)
 	checkEqual(t, "tag count", aws.ToInt32(head.TagCount), 2)
 
 	tags := []types.Tag{{Key: new("c"), Value: new("3")}}
-	_, err = f.s3.PutObjectTagging(t.Context(), &s3.PutObjectTaggingInput{Bucket: f.bucket, Key: new("object"), Tagging: &types.Tagging{TagSet: tags}})
+	_, err = f.s3.PutObjectTagging(
+		t.Context(),
+		&s3.PutObjectTaggingInput{Bucket: f.bucket, Key: new("object"), Tagging: &types.Tagging{TagSet: tags}},
+	)
 	testcheck.RequireNoError(t, err)
 	tagging, err := f.s3.GetObjectTagging(t.Context(), &s3.GetObjectTaggingInput{Bucket: f.bucket, Key: new("object")})
 	testcheck.RequireNoError(t, err)
 	checkEqual(t, "tags", tagging.TagSet, tags)
-	checkEqual(t, "metadata after tagging", f.checkContent(t, "object", s3.GetObjectInput{}, content).Metadata, metadata)
+	checkEqual(
+		t, "metadata after tagging", f.checkContent(t, "object", s3.GetObjectInput{}, content).Metadata, metadata,
+	)
 }
 
 func testConditionsAreEnforced(t *testing.T, f *fixture) {
@@ -129,7 +143,9 @@ func testConditionsAreEnforced(t *testing.T, f *fixture) {
 	testcheck.RequireNoError(t, putIf(first, nil, new("*")))
 	checkErrorCode(t, putIf(second, nil, new("*")), "PreconditionFailed")
 	checkErrorCode(t, putIf(second, secondETag, nil), "PreconditionFailed")
-	_, err := f.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("object"), IfMatch: secondETag})
+	_, err := f.s3.DeleteObject(
+		t.Context(), &s3.DeleteObjectInput{Bucket: f.bucket, Key: new("object"), IfMatch: secondETag},
+	)
 	checkErrorCode(t, err, "PreconditionFailed")
 
 	output := f.checkContent(t, "object", s3.GetObjectInput{IfMatch: new(*secondETag + ", " + *firstETag)}, first)
@@ -235,10 +251,20 @@ func testCopiesPreserveBytes(t *testing.T, f *fixture) {
 	checkEqual(t, "content version after a copy onto itself", after.Version, before.Version)
 
 	other := f.withNewBucket(t)
-	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: source, CopySourceIfMatch: new(`"other"`)})
+	_, err = f.s3.CopyObject(
+		t.Context(),
+		&s3.CopyObjectInput{
+			Bucket:            other.bucket,
+			Key:               new("copy"),
+			CopySource:        source,
+			CopySourceIfMatch: new(`"other"`),
+		},
+	)
 	checkErrorCode(t, err, "PreconditionFailed")
 	other.checkAbsent(t, "copy")
-	_, err = f.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: source})
+	_, err = f.s3.CopyObject(
+		t.Context(), &s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: source},
+	)
 	testcheck.RequireNoError(t, err)
 	checkEqual(t, "copied metadata", other.checkContent(t, "copy", s3.GetObjectInput{}, content).Metadata, metadata)
 }
@@ -249,7 +275,9 @@ func testMultipartUploadsCombineChecksums(t *testing.T, f *fixture) {
 	whole := slices.Concat(first, second)
 	f.put(t, "source", source)
 	firstDigest, secondDigest := md5.Sum(first), md5.Sum(second)
-	partCRCs := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(first)), crc32.ChecksumIEEE(second))
+	partCRCs := binary.BigEndian.AppendUint32(
+		binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(first)), crc32.ChecksumIEEE(second),
+	)
 
 	for checksumType, expectedChecksum := range map[types.ChecksumType]string{
 		types.ChecksumTypeFullObject: computeCRC32(whole),
@@ -277,7 +305,11 @@ func testMultipartUploadsCombineChecksums(t *testing.T, f *fixture) {
 			Bucket: f.bucket, Key: &key, UploadId: upload.UploadId, ChecksumCRC32: new(computeCRC32(first)),
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{
 				{PartNumber: new(int32(1)), ETag: uploaded.ETag, ChecksumCRC32: uploaded.ChecksumCRC32},
-				{PartNumber: new(int32(7)), ETag: copied.CopyPartResult.ETag, ChecksumCRC32: copied.CopyPartResult.ChecksumCRC32},
+				{
+					PartNumber:    new(int32(7)),
+					ETag:          copied.CopyPartResult.ETag,
+					ChecksumCRC32: copied.CopyPartResult.ChecksumCRC32,
+				},
 			}},
 		}
 		_, err = f.s3.CompleteMultipartUpload(t.Context(), completion)
@@ -291,7 +323,12 @@ func testMultipartUploadsCombineChecksums(t *testing.T, f *fixture) {
 		}
 		output := f.checkContent(t, key, s3.GetObjectInput{}, whole)
 		checkEqual(t, "checksum", aws.ToString(output.ChecksumCRC32), expectedChecksum)
-		checkEqual(t, "ETag", aws.ToString(output.ETag), fmt.Sprintf(`"%x-2"`, md5.Sum(append(firstDigest[:], secondDigest[:]...))))
+		checkEqual(
+			t,
+			"ETag",
+			aws.ToString(output.ETag),
+			fmt.Sprintf(`"%x-2"`, md5.Sum(append(firstDigest[:], secondDigest[:]...))),
+		)
 		f.checkContent(t, key, s3.GetObjectInput{PartNumber: new(int32(2))}, second)
 	}
 }
@@ -301,8 +338,14 @@ func testPresignedV2Requests(t *testing.T, f *fixture) {
 		path, expires := "/"+*f.bucket+"/a%20b", time.Now().Add(time.Hour).Unix()
 		digest := hmac.New(sha1.New, []byte(signer.key.SecretKey))
 		digest.Write(fmt.Appendf(nil, "%s\n\n\n%d\n%s", method, expires, path))
-		target := fmt.Sprintf("%s%s?AWSAccessKeyId=%s&Expires=%d&Signature=%s",
-			f.URL, path, signer.key.AccessKey, expires, url.QueryEscape(base64.StdEncoding.EncodeToString(digest.Sum(nil))))
+		target := fmt.Sprintf(
+			"%s%s?AWSAccessKeyId=%s&Expires=%d&Signature=%s",
+			f.URL,
+			path,
+			signer.key.AccessKey,
+			expires,
+			url.QueryEscape(base64.StdEncoding.EncodeToString(digest.Sum(nil))),
+		)
 		request, err := http.NewRequestWithContext(t.Context(), method, target, strings.NewReader(content))
 		testcheck.RequireNoError(t, err)
 		return f.send(t, request)
@@ -313,7 +356,9 @@ func testPresignedV2Requests(t *testing.T, f *fixture) {
 	readOnly := f.withNewKey(t, devcluster.AccountName, admin.KeyScope{ReadOnly: true})
 	status, _ = sendPresigned(readOnly, http.MethodPut, "other")
 	checkEqual(t, "PUT status with a read-only key", status, http.StatusForbidden)
-	status, _ = sendPresigned(f.withKey(client.Credentials{AccessKey: f.key.AccessKey, SecretKey: "wrong"}), http.MethodDelete, "")
+	status, _ = sendPresigned(
+		f.withKey(client.Credentials{AccessKey: f.key.AccessKey, SecretKey: "wrong"}), http.MethodDelete, "",
+	)
 	checkEqual(t, "DELETE status with a wrong secret", status, http.StatusForbidden)
 	_, body := sendPresigned(readOnly, http.MethodGet, "")
 	checkEqual(t, "GET body", body, "content")

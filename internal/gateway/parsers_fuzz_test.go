@@ -14,8 +14,12 @@ import (
 
 // FuzzRequestHeaders runs the parsers that read a request's target and headers.
 func FuzzRequestHeaders(f *testing.F) {
-	f.Add("PUT /bucket/key?partNumber=1&uploadId=a HTTP/1.1\r\nHost: a\r\nContent-Encoding: gzip, aws-chunked\r\nX-Amz-Tagging: a=b&c=%20\r\nIf-Match: \"a\", *\r\n\r\n")
-	f.Add("PUT /key HTTP/1.1\r\nHost: bucket.s3.test\r\nX-Amz-Copy-Source: /bucket/a%2Fb?versionId=null\r\nX-Amz-Acl: private\r\n\r\n")
+	f.Add(
+		"PUT /bucket/key?partNumber=1&uploadId=a HTTP/1.1\r\nHost: a\r\nContent-Encoding: gzip, aws-chunked\r\nX-Amz-Tagging: a=b&c=%20\r\nIf-Match: \"a\", *\r\n\r\n",
+	)
+	f.Add(
+		"PUT /key HTTP/1.1\r\nHost: bucket.s3.test\r\nX-Amz-Copy-Source: /bucket/a%2Fb?versionId=null\r\nX-Amz-Acl: private\r\n\r\n",
+	)
 	f.Fuzz(func(t *testing.T, wire string) {
 		current := &request{http: &fasthttp.RequestCtx{}}
 		if current.http.Request.Header.Read(bufio.NewReader(strings.NewReader(wire))) != nil {

@@ -32,8 +32,17 @@ const (
 // signedSubresources are the supported query parameters that version 2 signs, in
 // signing order. Any other one is refused, because the URL's holder could add it.
 var signedSubresources = []string{
-	"partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding", "response-content-language",
-	"response-content-type", "response-expires", "tagging", "uploadId", "uploads", "versionId",
+	"partNumber",
+	"response-cache-control",
+	"response-content-disposition",
+	"response-content-encoding",
+	"response-content-language",
+	"response-content-type",
+	"response-expires",
+	"tagging",
+	"uploadId",
+	"uploads",
+	"versionId",
 }
 
 // presignedV2 is the authentication of a URL with signature version 2.
@@ -51,24 +60,31 @@ func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, 
 	for name, value := range query.All() {
 		_, isRepeated := parameters[string(name)]
 		if isRepeated || strings.ContainsFunc(string(name)+string(value), unicode.IsControl) {
-			return presignedV2{}, newPresignError("The query parameter %.64q is repeated or contains a control character.", name)
+			return presignedV2{}, newPresignError(
+				"The query parameter %.64q is repeated or contains a control character.", name,
+			)
 		}
 		parameters[string(name)] = string(value)
 	}
 	expires, err := strconv.ParseInt(parameters[expiresParameter], 10, 64)
 	if err != nil {
-		return presignedV2{}, newPresignError("Expires is %.64q, expected seconds since 1970.", parameters[expiresParameter])
+		return presignedV2{}, newPresignError("Expires is %.64q, expected seconds since 1970.",
+			parameters[expiresParameter])
 	}
 	for name, value := range parameters {
 		switch lowerName := strings.ToLower(name); {
 		case isAmbiguousParameter(name, value):
-			return presignedV2{}, newPresignError("Signature version 2 cannot distinguish the query parameter %.64q from others. Use version 4.", name)
+			return presignedV2{}, newPresignError(
+				"Signature version 2 cannot distinguish the query parameter %.64q from others. Use version 4.", name,
+			)
 		case slices.Contains(signedSubresources, name):
 			continue
 		case strings.HasPrefix(lowerName, amazonHeaderPrefix), lowerName == "content-type", lowerName == "content-md5":
 			request.Header.Set(name, strings.Trim(value, " "))
 		case name != accessKeyParameter && name != signatureParameter && name != expiresParameter:
-			return presignedV2{}, newPresignError("Signature version 2 does not cover the query parameter %.64q. Use version 4.", name)
+			return presignedV2{}, newPresignError(
+				"Signature version 2 does not cover the query parameter %.64q. Use version 4.", name,
+			)
 		}
 		query.Del(name)
 	}
@@ -128,7 +144,9 @@ func formatSignedHeaders(headers *fasthttp.RequestHeader, expires int64) (string
 			amazonHeaders[lowerName] = append(amazonHeaders[lowerName], string(value))
 		}
 	}
-	text := fmt.Appendf(nil, "%s\n%s\n%s\n%d\n", headers.Method(), headers.Peek("Content-Md5"), headers.ContentType(), expires)
+	text := fmt.Appendf(
+		nil, "%s\n%s\n%s\n%d\n", headers.Method(), headers.Peek("Content-Md5"), headers.ContentType(), expires,
+	)
 	for _, name := range slices.Sorted(maps.Keys(amazonHeaders)) {
 		// The signature covers the joined values, and the handlers read only the first.
 		if len(amazonHeaders[name]) > 1 {
@@ -160,7 +178,9 @@ func formatSignedResource(request *fasthttp.Request, domain string, parameters m
 }
 
 // verify returns the account that signed the URL, or an S3 error.
-func (presigned presignedV2) verify(getAccount func(accessKey string) (auth.Account, error), now time.Time) (auth.Account, error) {
+func (presigned presignedV2) verify(
+	getAccount func(accessKey string) (auth.Account, error), now time.Time,
+) (auth.Account, error) {
 	if now.After(presigned.expiresAt) {
 		return auth.Account{}, s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
 	}

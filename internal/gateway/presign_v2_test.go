@@ -76,7 +76,8 @@ func TestPresignedV2CoversTheWholeRequest(t *testing.T) {
 	} {
 		code := verifyExample(t, test.method, test.target, exampleExpires, test.headers...)
 		if code != test.expectedCode {
-			t.Errorf("%s %s with headers %v returned code %q, expected %q", test.method, test.target, test.headers, code, test.expectedCode)
+			t.Errorf("%s %s with headers %v returned code %q, expected %q",
+				test.method, test.target, test.headers, code, test.expectedCode)
 		}
 	}
 	if code := verifyExample(t, http.MethodGet, exampleURL, exampleExpires+1); code != "AccessDenied" {
@@ -102,7 +103,8 @@ func FuzzPresignedV2RefusesAddedParameters(f *testing.F) {
 func signExample(method, amazonHeaders, resource string) string {
 	digest := hmac.New(sha1.New, []byte(exampleSecretKey))
 	_, _ = fmt.Fprintf(digest, "%s\n\n\n%d\n%s%s", method, exampleExpires, amazonHeaders, resource)
-	return fmt.Sprintf("?AWSAccessKeyId=%s&Expires=%d&Signature=%s", exampleAccessKey, exampleExpires, url.QueryEscape(base64.StdEncoding.EncodeToString(digest.Sum(nil))))
+	return fmt.Sprintf("?AWSAccessKeyId=%s&Expires=%d&Signature=%s",
+		exampleAccessKey, exampleExpires, url.QueryEscape(base64.StdEncoding.EncodeToString(digest.Sum(nil))))
 }
 
 func TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign(t *testing.T) {
@@ -133,11 +135,17 @@ func TestPresignedV2RefusesOtherRequestsWithTheSameStringToSign(t *testing.T) {
 		},
 	} {
 		verify := func(sent request) string {
-			return verifyExample(t, test.method, sent.target+signExample(test.method, test.amazonHeaders, test.resource)+sent.query, exampleExpires, sent.headers...)
+			return verifyExample(
+				t,
+				test.method,
+				sent.target+signExample(test.method, test.amazonHeaders, test.resource)+sent.query,
+				exampleExpires,
+				sent.headers...)
 		}
 		intendedCode, alteredCode := verify(test.intended), verify(test.altered)
 		if intendedCode != "" || alteredCode == "" {
-			t.Errorf("%s: the intended request returned code %q and the altered one %q, expected none and a refusal", name, intendedCode, alteredCode)
+			t.Errorf("%s: the intended request returned code %q and the altered one %q, expected none and a refusal",
+				name, intendedCode, alteredCode)
 		}
 	}
 }
@@ -155,7 +163,9 @@ func TestPresignedV2RefusesBothFormsOfAnAmbiguousQuery(t *testing.T) {
 		"tagging&versionId=null":                                             "",
 	} {
 		signedQuery := strings.NewReplacer("%26", "&", "%3D", "=").Replace(query)
-		target := "http://s3.test/bucket/key" + signExample(http.MethodGet, "", "/bucket/key?"+signedQuery) + "&" + query
+		target := "http://s3.test/bucket/key" + signExample(
+			http.MethodGet, "", "/bucket/key?"+signedQuery,
+		) + "&" + query
 		if code := verifyExample(t, http.MethodGet, target, exampleExpires); code != expectedCode {
 			t.Errorf("the query %s returned code %q, expected %q", query, code, expectedCode)
 		}

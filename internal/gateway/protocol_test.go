@@ -149,7 +149,9 @@ func testRequestsNeverActOnAnotherTarget(t *testing.T, f *fixture) {
 	f.put(t, "f", []byte("other"))
 	f.put(t, "f?versionId=null", []byte("named"))
 	for source, expected := range map[string]string{"/f%3FversionId%3Dnull": "named", "/f?versionId=null": "other"} {
-		f.checkStatus(t, f.newRequest(t, http.MethodPut, "/copy", nil, "X-Amz-Copy-Source", *f.bucket+source), http.StatusOK)
+		f.checkStatus(
+			t, f.newRequest(t, http.MethodPut, "/copy", nil, "X-Amz-Copy-Source", *f.bucket+source), http.StatusOK,
+		)
 		f.checkContent(t, "copy", s3.GetObjectInput{}, []byte(expected))
 	}
 	for _, invalid := range [][2]string{

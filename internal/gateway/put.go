@@ -46,7 +46,9 @@ func (request *request) checkUpload(name objectName, size int64, conditions clie
 	}
 }
 
-func (*clusterBackend) PutObject(ctx context.Context, input s3response.PutObjectInput) (output s3response.PutObjectOutput, err error) {
+func (*clusterBackend) PutObject(
+	ctx context.Context, input s3response.PutObjectInput,
+) (output s3response.PutObjectOutput, err error) {
 	request := getRequest(ctx)
 	attributes, attributeError := request.parseAttributes(input.Metadata)
 	conditions, conditionError := request.getWriteConditions()
@@ -62,12 +64,18 @@ func (*clusterBackend) PutObject(ctx context.Context, input s3response.PutObject
 	if err != nil {
 		return output, request.convertError(err)
 	}
-	output = s3response.PutObjectOutput{ETag: *quoteETag(object.ETag), Size: &object.Size, ChecksumType: types.ChecksumType(object.Checksum.Type)}
+	output = s3response.PutObjectOutput{
+		ETag:         *quoteETag(object.ETag),
+		Size:         &object.Size,
+		ChecksumType: types.ChecksumType(object.Checksum.Type),
+	}
 	setChecksumField(&output, object.Checksum)
 	return output, nil
 }
 
-func (request *request) putObject(name objectName, body *digestReader, size int64, attributes client.Attributes, conditions client.Conditions) (client.Object, error) {
+func (request *request) putObject(
+	name objectName, body *digestReader, size int64, attributes client.Attributes, conditions client.Conditions,
+) (client.Object, error) {
 	result, err := request.getClient().Put(request.ctx, name.bucket, name.key, body, size, client.PutOptions{
 		Attributes: attributes,
 		Conditions: conditions,

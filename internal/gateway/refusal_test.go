@@ -74,8 +74,12 @@ func (f *fixture) waitForPutError(t *testing.T, expectedCode string) {
 func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 	content, account := []byte("content"), *f.bucket
 	f.put(t, "object", content)
-	f.withKey(client.Credentials{AccessKey: "UNKNOWN", SecretKey: "secret"}).checkGetError(t, "object", s3.GetObjectInput{}, "InvalidAccessKeyId")
-	f.withKey(client.Credentials{AccessKey: f.key.AccessKey, SecretKey: "wrong"}).checkGetError(t, "object", s3.GetObjectInput{}, "SignatureDoesNotMatch")
+	f.withKey(client.Credentials{AccessKey: "UNKNOWN", SecretKey: "secret"}).checkGetError(
+		t, "object", s3.GetObjectInput{}, "InvalidAccessKeyId",
+	)
+	f.withKey(client.Credentials{AccessKey: f.key.AccessKey, SecretKey: "wrong"}).checkGetError(
+		t, "object", s3.GetObjectInput{}, "SignatureDoesNotMatch",
+	)
 
 	readOnly := f.withNewKey(t, devcluster.AccountName, admin.KeyScope{ReadOnly: true})
 	readOnly.checkContent(t, "object", s3.GetObjectInput{}, content)
@@ -87,7 +91,10 @@ func testKeysAndLimitsOfAccountsAreEnforced(t *testing.T, f *fixture) {
 	scoped := other.withNewKey(t, devcluster.AccountName, admin.KeyScope{Buckets: []string{*other.bucket}})
 	scoped.put(t, "object", content)
 	f.withKey(scoped.key).checkGetError(t, "object", s3.GetObjectInput{}, "AccessDenied")
-	_, err = scoped.s3.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/object")})
+	_, err = scoped.s3.CopyObject(
+		t.Context(),
+		&s3.CopyObjectInput{Bucket: other.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/object")},
+	)
 	checkErrorCode(t, err, "AccessDenied")
 	testcheck.RequireNoError(t, f.cluster.Admin.RevokeKey(t.Context(), scoped.key.AccessKey))
 	scoped.checkGetError(t, "object", s3.GetObjectInput{}, "InvalidAccessKeyId")
@@ -126,10 +133,13 @@ func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
 	testcheck.RequireNoError(t, err)
 	defer silent.Close()
 	testcheck.RequireNoError(t, silent.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
-	connection := stalled.sendPrefix(t, stalled.newRequest(t, http.MethodPut, "/object", nil), newContent(1<<20), 100<<10)
+	connection := stalled.sendPrefix(
+		t, stalled.newRequest(t, http.MethodPut, "/object", nil), newContent(1<<20), 100<<10,
+	)
 	f.checkRejected(t, "stalled body", "object", readStatus(t, connection))
 	if response, err := io.ReadAll(silent); err != nil || len(response) > 0 {
-		t.Errorf("the connection without a request received %q with error %v, expected it to be closed silently", response, err)
+		t.Errorf("the connection without a request received %q with error %v, expected it to be closed silently",
+			response, err)
 	}
 }
 
@@ -141,7 +151,10 @@ func testSaturatedGatewayAnswersSlowDown(t *testing.T, cluster *devtest.Cluster)
 	var connections []net.Conn
 	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), time.Millisecond, func() error {
 		for range 8 {
-			connections = append(connections, f.sendPrefix(t, f.newRequest(t, http.MethodPut, "/stalled", nil), newContent(1<<20), 16<<10))
+			connections = append(
+				connections,
+				f.sendPrefix(t, f.newRequest(t, http.MethodPut, "/stalled", nil), newContent(1<<20), 16<<10),
+			)
 		}
 		if err := f.tryPut(t, "object", newContent(1<<10)); getErrorCode(err) != "SlowDown" {
 			err = fmt.Errorf("PUT returned error code %q, expected SlowDown", getErrorCode(err))
@@ -173,7 +186,8 @@ func testUnreachableDataIsUnavailable(t *testing.T, f *fixture) {
 	testcheck.RequireNoError(t, f.cluster.Kill(nodes[20:]...))
 	received, err := io.ReadAll(open.Body)
 	if !errors.Is(err, io.ErrUnexpectedEOF) || !bytes.HasPrefix(content, received) {
-		t.Errorf("read %d bytes with error %v, expected a prefix of the object and an aborted connection", len(received), err)
+		t.Errorf("read %d bytes with error %v, expected a prefix of the object and an aborted connection",
+			len(received), err)
 	}
 	f.checkGetError(t, "object", s3.GetObjectInput{}, "ServiceUnavailable")
 	checkErrorCode(t, f.tryPut(t, "other", []byte("content")), "ServiceUnavailable")

@@ -47,8 +47,16 @@ var supportedParameters = map[resource][]string{
 		"continuation-token", "fetch-owner", "key-marker", "upload-id-marker", "version-id-marker",
 		"max-keys", "max-uploads", "max-buckets", "bucket-region",
 	}),
-	{http.MethodPost, false}:  {"delete"},
-	{http.MethodGet, true}:    {"attributes", "tagging", "uploadId", "max-parts", "part-number-marker", "partNumber", "versionId"},
+	{http.MethodPost, false}: {"delete"},
+	{http.MethodGet, true}: {
+		"attributes",
+		"tagging",
+		"uploadId",
+		"max-parts",
+		"part-number-marker",
+		"partNumber",
+		"versionId",
+	},
 	{http.MethodHead, true}:   {"partNumber", "versionId"},
 	{http.MethodPut, true}:    {"tagging", "uploadId", "partNumber", "versionId"},
 	{http.MethodPost, true}:   {"uploads", "uploadId"},
@@ -75,7 +83,8 @@ func parseRoute(request *fasthttp.Request, domain string) (route, error) {
 		return route{}, newNotImplementedError("Uploading with an HTML form")
 	}
 	return route{
-		readsBucketConfiguration: target == resource{http.MethodGet, false} && slices.ContainsFunc(bucketConfigurations, query.Has),
+		readsBucketConfiguration: target == resource{http.MethodGet, false} &&
+			slices.ContainsFunc(bucketConfigurations, query.Has),
 		hasObjectData: target == resource{http.MethodPut, true} && !query.Has("tagging") &&
 			len(request.Header.Peek("X-Amz-Copy-Source")) == 0,
 	}, nil

@@ -39,7 +39,8 @@ func FuzzConvertRange(f *testing.F) {
 			}
 		}
 		if offset != expectedOffset || length != expectedLength {
-			t.Errorf("%q of %d bytes selects %d+%d, expected %d+%d", header, size, offset, length, expectedOffset, expectedLength)
+			t.Errorf("%q of %d bytes selects %d+%d, expected %d+%d",
+				header, size, offset, length, expectedOffset, expectedLength)
 		}
 	})
 }

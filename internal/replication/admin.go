@@ -20,7 +20,9 @@ type adminServer struct {
 	host *Host
 }
 
-func (s adminServer) GetReplicationStatus(context.Context, *pb.GetReplicationStatusRequest) (*pb.ReplicationStatus, error) {
+func (s adminServer) GetReplicationStatus(
+	context.Context, *pb.GetReplicationStatusRequest,
+) (*pb.ReplicationStatus, error) {
 	h := s.host
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -57,7 +59,9 @@ func convertChange(request *pb.ChangeMembershipRequest) (consensus.MembershipCha
 		return consensus.RemoveMember(change.Remove.Name, change.Remove.AllowFewerReplicas), nil
 	case *pb.ChangeMembershipRequest_Replace_:
 		replace := change.Replace
-		return consensus.ReplaceMember(replace.OldName, replace.NewName, replace.Address), checkMembers([]Member{{replace.NewName, replace.Address}})
+		return consensus.ReplaceMember(replace.OldName, replace.NewName, replace.Address), checkMembers(
+			[]Member{{replace.NewName, replace.Address}},
+		)
 	case *pb.ChangeMembershipRequest_ReplicaCount:
 		return consensus.SetReplicaCount(int(change.ReplicaCount)), nil
 	default:
@@ -65,7 +69,9 @@ func convertChange(request *pb.ChangeMembershipRequest) (consensus.MembershipCha
 	}
 }
 
-func (s adminServer) ChangeMembership(ctx context.Context, request *pb.ChangeMembershipRequest) (*pb.ChangeMembershipResponse, error) {
+func (s adminServer) ChangeMembership(
+	ctx context.Context, request *pb.ChangeMembershipRequest,
+) (*pb.ChangeMembershipResponse, error) {
 	change, err := convertChange(request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
@@ -88,11 +94,15 @@ func (s adminServer) ChangeMembership(ctx context.Context, request *pb.ChangeMem
 	}
 }
 
-func (s adminServer) OverrideRecovery(_ context.Context, request *pb.OverrideRecoveryRequest) (*pb.OverrideRecoveryResponse, error) {
+func (s adminServer) OverrideRecovery(
+	_ context.Context, request *pb.OverrideRecoveryRequest,
+) (*pb.OverrideRecoveryResponse, error) {
 	var groups []ids.GroupID
 	var err error
 	s.host.updateNode(func(node *consensus.Node) {
-		groups, err = node.Override(request.ExcludedMembers, request.IsControlOnly, clustertime.Time(time.Now().UnixNano()))
+		groups, err = node.Override(
+			request.ExcludedMembers, request.IsControlOnly, clustertime.Time(time.Now().UnixNano()),
+		)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)
@@ -106,7 +116,8 @@ func (s adminServer) OverrideRecovery(_ context.Context, request *pb.OverrideRec
 
 func (s adminServer) DumpGroup(request *pb.DumpGroupRequest, stream pb.CoordinatorAdmin_DumpGroupServer) error {
 	if int(request.Group) >= len(s.host.groups) {
-		return fmt.Errorf("%w: group is %d, expected less than %d", rpcerror.ErrInvalidArgument, request.Group, len(s.host.groups))
+		return fmt.Errorf("%w: group is %d, expected less than %d",
+			rpcerror.ErrInvalidArgument, request.Group, len(s.host.groups))
 	}
 	return s.host.useStorage(func() error {
 		return s.host.groups[request.Group].writeDump(stream.Context(), transport.ChunkWriter(func(data []byte) error {

@@ -22,7 +22,9 @@ import (
 )
 
 func (c *testCluster) connect(member *testMember) *grpc.ClientConn {
-	connection, err := grpc.NewClient(member.Address, grpc.WithTransportCredentials(credentials.NewTLS(c.clientTLS)), grpc.WithNoProxy())
+	connection, err := grpc.NewClient(
+		member.Address, grpc.WithTransportCredentials(credentials.NewTLS(c.clientTLS)), grpc.WithNoProxy(),
+	)
 	testcheck.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return connection
@@ -42,11 +44,15 @@ func (c *testCluster) changeMembership(request *pb.ChangeMembershipRequest) (err
 }
 
 func newAddRequest(name, address string) *pb.ChangeMembershipRequest {
-	return &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Add_{Add: &pb.ChangeMembershipRequest_Add{Name: name, Address: address}}}
+	return &pb.ChangeMembershipRequest{
+		Change: &pb.ChangeMembershipRequest_Add_{Add: &pb.ChangeMembershipRequest_Add{Name: name, Address: address}},
+	}
 }
 
 func newRemoveRequest(name string) *pb.ChangeMembershipRequest {
-	return &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Remove_{Remove: &pb.ChangeMembershipRequest_Remove{Name: name}}}
+	return &pb.ChangeMembershipRequest{
+		Change: &pb.ChangeMembershipRequest_Remove_{Remove: &pb.ChangeMembershipRequest_Remove{Name: name}},
+	}
 }
 
 func TestAddedMemberTakesOverFromRemovedOne(t *testing.T) {
@@ -63,7 +69,8 @@ func TestAddedMemberTakesOverFromRemovedOne(t *testing.T) {
 	})
 	for _, group := range removed.host.GetStatus().Groups {
 		if group.State != replication.ReplicaAbsent {
-			t.Errorf("the removed member's replica of %s is %s, expected %s", group.ID, group.State, replication.ReplicaAbsent)
+			t.Errorf("the removed member's replica of %s is %s, expected %s",
+				group.ID, group.State, replication.ReplicaAbsent)
 		}
 	}
 	cluster.stop(cluster.members...)
@@ -106,7 +113,9 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 	}
 	cluster.stop(lost...)
 	// The lost members can have reached the wall time, and issued tickets of 20 minutes.
-	lostDeadline := max(clustertime.Time(time.Now().UnixNano()), survivor.host.GetGroup(ids.ControlGroup).GetTime()).Add(20 * time.Minute)
+	lostDeadline := max(
+		clustertime.Time(time.Now().UnixNano()), survivor.host.GetGroup(ids.ControlGroup).GetTime(),
+	).Add(20 * time.Minute)
 	request.IsControlOnly = true
 	cluster.waitUntil("the survivor accepts the override of the control group", func() bool {
 		if countLedGroups(survivor) > 0 {
@@ -129,7 +138,8 @@ func TestOverrideContinuesWithOneSurvivor(t *testing.T) {
 	cluster.putAll("key", "new")
 	for id := range ids.GroupID(cluster.config.ShardCount + 1) {
 		if now := survivor.host.GetGroup(id).GetTime(); (now > lostDeadline) != (id != ids.ControlGroup) {
-			t.Errorf("the time of group %s is %d, expected only those of the shards to exceed %d", id, now, lostDeadline)
+			t.Errorf("the time of group %s is %d, expected only those of the shards to exceed %d",
+				id, now, lostDeadline)
 		}
 	}
 	cluster.start(lost...)
@@ -191,7 +201,9 @@ func TestRestoredClusterContinuesFromDumps(t *testing.T) {
 		t.Errorf("Restore from swapped dumps returned %v, expected a refusal", err)
 	}
 	for _, member := range restored.members {
-		testcheck.RequireNoError(t, replication.Restore(t.Context(), member.directory, member.Name, newRestoreConfig(restored, dumps)))
+		testcheck.RequireNoError(
+			t, replication.Restore(t.Context(), member.directory, member.Name, newRestoreConfig(restored, dumps)),
+		)
 	}
 	restored.start(restored.members...)
 	restored.expectAll("key", "amended")
@@ -199,7 +211,8 @@ func TestRestoredClusterContinuesFromDumps(t *testing.T) {
 	_, restoredInfos := restored.downloadDumps()
 	for id, actual := range restoredInfos {
 		dumped := infos[id]
-		if actual.RowCount != 2 || actual.Index <= dumped.Index || actual.Time < dumped.Time || actual.ClusterID == dumped.ClusterID {
+		if actual.RowCount != 2 || actual.Index <= dumped.Index || actual.Time < dumped.Time ||
+			actual.ClusterID == dumped.ClusterID {
 			t.Errorf("restored group is %+v, expected 2 rows and a new cluster that continues from %+v", actual, dumped)
 		}
 	}

@@ -45,7 +45,12 @@ func ReadDump(source io.Reader, visit func(key, value []byte) error) (DumpInfo, 
 		return DumpInfo{}, err
 	}
 	state := dump.Header.State
-	info := DumpInfo{ClusterID: state.ClusterId, Group: ids.GroupID(dump.Header.Group), Index: state.Index, Time: clustertime.Time(state.Time)}
+	info := DumpInfo{
+		ClusterID: state.ClusterId,
+		Group:     ids.GroupID(dump.Header.Group),
+		Index:     state.Index,
+		Time:      clustertime.Time(state.Time),
+	}
 	for ; dump.Next(); info.RowCount++ {
 		if visit != nil {
 			if err := visit(dump.Key(), dump.Value()); err != nil {
@@ -59,7 +64,9 @@ func ReadDump(source io.Reader, visit func(key, value []byte) error) (DumpInfo, 
 // DownloadDump writes a verified, linearizable dump of group to destination.
 // connection must have the admin role and lead to the group's leader. After an
 // error, the caller must discard what was written before it retries.
-func DownloadDump(ctx context.Context, connection grpc.ClientConnInterface, group ids.GroupID, destination io.Writer) (DumpInfo, error) {
+func DownloadDump(
+	ctx context.Context, connection grpc.ClientConnInterface, group ids.GroupID, destination io.Writer,
+) (DumpInfo, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := pb.NewCoordinatorAdminClient(connection).DumpGroup(ctx, &pb.DumpGroupRequest{Group: uint32(group)})
@@ -110,25 +117,35 @@ type RestoreConfig struct {
 // Restore is Bootstrap from dumps. It is atomic: after an error or a crash,
 // directory has no replicas and Restore may be repeated.
 func Restore(ctx context.Context, directory, name string, config RestoreConfig) error {
-	return foundCluster(directory, name, config.BootstrapConfig, func(state *storage.State, replicas []storage.Replacement) error {
-		var clusterID uint64
-		for index := range replicas { // The control group is first.
-			replica := &replicas[index]
-			dumped, err := restoreReplica(ctx, state, replica, config)
-			if err != nil {
-				return fmt.Errorf("restore group %s: %w", replica.Group, err)
+	return foundCluster(
+		directory,
+		name,
+		config.BootstrapConfig,
+		func(state *storage.State, replicas []storage.Replacement) error {
+			var clusterID uint64
+			for index := range replicas { // The control group is first.
+				replica := &replicas[index]
+				dumped, err := restoreReplica(ctx, state, replica, config)
+				if err != nil {
+					return fmt.Errorf("restore group %s: %w", replica.Group, err)
+				}
+				if replica.Group == ids.ControlGroup {
+					clusterID = dumped.ClusterId
+				} else if dumped.ClusterId != clusterID {
+					return fmt.Errorf(
+						"the dump of group %s is from cluster %x, but that of the control group is from %x",
+						replica.Group, dumped.ClusterId, clusterID,
+					)
+				}
 			}
-			if replica.Group == ids.ControlGroup {
-				clusterID = dumped.ClusterId
-			} else if dumped.ClusterId != clusterID {
-				return fmt.Errorf("the dump of group %s is from cluster %x, but that of the control group is from %x", replica.Group, dumped.ClusterId, clusterID)
-			}
-		}
-		return state.Install(replicas...)
-	})
+			return state.Install(replicas...)
+		},
+	)
 }
 
-func restoreReplica(ctx context.Context, state *storage.State, replica *storage.Replacement, config RestoreConfig) (dumped *pb.AppliedState, err error) {
+func restoreReplica(
+	ctx context.Context, state *storage.State, replica *storage.Replacement, config RestoreConfig,
+) (dumped *pb.AppliedState, err error) {
 	source, err := config.OpenDump(replica.Group)
 	if err != nil {
 		return nil, err
@@ -144,7 +161,8 @@ func restoreReplica(ctx context.Context, state *storage.State, replica *storage.
 	dumped = dump.Header.State
 	shardCount := len(dumped.Membership.GetAssignments()) - 1
 	if replica.Group == ids.ControlGroup && shardCount != config.ShardCount {
-		return nil, fmt.Errorf("the dumped cluster has %d shards, but the new one has %d", shardCount, config.ShardCount)
+		return nil, fmt.Errorf("the dumped cluster has %d shards, but the new one has %d",
+			shardCount, config.ShardCount)
 	}
 	if replica.Rows, err = state.Stage(ctx, dump); err != nil {
 		return nil, err

@@ -27,7 +27,9 @@ func readProcessCPU(b *testing.B) time.Duration {
 }
 
 // runClients reports closed-loop throughput, latency, and the CPU of all three replicas.
-func runClients(b *testing.B, cluster *testCluster, clientCount int, request func(context.Context, replication.Group, int64) error) {
+func runClients(
+	b *testing.B, cluster *testCluster, clientCount int, request func(context.Context, replication.Group, int64) error,
+) {
 	var nextIndex atomic.Int64
 	latencies := make([]time.Duration, b.N)
 	startCPU := readProcessCPU(b)
@@ -79,5 +81,7 @@ func BenchmarkIdle(b *testing.B) {
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
-	b.ReportMetric(100*(readProcessCPU(b)-startCPU).Seconds()/b.Elapsed().Seconds()/float64(len(cluster.members)), "cpu-%/host")
+	b.ReportMetric(
+		100*(readProcessCPU(b)-startCPU).Seconds()/b.Elapsed().Seconds()/float64(len(cluster.members)), "cpu-%/host",
+	)
 }

@@ -29,7 +29,9 @@ func Bootstrap(directory, name string, config BootstrapConfig) error {
 }
 
 // foundCluster calls install with the empty initial replicas of member name.
-func foundCluster(directory, name string, config BootstrapConfig, install func(*storage.State, []storage.Replacement) error) (err error) {
+func foundCluster(
+	directory, name string, config BootstrapConfig, install func(*storage.State, []storage.Replacement) error,
+) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -59,7 +61,9 @@ func foundCluster(directory, name string, config BootstrapConfig, install func(*
 		initial := consensus.NewInitialReplica(membership, id, name, clusterID, config.StartTime)
 		if initial.State != nil {
 			initial.State.FeatureVersion = max(initial.State.FeatureVersion, config.FeatureVersion)
-			replicas = append(replicas, storage.Replacement{Group: id, ReplicaID: initial.ReplicaID, State: initial.State})
+			replicas = append(
+				replicas, storage.Replacement{Group: id, ReplicaID: initial.ReplicaID, State: initial.State},
+			)
 		}
 	}
 	return install(disk.state, replicas)

@@ -128,8 +128,14 @@ func newEmptyCluster(t testing.TB, memberCount, shardCount, replicaCount int) *t
 	clientTLS, err := pki.NewClientTLS(authority.CertificatePEM, &certificate)
 	testcheck.RequireNoError(t, err)
 	cluster := &testCluster{
-		t: t, serverTLS: pki.NewCoordinatorServerTLS(certificate), clientTLS: clientTLS,
-		config:       replication.BootstrapConfig{ShardCount: shardCount, ReplicaCount: replicaCount, StartTime: testStartTime},
+		t:         t,
+		serverTLS: pki.NewCoordinatorServerTLS(certificate),
+		clientTLS: clientTLS,
+		config: replication.BootstrapConfig{
+			ShardCount:   shardCount,
+			ReplicaCount: replicaCount,
+			StartTime:    testStartTime,
+		},
 		stateMachine: mapMachine{},
 	}
 	for range memberCount {
@@ -160,8 +166,12 @@ func (c *testCluster) newMember() *testMember {
 	testcheck.RequireNoError(c.t, err)
 	member := &testMember{
 		featureVersion: feature.Latest,
-		Member:         replication.Member{Name: fmt.Sprintf("coordinator-%d", len(c.members)), Address: listener.Addr().String()},
-		directory:      filepath.Join(c.t.TempDir(), "replication"), listener: listener,
+		Member: replication.Member{
+			Name:    fmt.Sprintf("coordinator-%d", len(c.members)),
+			Address: listener.Addr().String(),
+		},
+		directory: filepath.Join(c.t.TempDir(), "replication"),
+		listener:  listener,
 	}
 	go member.forwardConnections()
 	c.t.Cleanup(func() {
@@ -188,8 +198,12 @@ func (c *testCluster) start(members ...*testMember) {
 	for _, member := range members {
 		host, err := replication.Open(c.newConfig(member))
 		testcheck.RequireNoError(c.t, err)
-		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(c.serverTLS)), grpc.MaxRecvMsgSize(replication.MaxMessageSize),
-			grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))
+		server := grpc.NewServer(
+			grpc.Creds(credentials.NewTLS(c.serverTLS)),
+			grpc.MaxRecvMsgSize(replication.MaxMessageSize),
+			grpc.StaticStreamWindowSize(4<<20),
+			grpc.StaticConnWindowSize(16<<20),
+		)
 		host.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
 		listener := &channelListener{Listener: member.listener, accepted: make(chan net.Conn), ctx: ctx, cancel: cancel}
@@ -240,7 +254,8 @@ func (c *testCluster) waitUntilRecovered() {
 		for _, member := range c.listRunning() {
 			status := member.host.GetStatus()
 			for _, group := range status.Groups {
-				if group.WaitReason != "" || len(group.Voters) != min(c.config.ReplicaCount, len(status.Members)) || c.findLeader(group.ID) == nil {
+				if group.WaitReason != "" || len(group.Voters) != min(c.config.ReplicaCount, len(status.Members)) ||
+					c.findLeader(group.ID) == nil {
 					return false
 				}
 			}
@@ -290,7 +305,8 @@ func (c *testCluster) expectAll(key, value string) {
 			})
 		})
 		if expected := fmt.Sprintf("%s in %s", value, id); string(actual) != expected {
-			c.t.Fatalf("key %q is %.40q (%d bytes), expected %.40q (%d bytes)", key, actual, len(actual), expected, len(expected))
+			c.t.Fatalf("key %q is %.40q (%d bytes), expected %.40q (%d bytes)",
+				key, actual, len(actual), expected, len(expected))
 		}
 	}
 }

@@ -134,7 +134,8 @@ func checkMembers(members []Member) error {
 		}
 		for _, other := range members[:index] {
 			if other.Name == member.Name || other.Address == member.Address {
-				return fmt.Errorf("coordinators %q at %s and %q at %s share a name or an address", other.Name, other.Address, member.Name, member.Address)
+				return fmt.Errorf("coordinators %q at %s and %q at %s share a name or an address",
+					other.Name, other.Address, member.Name, member.Address)
 			}
 		}
 	}

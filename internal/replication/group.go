@@ -103,7 +103,9 @@ func (g *hostedGroup) checkRequest(ctx context.Context) error {
 }
 
 // submitWrite passes a request that appends to the log to the node, and waits for it.
-func (g *hostedGroup) submitWrite(ctx context.Context, request func(*consensus.Node, consensus.Completion)) (any, error) {
+func (g *hostedGroup) submitWrite(
+	ctx context.Context, request func(*consensus.Node, consensus.Completion),
+) (any, error) {
 	if err := g.checkRequest(ctx); err != nil {
 		return nil, err
 	}

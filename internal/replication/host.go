@@ -82,7 +82,9 @@ func Open(config Config) (*Host, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.FeatureVersion = max(config.FeatureVersion, 1)
-	disk, err := openDisk(config.Directory, config.Name, config.ShardCount, cmp.Or(config.CacheSize, DefaultCacheSize), config.Logger)
+	disk, err := openDisk(
+		config.Directory, config.Name, config.ShardCount, cmp.Or(config.CacheSize, DefaultCacheSize), config.Logger,
+	)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,8 @@ func TestOnlyLeaderServesAndReturnsApplyResult(t *testing.T) {
 			group := member.host.GetGroup(1)
 			_, err := group.Propose(t.Context(), []byte("other=value"))
 			var notLeader *replication.NotLeaderError
-			if leader == nil || group.CheckCurrent() != nil || member != leader && (!errors.As(err, &notLeader) || notLeader.Leader != leader.Name) {
+			if leader == nil || group.CheckCurrent() != nil ||
+				member != leader && (!errors.As(err, &notLeader) || notLeader.Leader != leader.Name) {
 				return false
 			}
 		}
@@ -72,7 +73,8 @@ func TestLeadersFailOverAndSpreadAgain(t *testing.T) {
 	cluster.putAll("during", "value")
 	cluster.start(cluster.members[0])
 	cluster.waitUntil("each member leads two groups", func() bool {
-		return countLedGroups(cluster.members[0]) == 2 && countLedGroups(cluster.members[1]) == 2 && countLedGroups(cluster.members[2]) == 2
+		return countLedGroups(cluster.members[0]) == 2 && countLedGroups(cluster.members[1]) == 2 &&
+			countLedGroups(cluster.members[2]) == 2
 	})
 	cluster.expectAll("before", "value")
 	cluster.expectAll("during", "value")
@@ -125,7 +127,8 @@ func TestRolledBackMemberWaitsForTheOnlyOtherCopy(t *testing.T) {
 	cluster.waitUntil("the two outdated members wait for the third", func() bool {
 		for _, member := range cluster.listRunning() {
 			group := member.host.GetStatus().Groups[1]
-			if group.State != replication.ReplicaPassive || !strings.HasSuffix(group.WaitReason, "poll reply from "+holder.Name) {
+			if group.State != replication.ReplicaPassive ||
+				!strings.HasSuffix(group.WaitReason, "poll reply from "+holder.Name) {
 				return false
 			}
 		}

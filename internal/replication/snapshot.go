@@ -39,7 +39,8 @@ func (h *Host) runSnapshotSends(ctx context.Context) error {
 				err := h.sendSnapshot(ctx, send)
 				<-permits
 				if err != nil && ctx.Err() == nil {
-					h.config.Logger.Warn("snapshot transfer failed", "group", ids.GroupID(send.header.Group).String(), "member", send.member, "error", err)
+					h.config.Logger.Warn("snapshot transfer failed",
+						"group", ids.GroupID(send.header.Group).String(), "member", send.member, "error", err)
 					_ = poll.SleepFor(ctx, snapshotRetryDelay)
 				}
 				h.updateNode(func(node *consensus.Node) { node.FinishSnapshotSend(send.header, err == nil) })

@@ -52,7 +52,9 @@ func Run(ctx context.Context, settings *config.Worker, logger *slog.Logger) erro
 }
 
 // RunWithPool is Run with a configuration for the connections to the nodes.
-func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecerpc.PoolConfig, logger *slog.Logger) error {
+func RunWithPool(
+	ctx context.Context, settings *config.Worker, poolConfig piecerpc.PoolConfig, logger *slog.Logger,
+) error {
 	identity, err := pki.GetRoleIdentity(settings.GetCertificate())
 	if err != nil {
 		return err
@@ -111,7 +113,9 @@ func RunWithPool(ctx context.Context, settings *config.Worker, poolConfig piecer
 	})
 	group.Go(func() error {
 		poll.RunNowAndAtEachTick(ctx, warmInterval, func() {
-			_ = pool.WarmConnections(ctx, repairWorker.ListPreferredSources(), warmDialsPerSecond, nil) // It fails only when ctx ends.
+			_ = pool.WarmConnections(
+				ctx, repairWorker.ListPreferredSources(), warmDialsPerSecond, nil,
+			) // It fails only when ctx ends.
 		})
 		return nil
 	})

@@ -25,7 +25,8 @@ func TestSettingsDocumentMatchesTheDefinitions(t *testing.T) {
 	introduction, _, _ := strings.Cut(actual, tableHeader)
 	expected := introduction + tableHeader
 	for _, definition := range settings.ListDefinitions() {
-		expected += fmt.Sprintf("| `%s` | %s | %s | %s |\n", definition.Name, definition.Default, definition.Development, definition.Help)
+		expected += fmt.Sprintf("| `%s` | %s | %s | %s |\n",
+			definition.Name, definition.Default, definition.Development, definition.Help)
 	}
 	if *updatesDocuments {
 		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(repositoryRoot, path), []byte(expected), 0o644))
@@ -78,7 +79,9 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, role := range []string{"coordinator", "worker", "gateway", "dashboard", "node"} {
 		name := "nimbara-" + role + ".service"
 		path, unit := filepath.Join(t.TempDir(), name), readRepositoryFile(t, "deploy/systemd/"+name)
-		testcheck.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/local/bin", binaryDirectory)), 0o644))
+		testcheck.RequireNoError(
+			t, os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/local/bin", binaryDirectory)), 0o644),
+		)
 		// An unknown directive is only a warning.
 		output, err := exec.Command(analyzer, "verify", path).CombinedOutput()
 		if err != nil || strings.Contains(string(output), name) {

@@ -79,7 +79,8 @@ func waitForPage(t *testing.T, address string, expectedTexts ...string) (page st
 		page = string(body)
 		for _, expected := range expectedTexts {
 			if !strings.Contains(page, expected) || response.StatusCode != http.StatusOK {
-				return fmt.Errorf("%s returned status %d, expected 200 and %q:\n%.2000s", request.URL.Redacted(), response.StatusCode, expected, page)
+				return fmt.Errorf("%s returned status %d, expected 200 and %q:\n%.2000s",
+					request.URL.Redacted(), response.StatusCode, expected, page)
 			}
 		}
 		return err
@@ -118,7 +119,8 @@ func TestMetricsAndDashboardDescribeARealCluster(t *testing.T) {
 				"nimbara_repair_threshold":         52,
 			} {
 				if sums[name] != expected {
-					return fmt.Errorf("the sum of %s over all coordinators is %g, expected %g", name, sums[name], expected)
+					return fmt.Errorf("the sum of %s over all coordinators is %g, expected %g",
+						name, sums[name], expected)
 				}
 			}
 			return nil
@@ -135,5 +137,7 @@ func TestMetricsAndDashboardDescribeARealCluster(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, cluster.Kill(topology.Leaders[0]))
 	waitForMetrics(nil)
-	waitForPage(t, origin, "coordinator "+topology.Leaders[0]+" is unreachable", fmt.Sprintf("of %d segments", objectCount))
+	waitForPage(
+		t, origin, "coordinator "+topology.Leaders[0]+" is unreachable", fmt.Sprintf("of %d segments", objectCount),
+	)
 }

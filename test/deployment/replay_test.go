@@ -105,7 +105,9 @@ func TestReleasedSchemaIsStillDefined(t *testing.T) {
 	for line := range strings.Lines(readRepositoryFile(t, "internal/model/feature/version1.txt")) {
 		words := strings.Fields(line)
 		if words[0] == "setting" {
-			testcheck.RequireNoError(t, settings.CheckOverrides(map[string]string{words[1]: words[2]}, feature.Version1))
+			testcheck.RequireNoError(
+				t, settings.CheckOverrides(map[string]string{words[1]: words[2]}, feature.Version1),
+			)
 			continue
 		}
 		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(words[1]))

@@ -110,7 +110,9 @@ func (cluster revocationSite) checkLockAndUnlock() {
 	requireRefusal(t, cluster.newCommandAs("revoked", "nimbara admin access unlock --yes"), "access is locked")
 	cluster.startNode("node", cluster.token)
 	devtest.WaitUntil(t, func(context.Context) error {
-		output, _ := cluster.newCommand("nimbara-node status --data-dir node").CombinedOutput() // The node has a problem.
+		output, _ := cluster.newCommand(
+			"nimbara-node status --data-dir node",
+		).CombinedOutput() // The node has a problem.
 		if !strings.Contains(string(output), "join with address") {
 			return fmt.Errorf("the node with the revoked token has the status %q, expected a failed join", output)
 		}
@@ -151,7 +153,9 @@ func TestOverrideRevivesNoRevokedCredential(t *testing.T) {
 	for name := range cluster.hosts {
 		cluster.stopService(name)
 	}
-	testcheck.RequireNoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(dataDirectory+".old", dataDirectory)))
+	testcheck.RequireNoError(
+		t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(dataDirectory+".old", dataDirectory)),
+	)
 	cluster.startService("coordinator", "a", cluster.hosts["a"])
 	devtest.WaitUntil(t, func(context.Context) error {
 		return cluster.newCommand("nimbara admin coordinator override-recovery b c --accept-data-loss").Run()

@@ -82,7 +82,9 @@ func (site *site) startService(role, name, host string) {
 	path := filepath.Join(site.directory, "cluster", name, "nimbara.toml")
 	content, err := os.ReadFile(path)
 	testcheck.RequireNoError(site.t, err)
-	content = []byte(strings.NewReplacer("':7100'", "'"+host+":7100'", "'127.0.0.1:", "'"+host+":").Replace(string(content)))
+	content = []byte(
+		strings.NewReplacer("':7100'", "'"+host+":7100'", "'127.0.0.1:", "'"+host+":").Replace(string(content)),
+	)
 	testcheck.RequireNoError(site.t, os.WriteFile(path, content, 0o600))
 	site.startProcess(name, fmt.Sprintf("nimbara %s --config cluster/%s/nimbara.toml", role, name))
 }

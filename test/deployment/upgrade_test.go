@@ -33,7 +33,8 @@ func (site *site) waitForStatus(onlineCount int, alertPrefixes ...string) {
 		})
 		hasPrefix := func(alert admin.Alert, prefix string) bool { return strings.HasPrefix(alert.Message, prefix) }
 		if status.Nodes["online"] != onlineCount || !slices.EqualFunc(status.Alerts, alertPrefixes, hasPrefix) {
-			return fmt.Errorf("nodes are %v and alerts %v, expected %d online and alerts %q", status.Nodes, status.Alerts, onlineCount, alertPrefixes)
+			return fmt.Errorf("nodes are %v and alerts %v, expected %d online and alerts %q",
+				status.Nodes, status.Alerts, onlineCount, alertPrefixes)
 		}
 		return nil
 	})
@@ -60,7 +61,12 @@ func (site *site) startCluster(coordinators []string, nodeCount int) (map[string
 	const regionCount = 5
 	for region := range regionCount {
 		var token admin.JoinToken
-		testcheck.RequireNoError(site.t, json.Unmarshal(site.runCommand("nimbara admin token create --json --uses 0 --region region-%d", region), &token))
+		testcheck.RequireNoError(
+			site.t,
+			json.Unmarshal(
+				site.runCommand("nimbara admin token create --json --uses 0 --region region-%d", region), &token,
+			),
+		)
 		for index := range nodeCount / regionCount {
 			site.startNode(fmt.Sprintf("node-%d-%d", region, index), token)
 		}
@@ -96,7 +102,8 @@ func checkServedCertificate(t *testing.T, configPath string) {
 	defer connection.Close()
 	actual, expected := connection.ConnectionState().PeerCertificates[0], coordinator.GetCertificate()
 	if !actual.Equal(expected) {
-		t.Errorf("coordinator %s presents certificate %s, expected %s", coordinator.Name, actual.SerialNumber, expected.SerialNumber)
+		t.Errorf("coordinator %s presents certificate %s, expected %s",
+			coordinator.Name, actual.SerialNumber, expected.SerialNumber)
 	}
 }
 

@@ -57,7 +57,8 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 	periodFlag := fmt.Sprint("--period=", period.Number)
 	repeated := decodeAdminOutput[ledgeradmin.Period](t, cluster.Cluster, "ledger", "close", periodFlag)
 	if repeated != period || !period.Start.Equal(first.End) {
-		t.Fatalf("closed %+v, then %+v, then %+v; expected adjacent periods and an idempotent close", first, period, repeated)
+		t.Fatalf("closed %+v, then %+v, then %+v; expected adjacent periods and an idempotent close",
+			first, period, repeated)
 	}
 
 	// The holdings were constant, so each total is exactly the bytes times the period.
@@ -78,15 +79,23 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 			expectedOrder = -1
 		}
 		if full := big.NewInt(pieceBytes[line.Name] * milliseconds); line.ByteMilliseconds.Cmp(full) != expectedOrder {
-			t.Errorf("line %+v compares to %d byte-milliseconds as %d, expected %d", line, full, line.ByteMilliseconds.Cmp(full), expectedOrder)
+			t.Errorf("line %+v compares to %d byte-milliseconds as %d, expected %d",
+				line, full, line.ByteMilliseconds.Cmp(full), expectedOrder)
 		}
 	}
-	rows, err := csv.NewReader(bytes.NewReader(cluster.Run(t, "nimbara", "admin", "ledger", "nodes", periodFlag, "--csv"))).ReadAll()
+	rows, err := csv.NewReader(
+		bytes.NewReader(cluster.Run(t, "nimbara", "admin", "ledger", "nodes", periodFlag, "--csv")),
+	).ReadAll()
 	if err != nil || len(nodes.Lines) != auditNodeCount || len(rows) != auditNodeCount+1 {
-		t.Fatalf("the statement has %d lines and %d CSV rows (%v), expected %d nodes and a header", len(nodes.Lines), len(rows), err, auditNodeCount)
+		t.Fatalf("the statement has %d lines and %d CSV rows (%v), expected %d nodes and a header",
+			len(nodes.Lines), len(rows), err, auditNodeCount)
 	}
-	status := decodeCommandOutput[storagenode.Status](t, cluster.Cluster, "nimbara-node", "status", "--data-dir", cluster.nodes[1].DataDirectory)
-	if expected := pieceBytes[cluster.nodes[1].NodeID]; status.NetworkStatus == nil || int64(status.PaidBytes) != expected || status.Earnings.ClosedMicrounits <= 0 {
+	status := decodeCommandOutput[storagenode.Status](
+		t, cluster.Cluster, "nimbara-node", "status", "--data-dir", cluster.nodes[1].DataDirectory,
+	)
+	if expected := pieceBytes[cluster.nodes[1].NodeID]; status.NetworkStatus == nil ||
+		int64(status.PaidBytes) != expected ||
+		status.Earnings.ClosedMicrounits <= 0 {
 		t.Fatalf("node status is %+v, expected %d paid bytes and earnings", status.NetworkStatus, expected)
 	}
 }
@@ -94,7 +103,11 @@ func TestAccountingRecordsEachIntervalOnceAcrossFailovers(t *testing.T) {
 func TestQuotaFollowsStoredBytes(t *testing.T) {
 	t.Parallel()
 	cluster := startAuditCluster(t, map[string]string{"accounting.interval": "200ms"})
-	_, err := cluster.Admin.UpdateAccount(t.Context(), devcluster.AccountName, admin.AccountChanges{QuotaBytes: new(int64(auditObjectCount * auditObjectSize))})
+	_, err := cluster.Admin.UpdateAccount(
+		t.Context(),
+		devcluster.AccountName,
+		admin.AccountChanges{QuotaBytes: new(int64(auditObjectCount * auditObjectSize))},
+	)
 	testcheck.RequireNoError(t, err)
 	devtest.WaitUntil(t, func(ctx context.Context) error {
 		if err := cluster.putObject(ctx, 0); !errors.Is(err, client.ErrQuotaExceeded) {

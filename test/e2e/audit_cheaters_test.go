@@ -33,7 +33,12 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 		{"drops its newest pieces", "", []string{"--drop", "0.15", "--select", "newest"}, []string{"not_found"}},
 		{"corrupts last shares", "", []string{"--corrupt", "1", "--last-share"}, []string{"invalid_proof"}},
 		{"serves wrong bytes", "corrupt", nil, []string{"invalid_proof"}},
-		{"stalls on missing pieces", "stall-missing", []string{"--drop", "0.5"}, []string{"withheld", "deadline_exceeded"}},
+		{
+			"stalls on missing pieces",
+			"stall-missing",
+			[]string{"--drop", "0.5"},
+			[]string{"withheld", "deadline_exceeded"},
+		},
 		{"exits wiped with generic errors", "error", []string{"--drop", "1"}, []string{"deadline_exceeded"}},
 	}
 	exitingIndex, killed, paused := len(cheaters)-1, cluster.nodes[10].Name, cluster.nodes[11].Name
@@ -64,11 +69,13 @@ func TestAuditsDisqualifyCheatersAndNoHonestNode(t *testing.T) {
 	}()
 	for index, cheater := range cheaters {
 		report := cluster.waitForState(index, fleet.StateDisqualified)
-		t.Logf("the node that %s was disqualified within %s: %s", cheater.name, time.Since(startTime).Round(time.Second), report.Verdict.Reason)
+		t.Logf("the node that %s was disqualified within %s: %s",
+			cheater.name, time.Since(startTime).Round(time.Second), report.Verdict.Reason)
 		if !slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool {
 			return slices.Contains(cheater.expectedCauses, failure.Cause)
 		}) {
-			t.Errorf("the node that %s has failures %+v, expected a cause in %v", cheater.name, report.Failures, cheater.expectedCauses)
+			t.Errorf("the node that %s has failures %+v, expected a cause in %v",
+				cheater.name, report.Failures, cheater.expectedCauses)
 		}
 	}
 	stopOverwrites()

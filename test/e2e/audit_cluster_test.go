@@ -61,7 +61,9 @@ func fillAuditCluster(t *testing.T, empty *devtest.Cluster) *auditCluster {
 func (cluster *auditCluster) putObject(ctx context.Context, index int) error {
 	content := make([]byte, auditObjectSize)
 	_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(content) // ChaCha8.Read never returns an error.
-	_, err := cluster.Client.Put(ctx, auditBucket, fmt.Sprint("object-", index), bytes.NewReader(content), auditObjectSize, client.PutOptions{})
+	_, err := cluster.Client.Put(
+		ctx, auditBucket, fmt.Sprint("object-", index), bytes.NewReader(content), auditObjectSize, client.PutOptions{},
+	)
 	return err
 }
 
@@ -71,13 +73,19 @@ func (cluster *auditCluster) restartNode(index int, behavior string, damage ...s
 	node := cluster.nodes[index]
 	testcheck.RequireNoError(cluster.t, cluster.Kill(node.Name))
 	if len(damage) > 0 {
-		cluster.Run(cluster.t, "nimbara-lab", append([]string{"damage", "--data-dir", node.DataDirectory}, damage...)...)
+		cluster.Run(
+			cluster.t,
+			"nimbara-lab",
+			append([]string{"damage", "--data-dir", node.DataDirectory}, damage...)...)
 	}
 	if behavior == "" {
 		testcheck.RequireNoError(cluster.t, cluster.Start(node.Name))
 		return
 	}
-	testcheck.RequireNoError(cluster.t, cluster.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", behavior))
+	testcheck.RequireNoError(
+		cluster.t,
+		cluster.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", behavior),
+	)
 }
 
 func (cluster *auditCluster) listNames(firstIndex, endIndex int) (names []string) {
@@ -87,7 +95,9 @@ func (cluster *auditCluster) listNames(firstIndex, endIndex int) (names []string
 	return names
 }
 
-func (cluster *auditCluster) waitForNode(index int, description string, matches func(admin.NodeAudit) bool) (report admin.NodeAudit) {
+func (cluster *auditCluster) waitForNode(
+	index int, description string, matches func(admin.NodeAudit) bool,
+) (report admin.NodeAudit) {
 	cluster.t.Helper()
 	devtest.WaitUntil(cluster.t, func(ctx context.Context) (err error) {
 		if report, err = cluster.Admin.GetNodeAudit(ctx, cluster.nodes[index].NodeID); err == nil && !matches(report) {
@@ -104,7 +114,9 @@ func (cluster *auditCluster) waitForState(index int, state fleet.State) admin.No
 }
 
 // waitForAllNodes waits until every node matches, except those at cheaterIndexes.
-func (cluster *auditCluster) waitForAllNodes(description string, cheaterIndexes []int, matches func(admin.Node) bool) (nodes []admin.Node) {
+func (cluster *auditCluster) waitForAllNodes(
+	description string, cheaterIndexes []int, matches func(admin.Node) bool,
+) (nodes []admin.Node) {
 	cluster.t.Helper()
 	devtest.WaitUntil(cluster.t, func(ctx context.Context) (err error) {
 		nodes, err = cluster.Admin.ListNodes(ctx)
@@ -135,7 +147,8 @@ func (cluster *auditCluster) requireNoPenalty(cheaterIndexes ...int) []admin.Nod
 		if node.AuditsFailed > 0 || node.Facts.HasAny(fleet.Suspended|fleet.Disqualified) {
 			cluster.t.Fatalf("honest node was penalized: %+v", node)
 		}
-		return node.State == fleet.StateOnline && node.AuditsPending == 0 && node.AuditsPassed > passedBefore[node.NodeID.String()]
+		return node.State == fleet.StateOnline && node.AuditsPending == 0 &&
+			node.AuditsPassed > passedBefore[node.NodeID.String()]
 	})
 }
 

@@ -40,7 +40,8 @@ func TestPendingChallengesSurviveFailover(t *testing.T) {
 	cluster.restartNode(wipedIndex, "")
 	cluster.waitForNode(wipedIndex, "the owed share to fail", func(report admin.NodeAudit) bool {
 		return slices.ContainsFunc(report.Failures, func(failure admin.AuditFailure) bool {
-			return failure.SegmentID == owed.SegmentID && failure.StripeIndex == owed.StripeIndex && failure.Cause == "not_found"
+			return failure.SegmentID == owed.SegmentID && failure.StripeIndex == owed.StripeIndex &&
+				failure.Cause == "not_found"
 		})
 	})
 	cluster.restartNode(hungIndex, "")
@@ -105,7 +106,9 @@ func TestAuditsPenalizeNobodyInOutages(t *testing.T) {
 		cluster.waitForNode(auditNodeCount-1, "a new pending challenge", func(report admin.NodeAudit) bool {
 			return len(report.Owed) > firstIndex/batchSize
 		})
-		testcheck.RequireNoError(t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...))
+		testcheck.RequireNoError(
+			t, cluster.Start(cluster.listNames(firstIndex, min(firstIndex+batchSize, auditNodeCount))...),
+		)
 	}
 	if count := countPieces(); count != expectedCount {
 		t.Errorf("the nodes hold %d pieces that are not lost, expected %d", count, expectedCount)

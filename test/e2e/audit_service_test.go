@@ -114,7 +114,8 @@ func TestWipedNodeCannotExitAndIntactNodeCanReturn(t *testing.T) {
 	})
 	before := cluster.runNodeCommand("show", intactIndex)
 	cluster.waitForNode(intactIndex, "pay and a further pass", func(report admin.NodeAudit) bool {
-		return report.State == fleet.StateOnline && report.Paid && report.LastAuditPassedAt.After(*before.LastAuditPassedAt)
+		return report.State == fleet.StateOnline && report.Paid &&
+			report.LastAuditPassedAt.After(*before.LastAuditPassedAt)
 	})
 	testcheck.RequireNoError(t, cluster.putObject(t.Context(), 0))
 }
@@ -127,7 +128,9 @@ func TestNodeWithADeadAddressCountsAsOffline(t *testing.T) {
 		"containment.deadline":        "25s",
 		"reputation.disqualify_delay": "1s",
 	}
-	linked := devtest.StartWithLinks(t, devtest.NewShape(auditNodeCount), settings, links.Config{Profile: links.Unlimited})
+	linked := devtest.StartWithLinks(
+		t, devtest.NewShape(auditNodeCount), settings, links.Config{Profile: links.Unlimited},
+	)
 	cluster := fillAuditCluster(t, linked)
 	cluster.Links.GetLink(0).SetDown(true)
 	cluster.waitForState(0, fleet.StateOffline)

@@ -113,9 +113,13 @@ func newStalledBody(prefix []byte) stalledBody {
 }
 
 func testCoordinatorSurvivesFlood(t *testing.T, cluster *smallCluster) {
-	_, err := cluster.metadata.CompleteUpload(t.Context(), &metadatapb.CompleteUploadRequest{Ticket: make([]byte, grpcserver.MaxCustomerMessageSize)})
+	_, err := cluster.metadata.CompleteUpload(
+		t.Context(), &metadatapb.CompleteUploadRequest{Ticket: make([]byte, grpcserver.MaxCustomerMessageSize)},
+	)
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
-	_, err = cluster.metadata.CompleteUpload(t.Context(), &metadatapb.CompleteUploadRequest{Parts: make([]*metadatapb.CompletedPart, 1<<20)})
+	_, err = cluster.metadata.CompleteUpload(
+		t.Context(), &metadatapb.CompleteUploadRequest{Parts: make([]*metadatapb.CompletedPart, 1<<20)},
+	)
 	requireErrorIs(t, err, rpcerror.ErrResourceExhausted)
 	node := nodepb.NewNodeServiceClient(cluster.dialCoordinator(t, newUnknownNodeCertificate(t)))
 	_, err = node.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: make([]byte, grpcserver.MaxNodeMessageSize)})
@@ -126,7 +130,9 @@ func testCoordinatorSurvivesFlood(t *testing.T, cluster *smallCluster) {
 // floodCoordinator sends 1 GiB of requests without a credential, each of which lacks its last byte.
 func floodCoordinator(t *testing.T, cluster *smallCluster) {
 	const connectionCount, requestsPerConnection = 16, 16
-	incomplete := append(binary.BigEndian.AppendUint32([]byte{0}, grpcserver.MaxCustomerMessageSize), make([]byte, grpcserver.MaxCustomerMessageSize-1)...)
+	incomplete := append(
+		binary.BigEndian.AppendUint32([]byte{0}, grpcserver.MaxCustomerMessageSize),
+		make([]byte, grpcserver.MaxCustomerMessageSize-1)...)
 	initialHeap := readLiveHeapSize(t, cluster.coordinator)
 	initialResident := readPeakResidentSize(t, cluster.coordinator)
 	ctx, cancel := context.WithTimeout(t.Context(), devtest.WaitTimeout)
@@ -134,12 +140,21 @@ func floodCoordinator(t *testing.T, cluster *smallCluster) {
 	defer requests.Wait()
 	defer cancel()
 	for range connectionCount {
-		transport := &http.Transport{TLSClientConfig: cluster.newClientTLS(t, nil), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+		transport := &http.Transport{
+			TLSClientConfig:   cluster.newClientTLS(t, nil),
+			ForceAttemptHTTP2: true,
+			MaxConnsPerHost:   1,
+		}
 		t.Cleanup(transport.CloseIdleConnections)
 		for range requestsPerConnection {
 			body := newStalledBody(incomplete)
 			context.AfterFunc(ctx, func() { _ = body.Close() })
-			request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+cluster.coordinator.Address+metadatapb.Metadata_CompleteUpload_FullMethodName, body)
+			request, err := http.NewRequestWithContext(
+				ctx,
+				http.MethodPost,
+				"https://"+cluster.coordinator.Address+metadatapb.Metadata_CompleteUpload_FullMethodName,
+				body,
+			)
 			testcheck.RequireNoError(t, err)
 			request.Header.Set("Content-Type", "application/grpc")
 			requests.Go(func() {
@@ -162,8 +177,13 @@ func floodCoordinator(t *testing.T, cluster *smallCluster) {
 	if ctx.Err() != nil {
 		t.Errorf("incomplete requests are still open after %s", devtest.WaitTimeout)
 	}
-	t.Logf("%d objects were written and read in the %s of the flood; peak resident size went from %d to %d MiB",
-		roundTripCount, time.Since(startedAt), initialResident/mebibyte, readPeakResidentSize(t, cluster.coordinator)/mebibyte)
+	t.Logf(
+		"%d objects were written and read in the %s of the flood; peak resident size went from %d to %d MiB",
+		roundTripCount,
+		time.Since(startedAt),
+		initialResident/mebibyte,
+		readPeakResidentSize(t, cluster.coordinator)/mebibyte,
+	)
 	requireGrowthBelow(t, "the coordinator's live heap", initialHeap, peakHeap, 640*mebibyte)
 }
 
@@ -180,7 +200,9 @@ func testNodeSurvivesFlood(t *testing.T, cluster *smallCluster) {
 	clientTLS := pki.NewNodeDialTLS(target.node.ID)
 	newPutFrame := func(messageSize uint32) []byte {
 		const putKind, frameSize = 2, 64 << 10
-		return append(binary.BigEndian.AppendUint32([]byte{putKind, 0, 0, 0, 0, 1}, messageSize), make([]byte, frameSize)...)
+		return append(
+			binary.BigEndian.AppendUint32([]byte{putKind, 0, 0, 0, 0, 1}, messageSize),
+			make([]byte, frameSize)...)
 	}
 	initialResident := readPeakResidentSize(t, process)
 	requireEndlessWriteFails(t, sendPrefix(t, process.Address, clientTLS, nil), newPutFrame(piecerpc.MaxMessageSize+1))
@@ -195,7 +217,9 @@ func testNodeSurvivesFlood(t *testing.T, cluster *smallCluster) {
 	if actual := cluster.putPiece(t, target.node, upload.newPutItem(target)).Status; actual != piecerpc.StatusOK {
 		t.Errorf("a put during the flood has status %s, expected %s", actual, piecerpc.StatusOK)
 	}
-	requireGrowthBelow(t, "the node's peak resident size", initialResident, readPeakResidentSize(t, process), 64*mebibyte)
+	requireGrowthBelow(
+		t, "the node's peak resident size", initialResident, readPeakResidentSize(t, process), 64*mebibyte,
+	)
 }
 
 func testGatewaySurvivesFlood(t *testing.T, cluster *smallCluster) {
@@ -210,28 +234,53 @@ func testGatewaySurvivesFlood(t *testing.T, cluster *smallCluster) {
 	initialResident := readPeakResidentSize(t, gateway)
 	requireEndlessWriteFails(t, sendPrefix(t, gateway.Address, nil, []byte("GET / HTTP/1.1\r\nEndless: ")), filler)
 	for _, target := range []string{deleteTarget, putTarget} {
-		requireEndlessWriteFails(t, sendPrefix(t, gateway.Address, nil, newHeaders(target, "Transfer-Encoding: chunked")), chunk)
-		requireEndlessWriteFails(t, sendPrefix(t, gateway.Address, nil, newHeaders(target, "Content-Length: 1000000000000")), filler)
+		requireEndlessWriteFails(
+			t, sendPrefix(t, gateway.Address, nil, newHeaders(target, "Transfer-Encoding: chunked")), chunk,
+		)
+		requireEndlessWriteFails(
+			t, sendPrefix(t, gateway.Address, nil, newHeaders(target, "Content-Length: 1000000000000")), filler,
+		)
 	}
 
 	// These documents declare several times the gateway's memory for documents, and stall.
 	for range 100 {
-		sendPrefix(t, gateway.Address, nil, append(newHeaders(deleteTarget, fmt.Sprint("Content-Length: ", documentSize)), filler[:10<<10]...))
+		sendPrefix(
+			t,
+			gateway.Address,
+			nil,
+			append(newHeaders(deleteTarget, fmt.Sprint("Content-Length: ", documentSize)), filler[:10<<10]...),
+		)
 	}
-	s3 := s3client.New("http://"+gateway.Address, cluster.GetCredentials().AccessKey, cluster.GetCredentials().SecretKey)
+	s3 := s3client.New(
+		"http://"+gateway.Address, cluster.GetCredentials().AccessKey, cluster.GetCredentials().SecretKey,
+	)
 	defer s3.Close()
 	var received strings.Builder
-	testcheck.RequireNoError(t, errors.Join(s3.Put(t.Context(), auditBucket, "during-flood", filler), s3.Get(t.Context(), auditBucket, "during-flood", &received)))
+	testcheck.RequireNoError(
+		t,
+		errors.Join(
+			s3.Put(t.Context(), auditBucket, "during-flood", filler),
+			s3.Get(t.Context(), auditBucket, "during-flood", &received),
+		),
+	)
 	if received.String() != string(filler) {
 		t.Errorf("read %d bytes during the flood, expected the %d that were written", received.Len(), len(filler))
 	}
 	// An unsigned document reaches authentication only if the gateway had memory for it.
-	complete := sendPrefix(t, gateway.Address, nil, append(newHeaders(deleteTarget, fmt.Sprint("Content-Length: ", len(filler))), filler...))
+	complete := sendPrefix(
+		t,
+		gateway.Address,
+		nil,
+		append(newHeaders(deleteTarget, fmt.Sprint("Content-Length: ", len(filler))), filler...),
+	)
 	response, err := http.ReadResponse(bufio.NewReader(complete), nil)
 	testcheck.RequireNoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusForbidden {
-		t.Errorf("a complete document during the flood got status %d, expected %d", response.StatusCode, http.StatusForbidden)
+		t.Errorf("a complete document during the flood got status %d, expected %d",
+			response.StatusCode, http.StatusForbidden)
 	}
-	requireGrowthBelow(t, "the gateway's peak resident size", initialResident, readPeakResidentSize(t, gateway), 128*mebibyte)
+	requireGrowthBelow(
+		t, "the gateway's peak resident size", initialResident, readPeakResidentSize(t, gateway), 128*mebibyte,
+	)
 }

@@ -40,22 +40,34 @@ type grant struct {
 }
 
 func (cluster *smallCluster) listGrants(t *testing.T, segmentID []byte, orders *metadatapb.Orders) (grants []grant) {
-	resolved, err := cluster.metadata.ResolveNodes(cluster.newOwnerContext(t), &metadatapb.ResolveNodesRequest{Aliases: orders.GetAliases()})
+	resolved, err := cluster.metadata.ResolveNodes(
+		cluster.newOwnerContext(t), &metadatapb.ResolveNodesRequest{Aliases: orders.GetAliases()},
+	)
 	testcheck.RequireNoError(t, err)
 	action := order.ActionPut
 	if orders.GetCommitDeadline() == 0 {
 		action = order.ActionGet
 	}
 	for index, node := range resolved.GetNodes() {
-		grants = append(grants, grant{alias: node.GetAlias(), node: piecerpc.Node{ID: ids.NodeID(node.GetNodeId()), Address: node.GetAddress()}, order: order.Order{
-			Action:         action,
-			Piece:          ids.PieceID{Segment: ids.SegmentID(segmentID), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
-			SizeLimit:      orders.GetSizeLimit(),
-			Expiry:         clustertime.Time(orders.GetExpiry()),
-			CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
-			KeyVersion:     uint16(orders.GetKeyVersions()[index]),
-			MAC:            order.MAC(orders.GetMacs()[index*order.MACSize:]),
-		}})
+		grants = append(
+			grants,
+			grant{
+				alias: node.GetAlias(),
+				node:  piecerpc.Node{ID: ids.NodeID(node.GetNodeId()), Address: node.GetAddress()},
+				order: order.Order{
+					Action: action,
+					Piece: ids.PieceID{
+						Segment: ids.SegmentID(segmentID),
+						Number:  ids.PieceNumber(orders.GetPieceNumbers()[index]),
+					},
+					SizeLimit:      orders.GetSizeLimit(),
+					Expiry:         clustertime.Time(orders.GetExpiry()),
+					CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
+					KeyVersion:     uint16(orders.GetKeyVersions()[index]),
+					MAC:            order.MAC(orders.GetMacs()[index*order.MACSize:]),
+				},
+			},
+		)
 	}
 	return grants
 }
@@ -71,16 +83,34 @@ type manualUpload struct {
 }
 
 func (cluster *smallCluster) beginUpload(t *testing.T, key string, size int) *manualUpload {
-	begin, err := cluster.metadata.BeginSegment(cluster.newOwnerContext(t), &metadatapb.BeginSegmentRequest{BucketId: cluster.bucketID, Key: key, MaxSize: uint32(size)})
+	begin, err := cluster.metadata.BeginSegment(
+		cluster.newOwnerContext(t),
+		&metadatapb.BeginSegmentRequest{BucketId: cluster.bucketID, Key: key, MaxSize: uint32(size)},
+	)
 	testcheck.RequireNoError(t, err)
-	encoded, err := segment.Encode(segment.Key(begin.GetSegmentKey()), ids.SegmentID(begin.GetSegmentId()), generateSeededBytes(0, size))
+	encoded, err := segment.Encode(
+		segment.Key(begin.GetSegmentKey()), ids.SegmentID(begin.GetSegmentId()), generateSeededBytes(0, size),
+	)
 	testcheck.RequireNoError(t, err)
-	return &manualUpload{cluster: cluster, key: key, size: size, begin: begin, encoded: encoded, grants: cluster.listGrants(t, begin.GetSegmentId(), begin.GetOrders())}
+	return &manualUpload{
+		cluster: cluster,
+		key:     key,
+		size:    size,
+		begin:   begin,
+		encoded: encoded,
+		grants:  cluster.listGrants(t, begin.GetSegmentId(), begin.GetOrders()),
+	}
 }
 
 func (upload *manualUpload) newPutItem(target grant) piecerpc.PutItem {
 	piece := upload.encoded.Pieces[target.order.Piece.Number]
-	return piecerpc.PutItem{Order: target.order, Root: upload.encoded.Root, ShareSize: segment.ShareSize, Path: piece.Path, Data: slices.Clone(piece.Data)}
+	return piecerpc.PutItem{
+		Order:     target.order,
+		Root:      upload.encoded.Root,
+		ShareSize: segment.ShareSize,
+		Path:      piece.Path,
+		Data:      slices.Clone(piece.Data),
+	}
 }
 
 func (cluster *smallCluster) putPiece(t *testing.T, node piecerpc.Node, item piecerpc.PutItem) piecerpc.PutResult {
@@ -103,9 +133,16 @@ func (upload *manualUpload) storePieces(t *testing.T) *metadatapb.CommitObjectRe
 		receipts.KeyVersions = append(receipts.KeyVersions, uint32(result.Receipt.KeyVersion))
 		receipts.Macs = append(receipts.Macs, result.Receipt.MAC[:]...)
 	}
-	return &metadatapb.CommitObjectRequest{BucketId: upload.cluster.bucketID, Key: upload.key, Content: &metadatapb.Content{Segment: &metadatapb.UploadedSegment{
-		Ticket: upload.begin.GetTicket(), Size: uint32(upload.size), Root: upload.encoded.Root[:], Receipts: receipts,
-	}}}
+	return &metadatapb.CommitObjectRequest{
+		BucketId: upload.cluster.bucketID,
+		Key:      upload.key,
+		Content: &metadatapb.Content{Segment: &metadatapb.UploadedSegment{
+			Ticket:   upload.begin.GetTicket(),
+			Size:     uint32(upload.size),
+			Root:     upload.encoded.Root[:],
+			Receipts: receipts,
+		}},
+	}
 }
 
 func testForgedOrdersAreRefused(t *testing.T, cluster *smallCluster) {
@@ -197,9 +234,15 @@ func testForgedAndReplayedWritesAreRefused(t *testing.T, cluster *smallCluster) 
 	_, err := cluster.metadata.CommitObject(ctx, commit)
 	testcheck.RequireNoError(t, err)
 	requireObjectBytes(t, cluster.Cluster, key, generateSeededBytes(0, size))
-	mutation, err := cluster.metadata.BeginMutation(ctx, &metadatapb.BeginMutationRequest{BucketId: cluster.bucketID, Keys: []string{key}})
+	mutation, err := cluster.metadata.BeginMutation(
+		ctx, &metadatapb.BeginMutationRequest{BucketId: cluster.bucketID, Keys: []string{key}},
+	)
 	testcheck.RequireNoError(t, err)
-	deletion := &metadatapb.DeleteObjectsRequest{BucketId: cluster.bucketID, Ticket: mutation.GetTicket(), Objects: []*metadatapb.ObjectToDelete{{Key: key}}}
+	deletion := &metadatapb.DeleteObjectsRequest{
+		BucketId: cluster.bucketID,
+		Ticket:   mutation.GetTicket(),
+		Objects:  []*metadatapb.ObjectToDelete{{Key: key}},
+	}
 	_, deleteError := cluster.metadata.DeleteObjects(ctx, deletion)
 	_, replayError := cluster.metadata.CommitObject(ctx, commit)
 	testcheck.RequireNoError(t, errors.Join(deleteError, replayError))
@@ -221,7 +264,14 @@ func testExpiredWriteIsRefused(t *testing.T, cluster *smallCluster) {
 		if actual != piecerpc.StatusExpiredOrder {
 			return fmt.Errorf("status of the put is %s, expected %s", actual, piecerpc.StatusExpiredOrder)
 		}
-		_, err := cluster.metadata.SelectMoreNodes(cluster.newOwnerContext(t), &metadatapb.SelectMoreNodesRequest{BucketId: cluster.bucketID, Key: upload.key, Ticket: upload.begin.GetTicket()})
+		_, err := cluster.metadata.SelectMoreNodes(
+			cluster.newOwnerContext(t),
+			&metadatapb.SelectMoreNodesRequest{
+				BucketId: cluster.bucketID,
+				Key:      upload.key,
+				Ticket:   upload.begin.GetTicket(),
+			},
+		)
 		if !errors.Is(err, objecterror.ErrTicketExpired) {
 			return errors.Join(errors.New("expected the ticket to expire"), err)
 		}

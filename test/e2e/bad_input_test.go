@@ -57,7 +57,10 @@ type smallCluster struct {
 func startSmallCluster(t *testing.T, settings map[string]string) *smallCluster {
 	shape := devtest.NewShape(smallClusterNodeCount)
 	shape.CoordinatorCount = 1
-	cluster := &smallCluster{auditCluster: &auditCluster{Cluster: devtest.Start(t, shape, settings), t: t}, pool: piecerpc.NewPool(piecerpc.PoolConfig{})}
+	cluster := &smallCluster{
+		auditCluster: &auditCluster{Cluster: devtest.Start(t, shape, settings), t: t},
+		pool:         piecerpc.NewPool(piecerpc.PoolConfig{}),
+	}
 	t.Cleanup(cluster.pool.Close)
 	var err error
 	cluster.nodes, err = cluster.ListProcesses(devcluster.RoleNode)
@@ -66,7 +69,9 @@ func startSmallCluster(t *testing.T, settings map[string]string) *smallCluster {
 	_, err = cluster.Client.CreateBucket(t.Context(), auditBucket)
 	testcheck.RequireNoError(t, err)
 	connection := cluster.dialCoordinator(t, nil)
-	bucket, err := controlpb.NewBucketsClient(connection).ResolveBucket(cluster.newOwnerContext(t), &controlpb.ResolveBucketRequest{Name: auditBucket})
+	bucket, err := controlpb.NewBucketsClient(connection).ResolveBucket(
+		cluster.newOwnerContext(t), &controlpb.ResolveBucketRequest{Name: auditBucket},
+	)
 	testcheck.RequireNoError(t, err)
 	cluster.bucketID, cluster.metadata = bucket.GetId(), metadatapb.NewMetadataClient(connection)
 	return cluster
@@ -86,17 +91,23 @@ func (cluster *smallCluster) newClientTLS(t *testing.T, certificate *tls.Certifi
 
 // dialCoordinator returns a connection whose unary calls return typed errors.
 func (cluster *smallCluster) dialCoordinator(t *testing.T, certificate *tls.Certificate) *grpc.ClientConn {
-	convertError := grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		return rpcerror.FromStatus(invoke(ctx, method, request, response, connection, options...))
-	})
-	connection, err := grpc.NewClient("passthrough:///"+cluster.coordinator.Address, append(router.NewDialOptions(cluster.newClientTLS(t, certificate)), convertError)...)
+	convertError := grpc.WithUnaryInterceptor(
+		func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			return rpcerror.FromStatus(invoke(ctx, method, request, response, connection, options...))
+		},
+	)
+	connection, err := grpc.NewClient(
+		"passthrough:///"+cluster.coordinator.Address,
+		append(router.NewDialOptions(cluster.newClientTLS(t, certificate)), convertError)...)
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { testcheck.RequireNoError(t, connection.Close()) })
 	return connection
 }
 
 func newCustomerContext(t *testing.T, key client.Credentials) context.Context {
-	return metadata.AppendToOutgoingContext(t.Context(), controlapi.AccessKeyHeader, key.AccessKey, controlapi.SecretKeyHeader, key.SecretKey)
+	return metadata.AppendToOutgoingContext(
+		t.Context(), controlapi.AccessKeyHeader, key.AccessKey, controlapi.SecretKeyHeader, key.SecretKey,
+	)
 }
 
 func (cluster *smallCluster) newOwnerContext(t *testing.T) context.Context {
@@ -156,8 +167,20 @@ var servicesByCaller = map[string][]string{
 		"ReportService", "ScheduleService", "ServiceReports", "WorkService", "WorkerService",
 	},
 	"admin": {
-		"Admin", "AuditAdmin", "CoordinatorAdmin", "Fleet", "GarbageAdmin", "GatewayAdmin",
-		"Inspection", "Ledger", "LostObjects", "Reconciliation", "ReportService", "Security", "Webhooks", "WorkerService",
+		"Admin",
+		"AuditAdmin",
+		"CoordinatorAdmin",
+		"Fleet",
+		"GarbageAdmin",
+		"GatewayAdmin",
+		"Inspection",
+		"Ledger",
+		"LostObjects",
+		"Reconciliation",
+		"ReportService",
+		"Security",
+		"Webhooks",
+		"WorkerService",
 	},
 }
 
@@ -195,7 +218,9 @@ func listServices() (services []protoreflect.ServiceDescriptor) {
 }
 
 func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
-	gateway, gatewayError := config.LoadGateway(cluster.GetConfigPath(cluster.getFirstProcess(devcluster.RoleGateway).Name))
+	gateway, gatewayError := config.LoadGateway(
+		cluster.GetConfigPath(cluster.getFirstProcess(devcluster.RoleGateway).Name),
+	)
 	worker, workerError := config.LoadWorker(cluster.GetConfigPath(cluster.getFirstProcess(devcluster.RoleWorker).Name))
 	coordinator, coordinatorError := config.LoadCoordinator(cluster.GetConfigPath(cluster.coordinator.Name))
 	testcheck.RequireNoError(t, errors.Join(gatewayError, workerError, coordinatorError))
@@ -206,7 +231,9 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 	} {
 		connection := cluster.dialCoordinator(t, certificate)
 		callMethod := func(service protoreflect.FullName, method protoreflect.Name) error {
-			return connection.Invoke(cluster.newOwnerContext(t), fmt.Sprintf("/%s/%s", service, method), &emptypb.Empty{}, &emptypb.Empty{})
+			return connection.Invoke(
+				cluster.newOwnerContext(t), fmt.Sprintf("/%s/%s", service, method), &emptypb.Empty{}, &emptypb.Empty{},
+			)
 		}
 		for _, service := range listServices() {
 			if isCallerAdmitted(caller, string(service.Name())) {
@@ -219,7 +246,8 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 			for index := range service.Methods().Len() {
 				method := service.Methods().Get(index)
 				if err := callMethod(service.FullName(), method.Name()); !errors.Is(err, rpcerror.ErrPermissionDenied) {
-					t.Errorf("%s calling %s received %v, expected %v", caller, method.FullName(), err, rpcerror.ErrPermissionDenied)
+					t.Errorf("%s calling %s received %v, expected %v",
+						caller, method.FullName(), err, rpcerror.ErrPermissionDenied)
 				}
 				refusalCount++
 			}
@@ -233,9 +261,12 @@ func testWrongRolesAreRefused(t *testing.T, cluster *smallCluster) {
 	testcheck.RequireNoError(t, err)
 	forged, err := pair.Parse()
 	testcheck.RequireNoError(t, err)
-	err = cluster.dialCoordinator(t, &forged).Invoke(t.Context(), "/nimbara.admin.v1.Admin/Absent", &emptypb.Empty{}, &emptypb.Empty{})
+	err = cluster.dialCoordinator(t, &forged).Invoke(
+		t.Context(), "/nimbara.admin.v1.Admin/Absent", &emptypb.Empty{}, &emptypb.Empty{},
+	)
 	if !errors.Is(err, rpcerror.ErrUnavailable) && !errors.Is(err, rpcerror.ErrPermissionDenied) {
-		t.Errorf("an admin certificate of another authority received %v, expected a refused handshake or %v", err, rpcerror.ErrPermissionDenied)
+		t.Errorf("an admin certificate of another authority received %v, expected a refused handshake or %v",
+			err, rpcerror.ErrPermissionDenied)
 	}
 }
 
@@ -245,8 +276,12 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 	key, err := cluster.Admin.CreateKey(t.Context(), "other", admin.KeyScope{})
 	testcheck.RequireNoError(t, err)
 	otherAccount := newCustomerContext(t, client.Credentials{AccessKey: key.AccessKey, SecretKey: key.SecretKey})
-	incorrectSecret := newCustomerContext(t, client.Credentials{AccessKey: cluster.GetCredentials().AccessKey, SecretKey: key.SecretKey})
-	object, err := cluster.metadata.GetObject(cluster.newOwnerContext(t), &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: "object-0"})
+	incorrectSecret := newCustomerContext(
+		t, client.Credentials{AccessKey: cluster.GetCredentials().AccessKey, SecretKey: key.SecretKey},
+	)
+	object, err := cluster.metadata.GetObject(
+		cluster.newOwnerContext(t), &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: "object-0"},
+	)
 	testcheck.RequireNoError(t, err)
 
 	connection := cluster.dialCoordinator(t, nil)
@@ -258,7 +293,9 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 			if ctx == otherAccount && method.Name() == "ResolveNodes" {
 				continue // It names no bucket.
 			}
-			err := connection.Invoke(ctx, "/nimbara.metadata.v1.Metadata/"+string(method.Name()), request, &emptypb.Empty{})
+			err := connection.Invoke(
+				ctx, "/nimbara.metadata.v1.Metadata/"+string(method.Name()), request, &emptypb.Empty{},
+			)
 			if !errors.Is(err, expected) {
 				t.Errorf("%s returned %v, expected %v", method.Name(), err, expected)
 			}
@@ -270,16 +307,23 @@ func testAnotherAccountIsRefused(t *testing.T, cluster *smallCluster) {
 	requireErrorIs(t, err, rpcerror.ErrPermissionDenied)
 	_, err = buckets.DeleteBucket(otherAccount, &controlpb.DeleteBucketRequest{BucketId: cluster.bucketID})
 	requireErrorIs(t, err, rpcerror.ErrPermissionDenied)
-	own, err := buckets.CreateBucket(otherAccount, &controlpb.CreateBucketRequest{Name: "other", RequestId: make([]byte, len(ids.SegmentID{}))})
+	own, err := buckets.CreateBucket(
+		otherAccount, &controlpb.CreateBucketRequest{Name: "other", RequestId: make([]byte, len(ids.SegmentID{}))},
+	)
 	testcheck.RequireNoError(t, err)
-	_, err = cluster.metadata.GetSegment(otherAccount, &metadatapb.GetSegmentRequest{BucketId: own.GetId(), SegmentId: object.GetSegment().GetSegmentId()})
+	_, err = cluster.metadata.GetSegment(
+		otherAccount,
+		&metadatapb.GetSegmentRequest{BucketId: own.GetId(), SegmentId: object.GetSegment().GetSegmentId()},
+	)
 	if status.Code(err) != codes.NotFound {
 		t.Errorf("reading a segment through another bucket returned %v, expected code %s", err, codes.NotFound)
 	}
 }
 
 // newBucketRequest sets those fields of a request of the Metadata service that select its target.
-func newBucketRequest(t *testing.T, input protoreflect.MessageDescriptor, bucketID uint64, key string, segmentID []byte) any {
+func newBucketRequest(
+	t *testing.T, input protoreflect.MessageDescriptor, bucketID uint64, key string, segmentID []byte,
+) any {
 	requestType, err := protoregistry.GlobalTypes.FindMessageByName(input.FullName())
 	testcheck.RequireNoError(t, err)
 	request := requestType.New()
@@ -303,18 +347,25 @@ func testNodeCannotActAsAnother(t *testing.T, cluster *smallCluster) {
 	_, heartbeatError := unknownNode.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: victim.Address})
 	_, exitError := unknownNode.RequestExit(t.Context(), &nodepb.RequestExitRequest{})
 	if status.Code(heartbeatError) != codes.NotFound || status.Code(exitError) != codes.NotFound {
-		t.Errorf("a node that has not joined got %v and %v, expected code %s", heartbeatError, exitError, codes.NotFound)
+		t.Errorf("a node that has not joined got %v and %v, expected code %s",
+			heartbeatError, exitError, codes.NotFound)
 	}
-	_, err := unknownNode.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: []byte("incorrect"), Address: victim.Address})
+	_, err := unknownNode.Join(
+		t.Context(), &nodepb.JoinRequest{TokenSecret: []byte("incorrect"), Address: victim.Address},
+	)
 	requireErrorIs(t, err, rpcerror.ErrPermissionDenied)
-	_, err = unknownNode.Join(t.Context(), &nodepb.JoinRequest{TokenSecret: loadJoinSecret(t, victim), Address: victim.Address})
+	_, err = unknownNode.Join(
+		t.Context(), &nodepb.JoinRequest{TokenSecret: loadJoinSecret(t, victim), Address: victim.Address},
+	)
 	if status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("a join with the address of another node returned %v, expected code %s", err, codes.FailedPrecondition)
 	}
 
 	// The first node reports every piece of a segment but its own as damaged.
 	getSegment := func() *metadatapb.Segment {
-		object, err := cluster.metadata.GetObject(cluster.newOwnerContext(t), &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: "object-0"})
+		object, err := cluster.metadata.GetObject(
+			cluster.newOwnerContext(t), &metadatapb.GetObjectRequest{BucketId: cluster.bucketID, Key: "object-0"},
+		)
 		testcheck.RequireNoError(t, err)
 		return object.GetSegment()
 	}

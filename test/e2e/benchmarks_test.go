@@ -34,7 +34,11 @@ func TestLoadChecksEachOperation(t *testing.T) {
 		t.Run(string(operation), func(t *testing.T) {
 			t.Parallel()
 			result, err := load.Run(t.Context(), load.Options{
-				Options:        testbed.Options{Launch: devtest.Reserve(t), Shape: devtest.NewShape(40), Progress: t.Output()},
+				Options: testbed.Options{
+					Launch:   devtest.Reserve(t),
+					Shape:    devtest.NewShape(40),
+					Progress: t.Output(),
+				},
 				Operation:      operation,
 				UsesS3:         true,
 				ObjectSize:     1 << 10,

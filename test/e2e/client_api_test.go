@@ -41,7 +41,9 @@ func TestClientAPI(t *testing.T) {
 		for range 2 {
 			_, err = other.CreateBucket(t.Context(), "recreated")
 			testcheck.RequireNoError(t, err)
-			_, err = cluster.Client.Put(t.Context(), "recreated", "key", strings.NewReader("content"), client.UnknownSize, client.PutOptions{})
+			_, err = cluster.Client.Put(
+				t.Context(), "recreated", "key", strings.NewReader("content"), client.UnknownSize, client.PutOptions{},
+			)
 			testcheck.RequireNoError(t, err)
 			testcheck.RequireNoError(t, other.Delete(t.Context(), "recreated", "key", client.Conditions{}))
 			testcheck.RequireNoError(t, other.DeleteBucket(t.Context(), "recreated"))
@@ -69,7 +71,9 @@ func testClientConditions(t *testing.T, api *client.Client, bucket string) {
 	if err != nil || object.ETag != "first" || object.Attributes.Tags["class"] != "cold" {
 		t.Fatalf("Head returned %+v and %v, expected the first version with its new tag", object, err)
 	}
-	_, err = api.WithCredentials(client.Credentials{AccessKey: "unknown", SecretKey: "unknown"}).Head(ctx, bucket, "key")
+	_, err = api.WithCredentials(client.Credentials{AccessKey: "unknown", SecretKey: "unknown"}).Head(
+		ctx, bucket, "key",
+	)
 	requireErrorIs(t, err, client.ErrUnauthenticated)
 
 	testcheck.RequireNoError(t, api.Delete(ctx, bucket, "key", client.Conditions{IfMatch: "first"}))
@@ -88,7 +92,9 @@ func testClientMultipart(t *testing.T, api *client.Client, bucket string) {
 	var listedIDs []string
 	for page := (client.UploadPage{IsTruncated: true}); page.IsTruncated; {
 		var err error
-		page, err = api.ListUploads(ctx, bucket, client.ListOptions{StartAfter: page.NextStartAfter, Limit: 1}, page.NextStartAfterUploadID)
+		page, err = api.ListUploads(
+			ctx, bucket, client.ListOptions{StartAfter: page.NextStartAfter, Limit: 1}, page.NextStartAfterUploadID,
+		)
 		testcheck.RequireNoError(t, err)
 		listedIDs = append(listedIDs, page.Uploads[0].UploadID)
 	}
@@ -98,11 +104,21 @@ func testClientMultipart(t *testing.T, api *client.Client, bucket string) {
 
 	var parts []client.CompletedPart
 	for data := range slices.Chunk(content, 5<<20) {
-		part, err := api.PutPart(ctx, bucket, "key", uploadIDs[0], len(parts)+1, bytes.NewReader(data), int64(len(data)), client.PartOptions{ETag: fmt.Sprintf("%x", md5.Sum(data))})
+		part, err := api.PutPart(
+			ctx,
+			bucket,
+			"key",
+			uploadIDs[0],
+			len(parts)+1,
+			bytes.NewReader(data),
+			int64(len(data)),
+			client.PartOptions{ETag: fmt.Sprintf("%x", md5.Sum(data))},
+		)
 		testcheck.RequireNoError(t, err)
 		parts = append(parts, client.CompletedPart{Number: part.Number, ETag: part.ETag})
 	}
-	if page, err := api.ListParts(ctx, bucket, "key", uploadIDs[0], 1, 0); err != nil || len(page.Parts) != 1 || page.Parts[0].Size != 1000 {
+	if page, err := api.ListParts(ctx, bucket, "key", uploadIDs[0], 1, 0); err != nil || len(page.Parts) != 1 ||
+		page.Parts[0].Size != 1000 {
 		t.Fatalf("ListParts returned %+v and %v, expected the second part", page, err)
 	}
 	_, err := api.CompleteUpload(ctx, bucket, "key", uploadIDs[0], parts, client.CompleteOptions{})
@@ -112,7 +128,8 @@ func testClientMultipart(t *testing.T, api *client.Client, bucket string) {
 		testcheck.RequireNoError(t, err)
 		actual, err := io.ReadAll(reader)
 		if err = errors.Join(err, reader.Close()); err != nil || !bytes.Equal(actual, expected) {
-			t.Fatalf("part number %d returned %d bytes and %v, expected %d matching bytes", partNumber, len(actual), err, len(expected))
+			t.Fatalf("part number %d returned %d bytes and %v, expected %d matching bytes",
+				partNumber, len(actual), err, len(expected))
 		}
 	}
 	testcheck.RequireNoError(t, api.AbortUpload(ctx, bucket, "key", uploadIDs[1]))
@@ -144,7 +161,9 @@ func testClientListing(t *testing.T, api *client.Client, bucket string) {
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("pages contain %v, expected %v", actual, expected)
 	}
-	results, err := api.DeleteMany(t.Context(), bucket, append(deletions, client.Deletion{Key: "absent"}, client.Deletion{}))
+	results, err := api.DeleteMany(
+		t.Context(), bucket, append(deletions, client.Deletion{Key: "absent"}, client.Deletion{}),
+	)
 	testcheck.RequireNoError(t, errors.Join(err, errors.Join(results[:len(deletions)]...)))
 	requireErrorIs(t, results[len(deletions)], client.ErrObjectNotFound)
 	requireErrorIs(t, results[len(deletions)+1], client.ErrInvalidArgument)

@@ -32,7 +32,9 @@ func TestCoordinatorBenchmarkCompletesEveryPhase(t *testing.T) {
 		Logger:           slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	testcheck.RequireNoError(t, err)
-	if result.RowCount != segmentCount || result.QueuedCount == 0 || result.PieceCount < 52*segmentCount || result.UploadsReadBack == 0 {
-		t.Errorf("the benchmark reported %+v, expected scans and filters of %d segments, a queue and uploads", result, segmentCount)
+	if result.RowCount != segmentCount || result.QueuedCount == 0 || result.PieceCount < 52*segmentCount ||
+		result.UploadsReadBack == 0 {
+		t.Errorf("the benchmark reported %+v, expected scans and filters of %d segments, a queue and uploads",
+			result, segmentCount)
 	}
 }

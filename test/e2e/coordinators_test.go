@@ -23,14 +23,20 @@ import (
 
 func runCoordinatorAdmin(t *testing.T, cluster *devtest.Cluster, arguments ...string) []byte {
 	t.Helper()
-	return cluster.Run(t, "nimbara", append(append([]string{"admin", "coordinator"}, arguments...), "--timeout", devtest.WaitTimeout.String())...)
+	return cluster.Run(
+		t,
+		"nimbara",
+		append(append([]string{"admin", "coordinator"}, arguments...), "--timeout", devtest.WaitTimeout.String())...)
 }
 
 // waitForCoordinatorAdminFailure repeats a command until it fails with expected in its output.
 func waitForCoordinatorAdminFailure(t *testing.T, cluster *devtest.Cluster, expected string, arguments ...string) {
 	t.Helper()
 	devtest.WaitUntil(t, func(context.Context) error {
-		output, err := cluster.NewCommand(t, "nimbara", append([]string{"admin", "coordinator"}, arguments...)...).CombinedOutput()
+		output, err := cluster.NewCommand(
+			t,
+			"nimbara",
+			append([]string{"admin", "coordinator"}, arguments...)...).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), expected) {
 			return fmt.Errorf("%v printed %q, expected a failure with %q", arguments, output, expected)
 		}
@@ -50,8 +56,12 @@ func startExtraCoordinator(t *testing.T, cluster *devtest.Cluster, name string) 
 	testcheck.RequireNoError(t, err)
 	directory := filepath.Join(t.TempDir(), name)
 	bundle := clustersetup.Bundle{Role: pki.RoleCoordinator, Name: name, Listen: address, MetricsListen: "127.0.0.1:0"}
-	testcheck.RequireNoError(t, errors.Join(authority.SetMember(name, address), authority.WriteBundle(directory, bundle)))
-	command := cluster.NewCommand(t, "nimbara", "coordinator", "--config", filepath.Join(directory, clustersetup.ConfigFileName))
+	testcheck.RequireNoError(
+		t, errors.Join(authority.SetMember(name, address), authority.WriteBundle(directory, bundle)),
+	)
+	command := cluster.NewCommand(
+		t, "nimbara", "coordinator", "--config", filepath.Join(directory, clustersetup.ConfigFileName),
+	)
 	command.Stderr = t.Output()
 	testcheck.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
@@ -77,7 +87,9 @@ func TestCoordinatorsAreReplacedWithoutLosingObjects(t *testing.T) {
 
 	testcheck.RequireNoError(t, cluster.Kill("coordinator-1"))
 	waitForCoordinatorAdminFailure(t, cluster, "would leave 2 coordinators", "remove", "coordinator-1")
-	runCoordinatorAdmin(t, cluster, "replace", "coordinator-1", "coordinator-3", startExtraCoordinator(t, cluster, "coordinator-3"))
+	runCoordinatorAdmin(
+		t, cluster, "replace", "coordinator-1", "coordinator-3", startExtraCoordinator(t, cluster, "coordinator-3"),
+	)
 	runCoordinatorAdmin(t, cluster, "wait")
 
 	// Both remaining coordinators have all of their data from snapshots.
@@ -98,15 +110,32 @@ func TestColdStartWithoutOneCoordinatorNeedsOverride(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.NewShape(ids.MinimumCommitPieces), nil)
 	bucket := newCheckedBucket(t, cluster, "overridden", 1000, 20)
-	testcheck.RequireNoError(t, errors.Join(cluster.Kill("coordinator-0", "coordinator-1", "coordinator-2"), cluster.Start("coordinator-0", "coordinator-1")))
-	waitForCoordinatorAdminFailure(t, cluster, "waiting for a poll reply from coordinator-2", "safe-to-stop", "coordinator-0")
+	testcheck.RequireNoError(
+		t,
+		errors.Join(
+			cluster.Kill("coordinator-0", "coordinator-1", "coordinator-2"),
+			cluster.Start("coordinator-0", "coordinator-1"),
+		),
+	)
+	waitForCoordinatorAdminFailure(
+		t, cluster, "waiting for a poll reply from coordinator-2", "safe-to-stop", "coordinator-0",
+	)
 	waitForCoordinatorAdminFailure(t, cluster, "--accept-data-loss", "override-recovery", "coordinator-2")
-	waitForCoordinatorAdminFailure(t, cluster, "coordinator-1 is running", "override-recovery", "coordinator-1", "coordinator-2", "--accept-data-loss")
+	waitForCoordinatorAdminFailure(
+		t,
+		cluster,
+		"coordinator-1 is running",
+		"override-recovery",
+		"coordinator-1",
+		"coordinator-2",
+		"--accept-data-loss",
+	)
 	runCoordinatorAdmin(t, cluster, "override-recovery", "coordinator-2", "--accept-data-loss")
 	current, err := cluster.Admin.ListSettings(t.Context())
 	testcheck.RequireNoError(t, err)
 	for _, setting := range current {
-		if slices.Contains([]string{"audit.paused", "gc.paused", "accounting.paused"}, setting.Name) && setting.Value != "true" {
+		if slices.Contains([]string{"audit.paused", "gc.paused", "accounting.paused"}, setting.Name) &&
+			setting.Value != "true" {
 			t.Errorf("setting %s is %s after the override, expected true", setting.Name, setting.Value)
 		}
 	}
@@ -127,7 +156,16 @@ func TestOverrideWithOneSurvivorSkipsIdentifiersAndResumes(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, cluster.Kill("coordinator-1"))
 	devtest.WaitUntil(t, func(context.Context) error {
-		output, err := cluster.NewCommand(t, "nimbara", "admin", "coordinator", "override-recovery", "coordinator-1", "coordinator-2", "--accept-data-loss").CombinedOutput()
+		output, err := cluster.NewCommand(
+			t,
+			"nimbara",
+			"admin",
+			"coordinator",
+			"override-recovery",
+			"coordinator-1",
+			"coordinator-2",
+			"--accept-data-loss",
+		).CombinedOutput()
 		if err != nil || !strings.Contains(string(output), "are paused") {
 			return fmt.Errorf("the override printed %q, expected it to report the pause", output)
 		}

@@ -48,12 +48,14 @@ func TestReadsNeedExactly29GoodPieces(t *testing.T) {
 	for _, bucket := range buckets {
 		result := bucket.CheckAll(t.Context(), bucket.gateway, checkedConcurrency)
 		if result.LostCount != bucket.CountKeys() || result.WrongCount != 0 {
-			t.Errorf("with 28 good pieces, %d of %d reads failed and %d were wrong, expected all to fail", result.LostCount, bucket.CountKeys(), result.WrongCount)
+			t.Errorf("with 28 good pieces, %d of %d reads failed and %d were wrong, expected all to fail",
+				result.LostCount, bucket.CountKeys(), result.WrongCount)
 		}
 	}
 	report := runVerify(t, cluster)
 	if report.Unrecoverable != 14 || report.MinVerifiedPieces != 28 || report.CorruptPieces != 14 {
-		t.Errorf("admin verify reported %+v, expected 14 segments with 28 verified pieces and 1 corrupt piece each", report)
+		t.Errorf("admin verify reported %+v, expected 14 segments with 28 verified pieces and 1 corrupt piece each",
+			report)
 	}
 
 	testcheck.RequireNoError(t, cluster.Start("node-0"))
@@ -69,7 +71,9 @@ func TestUploadsNeedExactly35Nodes(t *testing.T) {
 	bucket := newCheckedBucket(t, cluster, "minimum", 1000, 1)
 	requireRefusal := func(expected error) {
 		t.Helper()
-		_, err := cluster.Client.Put(t.Context(), "minimum", "refused", strings.NewReader("content"), 7, client.PutOptions{})
+		_, err := cluster.Client.Put(
+			t.Context(), "minimum", "refused", strings.NewReader("content"), 7, client.PutOptions{},
+		)
 		if !errors.Is(err, client.ErrTooFewNodes) && !errors.Is(err, expected) {
 			t.Fatalf("Put with 34 usable nodes returned %v, expected %v", err, expected)
 		}
@@ -110,7 +114,8 @@ func finishRepair(t *testing.T, cluster *devtest.Cluster, segmentCount int) {
 	t.Helper()
 	cluster.Run(t, "nimbara", "admin", "set", "repair.bandwidth_limit=0")
 	cluster.WaitForStatus(t, "an empty queue and the expected segment count", func(status admin.Status) bool {
-		return status.Segments.BelowThreshold == 0 && status.Repair.Queued == 0 && status.Segments.Total == uint64(segmentCount)
+		return status.Segments.BelowThreshold == 0 && status.Repair.Queued == 0 &&
+			status.Segments.Total == uint64(segmentCount)
 	})
 	report := runVerify(t, cluster)
 	if report.Segments != segmentCount || report.BelowThreshold != 0 || report.MissingPieces+report.CorruptPieces != 0 {
@@ -123,16 +128,19 @@ func TestRepairNeverRevivesDeletedOrOverwrittenObjects(t *testing.T) {
 	const objectCount = 300
 	cluster, bucket := startCappedRepair(t, objectCount)
 	change := func(firstIndex, endIndex int) {
-		testcheck.RequireNoError(t, workload.ForEachIndex(endIndex-firstIndex, checkedConcurrency, func(offset int) error {
-			switch index := firstIndex + offset; index % 3 {
-			case 0:
-				return bucket.Delete(t.Context(), bucket.gateway, index)
-			case 1:
-				return bucket.Put(t.Context(), bucket.gateway, index)
-			default:
-				return nil
-			}
-		}))
+		testcheck.RequireNoError(
+			t,
+			workload.ForEachIndex(endIndex-firstIndex, checkedConcurrency, func(offset int) error {
+				switch index := firstIndex + offset; index % 3 {
+				case 0:
+					return bucket.Delete(t.Context(), bucket.gateway, index)
+				case 1:
+					return bucket.Put(t.Context(), bucket.gateway, index)
+				default:
+					return nil
+				}
+			}),
+		)
 	}
 	// A paused worker commits its leased segments after they have changed.
 	testcheck.RequireNoError(t, cluster.Pause("worker-0"))

@@ -24,10 +24,18 @@ func requestNodeExit(t *testing.T, cluster *devtest.Cluster, node devcluster.Pro
 }
 
 // waitForOwnerStatus returns the first output of "nimbara-node status" that matches.
-func waitForOwnerStatus(t *testing.T, cluster *devtest.Cluster, node devcluster.Process, description string, matches func(*storagenode.NetworkStatus) bool) (status *storagenode.NetworkStatus) {
+func waitForOwnerStatus(
+	t *testing.T,
+	cluster *devtest.Cluster,
+	node devcluster.Process,
+	description string,
+	matches func(*storagenode.NetworkStatus) bool,
+) (status *storagenode.NetworkStatus) {
 	t.Helper()
 	devtest.WaitUntil(t, func(context.Context) error {
-		status = decodeCommandOutput[storagenode.Status](t, cluster, "nimbara-node", "status", "--data-dir", node.DataDirectory).NetworkStatus
+		status = decodeCommandOutput[storagenode.Status](
+			t, cluster, "nimbara-node", "status", "--data-dir", node.DataDirectory,
+		).NetworkStatus
 		if status == nil || !matches(status) {
 			return fmt.Errorf("%s: expected %s, got %+v", node.Name, description, status)
 		}
@@ -66,11 +74,15 @@ func TestExitCompletesThroughRestartsAndUploads(t *testing.T) {
 	requestNodeExit(t, cluster.Cluster, honest)
 	requestNodeExit(t, cluster.Cluster, damaged)
 	waitForOwnerStatus(t, cluster.Cluster, honest, "an exit in progress", func(status *storagenode.NetworkStatus) bool {
-		return status.State == string(fleet.StateExiting) && status.Exit.RemainingPieceCount > 0 && status.Exit.InitialPieceCount >= status.Exit.RemainingPieceCount
+		return status.State == string(fleet.StateExiting) && status.Exit.RemainingPieceCount > 0 &&
+			status.Exit.InitialPieceCount >= status.Exit.RemainingPieceCount
 	})
 	restartControlLeader(t, cluster.Cluster)
 
-	if status := waitForOwnerStatus(t, cluster.Cluster, honest, "a final state", isFinalStatus); status.State != string(fleet.StateExited) || status.AuditsFailed != 0 {
+	if status := waitForOwnerStatus(
+		t, cluster.Cluster, honest, "a final state", isFinalStatus,
+	); status.State != string(fleet.StateExited) ||
+		status.AuditsFailed != 0 {
 		t.Fatalf("the honest node ended as %+v, expected an exit without a failed audit", status)
 	}
 	requireNoListedPiece(t, cluster.Cluster, honest.Name)
@@ -95,7 +107,8 @@ func TestExitIsBlockedUntilThereIsASpareNode(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	requestNodeExit(t, cluster, nodes[0])
 	waitForOwnerStatus(t, cluster, nodes[0], "a blocked exit", func(status *storagenode.NetworkStatus) bool {
-		return status.State == string(fleet.StateExiting) && status.Exit.RemainingPieceCount == 20 && strings.Contains(status.Exit.Blocker, "no eligible node")
+		return status.State == string(fleet.StateExiting) && status.Exit.RemainingPieceCount == 20 &&
+			strings.Contains(status.Exit.Blocker, "no eligible node")
 	})
 	startAdditionalNode(t, nodes[0])
 	waitForOwnerStatus(t, cluster, nodes[0], "a completed exit", func(status *storagenode.NetworkStatus) bool {
@@ -107,7 +120,9 @@ func TestExitIsBlockedUntilThereIsASpareNode(t *testing.T) {
 
 func TestExitOfWipedNodeEndsInDisqualification(t *testing.T) {
 	t.Parallel()
-	cluster := startAuditCluster(t, map[string]string{"containment.deadline": "5s", "reputation.disqualify_delay": "2s"})
+	cluster := startAuditCluster(
+		t, map[string]string{"containment.deadline": "5s", "reputation.disqualify_delay": "2s"},
+	)
 	wiped := cluster.nodes[0]
 	cluster.restartNode(0, "error", "--drop", "1")
 	waitForNodeListener(t, wiped.Address)

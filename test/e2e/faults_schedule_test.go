@@ -30,7 +30,9 @@ func runFaults(t *testing.T, seed uint64, kinds []schedule.Kind, expectedFaults 
 }
 
 func TestPromisesHoldUnderAShortFaultSchedule(t *testing.T) {
-	result := runFaults(t, 2, nil, "coordinator/stale-quorum", "coordinator/kill-all", "node/wipe", "node/exit", "worker/partition")
+	result := runFaults(
+		t, 2, nil, "coordinator/stale-quorum", "coordinator/kill-all", "node/wipe", "node/exit", "worker/partition",
+	)
 	for check, caseCount := range result.Checked {
 		if caseCount == 0 {
 			t.Errorf("the check %s examined no case", check)
@@ -58,9 +60,17 @@ func TestClockJumpsPenaliseNobodyAndCollectNothingEarly(t *testing.T) {
 	if err := wallclock.CheckSupport(); err != nil {
 		t.Skip(err)
 	}
-	runFaults(t, 8, []schedule.Kind{schedule.KindClockJump}, "coordinator/clock-jump", "worker/clock-jump", "node/clock-jump")
+	runFaults(
+		t, 8, []schedule.Kind{schedule.KindClockJump}, "coordinator/clock-jump", "worker/clock-jump", "node/clock-jump",
+	)
 }
 
 func TestMembershipChangesAndARestoreLoseNothing(t *testing.T) {
-	runFaults(t, 10, []schedule.Kind{schedule.KindMembership, schedule.KindRestore}, "coordinator/membership", "coordinator/restore")
+	runFaults(
+		t,
+		10,
+		[]schedule.Kind{schedule.KindMembership, schedule.KindRestore},
+		"coordinator/membership",
+		"coordinator/restore",
+	)
 }

@@ -54,7 +54,8 @@ func (cluster operatedCluster) checkAdminCommand(line string, succeeds bool, fra
 	output, err := cluster.NewCommand(cluster.t, "nimbara", strings.Fields("admin "+line)...).CombinedOutput()
 	isMissing := func(fragment string) bool { return !strings.Contains(string(output), fragment) }
 	if (err == nil) != succeeds || slices.ContainsFunc(fragments, isMissing) {
-		cluster.t.Fatalf("admin %s returned %v and\n%s\nexpected success=%t and %q", line, err, output, succeeds, fragments)
+		cluster.t.Fatalf("admin %s returned %v and\n%s\nexpected success=%t and %q",
+			line, err, output, succeeds, fragments)
 	}
 }
 
@@ -86,7 +87,8 @@ func (cluster operatedCluster) waitForWaitReason(reason admin.WaitReason) admin.
 	cluster.t.Helper()
 	return cluster.WaitForStatus(cluster.t, "the wait reason "+string(reason), func(status admin.Status) bool {
 		waiting := status.Repair.Waiting
-		return len(waiting) == 1 && waiting[0].Reason == reason && waiting[0].SegmentCount == status.Segments.BelowThreshold
+		return len(waiting) == 1 && waiting[0].Reason == reason &&
+			waiting[0].SegmentCount == status.Segments.BelowThreshold
 	})
 }
 

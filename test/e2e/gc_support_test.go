@@ -44,7 +44,9 @@ func getFastGCSettings(overrides map[string]string) map[string]string {
 	return values
 }
 
-func decodeCommandOutput[Result any](t *testing.T, cluster *devtest.Cluster, program string, arguments ...string) (result Result) {
+func decodeCommandOutput[Result any](
+	t *testing.T, cluster *devtest.Cluster, program string, arguments ...string,
+) (result Result) {
 	t.Helper()
 	testcheck.RequireNoError(t, json.Unmarshal(cluster.Run(t, program, append(arguments, "--json")...), &result))
 	return result
@@ -72,7 +74,8 @@ func requireObjectBytes(t *testing.T, cluster *devtest.Cluster, key string, expe
 	testcheck.RequireNoError(t, err)
 	defer reader.Close()
 	if actual, err := io.ReadAll(reader); err != nil || !bytes.Equal(actual, expected) {
-		t.Fatalf("read of %s returned %d bytes and %v, expected the %d uploaded bytes", key, len(actual), err, len(expected))
+		t.Fatalf("read of %s returned %d bytes and %v, expected the %d uploaded bytes",
+			key, len(actual), err, len(expected))
 	}
 }
 
@@ -87,7 +90,9 @@ func requireAuditObjects(t *testing.T, cluster *devtest.Cluster, firstIndex, end
 func deleteAuditObjects(t *testing.T, cluster *devtest.Cluster, firstIndex, endIndex int) {
 	t.Helper()
 	for index := firstIndex; index < endIndex; index++ {
-		testcheck.RequireNoError(t, cluster.Client.Delete(t.Context(), auditBucket, fmt.Sprint("object-", index), client.Conditions{}))
+		testcheck.RequireNoError(
+			t, cluster.Client.Delete(t.Context(), auditBucket, fmt.Sprint("object-", index), client.Conditions{}),
+		)
 	}
 }
 
@@ -105,7 +110,9 @@ func waitForGCCycles(t *testing.T, cluster *devtest.Cluster, cycleCount uint64) 
 var filterLogPattern = regexp.MustCompile(`trashed=(\d+) restored=(\d+) purged=(\d+)`)
 
 // sumFilterResults adds up the effects of every filter that the nodes have logged.
-func sumFilterResults(t *testing.T, cluster *devtest.Cluster, nodes []devcluster.Process) (sum piecestore.FilterResult) {
+func sumFilterResults(
+	t *testing.T, cluster *devtest.Cluster, nodes []devcluster.Process,
+) (sum piecestore.FilterResult) {
 	t.Helper()
 	for _, node := range nodes {
 		content, err := os.ReadFile(cluster.GetLogPath(node.Name))
@@ -123,12 +130,15 @@ func sumFilterResults(t *testing.T, cluster *devtest.Cluster, nodes []devcluster
 
 func measurePieceDirectories(nodes []devcluster.Process) (byteCount int64, err error) {
 	for _, node := range nodes {
-		err := filepath.Walk(storagenode.GetPieceDirectory(node.DataDirectory), func(_ string, info fs.FileInfo, err error) error {
-			if err == nil && !info.IsDir() {
-				byteCount += info.Size()
-			}
-			return err
-		})
+		err := filepath.Walk(
+			storagenode.GetPieceDirectory(node.DataDirectory),
+			func(_ string, info fs.FileInfo, err error) error {
+				if err == nil && !info.IsDir() {
+					byteCount += info.Size()
+				}
+				return err
+			},
+		)
 		if err != nil {
 			return 0, err
 		}

@@ -20,11 +20,15 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
-func startUploadWithPart(t *testing.T, cluster *devtest.Cluster, key string, content []byte) (uploadID string, part client.Part) {
+func startUploadWithPart(
+	t *testing.T, cluster *devtest.Cluster, key string, content []byte,
+) (uploadID string, part client.Part) {
 	t.Helper()
 	uploadID, err := cluster.Client.CreateUpload(t.Context(), auditBucket, key, client.Attributes{}, client.Checksum{})
 	testcheck.RequireNoError(t, err)
-	part, err = cluster.Client.PutPart(t.Context(), auditBucket, key, uploadID, 1, bytes.NewReader(content), int64(len(content)), client.PartOptions{})
+	part, err = cluster.Client.PutPart(
+		t.Context(), auditBucket, key, uploadID, 1, bytes.NewReader(content), int64(len(content)), client.PartOptions{},
+	)
 	testcheck.RequireNoError(t, err)
 	return uploadID, part
 }
@@ -57,7 +61,8 @@ func TestGCFreesTheSpaceOfDeletedObjectsAndAbandonedUploads(t *testing.T) {
 	}
 	report := runVerify(t, cluster.Cluster)
 	if segmentCount != keptCount || report.Segments != keptCount || report.MissingPieces != 0 {
-		t.Fatalf("gc run saw %d segments and verify returned %+v, expected %d segments and no missing piece", segmentCount, report, keptCount)
+		t.Fatalf("gc run saw %d segments and verify returned %+v, expected %d segments and no missing piece",
+			segmentCount, report, keptCount)
 	}
 	requireAuditObjects(t, cluster.Cluster, 0, keptCount)
 	cluster.requireNoPenalty()
@@ -65,7 +70,9 @@ func TestGCFreesTheSpaceOfDeletedObjectsAndAbandonedUploads(t *testing.T) {
 
 func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 	t.Parallel()
-	cluster := startAuditCluster(t, getFastGCSettings(map[string]string{"upload.commit_timeout": "30s", "audit.timeout": "20s"}))
+	cluster := startAuditCluster(
+		t, getFastGCSettings(map[string]string{"upload.commit_timeout": "30s", "audit.timeout": "20s"}),
+	)
 	partContent, slowContent := generateSeededBytes(1, 1<<20), generateSeededBytes(2, 1<<20)
 	uploadID, part := startUploadWithPart(t, cluster.Cluster, "multipart", partContent)
 
@@ -74,7 +81,20 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 	slowNames := cluster.listNames(0, 70)
 	testcheck.RequireNoError(t, cluster.Kill(slowNames...))
 	for _, node := range cluster.nodes[:len(slowNames)] {
-		testcheck.RequireNoError(t, cluster.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", "slow", "--delay", "4s"))
+		testcheck.RequireNoError(
+			t,
+			cluster.StartWith(
+				node.Name,
+				"nimbara-lab",
+				"node",
+				"--data-dir",
+				node.DataDirectory,
+				"--behavior",
+				"slow",
+				"--delay",
+				"4s",
+			),
+		)
 	}
 	for _, node := range cluster.nodes[:len(slowNames)] {
 		waitForNodeListener(t, node.Address)
@@ -82,7 +102,14 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 	waitForOfflineCount(t, cluster.Cluster, 0)
 	var upload errgroup.Group
 	upload.Go(func() error {
-		_, err := cluster.Client.Put(t.Context(), auditBucket, "slow", bytes.NewReader(slowContent), int64(len(slowContent)), client.PutOptions{})
+		_, err := cluster.Client.Put(
+			t.Context(),
+			auditBucket,
+			"slow",
+			bytes.NewReader(slowContent),
+			int64(len(slowContent)),
+			client.PutOptions{},
+		)
 		return err
 	})
 	waitForGCCycles(t, cluster.Cluster, 2)
@@ -104,7 +131,14 @@ func TestGCKeepsPiecesOfUploadsAndRepairsInProgress(t *testing.T) {
 	if report := runVerify(t, cluster.Cluster); report.MissingPieces != 0 {
 		t.Fatalf("verify returned %+v, expected no missing piece", report)
 	}
-	_, err := cluster.Client.CompleteUpload(t.Context(), auditBucket, "multipart", uploadID, []client.CompletedPart{{Number: 1, ETag: part.ETag}}, client.CompleteOptions{})
+	_, err := cluster.Client.CompleteUpload(
+		t.Context(),
+		auditBucket,
+		"multipart",
+		uploadID,
+		[]client.CompletedPart{{Number: 1, ETag: part.ETag}},
+		client.CompleteOptions{},
+	)
 	testcheck.RequireNoError(t, err)
 	requireObjectBytes(t, cluster.Cluster, "multipart", partContent)
 	requireObjectBytes(t, cluster.Cluster, "slow", slowContent)

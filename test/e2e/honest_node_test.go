@@ -27,7 +27,9 @@ type observedHandler struct {
 	afterServe func(ctx context.Context, served order.Order)
 }
 
-func (handler observedHandler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
+func (handler observedHandler) Get(
+	ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output,
+) piecerpc.Status {
 	status := handler.Handler.Get(ctx, priority, item, output)
 	if status == piecerpc.StatusOK {
 		handler.afterServe(ctx, item.Order)
@@ -35,7 +37,9 @@ func (handler observedHandler) Get(ctx context.Context, priority piecerpc.Priori
 	return status
 }
 
-func (handler observedHandler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
+func (handler observedHandler) Put(
+	ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult,
+) {
 	if handler.Handler.Put(ctx, priority, items, results); results[0].Status == piecerpc.StatusOK {
 		handler.afterServe(ctx, items[0].Order)
 	}
@@ -81,7 +85,9 @@ func (proxy *droppingProxy) dropConnections() {
 }
 
 // moveFirstNodeInProcess runs the first node in the test process, behind proxy.
-func (cluster *smallCluster) moveFirstNodeInProcess(proxy *droppingProxy, afterServe func(context.Context, order.Order)) {
+func (cluster *smallCluster) moveFirstNodeInProcess(
+	proxy *droppingProxy, afterServe func(context.Context, order.Order),
+) {
 	t, node := cluster.t, cluster.nodes[0]
 	testcheck.RequireNoError(t, cluster.Terminate(node.Name))
 	nodeConfig, err := storagenode.LoadConfig(node.DataDirectory)
@@ -132,13 +138,15 @@ func TestConnectionLossAfterAcceptedRequestCostsNoReputation(t *testing.T) {
 	upload := cluster.beginUpload(t, "object", 1000)
 	response, err := cluster.metadata.CommitObject(cluster.newOwnerContext(t), upload.storePieces(t))
 	if err != nil || response.GetPieceCount() != smallClusterNodeCount {
-		t.Fatalf("the commit returned %d pieces and %v, expected %d", response.GetPieceCount(), err, smallClusterNodeCount)
+		t.Fatalf("the commit returned %d pieces and %v, expected %d",
+			response.GetPieceCount(), err, smallClusterNodeCount)
 	}
 	cluster.requireNoPenalty()
 	mutex.Lock()
 	defer mutex.Unlock()
 	if serveCounts[order.ActionPut] != 2 || serveCounts[order.ActionGet] < 2 {
-		t.Errorf("the first put and get were served %d and %d times, expected each to be retried", serveCounts[order.ActionPut], serveCounts[order.ActionGet])
+		t.Errorf("the first put and get were served %d and %d times, expected each to be retried",
+			serveCounts[order.ActionPut], serveCounts[order.ActionGet])
 	}
 }
 
@@ -160,7 +168,9 @@ func TestCollectionBetweenSamplingAndVerdictCostsNoReputation(t *testing.T) {
 		}
 	})
 	for index := range objectCount {
-		_, err := cluster.metadata.CommitObject(cluster.newOwnerContext(t), cluster.beginUpload(t, fmt.Sprint("object-", index), 1000).storePieces(t))
+		_, err := cluster.metadata.CommitObject(
+			cluster.newOwnerContext(t), cluster.beginUpload(t, fmt.Sprint("object-", index), 1000).storePieces(t),
+		)
 		testcheck.RequireNoError(t, err)
 	}
 	isDelaying.Store(true)
@@ -180,7 +190,9 @@ func TestCollectionBetweenSamplingAndVerdictCostsNoReputation(t *testing.T) {
 
 	cluster.waitForNode(0, "no owed audit", func(report admin.NodeAudit) bool { return len(report.Owed) == 0 })
 	cluster.waitForAllNodes("no open challenge", nil, func(node admin.Node) bool { return node.AuditsPending == 0 })
-	_, err := cluster.metadata.CommitObject(cluster.newOwnerContext(t), cluster.beginUpload(t, "later", 1000).storePieces(t))
+	_, err := cluster.metadata.CommitObject(
+		cluster.newOwnerContext(t), cluster.beginUpload(t, "later", 1000).storePieces(t),
+	)
 	testcheck.RequireNoError(t, err)
 	cluster.requireNoPenalty()
 }

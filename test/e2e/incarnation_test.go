@@ -51,7 +51,9 @@ func TestDeleteOfTheLostHistoryIsNotReplayed(t *testing.T) {
 		testcheck.RequireNoError(t, err)
 
 		restoreCoordinators(t, cluster.Cluster, backupDirectory)
-		testcheck.RequireNoError(t, putText(t.Context(), cluster.Client, auditBucket, key, "second", client.Conditions{}))
+		testcheck.RequireNoError(
+			t, putText(t.Context(), cluster.Client, auditBucket, key, "second", client.Conditions{}),
+		)
 		cluster.metadata = metadatapb.NewMetadataClient(cluster.dialCoordinator(t, nil))
 		_, err = cluster.metadata.DeleteObjects(ctx, deletion)
 		requireErrorIs(t, err, objecterror.ErrTicketExpired)
@@ -78,7 +80,9 @@ func TestProcessesOutliveRepeatedRestoresOfOneBackup(t *testing.T) {
 				testcheck.RequireNoError(t, recreated.Put(ctx, recreated.gateway, recreated.AddKey()))
 				audit, err := cluster.Admin.GetNodeAudit(ctx, newNode.String())
 				if err == nil && audit.AuditsPassed == 0 {
-					return fmt.Errorf("the new node is %+v, expected a piece from the gateway and an audit by the worker", audit)
+					return fmt.Errorf(
+						"the new node is %+v, expected a piece from the gateway and an audit by the worker", audit,
+					)
 				}
 				return err
 			})
@@ -116,7 +120,9 @@ func TestCoordinatorsThatMissedARestoreServeNothing(t *testing.T) {
 	restoreCoordinators(t, cluster, backupDirectory, oldQuorum...)
 	putObjects()
 
-	testcheck.RequireNoError(t, errors.Join(cluster.Kill("gateway-0"), cluster.Resume(oldQuorum...), cluster.Start("gateway-0")))
+	testcheck.RequireNoError(
+		t, errors.Join(cluster.Kill("gateway-0"), cluster.Resume(oldQuorum...), cluster.Start("gateway-0")),
+	)
 	devtest.WaitUntil(t, func(ctx context.Context) error { return bucket.Get(ctx, bucket.gateway, 0) })
 	bucket.requireAllReadable(t)
 	putObjects()

@@ -68,8 +68,12 @@ func (run *invariantRun) waitForCases(ctx context.Context, t *testing.T, kinds .
 	}
 }
 
-func putText(ctx context.Context, customer *client.Client, bucket, key, text string, conditions client.Conditions) error {
-	_, err := customer.Put(ctx, bucket, key, strings.NewReader(text), int64(len(text)), client.PutOptions{Conditions: conditions})
+func putText(
+	ctx context.Context, customer *client.Client, bucket, key, text string, conditions client.Conditions,
+) error {
+	_, err := customer.Put(
+		ctx, bucket, key, strings.NewReader(text), int64(len(text)), client.PutOptions{Conditions: conditions},
+	)
 	return err
 }
 
@@ -93,7 +97,9 @@ func (run *invariantRun) incrementCounter(ctx context.Context, customer *client.
 	if err != nil {
 		return err
 	}
-	err = putText(ctx, customer, invariantBucket, "counter", strconv.Itoa(value+1), client.Conditions{IfMatch: object.ETag})
+	err = putText(
+		ctx, customer, invariantBucket, "counter", strconv.Itoa(value+1), client.Conditions{IfMatch: object.ETag},
+	)
 	if errors.Is(err, client.ErrPreconditionFailed) {
 		run.countCase("conflict")
 		return nil
@@ -113,7 +119,14 @@ func (run *invariantRun) incrementCounter(ctx context.Context, customer *client.
 // overwriteStream stores a repetition of one byte, so that a mix of versions is visible.
 func (run *invariantRun) overwriteStream(ctx context.Context, customer *client.Client, version byte) error {
 	content := bytes.Repeat([]byte{version}, streamSegmentCount*streamSegmentSize)
-	_, err := customer.Put(ctx, invariantBucket, "stream", bytes.NewReader(content), client.UnknownSize, client.PutOptions{ETag: strconv.Itoa(int(version))})
+	_, err := customer.Put(
+		ctx,
+		invariantBucket,
+		"stream",
+		bytes.NewReader(content),
+		client.UnknownSize,
+		client.PutOptions{ETag: strconv.Itoa(int(version))},
+	)
 	if err == nil {
 		run.countCase("stream write")
 	}
@@ -123,8 +136,10 @@ func (run *invariantRun) overwriteStream(ctx context.Context, customer *client.C
 func (run *invariantRun) readStream(ctx context.Context, customer *client.Client) error {
 	object, content, err := readWholeObject(ctx, customer, invariantBucket, "stream")
 	version, _ := strconv.Atoi(object.ETag) // A failed Get has neither an ETag nor content.
-	if bytes.Count(content, []byte{byte(version)}) != len(content) || (err == nil && len(content) != streamSegmentCount*streamSegmentSize) {
-		return fmt.Errorf("the read of version %d returned %d bytes, expected all of that version", version, len(content))
+	if bytes.Count(content, []byte{byte(version)}) != len(content) ||
+		(err == nil && len(content) != streamSegmentCount*streamSegmentSize) {
+		return fmt.Errorf("the read of version %d returned %d bytes, expected all of that version",
+			version, len(content))
 	}
 	if err == nil {
 		run.countCase("stream read")
@@ -211,15 +226,36 @@ func newStreamingClient(t *testing.T, cluster *devtest.Cluster) *client.Client {
 // collection, while each leader is killed or paused and six nodes are restarted.
 func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.NewShape(49), getFastGCSettings(map[string]string{"upload.stream_timeout": "20s", "repair.threshold": "45"}))
+	cluster := devtest.Start(
+		t,
+		devtest.NewShape(49),
+		getFastGCSettings(map[string]string{"upload.stream_timeout": "20s", "repair.threshold": "45"}),
+	)
 	run := &invariantRun{caseCounts: map[string]int{}, incrementedValues: map[int]bool{}}
 	first := newStreamingClient(t, cluster)
 	second := newStreamingClient(t, cluster)
 	third := newStreamingClient(t, cluster)
 	_, err := first.CreateBucket(t.Context(), invariantBucket)
-	testcheck.RequireNoError(t, errors.Join(err, putText(t.Context(), first, invariantBucket, "counter", "0", client.Conditions{}), run.overwriteStream(t.Context(), first, 1)))
+	testcheck.RequireNoError(
+		t,
+		errors.Join(
+			err,
+			putText(t.Context(), first, invariantBucket, "counter", "0", client.Conditions{}),
+			run.overwriteStream(t.Context(), first, 1),
+		),
+	)
 	for index := range 4 * listedPrefixCount {
-		testcheck.RequireNoError(t, putText(t.Context(), first, invariantBucket, fmt.Sprint(formatListedPrefix(index/4), index), "", client.Conditions{}))
+		testcheck.RequireNoError(
+			t,
+			putText(
+				t.Context(),
+				first,
+				invariantBucket,
+				fmt.Sprint(formatListedPrefix(index/4), index),
+				"",
+				client.Conditions{},
+			),
+		)
 	}
 
 	stopContext, stopLoops := context.WithCancel(t.Context())
@@ -250,7 +286,16 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 			return nil
 		})
 	}
-	kinds := []string{"increment", "conflict", "stream write", "stream read", "listing", "bucket deletion", "refused deletion", "write to a recreated bucket"}
+	kinds := []string{
+		"increment",
+		"conflict",
+		"stream write",
+		"stream read",
+		"listing",
+		"bucket deletion",
+		"refused deletion",
+		"write to a recreated bucket",
+	}
 	for group := range ids.GroupID(cluster.Options.ShardCount + 1) {
 		waitForCoordinatorsReady(t, cluster)
 		var leader string
@@ -288,7 +333,8 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 	}
 	_, content, err := readWholeObject(t.Context(), third, invariantBucket, "counter")
 	if value, _ := strconv.Atoi(string(content)); err != nil || value < len(run.incrementedValues) {
-		t.Errorf("the counter is %q with error %v, expected at least the %d acknowledged increments", content, err, len(run.incrementedValues))
+		t.Errorf("the counter is %q with error %v, expected at least the %d acknowledged increments",
+			content, err, len(run.incrementedValues))
 	}
 }
 
@@ -296,7 +342,9 @@ func TestClientInvariantsHoldWhileProcessesFail(t *testing.T) {
 // coordinators start one by one.
 func TestColdStartWithLateCoordinatorsDeletesNothing(t *testing.T) {
 	t.Parallel()
-	cluster := startAuditCluster(t, getFastGCSettings(map[string]string{"repair.paused": "true", "containment.deadline": "25s"}))
+	cluster := startAuditCluster(
+		t, getFastGCSettings(map[string]string{"repair.paused": "true", "containment.deadline": "25s"}),
+	)
 	nodes := cluster.requireNoPenalty()
 	expected := runVerify(t, cluster.Cluster)
 	testcheck.RequireNoError(t, cluster.Down())
@@ -318,7 +366,8 @@ func TestColdStartWithLateCoordinatorsDeletesNothing(t *testing.T) {
 	testcheck.RequireNoError(t, cluster.Start(cluster.listNames(auditNodeCount/2, auditNodeCount)...))
 	for index, node := range cluster.requireNoPenalty() {
 		if node.PieceCount < nodes[index].PieceCount {
-			t.Errorf("node %s holds %d pieces that are not lost, expected %d", node.NodeID, node.PieceCount, nodes[index].PieceCount)
+			t.Errorf("node %s holds %d pieces that are not lost, expected %d",
+				node.NodeID, node.PieceCount, nodes[index].PieceCount)
 		}
 	}
 	waitForGCCycles(t, cluster.Cluster, 3)

@@ -19,14 +19,17 @@ import (
 func readFileTree(t *testing.T, directory string) map[string]string {
 	t.Helper()
 	files := map[string]string{}
-	testcheck.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+	testcheck.RequireNoError(
+		t,
+		fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			content, err := os.ReadFile(filepath.Join(directory, name))
+			files[name] = string(content)
 			return err
-		}
-		content, err := os.ReadFile(filepath.Join(directory, name))
-		files[name] = string(content)
-		return err
-	}))
+		}),
+	)
 	return files
 }
 
@@ -37,7 +40,8 @@ func TestObjectCommands(t *testing.T) {
 		t.Helper()
 		output, err := cluster.NewCommand(t, "nimbara", arguments...).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), expectedMessage) {
-			t.Fatalf("nimbara %v printed %q with error %v, expected a failure with %q", arguments, output, err, expectedMessage)
+			t.Fatalf("nimbara %v printed %q with error %v, expected a failure with %q",
+				arguments, output, err, expectedMessage)
 		}
 	}
 	requireNames := func(expected []string, arguments ...string) {
@@ -78,10 +82,12 @@ func TestObjectCommands(t *testing.T) {
 	upload.Stdin = strings.NewReader("outside")
 	testcheck.RequireNoError(t, upload.Run())
 	parent := t.TempDir()
-	requireFailure("1 of 4 files were not copied", "cp", "-r", "nimbara://commands/tree-copy", filepath.Join(parent, "restored"))
+	requireFailure("1 of 4 files were not copied",
+		"cp", "-r", "nimbara://commands/tree-copy", filepath.Join(parent, "restored"))
 	restored := readFileTree(t, filepath.Join(parent, "restored"))
 	if !maps.Equal(restored, files) || len(readFileTree(t, parent)) != len(files) {
-		t.Fatalf("download created %v, expected exactly the uploaded files", slices.Sorted(maps.Keys(readFileTree(t, parent))))
+		t.Fatalf("download created %v, expected exactly the uploaded files",
+			slices.Sorted(maps.Keys(readFileTree(t, parent))))
 	}
 
 	requireFailure("not empty", "rb", "nimbara://commands")

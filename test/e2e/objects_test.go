@@ -45,7 +45,8 @@ func newCheckedBucket(t *testing.T, cluster *devtest.Cluster, name string, objec
 func (bucket checkedBucket) requireAllReadable(t *testing.T) {
 	t.Helper()
 	if result := bucket.CheckAll(t.Context(), bucket.gateway, checkedConcurrency); result.FirstError != nil {
-		t.Fatalf("%d objects are lost and %d wrong, expected none: %v", result.LostCount, result.WrongCount, result.FirstError)
+		t.Fatalf("%d objects are lost and %d wrong, expected none: %v",
+			result.LostCount, result.WrongCount, result.FirstError)
 	}
 }
 

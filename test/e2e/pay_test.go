@@ -169,7 +169,9 @@ func TestExitReleasesAndDisqualificationForfeitsHeldPay(t *testing.T) {
 		return isFinalStatus(status) && status.Earnings.PeriodServedBytes > 0
 	})
 	for range 2 {
-		cluster.requireSuccess("ledger adjust --amount -1.25 --reason overpaid --id once --node "+exiting.NodeID, "-1.25")
+		cluster.requireSuccess(
+			"ledger adjust --amount -1.25 --reason overpaid --id once --node "+exiting.NodeID, "-1.25",
+		)
 	}
 	second := cluster.getStatement("nodes", cluster.closeLedgerPeriod())
 

@@ -56,7 +56,9 @@ func provisionAccount(t *testing.T, cluster *devtest.Cluster, name string) *clie
 		Operation: &controlpb.OperatorCommand_CreateAccount{CreateAccount: &controlpb.CreateAccount{Name: name}},
 	})
 	response := executeProvisioningCommand(t, cluster, &controlpb.OperatorCommand{
-		Operation: &controlpb.OperatorCommand_CreateKey{CreateKey: &controlpb.CreateKey{Id: rand.Text(), AccountName: name}},
+		Operation: &controlpb.OperatorCommand_CreateKey{
+			CreateKey: &controlpb.CreateKey{Id: rand.Text(), AccountName: name},
+		},
 	})
 	return cluster.Client.WithCredentials(client.Credentials{AccessKey: response.Key.Id, SecretKey: response.SecretKey})
 }

@@ -51,7 +51,8 @@ func TestReconcileAdoptsPiecesRebuiltAfterTheBackup(t *testing.T) {
 		}
 		devtest.WaitUntil(t, func(context.Context) error {
 			if count := runVerify(t, cluster).MinVerifiedPieces; count < requiredCount {
-				return fmt.Errorf("a segment has %d pieces with %d nodes offline, expected %d", count, offlineCount, requiredCount)
+				return fmt.Errorf("a segment has %d pieces with %d nodes offline, expected %d",
+					count, offlineCount, requiredCount)
 			}
 			return nil
 		})
@@ -67,7 +68,8 @@ func TestReconcileAdoptsPiecesRebuiltAfterTheBackup(t *testing.T) {
 	requireAuditsCannotResume(t, cluster)
 	result := decodeAdminOutput[backup.Reconciliation](t, cluster, "reconcile", "--mark-unread")
 	if result.UnrecoverableSegments != 0 || result.UnlistedNodes != offlineCount {
-		t.Fatalf("reconcile returned %+v, expected no unrecoverable segment and %d unlisted nodes", result, offlineCount)
+		t.Fatalf("reconcile returned %+v, expected no unrecoverable segment and %d unlisted nodes",
+			result, offlineCount)
 	}
 	t.Logf("%+v", result)
 	bucket.requireAllReadable(t)
@@ -125,7 +127,8 @@ func TestNodeThatTheBackupLacksIsReconciledWheneverItRejoins(t *testing.T) {
 	cluster.WaitForStatus(t, "an alert for the rejoined node", isReconciliationPending)
 	second := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile")
 	if second.AdoptedPieces == 0 || second.AdoptedPieces < first.MarkedPieces {
-		t.Errorf("reconcile adopted %d pieces, expected the %d that the exit moved", second.AdoptedPieces, first.MarkedPieces)
+		t.Errorf("reconcile adopted %d pieces, expected the %d that the exit moved",
+			second.AdoptedPieces, first.MarkedPieces)
 	}
 }
 

@@ -36,7 +36,13 @@ func issueIDs(t *testing.T, cluster *auditCluster, node ids.NodeID) (issued issu
 	testcheck.RequireNoError(t, err)
 	_, err = cluster.Client.CreateBucket(t.Context(), "later")
 	testcheck.RequireNoError(t, err)
-	bucket, err := verify.CallInspection(t.Context(), cluster.Router, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, &shardpb.ResolveBucketRequest{Name: "later"})
+	bucket, err := verify.CallInspection(
+		t.Context(),
+		cluster.Router,
+		ids.ControlGroup,
+		shardpb.InspectionClient.ResolveBucket,
+		&shardpb.ResolveBucketRequest{Name: "later"},
+	)
 	testcheck.RequireNoError(t, err)
 	issued.account, issued.bucket = account.ID, bucket.BucketId
 	devtest.WaitUntil(t, func(ctx context.Context) error {
@@ -51,7 +57,9 @@ func issueIDs(t *testing.T, cluster *auditCluster, node ids.NodeID) (issued issu
 	return issued
 }
 
-func waitForFilterResults(t *testing.T, cluster *auditCluster, description string, matches func(piecestore.FilterResult) bool) (sum piecestore.FilterResult) {
+func waitForFilterResults(
+	t *testing.T, cluster *auditCluster, description string, matches func(piecestore.FilterResult) bool,
+) (sum piecestore.FilterResult) {
 	t.Helper()
 	devtest.WaitUntil(t, func(context.Context) error {
 		if sum = sumFilterResults(t, cluster.Cluster, cluster.nodes); !matches(sum) {
@@ -80,7 +88,16 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 		return slices.Contains(omittedNames, process.Name)
 	})
 	outputDirectory := filepath.Join(t.TempDir(), "restored")
-	arguments := []string{"cluster", "restore", "--dir", cluster.Directory, "--backup", backupDirectory, "--output", outputDirectory}
+	arguments := []string{
+		"cluster",
+		"restore",
+		"--dir",
+		cluster.Directory,
+		"--backup",
+		backupDirectory,
+		"--output",
+		outputDirectory,
+	}
 	for _, coordinator := range coordinators {
 		arguments = append(arguments, "--coordinator", coordinator.Name+"="+coordinator.Address)
 		testcheck.RequireNoError(t, cluster.Kill(coordinator.Name))
@@ -88,7 +105,13 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 	}
 	cluster.Run(t, "nimbara", arguments...)
 	for _, coordinator := range coordinators {
-		testcheck.RequireNoError(t, os.Rename(filepath.Join(outputDirectory, coordinator.Name, clustersetup.DataDirectoryName), coordinator.DataDirectory))
+		testcheck.RequireNoError(
+			t,
+			os.Rename(
+				filepath.Join(outputDirectory, coordinator.Name, clustersetup.DataDirectoryName),
+				coordinator.DataDirectory,
+			),
+		)
 		testcheck.RequireNoError(t, cluster.Start(coordinator.Name))
 	}
 	for _, coordinator := range coordinators {
@@ -107,7 +130,9 @@ func restoreCoordinators(t *testing.T, cluster *devtest.Cluster, backupDirectory
 func TestRestoreFromOldBackup(t *testing.T) {
 	t.Parallel()
 	const purgedEnd, trashedEnd = 20, 100
-	cluster := startAuditCluster(t, getFastGCSettings(map[string]string{"gc.false_positive_rate": "0.0001", "accounting.interval": "500ms"}))
+	cluster := startAuditCluster(
+		t, getFastGCSettings(map[string]string{"gc.false_positive_rate": "0.0001", "accounting.interval": "500ms"}),
+	)
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	cluster.Run(t, "nimbara", "admin", "backup", backupDirectory)
 
@@ -119,17 +144,27 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	requestNodeExit(t, cluster.Cluster, cluster.nodes[0])
 	cluster.waitForState(0, fleet.StateExited)
 	purgedCount := exitedPieceCount + deleteAndCountPieces(t, cluster.Cluster, 0, purgedEnd)
-	purged := waitForFilterResults(t, cluster, fmt.Sprint(purgedCount, " purged pieces"), func(sum piecestore.FilterResult) bool {
-		return sum.PurgedCount >= purgedCount
-	})
+	purged := waitForFilterResults(
+		t,
+		cluster,
+		fmt.Sprint(purgedCount, " purged pieces"),
+		func(sum piecestore.FilterResult) bool {
+			return sum.PurgedCount >= purgedCount
+		},
+	)
 	applyAssignments(t, cluster.Cluster, "gc.trash_retention=1h")
 	waitForGCCycles(t, cluster.Cluster, 1)
 	trashedCount := deleteAndCountPieces(t, cluster.Cluster, purgedEnd, trashedEnd)
 	// Each filter takes a few pieces out of the trash again, as false positives.
 	trashedCount -= trashedCount / 50
-	waitForFilterResults(t, cluster, fmt.Sprint(trashedCount, " more trashed pieces"), func(sum piecestore.FilterResult) bool {
-		return sum.TrashedCount-sum.RestoredCount >= purged.PurgedCount+trashedCount
-	})
+	waitForFilterResults(
+		t,
+		cluster,
+		fmt.Sprint(trashedCount, " more trashed pieces"),
+		func(sum piecestore.FilterResult) bool {
+			return sum.TrashedCount-sum.RestoredCount >= purged.PurgedCount+trashedCount
+		},
+	)
 	testcheck.RequireNoError(t, cluster.putObject(t.Context(), auditObjectCount))
 	lateNode := startAdditionalNode(t, cluster.nodes[1])
 	before := issueIDs(t, cluster, lateNode)
@@ -147,9 +182,12 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	requireAuditsCannotResume(t, cluster.Cluster)
 	result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile")
 	if result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
-		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable", result, auditObjectCount, purgedEnd)
+		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable",
+			result, auditObjectCount, purgedEnd)
 	}
-	atRisk := decodeAdminOutput[struct{ Objects []struct{ Key string } }](t, cluster.Cluster, "at-risk", "--below", "29")
+	atRisk := decodeAdminOutput[struct{ Objects []struct{ Key string } }](
+		t, cluster.Cluster, "at-risk", "--below", "29",
+	)
 	for index := range purgedEnd {
 		key := fmt.Sprint("object-", index)
 		if len(atRisk.Objects) != purgedEnd || !slices.Contains(atRisk.Objects, struct{ Key string }{key}) {
@@ -163,7 +201,8 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	}
 	ledger := decodeAdminOutput[ledgeradmin.PeriodList](t, cluster.Cluster, "ledger", "periods")
 	gcStatus := decodeAdminOutput[gcadmin.Status](t, cluster.Cluster, "gc", "status")
-	if !ledger.Paused || ledger.Periods[len(ledger.Periods)-1] != frozenPeriod || !gcStatus.Paused || gcStatus.Generation != frozenGC.Generation {
+	if !ledger.Paused || ledger.Periods[len(ledger.Periods)-1] != frozenPeriod || !gcStatus.Paused ||
+		gcStatus.Generation != frozenGC.Generation {
 		t.Errorf("the ledger is %+v and garbage collection is %+v, expected no progress while frozen", ledger, gcStatus)
 	}
 	for index, node := range cluster.waitForAllNodes("a record", nil, func(admin.Node) bool {

@@ -58,7 +58,9 @@ func TestRepairHasRoomAfterARegionOfANearlyFullFleetIsLost(t *testing.T) {
 	putUntilRefused(t, client.ErrTooFewNodes, objectCount, func() error {
 		uploadCount++
 		key := fmt.Sprint("late-", uploadCount)
-		_, err := cluster.Client.Put(t.Context(), "aged", key, bytes.NewReader(content), objectSize, client.PutOptions{})
+		_, err := cluster.Client.Put(
+			t.Context(), "aged", key, bytes.NewReader(content), objectSize, client.PutOptions{},
+		)
 		return err
 	})
 	applyAssignments(t, cluster, "repair.paused=false")
@@ -79,7 +81,9 @@ func TestOverwrittenDataCountsAgainstTheQuotaUntilItIsPurged(t *testing.T) {
 	cluster.Run(t, "nimbara", "admin", "account", "limit", devcluster.AccountName, "--quota", "500KB")
 	content := make([]byte, objectSize)
 	overwrite := func(ctx context.Context) error {
-		_, err := cluster.Client.Put(ctx, "overwritten", "key", bytes.NewReader(content), objectSize, client.PutOptions{})
+		_, err := cluster.Client.Put(
+			ctx, "overwritten", "key", bytes.NewReader(content), objectSize, client.PutOptions{},
+		)
 		return err
 	}
 	for range 9 {

@@ -17,7 +17,9 @@ const modulePath = "github.com/nimbara/nimbara"
 // distinguishes them from the internal packages of the standard library.
 func listDependencies(t *testing.T) map[string][]string {
 	t.Helper()
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Deps " "}}`, modulePath+"/...").Output()
+	output, err := exec.CommandContext(
+		t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Deps " "}}`, modulePath+"/...",
+	).Output()
 	testcheck.RequireNoError(t, err)
 	dependencies := map[string][]string{}
 	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePath, "")) {
@@ -128,7 +130,8 @@ func TestPackagesLinkNoForbiddenCode(t *testing.T) {
 			packages, forbidden := regexp.MustCompile(rule.packages), regexp.MustCompile(rule.forbidden)
 			checkedCount := 0
 			for path, imports := range dependencies {
-				if !packages.MatchString(path) || rule.exempt != "" && regexp.MustCompile(rule.exempt).MatchString(path) {
+				if !packages.MatchString(path) ||
+					rule.exempt != "" && regexp.MustCompile(rule.exempt).MatchString(path) {
 					continue
 				}
 				checkedCount += len(imports)

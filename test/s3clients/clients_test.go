@@ -23,7 +23,12 @@ import (
 const toolsVariable = "NIMBARA_TEST_S3_CLIENTS"
 
 // sourceSizes has one file above the multipart thresholds of aws, boto3 and s3cmd.
-var sourceSizes = map[string]int{"empty": 0, "small.txt": 29 << 10, "directory/a b+c%20é.bin": 1000, "large.bin": 17 << 20}
+var sourceSizes = map[string]int{
+	"empty":                   0,
+	"small.txt":               29 << 10,
+	"directory/a b+c%20é.bin": 1000,
+	"large.bin":               17 << 20,
+}
 
 // session runs tools against one gateway, in a new working directory that holds
 // the tree "source", with no other configuration than the endpoint and a key.
@@ -77,9 +82,15 @@ func newSession(t *testing.T, cluster *devtest.Cluster, gateway *gatewaytest.Gat
 		bucket:          bucket,
 		certificatePath: certificatePath,
 		environment: []string{
-			"HOME=" + directory, "LANG=C.UTF-8", "PATH=" + os.Getenv(toolsVariable) + ":/usr/bin:/bin",
-			"AWS_ENDPOINT_URL=" + gateway.URL, "AWS_ACCESS_KEY_ID=" + key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + key.SecretKey,
-			"AWS_DEFAULT_REGION=" + config.DefaultRegion, "AWS_EC2_METADATA_DISABLED=true", "SSL_CERT_FILE=" + certificatePath,
+			"HOME=" + directory,
+			"LANG=C.UTF-8",
+			"PATH=" + os.Getenv(toolsVariable) + ":/usr/bin:/bin",
+			"AWS_ENDPOINT_URL=" + gateway.URL,
+			"AWS_ACCESS_KEY_ID=" + key.AccessKey,
+			"AWS_SECRET_ACCESS_KEY=" + key.SecretKey,
+			"AWS_DEFAULT_REGION=" + config.DefaultRegion,
+			"AWS_EC2_METADATA_DISABLED=true",
+			"SSL_CERT_FILE=" + certificatePath,
 		},
 	}
 }
@@ -147,10 +158,14 @@ func exerciseBoto3(session *session) {
 }
 
 func exerciseRclone(session *session) {
-	session.environment = append(session.environment,
-		"RCLONE_CONFIG_REMOTE_TYPE=s3", "RCLONE_CONFIG_REMOTE_PROVIDER=Other", "RCLONE_CONFIG_REMOTE_ENDPOINT="+session.gateway.URL,
+	session.environment = append(
+		session.environment,
+		"RCLONE_CONFIG_REMOTE_TYPE=s3",
+		"RCLONE_CONFIG_REMOTE_PROVIDER=Other",
+		"RCLONE_CONFIG_REMOTE_ENDPOINT="+session.gateway.URL,
 		"RCLONE_CONFIG_REMOTE_ACCESS_KEY_ID="+session.cluster.GetCredentials().AccessKey,
-		"RCLONE_CONFIG_REMOTE_SECRET_ACCESS_KEY="+session.cluster.GetCredentials().SecretKey)
+		"RCLONE_CONFIG_REMOTE_SECRET_ACCESS_KEY="+session.cluster.GetCredentials().SecretKey,
+	)
 	bucket := "remote:" + session.bucket
 	session.run("rclone", "sync", "source", bucket+"/first")
 	// The default cutoff of 200 MiB would leave multipart uploads untested.
@@ -166,7 +181,9 @@ func exerciseRclone(session *session) {
 }
 
 func exerciseRestic(session *session) {
-	session.environment = append(session.environment, "RESTIC_PASSWORD=test", "RESTIC_REPOSITORY=s3:"+session.gateway.URL+"/"+session.bucket)
+	session.environment = append(
+		session.environment, "RESTIC_PASSWORD=test", "RESTIC_REPOSITORY=s3:"+session.gateway.URL+"/"+session.bucket,
+	)
 	session.run("restic", "init")
 	session.run("restic", "backup", "source", "certificate.pem")
 	session.run("restic", "backup", "source")
@@ -177,9 +194,14 @@ func exerciseRestic(session *session) {
 }
 
 func exerciseS3cmd(session *session) {
-	settings := fmt.Sprintf("[default]\nhost_base = %[1]s\nhost_bucket = %[1]s\nuse_https = %t\nca_certs_file = %s\naccess_key = %s\nsecret_key = %s\n",
-		session.gateway.Address, strings.HasPrefix(session.gateway.URL, "https"), session.certificatePath,
-		session.cluster.GetCredentials().AccessKey, session.cluster.GetCredentials().SecretKey)
+	settings := fmt.Sprintf(
+		"[default]\nhost_base = %[1]s\nhost_bucket = %[1]s\nuse_https = %t\nca_certs_file = %s\naccess_key = %s\nsecret_key = %s\n",
+		session.gateway.Address,
+		strings.HasPrefix(session.gateway.URL, "https"),
+		session.certificatePath,
+		session.cluster.GetCredentials().AccessKey,
+		session.cluster.GetCredentials().SecretKey,
+	)
 	testcheck.RequireNoError(session, os.WriteFile(filepath.Join(session.directory, ".s3cfg"), []byte(settings), 0o600))
 	bucket := "s3://" + session.bucket
 	session.run("s3cmd", "mb", bucket)

@@ -17,11 +17,35 @@ import (
 
 // suiteGroups are the name prefixes of the suite's tests of supported calls.
 var suiteGroups = []string{
-	"Authentication", "PresignedAuth", "SignedStreamingPayload", "SignedStreamingPayloadTrailer", "UnsignedStreamingPayloadTrailer",
-	"CreateBucket", "HeadBucket", "ListBuckets", "DeleteBucket", "GetBucketLocation",
-	"PutObject", "GetObject", "HeadObject", "GetObjectAttributes", "CopyObject", "DeleteObject", "DeleteObjects",
-	"ListObjects", "ListObjectsV2", "ListObjectVersions", "PutObjectTagging", "GetObjectTagging", "DeleteObjectTagging",
-	"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "ListParts", "ListMultipartUploads", "AbortMultipartUpload",
+	"Authentication",
+	"PresignedAuth",
+	"SignedStreamingPayload",
+	"SignedStreamingPayloadTrailer",
+	"UnsignedStreamingPayloadTrailer",
+	"CreateBucket",
+	"HeadBucket",
+	"ListBuckets",
+	"DeleteBucket",
+	"GetBucketLocation",
+	"PutObject",
+	"GetObject",
+	"HeadObject",
+	"GetObjectAttributes",
+	"CopyObject",
+	"DeleteObject",
+	"DeleteObjects",
+	"ListObjects",
+	"ListObjectsV2",
+	"ListObjectVersions",
+	"PutObjectTagging",
+	"GetObjectTagging",
+	"DeleteObjectTagging",
+	"CreateMultipartUpload",
+	"UploadPart",
+	"UploadPartCopy",
+	"ListParts",
+	"ListMultipartUploads",
+	"AbortMultipartUpload",
 	"CompleteMultipartUpload",
 }
 
@@ -56,8 +80,11 @@ func TestVersitySuite(t *testing.T) {
 	cluster := startCluster(t)
 	key := cluster.GetCredentials()
 	settings := integration.NewS3Conf(
-		integration.WithEndpoint(gatewaytest.Start(t, cluster, "http", nil).URL), integration.WithRegion(config.DefaultRegion),
-		integration.WithAccess(key.AccessKey), integration.WithSecret(key.SecretKey))
+		integration.WithEndpoint(gatewaytest.Start(t, cluster, "http", nil).URL),
+		integration.WithRegion(config.DefaultRegion),
+		integration.WithAccess(key.AccessKey),
+		integration.WithSecret(key.SecretKey),
+	)
 
 	tests := integration.GetIntTests()
 	for _, name := range readExcludedTests(t) {

@@ -58,7 +58,10 @@ func Parse(text string) (Token, error) {
 	if err != nil {
 		return Token{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	token := Token{CoordinatorAddresses: strings.Split(string(fields[0]), addressSeparator), Secret: bytes.Clone(fields[2])}
+	token := Token{
+		CoordinatorAddresses: strings.Split(string(fields[0]), addressSeparator),
+		Secret:               bytes.Clone(fields[2]),
+	}
 	for _, address := range token.CoordinatorAddresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return Token{}, fmt.Errorf("%w: coordinator address %q: %w", ErrMalformed, address, err)
@@ -72,7 +75,9 @@ func Parse(text string) (Token, error) {
 		return Token{}, fmt.Errorf("%w: no CA certificate", ErrMalformed)
 	}
 	for _, certificate := range certificates {
-		token.AuthorityPEM = append(token.AuthorityPEM, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
+		token.AuthorityPEM = append(
+			token.AuthorityPEM,
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
 	}
 	return token, nil
 }

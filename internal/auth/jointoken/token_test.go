@@ -18,7 +18,11 @@ func newToken(t testing.TB) Token {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Token{CoordinatorAddresses: []string{"a.example.test:7000", "[::1]:7000"}, AuthorityPEM: authority.CertificatePEM, Secret: []byte("secret")}
+	return Token{
+		CoordinatorAddresses: []string{"a.example.test:7000", "[::1]:7000"},
+		AuthorityPEM:         authority.CertificatePEM,
+		Secret:               []byte("secret"),
+	}
 }
 
 func TestParseAcceptsWrappedToken(t *testing.T) {
@@ -33,7 +37,10 @@ func TestParseAcceptsWrappedToken(t *testing.T) {
 func TestParseRejectsIncompleteToken(t *testing.T) {
 	token := newToken(t)
 	encoded := token.Encode()
-	inputs := []string{Token{AuthorityPEM: token.AuthorityPEM}.Encode(), Token{CoordinatorAddresses: token.CoordinatorAddresses}.Encode()}
+	inputs := []string{
+		Token{AuthorityPEM: token.AuthorityPEM}.Encode(),
+		Token{CoordinatorAddresses: token.CoordinatorAddresses}.Encode(),
+	}
 	for length := range len(encoded) {
 		inputs = append(inputs, encoded[:length])
 	}

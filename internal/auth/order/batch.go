@@ -20,7 +20,9 @@ func (key *Key) SignOrders(count int, getOrder func(index int) *Order) {
 }
 
 // CheckOrders passes the result of CheckOrder for each order to report.
-func (key *Key) CheckOrders(count int, getOrder func(index int) *Order, action Action, now clustertime.Time, report func(index int, err error)) {
+func (key *Key) CheckOrders(
+	count int, getOrder func(index int) *Order, action Action, now clustertime.Time, report func(index int, err error),
+) {
 	key.computeMACs(count,
 		func(index int, message []byte) []byte { return getOrder(index).appendFields(message) },
 		func(index int, mac MAC) { report(index, getOrder(index).check(mac, action, now)) })
@@ -48,7 +50,9 @@ func (key *Key) VisitInvalidReceipts(count int, getReceipt func(index int) *Rece
 var messageBuffers = sync.Pool{New: func() any { return new(sha256batch.HMACMessages) }}
 
 // computeMACs passes the MAC of each of count equally long messages to useMAC.
-func (key *Key) computeMACs(count int, appendMessage func(index int, message []byte) []byte, useMAC func(index int, mac MAC)) {
+func (key *Key) computeMACs(
+	count int, appendMessage func(index int, message []byte) []byte, useMAC func(index int, mac MAC),
+) {
 	messages := messageBuffers.Get().(*sha256batch.HMACMessages)
 	defer messageBuffers.Put(messages)
 	if count < sha256batch.MinLaneCount || !sha256batch.IsVectorized() {

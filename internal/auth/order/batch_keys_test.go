@@ -33,12 +33,22 @@ func TestKeysMatchSingleKeys(t *testing.T) {
 			} else {
 				expectedAccepted = append(expectedAccepted, index)
 			}
-			expectedOrderMACs, receiptMACs = append(expectedOrderMACs, signedOrder.MAC[:]...), append(receiptMACs, signedReceipt.MAC[:]...)
+			expectedOrderMACs, receiptMACs = append(
+				expectedOrderMACs,
+				signedOrder.MAC[:]...), append(
+				receiptMACs,
+				signedReceipt.MAC[:]...)
 		}
-		if actual := keys.AppendOrderMACs(nil, func(index int) *Order { return &orders[index] }); !bytes.Equal(actual, expectedOrderMACs) {
+		if actual := keys.AppendOrderMACs(nil, func(index int) *Order { return &orders[index] }); !bytes.Equal(
+			actual, expectedOrderMACs,
+		) {
 			t.Fatalf("the MACs of %d orders are %x, expected %x", count, actual, expectedOrderMACs)
 		}
-		keys.VisitValidReceipts(receiptMACs, func(index int) *Receipt { return &receipts[index] }, func(index int) { accepted = append(accepted, index) })
+		keys.VisitValidReceipts(
+			receiptMACs,
+			func(index int) *Receipt { return &receipts[index] },
+			func(index int) { accepted = append(accepted, index) },
+		)
 		if !slices.Equal(accepted, expectedAccepted) {
 			t.Fatalf("accepted %v of %d receipts, expected %v", accepted, count, expectedAccepted)
 		}

@@ -15,8 +15,20 @@ var batchCounts = []int{0, 1, 7, 8, 16, 17, 100}
 func newBatch(count int) (orders []Order, receipts []Receipt) {
 	for index := range count {
 		piece := ids.PieceID{Segment: ids.SegmentID{byte(index)}, Number: ids.PieceNumber(index % ids.TotalPieces)}
-		orders = append(orders, Order{Action: ActionPut, Piece: piece, SizeLimit: 1088, Expiry: clustertime.Time(index), KeyVersion: 0xffff})
-		receipts = append(receipts, Receipt{Node: ids.NodeID{9}, Piece: piece, Root: ids.Hash{byte(index)}, Length: 1088, KeyVersion: 0xffff})
+		orders = append(
+			orders,
+			Order{
+				Action:     ActionPut,
+				Piece:      piece,
+				SizeLimit:  1088,
+				Expiry:     clustertime.Time(index),
+				KeyVersion: 0xffff,
+			},
+		)
+		receipts = append(
+			receipts,
+			Receipt{Node: ids.NodeID{9}, Piece: piece, Root: ids.Hash{byte(index)}, Length: 1088, KeyVersion: 0xffff},
+		)
 	}
 	return orders, receipts
 }

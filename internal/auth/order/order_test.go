@@ -19,13 +19,28 @@ var (
 func newTestKeyring() *Keyring { return NewKeyring(DeriveRootKey([32]byte{9})) }
 
 func newSignedOrder(keyring *Keyring) Order {
-	order := Order{Action: ActionPut, Piece: testPiece, SizeLimit: 1088, Expiry: 1000, CommitDeadline: 2000, KeyVersion: 3}
+	order := Order{
+		Action:         ActionPut,
+		Piece:          testPiece,
+		SizeLimit:      1088,
+		Expiry:         1000,
+		CommitDeadline: 2000,
+		KeyVersion:     3,
+	}
 	keyring.SignOrder(testNode, &order)
 	return order
 }
 
 func newSignedReceipt(keyring *Keyring) Receipt {
-	receipt := Receipt{Node: testNode, Piece: testPiece, Root: ids.Hash{7}, Length: 1088, ShareSize: 4096, CommitDeadline: 2000, KeyVersion: 3}
+	receipt := Receipt{
+		Node:           testNode,
+		Piece:          testPiece,
+		Root:           ids.Hash{7},
+		Length:         1088,
+		ShareSize:      4096,
+		CommitDeadline: 2000,
+		KeyVersion:     3,
+	}
 	key := keyring.GetKey(testNode, 3)
 	key.SignReceipt(&receipt)
 	return receipt

@@ -59,14 +59,19 @@ func TestIdentifyClient(t *testing.T) {
 		}
 		identity, err := IdentifyClient(requireValue(ParseAuthority(authority.CertificatePEM)), state)
 		if identity != test.expected || (err != nil) != test.isRefused {
-			t.Errorf("%s: IdentifyClient returned %+v and %v, expected %+v (refused: %t)", name, identity, err, test.expected, test.isRefused)
+			t.Errorf("%s: IdentifyClient returned %+v and %v, expected %+v (refused: %t)",
+				name, identity, err, test.expected, test.isRefused)
 		}
 	}
 }
 
 func TestOnlyCoordinatorCertificateCanServe(t *testing.T) {
 	authority := requireValue(NewAuthority(time.Now()))
-	_, err := runHandshake(t, requireValue(NewClientTLS(authority.CertificatePEM, nil)), NewCoordinatorServerTLS(*issueCertificate(authority, RoleGateway)))
+	_, err := runHandshake(
+		t,
+		requireValue(NewClientTLS(authority.CertificatePEM, nil)),
+		NewCoordinatorServerTLS(*issueCertificate(authority, RoleGateway)),
+	)
 	if err == nil {
 		t.Error("a client accepted a gateway certificate as a coordinator, expected an error")
 	}

@@ -17,7 +17,12 @@ func TestWriteAsRootKeepsTheOwner(t *testing.T) {
 	const userID, groupID = 1234, 5678
 	path := filepath.Join(t.TempDir(), "file")
 	var info syscall.Stat_t
-	err := errors.Join(Write(path, []byte("old")), os.Chown(path, userID, groupID), Write(path, []byte("new")), syscall.Stat(path, &info))
+	err := errors.Join(
+		Write(path, []byte("old")),
+		os.Chown(path, userID, groupID),
+		Write(path, []byte("new")),
+		syscall.Stat(path, &info),
+	)
 	if err != nil {
 		t.Fatal(err)
 	}

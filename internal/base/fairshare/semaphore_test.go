@@ -82,7 +82,8 @@ func TestEveryWaitOfAnAccountTimesOut(t *testing.T) {
 		for _, expectedWait := range []time.Duration{admissionTimeout, continuationTimeout} {
 			start := time.Now()
 			if _, err := semaphore.Acquire(ctx, 2); !errors.Is(err, ErrTimeout) || time.Since(start) != expectedWait {
-				t.Errorf("Acquire returned %v after %s, expected a timeout after %s", err, time.Since(start), expectedWait)
+				t.Errorf("Acquire returned %v after %s, expected a timeout after %s",
+					err, time.Since(start), expectedWait)
 			}
 			semaphore.TryAcquire(ctx, 1).Release()
 		}

@@ -39,7 +39,9 @@ func (ports Range) GetAddress(index int) string {
 func (ports Range) Retain(lockFile *os.File) error { return ports.lock(lockFile, unix.F_RDLCK) }
 
 func (ports Range) lock(file *os.File, lockType int16) error {
-	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: int64(ports.First), Len: int64(ports.Count)})
+	return unix.FcntlFlock(
+		file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: int64(ports.First), Len: int64(ports.Count)},
+	)
 }
 
 func (ports Range) checkFree() error {
@@ -72,8 +74,10 @@ func Allocate(lockFile *os.File, count int) (Range, error) {
 		return Range{}, fmt.Errorf("parse %s: %w", ephemeralRangePath, err)
 	}
 	if count > maxPort-minPort {
-		return Range{}, fmt.Errorf("the cluster needs %d ports from %d up, but the ephemeral ports start at %d: raise the first number in %s",
-			count, minPort, maxPort, ephemeralRangePath)
+		return Range{}, fmt.Errorf(
+			"the cluster needs %d ports from %d up, but the ephemeral ports start at %d: raise the first number in %s",
+			count, minPort, maxPort, ephemeralRangePath,
+		)
 	}
 	for range maxPortAttempts {
 		ports := Range{First: minPort + rand.IntN(maxPort-minPort-count+1), Count: count}

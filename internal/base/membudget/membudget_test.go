@@ -10,7 +10,8 @@ func TestWaiterSignalsContentionOnlyInItsOwnQueue(t *testing.T) {
 	budget := New(MaxSmallSize, 4*MaxSmallSize)
 	large := budget.TryReserve(t.Context(), 100*MaxSmallSize)
 	if large == nil || large.IsContended() || budget.GetReservedSize() != 4*MaxSmallSize {
-		t.Fatalf("oversized reservation holds %d bytes, expected the uncontended large capacity", budget.GetReservedSize())
+		t.Fatalf("oversized reservation holds %d bytes, expected the uncontended large capacity",
+			budget.GetReservedSize())
 	}
 	granted := make(chan *Reservation)
 	go func() {

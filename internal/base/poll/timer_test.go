@@ -19,7 +19,8 @@ func TestSleepForEndsWithTheDurationOrTheContext(t *testing.T) {
 		}
 		err := SleepFor(ctx, 2*time.Second)
 		if !errors.Is(err, context.DeadlineExceeded) || time.Since(start) != 3*time.Second {
-			t.Errorf("second SleepFor returned %v at %s, expected %v at 3s", err, time.Since(start), context.DeadlineExceeded)
+			t.Errorf("second SleepFor returned %v at %s, expected %v at 3s",
+				err, time.Since(start), context.DeadlineExceeded)
 		}
 	})
 }

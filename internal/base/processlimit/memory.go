@@ -41,8 +41,13 @@ func computeLimit(baseLimit, liveSize int64, connectionCount int) int64 {
 // collection could not free, fragmentation included.
 func measureLiveMemory() (size int64) {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
-		{Name: "/memory/classes/metadata/mspan/inuse:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{
+			Name: "/gc/heap/live:bytes",
+		},
+		{Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/metadata/other:bytes"},
+		{Name: "/memory/classes/metadata/mspan/inuse:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"},
 	}
 	metrics.Read(samples)
 	for _, sample := range samples {

@@ -20,7 +20,8 @@ func TestLimitRisesOnlyAsFarAsConnectionsNeed(t *testing.T) {
 		{4 << 30, 1024, baseLimit + 64<<20},
 	} {
 		if actual := computeLimit(baseLimit, test.liveSize, test.connectionCount); actual != test.expected {
-			t.Errorf("limit for %d live bytes and %d connections is %d, expected %d", test.liveSize, test.connectionCount, actual, test.expected)
+			t.Errorf("limit for %d live bytes and %d connections is %d, expected %d",
+				test.liveSize, test.connectionCount, actual, test.expected)
 		}
 	}
 }

@@ -25,7 +25,8 @@ func TestLoad(t *testing.T) {
 		if test.expectedError == "" && (err != nil || target.Secret != "hunter2") {
 			t.Errorf("%s: Load returned %v and %q, expected the value", name, err, target.Secret)
 		}
-		if test.expectedError != "" && (err == nil || !strings.Contains(err.Error(), test.expectedError) || strings.Contains(err.Error(), "hunter2")) {
+		if test.expectedError != "" &&
+			(err == nil || !strings.Contains(err.Error(), test.expectedError) || strings.Contains(err.Error(), "hunter2")) {
 			t.Errorf("%s: Load returned %v, expected %q and no secret", name, err, test.expectedError)
 		}
 	}

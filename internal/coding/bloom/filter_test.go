@@ -41,7 +41,10 @@ func TestErrorRates(t *testing.T) {
 			}
 		}
 		if inFirstCount > 1.15*rate*pieceCount || inBothCount > 2*rate*inFirstCount {
-			t.Errorf("%v of %d pieces are false positives, %v of them also under another seed; expected a rate of %v each time", inFirstCount, pieceCount, inBothCount, rate)
+			t.Errorf(
+				"%v of %d pieces are false positives, %v of them also under another seed; expected a rate of %v each time",
+				inFirstCount, pieceCount, inBothCount, rate,
+			)
 		}
 	}
 }

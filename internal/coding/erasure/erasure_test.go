@@ -31,7 +31,9 @@ func permuteNumbers(random *rand.Rand) (numbers []ids.PieceNumber) {
 	return numbers
 }
 
-func prepareInterpolation(codeword *[ids.TotalPieces][]byte, sources *Sources, targetCount int) (inputs Inputs, outputs [][]byte) {
+func prepareInterpolation(
+	codeword *[ids.TotalPieces][]byte, sources *Sources, targetCount int,
+) (inputs Inputs, outputs [][]byte) {
 	for index, number := range sources {
 		inputs[index] = codeword[number]
 	}
@@ -73,7 +75,8 @@ func TestBothKernelsRecoverTargetsFromAnySources(t *testing.T) {
 		_, portableOutputs := prepareInterpolation(&codeword, &sources, len(targets))
 		multiplyPortable(interpolator.rows[:len(targets)], &inputs, portableOutputs, 0)
 		for index, target := range targets {
-			if !bytes.Equal(outputs[index], codeword[target]) || !bytes.Equal(portableOutputs[index], codeword[target]) {
+			if !bytes.Equal(outputs[index], codeword[target]) ||
+				!bytes.Equal(portableOutputs[index], codeword[target]) {
 				t.Fatalf("share %d from sources %v differs from the original", target, sources)
 			}
 		}

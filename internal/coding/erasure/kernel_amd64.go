@@ -74,4 +74,9 @@ func multiplyRowsGFNI(rows []coefficientRow, inputs *Inputs, outputs [][]byte, l
 // kernelVectorSize, of all outputs.
 //
 //go:noescape
-func multiplyGFNI(matrices *[ids.RequiredPieces][kernelRowCount]uint64, inputs *Inputs, outputs *[kernelRowCount][]byte, start, end int)
+func multiplyGFNI(
+	matrices *[ids.RequiredPieces][kernelRowCount]uint64,
+	inputs *Inputs,
+	outputs *[kernelRowCount][]byte,
+	start, end int,
+)

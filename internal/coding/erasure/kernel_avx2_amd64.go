@@ -53,5 +53,8 @@ func multiplyRowsAVX2(rows []coefficientRow, inputs *Inputs, outputs [][]byte, l
 //
 //go:noescape
 func multiplyAVX2(
-	tables *[ids.RequiredPieces][avx2RowCount]nibbleTable, inputs *Inputs, outputs *[avx2RowCount][]byte, start, end int,
+	tables *[ids.RequiredPieces][avx2RowCount]nibbleTable,
+	inputs *Inputs,
+	outputs *[avx2RowCount][]byte,
+	start, end int,
 )

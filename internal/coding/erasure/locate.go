@@ -49,7 +49,8 @@ func LocateErrors(shares []Share) ([]ids.PieceNumber, error) {
 		}
 		located := locateColumnErrors(remaining, column)
 		if len(located) == 0 || len(wrongNumbers)+len(located) > maxErrorCount {
-			return nil, fmt.Errorf("more than %d of %d shares are wrong: %w", maxErrorCount, len(shares), ErrUndecodable)
+			return nil, fmt.Errorf("more than %d of %d shares are wrong: %w",
+				maxErrorCount, len(shares), ErrUndecodable)
 		}
 		wrongNumbers = append(wrongNumbers, located...)
 		remaining = slices.DeleteFunc(remaining, func(share Share) bool {
@@ -144,7 +145,9 @@ func computeSyndromes(syndromes []byte, shares []Share, column int) {
 			continue
 		}
 		logLocator := int(logarithms[share.Number^locatorOffset])
-		power := int(logarithms[share.Data[column]]) + groupOrder - sumLogDifferences(share.Number, numbers[:len(shares)])
+		power := int(logarithms[share.Data[column]]) + groupOrder - sumLogDifferences(
+			share.Number, numbers[:len(shares)],
+		)
 		for index := range syndromes {
 			syndromes[index] ^= exponentials[(power+index*logLocator)%groupOrder]
 		}

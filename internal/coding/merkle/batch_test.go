@@ -14,7 +14,11 @@ func hashSharesOneByOne(geometry Geometry, number ids.PieceNumber, data []byte, 
 		return HashLeaf(number, start, data[offset:][:length])
 	}
 	middle := splitSubtree(start, end)
-	return hashChildren(domainPieceNode, hashSharesOneByOne(geometry, number, data, start, middle), hashSharesOneByOne(geometry, number, data, middle, end))
+	return hashChildren(
+		domainPieceNode,
+		hashSharesOneByOne(geometry, number, data, start, middle),
+		hashSharesOneByOne(geometry, number, data, middle, end),
+	)
 }
 
 func TestBatchedHashesEqualTheDefinitionForEveryStripeCount(t *testing.T) {

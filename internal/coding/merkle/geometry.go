@@ -45,7 +45,8 @@ func NewGeometry(pieceLength, shareSize int) (Geometry, error) {
 // MaxShareSize and MaxStripeCount.
 func (geometry Geometry) Validate() error {
 	if geometry.ShareSize < 1 || geometry.ShareSize > MaxShareSize {
-		return fmt.Errorf("share size is %d, expected 1 to %d: %w", geometry.ShareSize, MaxShareSize, ErrInvalidGeometry)
+		return fmt.Errorf("share size is %d, expected 1 to %d: %w",
+			geometry.ShareSize, MaxShareSize, ErrInvalidGeometry)
 	}
 	if limit := geometry.ShareSize * MaxStripeCount; geometry.PieceLength < 1 || geometry.PieceLength > limit {
 		return fmt.Errorf("piece length is %d, expected 1 to %d: %w", geometry.PieceLength, limit, ErrInvalidGeometry)

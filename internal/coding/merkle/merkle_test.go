@@ -35,7 +35,9 @@ func newTestSegment(geometry Geometry) *testSegment {
 
 func (segment *testSegment) readRange(t testing.TB, number ids.PieceNumber, stripes StripeRange) (data, proof []byte) {
 	t.Helper()
-	leaves, err := VerifyPiece(nil, segment.root, segment.geometry, number, segment.pieces[number], segment.paths[number])
+	leaves, err := VerifyPiece(
+		nil, segment.root, segment.geometry, number, segment.pieces[number], segment.paths[number],
+	)
 	if err != nil {
 		t.Fatalf("VerifyPiece(%d): %v", number, err)
 	}
@@ -66,7 +68,8 @@ func TestProofSizeIsBounded(t *testing.T) {
 	for first := range MaxStripeCount {
 		for count := 1; first+count <= MaxStripeCount; count++ {
 			if size := geometry.GetProofSize(StripeRange{first, count}); size > MaxProofSize {
-				t.Fatalf("proof of %d stripes from %d has %d bytes, expected at most %d", count, first, size, MaxProofSize)
+				t.Fatalf("proof of %d stripes from %d has %d bytes, expected at most %d",
+					count, first, size, MaxProofSize)
 			}
 		}
 	}
@@ -89,7 +92,8 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 						tree.AddPiece(segment.geometry, number, data, proof),
 					} {
 						if !errors.Is(err, ErrInvalidProof) {
-							t.Fatalf("piece %d, range %+v, byte %d: error is %v, expected %v", number, stripes, index, err, ErrInvalidProof)
+							t.Fatalf("piece %d, range %+v, byte %d: error is %v, expected %v",
+								number, stripes, index, err, ErrInvalidProof)
 						}
 					}
 					field[index] ^= 1
@@ -143,7 +147,8 @@ func FuzzVerifyRange(f *testing.F) {
 		}
 		expectedData, expectedProof := segment.readRange(t, ids.PieceNumber(number), stripes)
 		if geometry != segment.geometry || !bytes.Equal(data, expectedData) || !bytes.Equal(proof, expectedProof) {
-			t.Fatalf("VerifyRange accepted different content for piece %d, range %+v, geometry %+v", number, stripes, geometry)
+			t.Fatalf("VerifyRange accepted different content for piece %d, range %+v, geometry %+v",
+				number, stripes, geometry)
 		}
 	})
 }

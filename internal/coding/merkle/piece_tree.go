@@ -11,7 +11,9 @@ import (
 // VerifyPiece checks a whole piece, its geometry and its path against root. On
 // success it appends the piece's leaf hashes, which AppendProof needs, to leaves.
 // It returns ErrInvalidGeometry or ErrInvalidProof, and accepts any input.
-func VerifyPiece(leaves []byte, root ids.Hash, geometry Geometry, number ids.PieceNumber, data, path []byte) ([]byte, error) {
+func VerifyPiece(
+	leaves []byte, root ids.Hash, geometry Geometry, number ids.PieceNumber, data, path []byte,
+) ([]byte, error) {
 	leaves, _, err := proveWholePiece(leaves, root, geometry, number, data, path)
 	return leaves, err
 }
@@ -37,7 +39,9 @@ func proveWholePiece(
 // VerifyRange checks data, the shares of stripes in piece number, and their proof
 // against root. It returns ErrInvalidGeometry or ErrInvalidProof, and accepts any
 // input.
-func VerifyRange(root ids.Hash, geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, proof []byte) error {
+func VerifyRange(
+	root ids.Hash, geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, proof []byte,
+) error {
 	_, err := ProvePieceRoot(root, geometry, number, stripes, data, proof)
 	return err
 }
@@ -63,7 +67,9 @@ func AppendProof(proof []byte, geometry Geometry, stripes StripeRange, leaves, p
 }
 
 // appendOuterHashes is AppendProof with hashOuter as the source of each subtree's hash.
-func appendOuterHashes(proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte, hashOuter func(start, end int) ids.Hash) ([]byte, error) {
+func appendOuterHashes(
+	proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte, hashOuter func(start, end int) ids.Hash,
+) ([]byte, error) {
 	if err := geometry.ValidateRange(stripes); err != nil {
 		return proof, err
 	}
@@ -71,7 +77,8 @@ func appendOuterHashes(proof []byte, geometry Geometry, stripes StripeRange, lea
 		return proof, fmt.Errorf("path has %d bytes, expected %d: %w", len(path), PathSize, ErrInvalidGeometry)
 	}
 	if stripes != geometry.GetFullRange() && len(leaves) != geometry.GetLeavesSize() {
-		return proof, fmt.Errorf("leaves have %d bytes, expected %d: %w", len(leaves), geometry.GetLeavesSize(), ErrInvalidGeometry)
+		return proof, fmt.Errorf("leaves have %d bytes, expected %d: %w",
+			len(leaves), geometry.GetLeavesSize(), ErrInvalidGeometry)
 	}
 	visitOuterSubtrees(stripes, 0, geometry.GetStripeCount(), func(start, end int) {
 		hash := hashOuter(start, end)
@@ -89,7 +96,9 @@ func (geometry Geometry) GetProofSize(stripes StripeRange) int {
 
 // AppendLeaves appends the leaf hashes of the whole piece data to leaves.
 func AppendLeaves(leaves []byte, geometry Geometry, number ids.PieceNumber, data []byte) []byte {
-	return appendPieceLeaves(slices.Grow(leaves, geometry.GetLeavesSize()), number, 0, geometry.ShareSize, data[:geometry.PieceLength])
+	return appendPieceLeaves(
+		slices.Grow(leaves, geometry.GetLeavesSize()), number, 0, geometry.ShareSize, data[:geometry.PieceLength],
+	)
 }
 
 // HashLeaves returns the piece root of a piece with the given leaf hashes.
@@ -163,7 +172,9 @@ type rangeHasher struct {
 
 func hashRange(geometry Geometry, number ids.PieceNumber, stripes StripeRange, data, outerHashes []byte) ids.Hash {
 	leaves := make([]byte, 0, laneCount*HashSize)
-	leaves = appendPieceLeaves(slices.Grow(leaves, stripes.Count*HashSize), number, stripes.First, geometry.ShareSize, data)
+	leaves = appendPieceLeaves(
+		slices.Grow(leaves, stripes.Count*HashSize), number, stripes.First, geometry.ShareSize, data,
+	)
 	hasher := rangeHasher{stripes: stripes, leaves: leaves, outerHashes: outerHashes}
 	return bindPieceRoot(geometry, number, hasher.hashSubtree(0, geometry.GetStripeCount()))
 }

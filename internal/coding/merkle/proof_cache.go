@@ -34,7 +34,9 @@ type groupLevel struct {
 }
 
 // AppendProof has the result of the function AppendProof.
-func (cache *ProofCache) AppendProof(proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte) ([]byte, error) {
+func (cache *ProofCache) AppendProof(
+	proof []byte, geometry Geometry, stripes StripeRange, leaves, path []byte,
+) ([]byte, error) {
 	// An audit reads one share of a random piece, which would only evict an entry.
 	if stripes.Count == 1 || geometry.GetStripeCount() <= groupLeafCount {
 		return AppendProof(proof, geometry, stripes, leaves, path)

@@ -18,7 +18,8 @@ func requireUncachedProof(t *testing.T, cache *ProofCache, geometry Geometry, st
 	expected, expectedError := AppendProof(nil, geometry, stripes, leaves, path)
 	actual, err := cache.AppendProof(nil, geometry, stripes, leaves, path)
 	if !bytes.Equal(actual, expected) || (err == nil) != (expectedError == nil) {
-		t.Fatalf("proof of %+v in %d stripes is %x (error: %v), expected %x (error: %v)", stripes, geometry.GetStripeCount(), actual, err, expected, expectedError)
+		t.Fatalf("proof of %+v in %d stripes is %x (error: %v), expected %x (error: %v)",
+			stripes, geometry.GetStripeCount(), actual, err, expected, expectedError)
 	}
 }
 
@@ -29,7 +30,9 @@ func TestCachedProofsEqualUncachedOnes(t *testing.T) {
 		geometry, leaves := makeLeaves(stripeCount)
 		for range 8 {
 			first := random.IntN(stripeCount)
-			requireUncachedProof(t, &cache, geometry, StripeRange{first, 1 + random.IntN(min(stripeCount-first+1, 40))}, leaves)
+			requireUncachedProof(
+				t, &cache, geometry, StripeRange{first, 1 + random.IntN(min(stripeCount-first+1, 40))}, leaves,
+			)
 		}
 		requireUncachedProof(t, &cache, geometry, geometry.GetFullRange(), nil)
 		requireUncachedProof(t, &cache, geometry, StripeRange{0, 2}, leaves[1:])

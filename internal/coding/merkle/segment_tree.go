@@ -127,7 +127,9 @@ func (tree *SegmentTree) computeSubtree(node int, pieceRoots *PieceRoots) (hash 
 	case node >= firstLeafNode:
 		hash = pieceRoots[node-firstLeafNode]
 	default:
-		hash = hashChildren(domainSegmentNode, tree.computeSubtree(2*node, pieceRoots), tree.computeSubtree(2*node+1, pieceRoots))
+		hash = hashChildren(
+			domainSegmentNode, tree.computeSubtree(2*node, pieceRoots), tree.computeSubtree(2*node+1, pieceRoots),
+		)
 	}
 	tree.hashes[node] = hash
 	return hash

@@ -61,7 +61,8 @@ func TestVerifyPiecesMatchesVerifyPiece(t *testing.T) {
 		for index, actual := range verifications {
 			expectedLeaves, _ := VerifyPiece(nil, actual.Root, actual.Geometry, actual.Number, actual.Data, actual.Path)
 			if (actual.Err != nil) != isDamaged[index] || !bytes.Equal(actual.Leaves, expectedLeaves) {
-				t.Fatalf("seed %d: piece %d has leaves %x and error %v, expected %x and damage %t", seed, index, actual.Leaves, actual.Err, expectedLeaves, isDamaged[index])
+				t.Fatalf("seed %d: piece %d has leaves %x and error %v, expected %x and damage %t",
+					seed, index, actual.Leaves, actual.Err, expectedLeaves, isDamaged[index])
 			}
 			var expectedRoot ids.Hash
 			if !isDamaged[index] {

@@ -22,7 +22,9 @@ type Ranges [ids.TotalPieces][]byte
 // least 29 pieces that passed merkle.VerifyRange. ErrAuthentication then means
 // that the key is wrong or that the uploader's encoding was inconsistent. On
 // error, plaintext is returned with its original length.
-func Decode(plaintext []byte, key Key, id ids.SegmentID, layout Layout, stripes merkle.StripeRange, ranges *Ranges) ([]byte, error) {
+func Decode(
+	plaintext []byte, key Key, id ids.SegmentID, layout Layout, stripes merkle.StripeRange, ranges *Ranges,
+) ([]byte, error) {
 	if err := layout.ValidateRange(stripes); err != nil {
 		return plaintext, err
 	}
@@ -62,7 +64,9 @@ func Decode(plaintext []byte, key Key, id ids.SegmentID, layout Layout, stripes 
 		interpolator.Interpolate(&inputs, outputs[:len(missing)])
 
 		_, plaintextLength := layout.GetPlaintextRange(stripe)
-		extended, err = aead.Open(extended, makeStripeNonce(stripeIndex), ciphertext.Bytes[:plaintextLength+tagSize], id[:])
+		extended, err = aead.Open(
+			extended, makeStripeNonce(stripeIndex), ciphertext.Bytes[:plaintextLength+tagSize], id[:],
+		)
 		if err != nil {
 			return plaintext, fmt.Errorf("decode stripe %d of segment %s: %w", stripeIndex, id, ErrAuthentication)
 		}
@@ -79,7 +83,8 @@ func selectSources(ranges *Ranges, expectedLength int) (sources erasure.Sources,
 			continue
 		}
 		if len(data) != expectedLength {
-			return sources, fmt.Errorf("range of piece %d has %d bytes, expected %d: %w", number, len(data), expectedLength, merkle.ErrInvalidGeometry)
+			return sources, fmt.Errorf("range of piece %d has %d bytes, expected %d: %w",
+				number, len(data), expectedLength, merkle.ErrInvalidGeometry)
 		}
 		sources[sourceCount] = ids.PieceNumber(number)
 		sourceCount++
@@ -87,5 +92,6 @@ func selectSources(ranges *Ranges, expectedLength int) (sources erasure.Sources,
 			return sources, nil
 		}
 	}
-	return sources, fmt.Errorf("%d pieces are present, expected %d: %w", sourceCount, ids.RequiredPieces, ErrTooFewPieces)
+	return sources, fmt.Errorf("%d pieces are present, expected %d: %w",
+		sourceCount, ids.RequiredPieces, ErrTooFewPieces)
 }

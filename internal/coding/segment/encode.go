@@ -171,7 +171,12 @@ func (encoder *stripeEncoder) encodeStripe(stripeIndex int) {
 
 	ciphertext := bufferpool.Get(ids.RequiredPieces * shareLength)
 	defer ciphertext.Release()
-	sealed := encoder.aead.Seal(ciphertext.Bytes[:0], makeStripeNonce(stripeIndex), encoder.plaintext[plaintextOffset:][:plaintextLength], encoder.id[:])
+	sealed := encoder.aead.Seal(
+		ciphertext.Bytes[:0],
+		makeStripeNonce(stripeIndex),
+		encoder.plaintext[plaintextOffset:][:plaintextLength],
+		encoder.id[:],
+	)
 	clear(ciphertext.Bytes[len(sealed):])
 
 	var shares [ids.TotalPieces][]byte
@@ -182,7 +187,9 @@ func (encoder *stripeEncoder) encodeStripe(stripeIndex int) {
 		copy(share, ciphertext.Bytes[number*shareLength:])
 	}
 	erasure.Encode(&shares)
-	stripeLeaves := merkle.AppendStripeLeaves(make([]byte, 0, ids.TotalPieces*merkle.HashSize), stripeIndex, allPieceNumbers[:], shares[:])
+	stripeLeaves := merkle.AppendStripeLeaves(
+		make([]byte, 0, ids.TotalPieces*merkle.HashSize), stripeIndex, allPieceNumbers[:], shares[:],
+	)
 	for number := range shares {
 		copy(encoder.leaves[number][stripeIndex*merkle.HashSize:], takePrefix(&stripeLeaves, merkle.HashSize))
 	}

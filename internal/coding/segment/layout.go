@@ -40,7 +40,8 @@ type Layout struct {
 // NewLayout returns the layout of a segment of plaintextSize bytes.
 func NewLayout(plaintextSize int) (Layout, error) {
 	if plaintextSize < 1 || plaintextSize > ids.MaxSegmentSize {
-		return Layout{}, fmt.Errorf("plaintext size is %d, expected 1 to %d: %w", plaintextSize, ids.MaxSegmentSize, ErrInvalidSize)
+		return Layout{}, fmt.Errorf("plaintext size is %d, expected 1 to %d: %w",
+			plaintextSize, ids.MaxSegmentSize, ErrInvalidSize)
 	}
 	const alignedStripeUnit = ids.RequiredPieces * shareAlignment
 	fullStripeCount := (plaintextSize - 1) / StripePlaintextSize

@@ -41,7 +41,9 @@ func TestRangesFromDifferentSourcesRebuildTheOriginals(t *testing.T) {
 				addSources(t, &rebuilder, encoded, sources)
 				offset, length := encoded.Layout.GetByteRange(stripes)
 				outputs := allocateRanges(numbers, length)
-				testcheck.RequireNoError(t, rebuilder.RebuildRange(stripes, selectRanges(encoded, sources, stripes), outputs))
+				testcheck.RequireNoError(
+					t, rebuilder.RebuildRange(stripes, selectRanges(encoded, sources, stripes), outputs),
+				)
 				for _, number := range numbers {
 					if !bytes.Equal(outputs[number], encoded.Pieces[number].Data[offset:][:length]) {
 						t.Fatalf("size %d: stripe %d of piece %d differs from the original", size, stripeIndex, number)

@@ -81,7 +81,9 @@ func TestAnyRangeDecodesFromAny29Pieces(t *testing.T) {
 	for _, size := range []int{1, 1840, 1841, 29 << 10, StripePlaintextSize - 1, StripePlaintextSize, StripePlaintextSize + 1, 2 * StripePlaintextSize, 3 << 20} {
 		plaintext, encoded := encodeTestSegment(t, size)
 		for _, piece := range encoded.Pieces {
-			_, err := merkle.VerifyPiece(nil, encoded.Root, encoded.Layout.Geometry, piece.Number, piece.Data, piece.Path)
+			_, err := merkle.VerifyPiece(
+				nil, encoded.Root, encoded.Layout.Geometry, piece.Number, piece.Data, piece.Path,
+			)
 			if err != nil {
 				t.Fatalf("size %d: %v", size, err)
 			}
@@ -122,7 +124,8 @@ func TestDecodeRejectsInvalidInput(t *testing.T) {
 	} {
 		decoded, err := Decode(nil, test.key, test.id, encoded.Layout, test.stripes, test.ranges)
 		if len(decoded) != 0 || !errors.Is(err, test.expected) {
-			t.Errorf("%s: Decode returned %d bytes and %v, expected none and %v", name, len(decoded), err, test.expected)
+			t.Errorf("%s: Decode returned %d bytes and %v, expected none and %v",
+				name, len(decoded), err, test.expected)
 		}
 	}
 }
@@ -201,7 +204,14 @@ func BenchmarkSegment(b *testing.B) {
 		})
 		runBenchmark("verify and decode", func() error {
 			for _, number := range numbers[:ids.RequiredPieces] {
-				err := merkle.VerifyRange(encoded.Root, layout.Geometry, number, layout.GetFullRange(), ranges[number], encoded.Pieces[number].Path)
+				err := merkle.VerifyRange(
+					encoded.Root,
+					layout.Geometry,
+					number,
+					layout.GetFullRange(),
+					ranges[number],
+					encoded.Pieces[number].Path,
+				)
 				if err != nil {
 					return err
 				}

@@ -37,10 +37,14 @@ var initialState = func() (state laneState) {
 // may overwrite its own body or an earlier one.
 func AppendDigests(digests, prefixes []byte, bodies [][]byte) []byte {
 	if len(bodies) < 1 || len(bodies) > LaneCount || len(prefixes)%len(bodies) != 0 {
-		panic(fmt.Sprintf("sha256batch: %d bodies with %d prefix bytes, expected 1 to %d with equal prefixes", len(bodies), len(prefixes), LaneCount))
+		panic(
+			fmt.Sprintf("sha256batch: %d bodies with %d prefix bytes, expected 1 to %d with equal prefixes",
+				len(bodies), len(prefixes), LaneCount),
+		)
 	}
 	prefixSize := len(prefixes) / len(bodies)
-	isVectorized := hasKernel && len(bodies) >= MinLaneCount && prefixSize < blockSize && prefixSize+len(bodies[0]) >= blockSize
+	isVectorized := hasKernel && len(bodies) >= MinLaneCount && prefixSize < blockSize &&
+		prefixSize+len(bodies[0]) >= blockSize
 	for _, body := range bodies {
 		isVectorized = isVectorized && len(body) == len(bodies[0])
 	}

@@ -28,7 +28,8 @@ func checkDigests(t *testing.T, prefixes []byte, bodies [][]byte) {
 		expected = append(expected, digest[:]...)
 	}
 	if actual := AppendDigests([]byte("existing"), prefixes, bodies); !bytes.Equal(actual, expected) {
-		t.Fatalf("digests of %d messages of %d+%d bytes are %x, expected %x", len(bodies), prefixSize, len(bodies[0]), actual, expected)
+		t.Fatalf("digests of %d messages of %d+%d bytes are %x, expected %x",
+			len(bodies), prefixSize, len(bodies[0]), actual, expected)
 	}
 }
 

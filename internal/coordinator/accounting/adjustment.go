@@ -85,13 +85,15 @@ func (state *State) addAdjustment(
 	case isRepeated && isSameAdjustment(earlier.Request, request):
 		return earlier.PeriodNumber, nil
 	case isRepeated:
-		return newArgumentError("id %q belongs to another adjustment, in period %d", request.Id, earlier.PeriodNumber), nil
+		return newArgumentError("id %q belongs to another adjustment, in period %d",
+			request.Id, earlier.PeriodNumber), nil
 	case !state.hasParty(owner):
 		return newArgumentError("name is %.140q, expected an existing account or node ID", request.Name), nil
 	case !acceptsAdjustments(state.period):
 		return newConflictError("no period is open"), nil
 	case len(state.entries[owner].GetAdjustments()) >= maxAdjustmentCount:
-		return newArgumentError("%s has the maximum of %d adjustments in this period", request.Name, maxAdjustmentCount), nil
+		return newArgumentError("%s has the maximum of %d adjustments in this period",
+			request.Name, maxAdjustmentCount), nil
 	}
 	entry := copyEntry(state.entries[owner])
 	entry.Adjustments = append(entry.Adjustments, request.Adjustment)

@@ -60,7 +60,9 @@ func (a *accumulator) loadSum(encoded []byte) *accumulator {
 func (a *accumulator) addProduct(first uint64, others ...uint64) *accumulator {
 	product, next := a.product.SetUint64(first), &a.nextProduct
 	for _, factor := range others {
-		product, next = next.Mul(product, a.factor.SetUint64(factor)), product // Mul allocates if its result is an operand.
+		product, next = next.Mul(
+			product, a.factor.SetUint64(factor),
+		), product // Mul allocates if its result is an operand.
 	}
 	a.sum.Add(&a.sum, product)
 	return a

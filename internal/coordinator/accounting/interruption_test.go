@@ -18,9 +18,13 @@ func (f *fixture) restoreBackup() {
 	f.group.AdvanceTime(month)
 	f.group.wallTime = f.group.wallTime.Add(month)
 	lock := &securitypb.Command_LockAccess{LockAccess: &securitypb.AccessLock{}}
-	f.requireNoError(control.Propose(f.t.Context(), f.group.Group, control.TagSecurity, &securitypb.Command{Operation: lock}))
+	f.requireNoError(
+		control.Propose(f.t.Context(), f.group.Group, control.TagSecurity, &securitypb.Command{Operation: lock}),
+	)
 	start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 1}}
-	f.requireNoError(control.Propose(f.t.Context(), f.group.Group, control.TagIncarnation, &restorepb.Command{Operation: start}))
+	f.requireNoError(
+		control.Propose(f.t.Context(), f.group.Group, control.TagIncarnation, &restorepb.Command{Operation: start}),
+	)
 	f.group.beforePropose = nil
 	f.reloadState()
 }
@@ -49,7 +53,8 @@ func TestRestoredLedgerContinuesFromTheLastPaidStatement(t *testing.T) {
 	for _, number := range []uint64{2, 3} {
 		_, err := f.GetStatement(t.Context(), &ledgerpb.GetStatementRequest{PeriodNumber: number, Kind: kindNode})
 		if !errors.Is(err, controlerror.ErrNotFound) {
-			t.Errorf("the statement of the paid period %d returned %v, expected %v", number, err, controlerror.ErrNotFound)
+			t.Errorf("the statement of the paid period %d returned %v, expected %v",
+				number, err, controlerror.ErrNotFound)
 		}
 	}
 	f.setPayoutAddress()

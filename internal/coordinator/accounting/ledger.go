@@ -41,7 +41,8 @@ func readPeriod(store kv.Reader, number uint64) (*ledgerpb.Period, error) {
 		number = uint64(len(periods))
 	}
 	if number == 0 || number > uint64(len(periods)) {
-		return nil, fmt.Errorf("period %d of a ledger with %d periods: %w", number, len(periods), controlerror.ErrNotFound)
+		return nil, fmt.Errorf("period %d of a ledger with %d periods: %w",
+			number, len(periods), controlerror.ErrNotFound)
 	}
 	return periods[number-1], nil
 }
@@ -66,7 +67,11 @@ func (service *Service) GetStatement(
 				response.NextId = id
 				return false
 			}
-			line := &ledgerpb.GetStatementResponse_Line{Id: id, Name: service.getName(party{request.Kind, id}), Entry: entry}
+			line := &ledgerpb.GetStatementResponse_Line{
+				Id:    id,
+				Name:  service.getName(party{request.Kind, id}),
+				Entry: entry,
+			}
 			response.Lines = append(response.Lines, line)
 			pageBytes += proto.Size(line)
 			return true
@@ -90,7 +95,9 @@ func (service *Service) previewSettlements(store kv.Reader, lines []*ledgerpb.Ge
 		if _, err := readRow(store, encodeKey(keyMeter, line.Id), meter); err != nil {
 			return err
 		}
-		line.Entry.Settlement = computeSettlement(core.GetNode(ids.NodeAlias(line.Id)), meter, line.Entry, view.Settings)
+		line.Entry.Settlement = computeSettlement(
+			core.GetNode(ids.NodeAlias(line.Id)), meter, line.Entry, view.Settings,
+		)
 	}
 	return nil
 }

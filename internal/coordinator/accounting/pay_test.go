@@ -40,7 +40,8 @@ func TestRepeatedTrafficReportCountsOnce(t *testing.T) {
 	}
 	node := f.getFirstEntry(0, kindNode)
 	if node.DownloadBytes != 3*bytesPerTerabyte || GetMicrounits(node).Int64() != 9_000_000 {
-		t.Errorf("the node has %d bytes for %d, expected 3 TB, and 4.5 TB at 2.00", node.DownloadBytes, GetMicrounits(node))
+		t.Errorf("the node has %d bytes for %d, expected 3 TB, and 4.5 TB at 2.00",
+			node.DownloadBytes, GetMicrounits(node))
 	}
 	account := f.getFirstEntry(0, kindAccount)
 	if account.DownloadBytes != 3 || GetMicrounits(account).Int64() != 21_000_000 {
@@ -64,7 +65,10 @@ func (f *fixture) closeAfter(duration time.Duration, expected settlementAmounts)
 		settlement := f.getFirstEntry(periodNumber, kindNode).Settlement
 		toCents := func(microunits []byte) int64 { return DecodeInteger(microunits).Int64() / 10_000 }
 		actual := settlementAmounts{
-			toCents(settlement.Withheld), toCents(settlement.Released), toCents(settlement.Forfeited), toCents(settlement.Held),
+			toCents(settlement.Withheld),
+			toCents(settlement.Released),
+			toCents(settlement.Forfeited),
+			toCents(settlement.Held),
 		}
 		if actual != expected {
 			f.t.Fatalf("the settlement of period %d is %+v, expected %+v", periodNumber, actual, expected)
@@ -108,7 +112,8 @@ func TestPayoutThatIsNegativeOrHasNoAddressIsCarriedForward(t *testing.T) {
 		payout := ComputePayout(entry, entry.Settlement).Int64()
 		balance := DecodeSignedInteger(entry.Settlement.ClosingBalance).Int64()
 		if payout != expectedPayout || balance != expectedBalance {
-			t.Fatalf("payout is %d and balance is %d, expected %d and %d", payout, balance, expectedPayout, expectedBalance)
+			t.Fatalf("payout is %d and balance is %d, expected %d and %d",
+				payout, balance, expectedPayout, expectedBalance)
 		}
 	}
 	requirePayout(month, 0, 1_500_000)

@@ -49,7 +49,11 @@ type Service struct {
 
 // NewService returns a service, which needs both Register and Run.
 func NewService(config Config) *Service {
-	return &Service{config: config, group: config.Groups.GetGroup(ids.ControlGroup), sampleLock: semaphore.NewWeighted(1)}
+	return &Service{
+		config:     config,
+		group:      config.Groups.GetGroup(ids.ControlGroup),
+		sampleLock: semaphore.NewWeighted(1),
+	}
 }
 
 // Register adds the Ledger service.
@@ -64,7 +68,8 @@ func (service *Service) Run(ctx context.Context) error {
 			delay := scheduleCheckInterval
 			err := service.recordIntervalIfDue(leaderContext)
 			if err != nil && leaderContext.Err() == nil && !errors.Is(err, ErrPaused) {
-				service.config.Logger.Warn("accounting interval was not recorded; the next one will cover it", "error", err)
+				service.config.Logger.Warn("accounting interval was not recorded; the next one will cover it",
+					"error", err)
 				delay = failureDelay
 			}
 			if poll.SleepFor(leaderContext, delay) != nil {

@@ -23,7 +23,9 @@ func computeSettlement(
 	facts := fleet.Facts(node.GetFacts())
 	limit := new(big.Int)
 	if !facts.HasAny(fleet.Exited) {
-		limit = scaleInteger(new(big.Int).SetUint64(getPeakBytes(meter)), settings.HeldPayPerTB.Get(values), bytesPerTerabyte)
+		limit = scaleInteger(
+			new(big.Int).SetUint64(getPeakBytes(meter)), settings.HeldPayPerTB.Get(values), bytesPerTerabyte,
+		)
 	}
 	previous := DecodeInteger(meter.GetHeldMicrounits())
 	held := scaleInteger(GetMicrounits(entry), uint64(settings.HeldPayPercent.Get(values)), 100)

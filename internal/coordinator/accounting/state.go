@@ -170,10 +170,15 @@ func (state *State) Load(store kv.Reader) error {
 		if err != nil {
 			return err
 		}
-		err = scanRows(store, encodeKey(keyTraffic, uint64(kind)), 0, func(index uint64, page *ledgerpb.TrafficPage) bool {
-			state.traffic[pageID{kind, index}] = page
-			return true
-		})
+		err = scanRows(
+			store,
+			encodeKey(keyTraffic, uint64(kind)),
+			0,
+			func(index uint64, page *ledgerpb.TrafficPage) bool {
+				state.traffic[pageID{kind, index}] = page
+				return true
+			},
+		)
 		if err != nil {
 			return err
 		}

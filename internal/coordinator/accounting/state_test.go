@@ -60,7 +60,10 @@ func newFixture(t testing.TB, nodeCount, accountCount int) *fixture {
 	core := control.NewState()
 	state := Register(core)
 	groups := replicationtest.NewGroups(0, func(ids.GroupID) replication.StateMachine { return core })
-	report := &repairpb.ShardReport{Nodes: &repairpb.NodeUsage{PieceCounts: []uint64{0}, PieceBytes: []uint64{0}}, Accounts: &repairpb.AccountUsage{}}
+	report := &repairpb.ShardReport{
+		Nodes:    &repairpb.NodeUsage{PieceCounts: []uint64{0}, PieceBytes: []uint64{0}},
+		Accounts: &repairpb.AccountUsage{},
+	}
 	group := &testGroup{
 		Group: groups.GetTestGroup(ids.ControlGroup), wallTime: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
 	}
@@ -72,7 +75,13 @@ func newFixture(t testing.TB, nodeCount, accountCount int) *fixture {
 	})}
 	f.Service.group = group
 	digest := control.DigestJoinSecret(nil)
-	f.proposeOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}}})
+	f.proposeOperatorCommand(
+		&controlpb.OperatorCommand{
+			Operation: &controlpb.OperatorCommand_CreateJoinToken{
+				CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest},
+			},
+		},
+	)
 	for index := range nodeCount {
 		id := ids.NodeID{byte(index), byte(index >> 8)}
 		f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
@@ -82,7 +91,13 @@ func newFixture(t testing.TB, nodeCount, accountCount int) *fixture {
 		report.Nodes.PieceBytes = append(report.Nodes.PieceBytes, bytesPerTerabyte/2)
 	}
 	for index := range uint64(accountCount) {
-		f.proposeOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateAccount{CreateAccount: &controlpb.CreateAccount{Name: fmt.Sprint("account-", index)}}})
+		f.proposeOperatorCommand(
+			&controlpb.OperatorCommand{
+				Operation: &controlpb.OperatorCommand_CreateAccount{
+					CreateAccount: &controlpb.CreateAccount{Name: fmt.Sprint("account-", index)},
+				},
+			},
+		)
 		usage := report.Accounts
 		usage.AccountIds = append(usage.AccountIds, index+1)
 		usage.SegmentCounts = append(usage.SegmentCounts, 500_000)
@@ -125,7 +140,9 @@ func (f *fixture) reloadState() {
 }
 
 func (f *fixture) getFirstEntry(periodNumber uint64, kind ledgerpb.PartyKind) *ledgerpb.Entry {
-	statement, err := f.GetStatement(f.t.Context(), &ledgerpb.GetStatementRequest{PeriodNumber: periodNumber, Kind: kind})
+	statement, err := f.GetStatement(
+		f.t.Context(), &ledgerpb.GetStatementRequest{PeriodNumber: periodNumber, Kind: kind},
+	)
 	f.requireNoError(nil, err)
 	return statement.Lines[0].Entry
 }
@@ -145,7 +162,8 @@ func TestMonthAtChangingPricesIsExactAndClosesItself(t *testing.T) {
 	status := &nodepb.GetStatusResponse{}
 	f.config.State.FillNodeStatus(1, status)
 	earnings := status.Earnings
-	if earnings.ClosedMicrounits != 2_000_000 || earnings.PeriodMicrounits != 0 || status.PaidBytes != bytesPerTerabyte {
+	if earnings.ClosedMicrounits != 2_000_000 || earnings.PeriodMicrounits != 0 ||
+		status.PaidBytes != bytesPerTerabyte {
 		t.Errorf("node status is %v, expected one terabyte and 2.00 in closed periods", status)
 	}
 	charge := GetMicrounits(f.getFirstEntry(1, ledgerpb.PartyKind_PARTY_KIND_ACCOUNT))
@@ -231,7 +249,9 @@ func TestRepeatedAndPausedIntervalsAreRejected(t *testing.T) {
 
 func TestLargestInputsDoNotOverflow(t *testing.T) {
 	const largest = math.MaxUint64
-	entry := new(accumulator).accrueEntry(nil, holding{byteCount: largest}, millisecondsPerMonth, prices{perTerabyte: largest})
+	entry := new(accumulator).accrueEntry(
+		nil, holding{byteCount: largest}, millisecondsPerMonth, prices{perTerabyte: largest},
+	)
 	expected := new(big.Int).Quo(multiplyExactly(largest, largest), big.NewInt(bytesPerTerabyte))
 	if actual := GetMicrounits(entry); actual.Cmp(expected) != 0 || saturateInt64(actual) != math.MaxInt64 {
 		t.Errorf("the amount is %d, expected %d", actual, expected)

@@ -89,12 +89,16 @@ func (state *State) accrueAccount(change *control.Change, account *controlpb.Acc
 }
 
 func setAccountUsage(change *control.Change, id, usedBytes, trashBytes uint64) {
-	change.SetAccountUsage(ids.AccountID(id), int64(min(usedBytes, math.MaxInt64)), int64(min(trashBytes, math.MaxInt64)))
+	change.SetAccountUsage(
+		ids.AccountID(id), int64(min(usedBytes, math.MaxInt64)), int64(min(trashBytes, math.MaxInt64)),
+	)
 }
 
 func (state *State) accrueParty(change *control.Change, owner party, held holding, milliseconds int64, rate prices) {
 	if milliseconds > 0 && held != (holding{}) {
-		state.putEntry(change, owner, state.accumulator.accrueEntry(state.entries[owner], held, uint64(milliseconds), rate))
+		state.putEntry(
+			change, owner, state.accumulator.accrueEntry(state.entries[owner], held, uint64(milliseconds), rate),
+		)
 	}
 }
 

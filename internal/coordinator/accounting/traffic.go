@@ -41,7 +41,8 @@ func (state *State) recordTraffic(change *control.Change, command *ledgerpb.Reco
 	}
 	for _, list := range lists {
 		if counts := list.counts; len(counts.GetByteCounts()) != len(counts.GetIds()) {
-			return newArgumentError("traffic has %d byte counts, expected %d", len(counts.ByteCounts), len(counts.Ids)), nil
+			return newArgumentError("traffic has %d byte counts, expected %d",
+				len(counts.ByteCounts), len(counts.Ids)), nil
 		}
 	}
 	isNew, err := advanceSequence(change.Store, command)

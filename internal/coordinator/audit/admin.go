@@ -93,7 +93,8 @@ func (service *Service) GetNodeAudit(
 	case 1:
 		return service.describeNode(current, matches[0]), nil
 	default:
-		return nil, fmt.Errorf("%d node IDs start with %s, expected 1: %w", len(matches), prefix, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf("%d node IDs start with %s, expected 1: %w",
+			len(matches), prefix, rpcerror.ErrInvalidArgument)
 	}
 }
 
@@ -114,8 +115,8 @@ func (service *Service) SetSuspension(
 	}
 	view, _ := service.config.Control.GetView()
 	node := view.Nodes.GetNode(ids.NodeAlias(request.Alias))
-	service.config.Logger.Info("an operator changed a suspension", "node", node.ID, "suspend", request.Suspend, "reason",
-		request.Reason)
+	service.config.Logger.Info("an operator changed a suspension",
+		"node", node.ID, "suspend", request.Suspend, "reason", request.Reason)
 	return service.describeNode(current, node), nil
 }
 

@@ -31,8 +31,11 @@ func listAlerts(status *auditpb.AuditStatus, sinceLastLease time.Duration) (aler
 		status.UnservingNodes)
 	addAlert(status.MassVerdict,
 		"%d nodes were suspended or disqualified in the last hour; look for a common cause", status.RecentVerdicts)
-	addAlert(status.CoverageLow,
-		"audit coverage is low: %d online nodes with pieces have not passed a challenge recently", status.UncoveredNodes)
+	addAlert(
+		status.CoverageLow,
+		"audit coverage is low: %d online nodes with pieces have not passed a challenge recently",
+		status.UncoveredNodes,
+	)
 	return alerts
 }
 
@@ -40,8 +43,11 @@ func (service *Service) listRouteAlerts(
 	unreachable []fleet.RegionID, faults []servicescore.WitnessFault,
 ) (alerts []string) {
 	for _, region := range unreachable {
-		alerts = append(alerts, fmt.Sprintf("most online nodes of region %q are contained; check the workers' route to it; "+
-			"its pending challenges do not expire meanwhile", service.config.Control.GetRegionName(region)))
+		alerts = append(
+			alerts,
+			fmt.Sprintf("most online nodes of region %q are contained; check the workers' route to it; "+
+				"its pending challenges do not expire meanwhile", service.config.Control.GetRegionName(region)),
+		)
 	}
 	for _, fault := range faults {
 		target := "most nodes"

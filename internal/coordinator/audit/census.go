@@ -46,7 +46,8 @@ func (service *Service) countNodes(
 			status.UnservingNodes++
 		}
 		// A contained node has been challenged, and its lack of a pass has consequences already.
-		isExempt := node.Facts.HasAny(fleet.Offline|fleet.Suspended|fleet.Contained) || usage.getPieceCount(node.Alias) == 0
+		isExempt := node.Facts.HasAny(fleet.Offline|fleet.Suspended|fleet.Contained) ||
+			usage.getPieceCount(node.Alias) == 0
 		if isExempt || !recordsPassTimes {
 			delete(current.auditableSince, node.Alias)
 			continue

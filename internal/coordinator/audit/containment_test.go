@@ -40,7 +40,8 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 			h.runFor(30 * time.Minute)
 			if count := len(h.getReputation().Pending); count != reputation.MaxOpenChallenges ||
 				h.state.AllowsGarbageCollection(subject) {
-				t.Fatalf("node owes %d challenges, expected %d and no garbage collection", count, reputation.MaxOpenChallenges)
+				t.Fatalf("node owes %d challenges, expected %d and no garbage collection",
+					count, reputation.MaxOpenChallenges)
 			}
 
 			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
@@ -51,9 +52,11 @@ func TestOfflineNodeIsAskedForTheSamePieceOnReturn(t *testing.T) {
 			}
 			h.setOffline(false)
 			h.runFor(stepDuration)
-			if nodeReputation := h.getReputation(); nodeReputation.Failed != 1 || nodeReputation.Failures[0].Challenge != owed ||
+			if nodeReputation := h.getReputation(); nodeReputation.Failed != 1 ||
+				nodeReputation.Failures[0].Challenge != owed ||
 				len(nodeReputation.Pending) != 0 {
-				t.Fatalf("reputation is %+v, expected no pending challenge and one failure of %+v", nodeReputation, owed)
+				t.Fatalf("reputation is %+v, expected no pending challenge and one failure of %+v",
+					nodeReputation, owed)
 			}
 			h.requireNoPenalty(subject)
 		})
@@ -76,7 +79,8 @@ func TestAnsweringOnePendingChallengeDoesNotExcuseAnother(t *testing.T) {
 			h := newHarness(t, 200)
 			h.runFor(2 * time.Minute)
 			h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
-			h.runUntil("two pending challenges", 5*time.Minute, func() bool { return len(h.getReputation().Pending) >= 2 })
+			h.runUntil("two pending challenges",
+				5*time.Minute, func() bool { return len(h.getReputation().Pending) >= 2 })
 			lost := h.getReputation().Pending[lostIndex].Challenge
 			h.behaviors[subject] = func(challenge reputation.Challenge) reputation.Outcome {
 				if challenge.ID == lost.ID {
@@ -160,7 +164,8 @@ func TestDisconnectedWorkerPenalizesNobody(t *testing.T) {
 	clear(h.behaviors)
 	h.runFor(3 * time.Minute)
 	h.requireNoPenalty()
-	if status := h.getStatus(); status.BreakerOpen || status.OwedChallenges != 0 || !h.service.AllowsDisqualification() {
+	if status := h.getStatus(); status.BreakerOpen || status.OwedChallenges != 0 ||
+		!h.service.AllowsDisqualification() {
 		t.Fatalf("status is %v, expected no circuit breaker and no pending challenges", status)
 	}
 }
@@ -198,7 +203,8 @@ func TestProbesOfALostRegionDoNotOpenTheCircuitBreaker(t *testing.T) {
 	for range 6 {
 		h.runFor(stepDuration)
 		if status := h.getStatus(); status.BreakerOpen {
-			t.Fatalf("status is %v with 40%% of the nodes reported and unreachable, expected no circuit breaker", status)
+			t.Fatalf("status is %v with 40%% of the nodes reported and unreachable, expected no circuit breaker",
+				status)
 		}
 	}
 }
@@ -292,7 +298,8 @@ func TestUnreachableRegionIsJudgedOnlyAtTheAbsenceLimit(t *testing.T) {
 				t.Fatalf("alerts are %q, expected one that names the region", alerts)
 			}
 			if !isRouteRestored {
-				h.runUntil("disqualified", 20*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
+				h.runUntil("disqualified",
+					20*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
 				return
 			}
 			clear(h.behaviors)

@@ -36,8 +36,8 @@ func TestNodeThatOnlyCoordinatorsReachIsUnpaidButNeverFails(t *testing.T) {
 			nodeReputation := h.getReputation()
 			if nodeReputation.Failed > 0 || nodeReputation.Status != reputation.StatusGood ||
 				!facts.HasAny(fleet.ContainmentOverdue) {
-				t.Fatalf("facts are %b and the reputation is %+v, expected an overdue pending challenge and no failure", facts,
-					nodeReputation)
+				t.Fatalf("facts are %b and the reputation is %+v, expected an overdue pending challenge and no failure",
+					facts, nodeReputation)
 			}
 		}
 	}
@@ -57,7 +57,8 @@ func TestRefusingWorkersDoesNotEscapeAnAudit(t *testing.T) {
 		t.Run(cause.String(), func(t *testing.T) {
 			h := newUnroutedHarness(t, answer)
 			h.setSetting("node.offline_disqualify_after", "24h")
-			h.runUntil("disqualified", 45*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
+			h.runUntil("disqualified",
+				45*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
 			if actual := h.getReputation().Failures[0].Cause; actual != cause {
 				t.Errorf("the first failure is %s, expected %s", actual, cause)
 			}
@@ -94,7 +95,8 @@ func TestTimeoutIsNotConfirmedByOneAttemptOrByNone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newUnroutedHarness(t, answer)
 			h.runFor(25 * time.Minute)
-			if nodeReputation := h.getReputation(); nodeReputation.Failed > 0 || nodeReputation.Status != reputation.StatusGood {
+			if nodeReputation := h.getReputation(); nodeReputation.Failed > 0 ||
+				nodeReputation.Status != reputation.StatusGood {
 				t.Errorf("the reputation is %+v, expected no failure", nodeReputation)
 			}
 		})

@@ -118,7 +118,12 @@ func newHarness(t *testing.T, segmentCount int) *harness {
 	for index := range testNodeCount {
 		id, address := ids.NodeID{byte(index + 1)}, fmt.Sprintf("192.0.2.%d", index+1)
 		h.proposeCore(&controlpb.Command{Operation: &controlpb.Command_JoinNode{
-			JoinNode: &controlpb.JoinNode{NodeId: id[:], TokenDigest: digest, Address: address + ":1", ObservedIp: address},
+			JoinNode: &controlpb.JoinNode{
+				NodeId:      id[:],
+				TokenDigest: digest,
+				Address:     address + ":1",
+				ObservedIp:  address,
+			},
 		}})
 	}
 	h.setSetting("audit.stripes_per_minute", "0")

@@ -138,7 +138,9 @@ func (service *Service) planRound(
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	maps.DeleteFunc(current.repeatExpiries, func(_ ids.NodeAlias, expiry clustertime.Time) bool { return now >= expiry })
+	maps.DeleteFunc(
+		current.repeatExpiries, func(_ ids.NodeAlias, expiry clustertime.Time) bool { return now >= expiry },
+	)
 	nodes := make([]schedule.Node, 0, view.Nodes.GetAliasLimit())
 	for member := range view.Nodes.AllNodes() {
 		if member.Facts.IsFinal() || !regions[member.Region] {

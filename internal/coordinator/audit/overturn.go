@@ -42,7 +42,8 @@ func (service *Service) overturnDisqualification(
 		return fmt.Errorf("none of its %d pieces could be drawn: %w", pieceCount, errPiecesUnproven)
 	}
 	if proven := service.listProvenPieces(ctx, current, sampled); len(proven) < len(sampled) {
-		return fmt.Errorf("%d of %d random challenges passed, expected all: %w", len(proven), len(sampled), errPiecesUnproven)
+		return fmt.Errorf("%d of %d random challenges passed, expected all: %w",
+			len(proven), len(sampled), errPiecesUnproven)
 	}
 	recovered := service.listProvenPieces(ctx, current, failed)
 	if len(failed) > 0 && 2*len(recovered) <= len(failed) {

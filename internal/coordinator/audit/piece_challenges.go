@@ -98,7 +98,9 @@ func (service *Service) drawPieces(
 func (service *Service) newPieceChallenge(
 	policy *servicescore.Policy, node *fleet.Node, stripe *auditpb.Stripe, now clustertime.Time,
 ) *auditpb.PieceChallenge {
-	getOrder := challenge.SignGetOrder(service.config.Keys, node, stripe.GetChallenge(0, 0).Piece, stripe.PieceSize, now)
+	getOrder := challenge.SignGetOrder(
+		service.config.Keys, node, stripe.GetChallenge(0, 0).Piece, stripe.PieceSize, now,
+	)
 	geometry := merkle.Geometry{PieceLength: int(stripe.PieceSize), ShareSize: int(stripe.ShareSize)}
 	return &auditpb.PieceChallenge{
 		Alias: uint32(node.Alias), NodeId: node.ID[:], Address: node.Address,

@@ -171,7 +171,9 @@ func TestPiecesThatRepairFoundMissingCountAfterTheirReplacement(t *testing.T) {
 			request.LostPieces = append(request.LostPieces, lost)
 		}
 	}
-	_, err := h.service.ReportSuspects(peerauth.WithPeer(t.Context(), peerauth.Peer{Role: pki.RoleCoordinator}), request)
+	_, err := h.service.ReportSuspects(
+		peerauth.WithPeer(t.Context(), peerauth.Peer{Role: pki.RoleCoordinator}), request,
+	)
 	testcheck.RequireNoError(t, err)
 	h.requireEveryNodeEligible()
 	h.runUntil("suspended", time.Minute, func() bool { return h.getReputation().IsSuspended() })

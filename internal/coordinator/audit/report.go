@@ -135,7 +135,9 @@ func (service *Service) resolveAttempts(
 		if uint64(auditstate.GetRoundID(reputation.ChallengeID(id))) == request.RoundId {
 			attempt.challenge, found = round.FindChallenge(node.Alias, reputation.ChallengeID(id))
 		} else {
-			attempt.kind, attempt.challenge, found = findRepeat(policy, attempt.nodeReputation, reputation.ChallengeID(id), now)
+			attempt.kind, attempt.challenge, found = findRepeat(
+				policy, attempt.nodeReputation, reputation.ChallengeID(id), now,
+			)
 		}
 		if found {
 			attempts = append(attempts, attempt)

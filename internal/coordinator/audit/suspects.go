@@ -63,8 +63,8 @@ func (service *Service) ReportSuspects(
 		return nil, err
 	}
 	if len(request.Pieces) > suspect.MaxBatchSize {
-		return nil, fmt.Errorf("report has %d pieces, expected at most %d: %w", len(request.Pieces), suspect.MaxBatchSize,
-			rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf("report has %d pieces, expected at most %d: %w",
+			len(request.Pieces), suspect.MaxBatchSize, rpcerror.ErrInvalidArgument)
 	}
 	if err := service.challengeLostPieces(ctx, request.LostPieces); err != nil {
 		return nil, err
@@ -103,7 +103,8 @@ func (service *Service) challengeLostPieces(ctx context.Context, stripes []*audi
 	addedCounts := map[ids.NodeAlias]int{}
 	for _, stripe := range stripes {
 		if len(stripe.Aliases) != 1 {
-			return fmt.Errorf("lost piece has %d holders, expected 1: %w", len(stripe.Aliases), rpcerror.ErrInvalidArgument)
+			return fmt.Errorf("lost piece has %d holders, expected 1: %w",
+				len(stripe.Aliases), rpcerror.ErrInvalidArgument)
 		}
 		alias := ids.NodeAlias(stripe.Aliases[0])
 		nodeReputation := service.config.State.GetReputation(alias)

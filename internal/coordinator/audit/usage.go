@@ -51,7 +51,8 @@ func (service *Service) refreshUsage(ctx context.Context, current *term) {
 	poll.RunNowAndAtEachTick(ctx, minUsageInterval, func() {
 		// The interval is evaluated on every tick, so a changed setting applies at once.
 		policy, _ := service.getPolicy()
-		if time.Since(fetchedAt) >= min(policy.CoverageInterval/2, maxUsageInterval) && service.fetchUsage(ctx, current) {
+		if time.Since(fetchedAt) >= min(policy.CoverageInterval/2, maxUsageInterval) &&
+			service.fetchUsage(ctx, current) {
 			fetchedAt = time.Now()
 		}
 	})

@@ -53,7 +53,8 @@ func TestPartialLossLeadsToDisqualification(t *testing.T) {
 				h.runFor(time.Minute)
 				h.service.fetchUsage(t.Context(), h.service.term.Load())
 			}
-			h.runUntil("disqualified", 15*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
+			h.runUntil("disqualified",
+				15*time.Minute, func() bool { return h.getFacts(subject).HasAny(fleet.Disqualified) })
 			h.requireNoPenalty(subject)
 		})
 	}
@@ -192,8 +193,8 @@ func TestPauseStopsChallengesAndKeepsPendingChallenges(t *testing.T) {
 	h.setSetting("audit.paused", "true")
 	h.groups.AdvanceTime(time.Hour)
 	if lease := h.leaseRound(); len(lease.Tasks) != 0 || !h.hasPending() || h.service.AllowsDisqualification() {
-		t.Fatalf("lease has %d tasks and the reputation is %+v, expected no task and a pending challenge", len(lease.Tasks),
-			h.getReputation())
+		t.Fatalf("lease has %d tasks and the reputation is %+v, expected no task and a pending challenge",
+			len(lease.Tasks), h.getReputation())
 	}
 }
 
@@ -232,9 +233,10 @@ func TestScrubReportDoesNotCancelAChallenge(t *testing.T) {
 	}
 	h.reportRound(h.answerRound(lease))
 	_, held := h.listPieces(subject)
-	if err := h.reportDamage(held[:1]); !errors.Is(err, rpcerror.ErrResourceExhausted) || h.getReputation().Failed != 1 {
-		t.Fatalf("a report after a failure returned %v with %d failures, expected %v and 1", err, h.getReputation().Failed,
-			rpcerror.ErrResourceExhausted)
+	if err := h.reportDamage(held[:1]); !errors.Is(err, rpcerror.ErrResourceExhausted) ||
+		h.getReputation().Failed != 1 {
+		t.Fatalf("a report after a failure returned %v with %d failures, expected %v and 1",
+			err, h.getReputation().Failed, rpcerror.ErrResourceExhausted)
 	}
 }
 
@@ -259,8 +261,10 @@ func TestReportedPieceIsChallengedWithoutChangingTheScore(t *testing.T) {
 	lost, _ := h.listPieces(subject)
 	if nodeReputation := h.getReputation(); !slices.Equal(lost, held[:1]) || nodeReputation.Score != 0 ||
 		nodeReputation.RandomPassed < 9 {
-		t.Fatalf("lost pieces are %v and the reputation is %+v, expected %v, a score of 0 and a random challenge per round",
-			lost, nodeReputation, held[0])
+		t.Fatalf(
+			"lost pieces are %v and the reputation is %+v, expected %v, a score of 0 and a random challenge per round",
+			lost, nodeReputation, held[0],
+		)
 	}
 	h.requireNoPenalty(subject)
 }

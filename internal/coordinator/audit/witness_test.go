@@ -46,7 +46,9 @@ func TestOneWorkersBrokenRouteContainsNoNode(t *testing.T) {
 					Cidr: h.core.GetNode(alias).ObservedIp + "/32", Region: fmt.Sprint("region-", alias%regionCount),
 				}
 				h.proposeOperator(
-					&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetRegionRule{SetRegionRule: rule}},
+					&controlpb.OperatorCommand{
+						Operation: &controlpb.OperatorCommand_SetRegionRule{SetRegionRule: rule},
+					},
 				)
 			}
 			faulty, routed := &testWorker{name: "faulty"}, &testWorker{name: "routed"}

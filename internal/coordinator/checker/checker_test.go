@@ -76,7 +76,24 @@ func encodeView(t testing.TB, segment *record.Segment) record.View {
 func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 	const nodeCount = 300
 	random := rand.New(rand.NewPCG(1, 2))
-	factChoices := []fleet.Facts{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, fleet.Offline, fleet.Offline | fleet.OfflineBeyondGrace, fleet.Suspended, fleet.Exiting}
+	factChoices := []fleet.Facts{
+		0,
+		0,
+		0,
+		0,
+		0,
+		0,
+		0,
+		0,
+		0,
+		0,
+		0,
+		0,
+		fleet.Offline,
+		fleet.Offline | fleet.OfflineBeyondGrace,
+		fleet.Suspended,
+		fleet.Exiting,
+	}
 	view := fleet.View{Nodes: newTable(nodeCount, func(int) fleet.Facts {
 		return factChoices[random.IntN(len(factChoices))]
 	})}
@@ -115,9 +132,18 @@ func TestAggregatorMatchesAssessorAndSlotCounts(t *testing.T) {
 		}
 	}
 	summary := counter.completeSummary()
-	if summary.HealthHistogram != expected.HealthHistogram || summary.UnrecoverableCount != expected.UnrecoverableCount || summary.Accounts[1] != expectedAccount {
-		t.Errorf("histogram %v, %d unrecoverable and account %v, expected %v, %d and %v", summary.HealthHistogram, summary.UnrecoverableCount,
-			summary.Accounts[1], expected.HealthHistogram, expected.UnrecoverableCount, expectedAccount)
+	if summary.HealthHistogram != expected.HealthHistogram ||
+		summary.UnrecoverableCount != expected.UnrecoverableCount ||
+		summary.Accounts[1] != expectedAccount {
+		t.Errorf(
+			"histogram %v, %d unrecoverable and account %v, expected %v, %d and %v",
+			summary.HealthHistogram,
+			summary.UnrecoverableCount,
+			summary.Accounts[1],
+			expected.HealthHistogram,
+			expected.UnrecoverableCount,
+			expectedAccount,
+		)
 	}
 	for alias, usage := range summary.Nodes {
 		if usage.BlockedCount = 0; usage != expected.Nodes[alias] {
@@ -173,7 +199,12 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	groups := replicationtest.NewGroups(1, func(ids.GroupID) replication.StateMachine { return rowWriter{} })
-	f := &fixture{t: t, group: groups.GetTestGroup(ids.ShardID(0).Group()), view: fleet.View{Nodes: newOfflineTable(200, 0)}, viewChanged: make(chan struct{})}
+	f := &fixture{
+		t:           t,
+		group:       groups.GetTestGroup(ids.ShardID(0).Group()),
+		view:        fleet.View{Nodes: newOfflineTable(200, 0)},
+		viewChanged: make(chan struct{}),
+	}
 	f.Checker = New(Config{Groups: groups, Fleet: f, Observers: []Observer{f}, Logger: slog.New(slog.DiscardHandler)})
 	go func() { _ = f.Run(t.Context()) }()
 	synctest.Wait()
@@ -224,7 +255,8 @@ func (f *fixture) checkScans(expectedCompleted, expectedRows int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.completedCount != expectedCompleted || f.rowCount != expectedRows {
-		f.t.Fatalf("%d scans completed and the last had %d rows, expected %d and %d", f.completedCount, f.rowCount, expectedCompleted, expectedRows)
+		f.t.Fatalf("%d scans completed and the last had %d rows, expected %d and %d",
+			f.completedCount, f.rowCount, expectedCompleted, expectedRows)
 	}
 }
 
@@ -269,7 +301,8 @@ func TestGetSummaryHonorsFreshness(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			summary, err := f.GetSummary(t.Context(), 0, test.freshness)
 			if err != nil || summary.SegmentCount != test.expectedCount {
-				t.Fatalf("summary for %+v is %+v with error %v, expected %d segments", test.freshness, summary, err, test.expectedCount)
+				t.Fatalf("summary for %+v is %+v with error %v, expected %d segments",
+					test.freshness, summary, err, test.expectedCount)
 			}
 		}
 		f.group.SetLeader(false)
@@ -295,7 +328,8 @@ func TestFailedScanKeepsTheQueueAndPublishesNothing(t *testing.T) {
 		testcheck.RequireNoError(t, err)
 		waiting := repairQueue.GetStatus().Waiting
 		if f.failedCount != 1 || waiting[45].SegmentCount != 1 || waiting[60].SegmentCount != 0 {
-			t.Fatalf("%d scans failed and the queue is %v, expected 1 and one segment of health 45", f.failedCount, waiting)
+			t.Fatalf("%d scans failed and the queue is %v, expected 1 and one segment of health 45",
+				f.failedCount, waiting)
 		}
 	})
 }

@@ -101,7 +101,10 @@ type accountCounter struct {
 
 func newAccountCounter() *accountCounter {
 	const rowsPerAccountFlush = 1024
-	return &accountCounter{pages: map[ids.AccountID]*accountPage{}, unflushed: make([]accountRow, 0, rowsPerAccountFlush)}
+	return &accountCounter{
+		pages:     map[ids.AccountID]*accountPage{},
+		unflushed: make([]accountRow, 0, rowsPerAccountFlush),
+	}
 }
 
 func (counter *accountCounter) countSegment(account ids.AccountID, plaintextSize uint32) {

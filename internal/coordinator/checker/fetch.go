@@ -15,7 +15,9 @@ import (
 // FetchReports sends template to the leader of every shard and returns the reports
 // indexed by shard. If some shards fail, their reports are nil and the error is
 // that of the first.
-func FetchReports(ctx context.Context, coordinators *router.Router, template *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
+func FetchReports(
+	ctx context.Context, coordinators *router.Router, template *repairpb.GetShardReportRequest,
+) ([]*repairpb.ShardReport, error) {
 	shardCount, err := coordinators.GetShardCount(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("get shard count: %w", err)

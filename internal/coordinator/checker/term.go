@@ -158,9 +158,11 @@ func (term *term) logAlerts(previous, next *Summary) {
 	}
 	logger := term.checker.config.Logger
 	if next.UnrecoverableCount > 0 && previous.UnrecoverableCount == 0 {
-		logger.Error("segments have too few retrievable pieces", "shard", term.shard, "segment_count", next.UnrecoverableCount)
+		logger.Error("segments have too few retrievable pieces",
+			"shard", term.shard, "segment_count", next.UnrecoverableCount)
 	} else if next.WaitingCount > 0 && previous.WaitingCount == 0 {
-		logger.Warn("segments need work that is not possible with the current nodes", "shard", term.shard, "segment_count", next.WaitingCount)
+		logger.Warn("segments need work that is not possible with the current nodes",
+			"shard", term.shard, "segment_count", next.WaitingCount)
 	}
 	wasUnrecoverable := make(map[ids.SegmentID]bool, len(previous.Unrecoverable))
 	for _, segment := range previous.Unrecoverable {

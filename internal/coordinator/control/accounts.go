@@ -84,7 +84,8 @@ func (change *Change) createKey(command *controlpb.CreateKey) (uint64, error) {
 		return 0, err
 	}
 	if len(command.BucketNames) > MaxBucketsPerKey {
-		return 0, newInvalidArgument("key names %d buckets, expected at most %d", len(command.BucketNames), MaxBucketsPerKey)
+		return 0, newInvalidArgument("key names %d buckets, expected at most %d",
+			len(command.BucketNames), MaxBucketsPerKey)
 	}
 	for _, name := range command.BucketNames {
 		if err := ValidateBucketName(name); err != nil {
@@ -123,12 +124,18 @@ func (change *Change) rotateKey(command *controlpb.RotateKey) (uint64, error) {
 		return 0, err
 	}
 	if !IsKeyValid(oldKey, change.Time) {
-		return 0, fmt.Errorf("rotate access key %q: it is revoked or expired: %w", oldKey.Id, rpcerror.ErrPermissionDenied)
+		return 0, fmt.Errorf("rotate access key %q: it is revoked or expired: %w",
+			oldKey.Id, rpcerror.ErrPermissionDenied)
 	}
 	if err := validateDuration("rotation grace", command.Grace); err != nil {
 		return 0, err
 	}
-	newKey := &controlpb.AccessKey{Id: command.NewId, AccountId: oldKey.AccountId, ReadOnly: oldKey.ReadOnly, BucketNames: oldKey.BucketNames}
+	newKey := &controlpb.AccessKey{
+		Id:          command.NewId,
+		AccountId:   oldKey.AccountId,
+		ReadOnly:    oldKey.ReadOnly,
+		BucketNames: oldKey.BucketNames,
+	}
 	if err := change.insertKey(newKey); err != nil {
 		return 0, err
 	}

@@ -30,7 +30,8 @@ func (change *Change) createBucket(command *controlpb.CreateBucket) (uint64, err
 	case existing != nil:
 		return 0, fmt.Errorf("create bucket %q: %w", command.Name, controlerror.ErrBucketExists)
 	case len(state.ListBuckets(accountID)) >= MaxBucketsPerAccount:
-		return 0, fmt.Errorf("create bucket %q: the limit is %d: %w", command.Name, MaxBucketsPerAccount, controlerror.ErrTooManyBuckets)
+		return 0, fmt.Errorf("create bucket %q: the limit is %d: %w",
+			command.Name, MaxBucketsPerAccount, controlerror.ErrTooManyBuckets)
 	}
 	state.counters.LastBucketId++
 	state.buckets.put(change.Store, &controlpb.Bucket{

@@ -50,7 +50,8 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 		case number == currentNumber:
 			return nil, nil
 		case number < currentNumber || number > uint64(MaxIncarnation):
-			return newInvalidArgument("incarnation is %d, expected %d to %d", number, currentNumber, MaxIncarnation), nil
+			return newInvalidArgument("incarnation is %d, expected %d to %d",
+				number, currentNumber, MaxIncarnation), nil
 		}
 		// A control group that has lost entries has already skipped aliases.
 		return nil, change.startIncarnation(operation.StartIncarnation)

@@ -25,7 +25,8 @@ func CheckJoinToken(token *controlpb.JoinToken, now clustertime.Time) error {
 	case hasExpired(token.ExpiresAt, now):
 		return fmt.Errorf("the join token has expired: %w", rpcerror.ErrPermissionDenied)
 	case token.MaxUses != 0 && token.UseCount >= token.MaxUses:
-		return fmt.Errorf("the join token has reached its limit of %d nodes: %w", token.MaxUses, rpcerror.ErrPermissionDenied)
+		return fmt.Errorf("the join token has reached its limit of %d nodes: %w",
+			token.MaxUses, rpcerror.ErrPermissionDenied)
 	default:
 		return nil
 	}
@@ -33,7 +34,8 @@ func CheckJoinToken(token *controlpb.JoinToken, now clustertime.Time) error {
 
 func (change *Change) createJoinToken(command *controlpb.CreateJoinToken) error {
 	if len(command.Digest) != 2*sha256.Size {
-		return newInvalidArgument("join token digest has %d characters, expected %d", len(command.Digest), 2*sha256.Size)
+		return newInvalidArgument("join token digest has %d characters, expected %d",
+			len(command.Digest), 2*sha256.Size)
 	}
 	if err := validateDuration("join token lifetime", command.Lifetime); err != nil {
 		return err

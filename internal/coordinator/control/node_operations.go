@@ -45,7 +45,8 @@ func (change *Change) drainNodes(command *controlpb.DrainNodes) error {
 // retireNodes changes nothing if one of the nodes has returned since the operator selected it.
 func (change *Change) retireNodes(command *controlpb.RetireNodes) error {
 	if len(command.Reason) > maxRetirementReasonSize {
-		return newInvalidArgument("reason has %d bytes, expected at most %d", len(command.Reason), maxRetirementReasonSize)
+		return newInvalidArgument("reason has %d bytes, expected at most %d",
+			len(command.Reason), maxRetirementReasonSize)
 	}
 	nodes, err := change.listActiveNodes(command.Aliases)
 	if err != nil {

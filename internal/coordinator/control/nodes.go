@@ -78,7 +78,8 @@ func (change *Change) requireNode(alias uint32) (*controlpb.NodeRecord, error) {
 
 func (change *Change) changeNodeAddress(command *controlpb.ChangeNodeAddress) error {
 	node, err := change.requireNode(command.Alias)
-	if err != nil || (node.Address == command.Address && node.AdvertisedAddress == command.AdvertisedAddress && node.ObservedIp == command.ObservedIp) {
+	if err != nil ||
+		(node.Address == command.Address && node.AdvertisedAddress == command.AdvertisedAddress && node.ObservedIp == command.ObservedIp) {
 		return err
 	}
 	if node.AddressVersion != command.ExpectedVersion {
@@ -103,7 +104,8 @@ func (change *Change) rotateNodeKey(command *controlpb.RotateNodeKey) error {
 	}
 	isLastOfGeneration := change.FeatureVersion >= feature.Version2 && uint8(node.KeyVersion) == math.MaxUint8
 	if node.KeyVersion == math.MaxUint16 || isLastOfGeneration {
-		return fmt.Errorf("node %x is at the last key version, %d: %w", node.Id, node.KeyVersion, rpcerror.ErrResourceExhausted)
+		return fmt.Errorf("node %x is at the last key version, %d: %w",
+			node.Id, node.KeyVersion, rpcerror.ErrResourceExhausted)
 	}
 	node = proto.CloneOf(node)
 	node.KeyVersion++
@@ -139,7 +141,9 @@ func (change *Change) updateLiveness(command *controlpb.UpdateLiveness) {
 	updateIfOfflineFor(command.BeyondBackgroundGrace, backgroundGrace, fleet.OfflineBeyondBackgroundGrace)
 	slotRetention := settings.RepairSlotRetention.Get(change.settings)
 	updateIfOfflineFor(command.BeyondRetention, slotRetention, fleet.OfflineBeyondRetention)
-	updateIfOfflineFor(command.Disqualified, settings.NodeOfflineDisqualifyAfter.Get(change.settings), fleet.Disqualified)
+	updateIfOfflineFor(
+		command.Disqualified, settings.NodeOfflineDisqualifyAfter.Get(change.settings), fleet.Disqualified,
+	)
 }
 
 func (change *Change) updateSpaces(spaces []*controlpb.NodeSpace) {
@@ -159,7 +163,8 @@ func HasBeenOfflineFor(node *controlpb.NodeRecord, duration time.Duration, now c
 	if now < clustertime.Time(node.GetMaintenanceUntil()) {
 		return false
 	}
-	return fleet.Facts(node.GetFacts()).HasAny(fleet.Offline) && now.Sub(clustertime.Time(node.OfflineSince)) >= duration
+	return fleet.Facts(node.GetFacts()).HasAny(fleet.Offline) &&
+		now.Sub(clustertime.Time(node.OfflineSince)) >= duration
 }
 
 func (change *Change) requestExit(command *controlpb.RequestExit) error {

@@ -23,7 +23,10 @@ func TestOverrideReusesNoIdentifierOfTheLostEntries(t *testing.T) {
 		}
 		var result any
 		if err == nil {
-			result, err = survivor.Apply(store, replication.Entry{Time: f.group.GetTime(), FeatureVersion: 1, RecoveryEpoch: 1, Command: command})
+			result, err = survivor.Apply(
+				store,
+				replication.Entry{Time: f.group.GetTime(), FeatureVersion: 1, RecoveryEpoch: 1, Command: command},
+			)
 		}
 		alias, isAlias := result.(uint64)
 		if err != nil || !isAlias {
@@ -34,7 +37,8 @@ func TestOverrideReusesNoIdentifierOfTheLostEntries(t *testing.T) {
 	survivor, alias := applyJoin(3)
 	view, _ := survivor.GetView()
 	if alias <= lostAlias || survivor.GetNode(ids.NodeAlias(lostAlias)) != nil {
-		t.Errorf("the first node after the override has alias %d, expected one above the lost alias %d", alias, lostAlias)
+		t.Errorf("the first node after the override has alias %d, expected one above the lost alias %d",
+			alias, lostAlias)
 	}
 	if counters := survivor.counters; min(counters.LastBucketId, counters.LastAccountId) < version1CounterGap {
 		t.Errorf("counters are %v, expected bucket and account IDs to skip %d", counters, version1CounterGap)

@@ -40,7 +40,8 @@ func (change *Change) locateNode(node *controlpb.NodeRecord, observedIP string) 
 func (change *Change) checkRegionLimit(name string) error {
 	if regionCount := change.state.counters.LastRegionId; name != DefaultRegion &&
 		regionCount >= math.MaxUint16-1 && change.state.regions.find(name) == nil {
-		return fmt.Errorf("create region %q: the cluster has %d regions: %w", name, regionCount, rpcerror.ErrResourceExhausted)
+		return fmt.Errorf("create region %q: the cluster has %d regions: %w",
+			name, regionCount, rpcerror.ErrResourceExhausted)
 	}
 	return nil
 }

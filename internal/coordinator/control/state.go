@@ -132,7 +132,9 @@ func (state *State) loadRecords(store kv.Reader) error {
 	for _, record := range state.nodes.listAll() {
 		nodes = append(nodes, record.ToFleetNode())
 	}
-	state.view.publish(fleet.View{Nodes: new(fleet.Table).WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: values})
+	state.view.publish(
+		fleet.View{Nodes: new(fleet.Table).WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: values},
+	)
 	return nil
 }
 
@@ -206,7 +208,9 @@ func (state *State) advanceEpoch(change *Change, previous *fleet.Table) error {
 		return err
 	}
 	state.counters.Epoch++
-	state.view.publish(fleet.View{Nodes: previous.WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: values})
+	state.view.publish(
+		fleet.View{Nodes: previous.WithChanges(fleet.Epoch(state.counters.Epoch), nodes), Settings: values},
+	)
 	return nil
 }
 

@@ -60,7 +60,12 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 
 func newJoin(number int, digest string) *pb.JoinNode {
 	id := ids.NodeID{byte(number), byte(number >> 8), byte(number >> 16)}
-	return &pb.JoinNode{NodeId: id[:], TokenDigest: digest, Address: "node.test:1", ObservedIp: fmt.Sprintf("10.%d.%d.1", number>>8&255, number&255)}
+	return &pb.JoinNode{
+		NodeId:      id[:],
+		TokenDigest: digest,
+		Address:     "node.test:1",
+		ObservedIp:  fmt.Sprintf("10.%d.%d.1", number>>8&255, number&255),
+	}
 }
 
 // wrapOperation returns the command whose oneof holds operation.
@@ -173,8 +178,13 @@ func TestRegionComesFromTokenThenLongestPrefix(t *testing.T) {
 	f.expectResult(nil, &pb.RegionRule{Cidr: "10.0.2.9/24", Region: "narrow"})
 	f.expectResult(nil, &pb.RegionRule{Cidr: "10.0.0.0/8", Region: "wide"})
 	expectRegions("wide", "narrow", "token")
-	f.expectResult(nil, &pb.ChangeNodeAddress{Alias: 1, ExpectedVersion: 1, Address: "new.test:1", ObservedIp: "192.0.2.1"})
-	f.expectResult(controlerror.ErrConflict, &pb.ChangeNodeAddress{Alias: 1, ExpectedVersion: 1, Address: "stale.test:1", ObservedIp: "10.0.1.1"})
+	f.expectResult(
+		nil, &pb.ChangeNodeAddress{Alias: 1, ExpectedVersion: 1, Address: "new.test:1", ObservedIp: "192.0.2.1"},
+	)
+	f.expectResult(
+		controlerror.ErrConflict,
+		&pb.ChangeNodeAddress{Alias: 1, ExpectedVersion: 1, Address: "stale.test:1", ObservedIp: "10.0.1.1"},
+	)
 	f.expectResult(nil, &pb.RegionRule{Cidr: "10.0.2.0/24"})
 	expectRegions(DefaultRegion, "wide", "token")
 	f.expectResult(rpcerror.ErrInvalidArgument, &pb.RegionRule{Cidr: "10.0.0.1", Region: "wide"})
@@ -241,7 +251,10 @@ func TestDelayedRetryDoesNotUndoLaterCommand(t *testing.T) {
 func TestOnlyValidSettingsAdvanceTheEpoch(t *testing.T) {
 	f := newFixture(t, 1)
 	before, changed := f.state.GetView()
-	f.expectResult(rpcerror.ErrInvalidArgument, &pb.SetSettings{Overrides: map[string]string{"repair.paused": "true", "repair.threshold": "1"}})
+	f.expectResult(
+		rpcerror.ErrInvalidArgument,
+		&pb.SetSettings{Overrides: map[string]string{"repair.paused": "true", "repair.threshold": "1"}},
+	)
 	if f.getView().Nodes != before.Nodes {
 		t.Fatal("a rejected command changed the view")
 	}
@@ -249,7 +262,8 @@ func TestOnlyValidSettingsAdvanceTheEpoch(t *testing.T) {
 	<-changed
 	after := f.getView()
 	if after.Nodes.GetEpoch() != before.Nodes.GetEpoch()+1 || len(after.Settings.GetOverrides()) != 1 {
-		t.Fatalf("view has epoch %d and overrides %v, expected one more epoch and one override", after.Nodes.GetEpoch(), after.Settings.GetOverrides())
+		t.Fatalf("view has epoch %d and overrides %v, expected one more epoch and one override",
+			after.Nodes.GetEpoch(), after.Settings.GetOverrides())
 	}
 	f.reloadState()
 	if !reflect.DeepEqual(f.getView(), after) {
@@ -317,8 +331,19 @@ func FuzzApply(f *testing.F) {
 
 func describeState(state *State) string {
 	view, _ := state.GetView()
-	return fmt.Sprint(view.Nodes.GetEpoch(), view.Nodes.ListChanges(0), view.Settings.GetOverrides(), state.GetAppliedIndex(), state.ListNodes(),
-		state.ListRegions(), state.ListRegionRules(), state.ListJoinTokens(), state.ListAccounts(), state.ListKeys(1), state.ListBuckets(1))
+	return fmt.Sprint(
+		view.Nodes.GetEpoch(),
+		view.Nodes.ListChanges(0),
+		view.Settings.GetOverrides(),
+		state.GetAppliedIndex(),
+		state.ListNodes(),
+		state.ListRegions(),
+		state.ListRegionRules(),
+		state.ListJoinTokens(),
+		state.ListAccounts(),
+		state.ListKeys(1),
+		state.ListBuckets(1),
+	)
 }
 
 func BenchmarkApplyRegionLoss(b *testing.B) {

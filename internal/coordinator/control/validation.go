@@ -21,7 +21,10 @@ var (
 
 func validateName(description, name string) error {
 	if !namePattern.MatchString(name) {
-		return newInvalidArgument("%s is %.140q, expected 1 to 128 letters, digits or ._@- that start with a letter or digit", description, name)
+		return newInvalidArgument(
+			"%s is %.140q, expected 1 to 128 letters, digits or ._@- that start with a letter or digit",
+			description, name,
+		)
 	}
 	return nil
 }

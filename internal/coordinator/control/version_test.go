@@ -38,7 +38,8 @@ func TestReplicaStopsUnlessItAppliesAnEntryAsItsPeersDo(t *testing.T) {
 		result, err := f.state.Apply(f.group.CloneStore(), entry)
 		rejection, _ := result.(error)
 		if (err != nil) != test.stops || errors.Is(rejection, rpcerror.ErrInvalidArgument) == test.stops {
-			t.Errorf("%s: Apply returned %v and error %v, expected a stop: %t, or else a rejection", name, result, err, test.stops)
+			t.Errorf("%s: Apply returned %v and error %v, expected a stop: %t, or else a rejection",
+				name, result, err, test.stops)
 		}
 	}
 }

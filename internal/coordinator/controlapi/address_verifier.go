@@ -82,7 +82,9 @@ func (verifier *addressVerifier) resolveAddress(ctx context.Context, address str
 func (verifier *addressVerifier) dialNode(ctx context.Context, id ids.NodeID, candidates ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialBackTimeout)
 	defer cancel()
-	return dialback.SelectReachable(ctx, verifier.dial, id, candidates, settings.NodeAllowPrivateAddresses.Get(verifier.getSettings()))
+	return dialback.SelectReachable(
+		ctx, verifier.dial, id, candidates, settings.NodeAllowPrivateAddresses.Get(verifier.getSettings()),
+	)
 }
 
 // encodeAdvertisedAddress returns the value of NodeRecord.AdvertisedAddress.
@@ -95,7 +97,9 @@ func encodeAdvertisedAddress(advertised, verified string) string {
 
 // verifyJoin returns the IP:PORT of address at which the node answers, or an error that
 // wraps errDialBackFailed.
-func (verifier *addressVerifier) verifyJoin(ctx context.Context, id ids.NodeID, address string) (verified string, err error) {
+func (verifier *addressVerifier) verifyJoin(
+	ctx context.Context, id ids.NodeID, address string,
+) (verified string, err error) {
 	select {
 	case verifier.joinSlots <- struct{}{}:
 		defer func() { <-verifier.joinSlots }()
@@ -124,7 +128,9 @@ func hasLocation(node *controlpb.NodeRecord, address string, observedIP netip.Ad
 // observedIP. Otherwise it schedules the change and returns why it has not been made.
 // A recorded host name is resolved again once per offline timeout.
 // isReachable reports whether clients find the node at its recorded address.
-func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, address string, observedIP netip.Addr) (isReachable bool, err error) {
+func (verifier *addressVerifier) checkLocation(
+	node *controlpb.NodeRecord, address string, observedIP netip.Addr,
+) (isReachable bool, err error) {
 	isAddressRecorded := hasAdvertisedAddress(node, address)
 	isLocationRecorded := hasLocation(node, address, observedIP)
 	if isLocationRecorded && !dialback.HasHostName(address) {
@@ -153,7 +159,13 @@ func (verifier *addressVerifier) checkLocation(node *controlpb.NodeRecord, addre
 	case !canAttempt:
 		return isAddressRecorded, errVerificationPending
 	default:
-		change = &addressChange{node: node, address: address, observedIP: observedIP, requestedAt: time.Now(), err: errVerificationPending}
+		change = &addressChange{
+			node:        node,
+			address:     address,
+			observedIP:  observedIP,
+			requestedAt: time.Now(),
+			err:         errVerificationPending,
+		}
 		verifier.changes[alias] = change
 	}
 	if canAttempt {
@@ -200,10 +212,13 @@ func (verifier *addressVerifier) verifyChanges(ctx context.Context) {
 // attemptChange records the new location if the node answers there. While the old
 // address answers too, the request may come from a second copy of the identity, so it
 // must first persist for an offline timeout, in which the leader detects such a copy.
-func (verifier *addressVerifier) attemptChange(ctx context.Context, change *addressChange) (isOldAddressAlive bool, err error) {
+func (verifier *addressVerifier) attemptChange(
+	ctx context.Context, change *addressChange,
+) (isOldAddressAlive bool, err error) {
 	id := ids.NodeID(change.node.Id)
 	candidates, err := verifier.resolveAddress(ctx, change.address)
-	if hasLocation(change.node, change.address, change.observedIP) && (err != nil || slices.Contains(candidates, change.node.Address)) {
+	if hasLocation(change.node, change.address, change.observedIP) &&
+		(err != nil || slices.Contains(candidates, change.node.Address)) {
 		return true, err
 	}
 	var oldDial sync.WaitGroup
@@ -221,7 +236,8 @@ func (verifier *addressVerifier) attemptChange(ctx context.Context, change *addr
 	}
 	timeout := settings.NodeOfflineTimeout.Get(verifier.getSettings())
 	if isOldAddressAlive && time.Since(change.requestedAt) < timeout {
-		return true, fmt.Errorf("this identity still answers at %s; the change takes effect within %s", change.node.Address, timeout)
+		return true, fmt.Errorf("this identity still answers at %s; the change takes effect within %s",
+			change.node.Address, timeout)
 	}
 	err = verifier.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeNodeAddress{
 		ChangeNodeAddress: &controlpb.ChangeNodeAddress{

@@ -21,7 +21,8 @@ const requestIDSize = 16
 // operator, so that no client can read or occupy the results of another.
 func scopeRequestID(account uint64, requestID []byte) (string, error) {
 	if len(requestID) != requestIDSize {
-		return "", fmt.Errorf("request_id has %d bytes, expected %d: %w", len(requestID), requestIDSize, rpcerror.ErrInvalidArgument)
+		return "", fmt.Errorf("request_id has %d bytes, expected %d: %w",
+			len(requestID), requestIDSize, rpcerror.ErrInvalidArgument)
 	}
 	return fmt.Sprintf("%d/%x", account, requestID), nil
 }
@@ -31,7 +32,9 @@ type adminService struct {
 	*Server
 }
 
-func (service adminService) ExecuteCommand(ctx context.Context, request *adminpb.ExecuteCommandRequest) (*adminpb.ExecuteCommandResponse, error) {
+func (service adminService) ExecuteCommand(
+	ctx context.Context, request *adminpb.ExecuteCommandRequest,
+) (*adminpb.ExecuteCommandResponse, error) {
 	requestID, err := scopeRequestID(0, request.RequestId)
 	if err != nil {
 		return nil, err
@@ -64,7 +67,9 @@ func (service adminService) ExecuteCommand(ctx context.Context, request *adminpb
 	return response, nil
 }
 
-func (service adminService) GetSettings(ctx context.Context, _ *adminpb.GetSettingsRequest) (*adminpb.GetSettingsResponse, error) {
+func (service adminService) GetSettings(
+	ctx context.Context, _ *adminpb.GetSettingsRequest,
+) (*adminpb.GetSettingsResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
@@ -72,7 +77,9 @@ func (service adminService) GetSettings(ctx context.Context, _ *adminpb.GetSetti
 	return &adminpb.GetSettingsResponse{Overrides: view.Settings.GetOverrides()}, nil
 }
 
-func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesRequest) (*adminpb.ListNodesResponse, error) {
+func (service adminService) ListNodes(
+	ctx context.Context, _ *adminpb.ListNodesRequest,
+) (*adminpb.ListNodesResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
@@ -87,7 +94,10 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.MassSilence = tracker.IsMassTimeoutContradicted()
 		for _, record := range records {
-			node := &adminpb.NodeStatus{Record: record, JoinedUnixNanos: service.replica.state.ToWallTime(record.JoinedAt)}
+			node := &adminpb.NodeStatus{
+				Record:          record,
+				JoinedUnixNanos: service.replica.state.ToWallTime(record.JoinedAt),
+			}
 			if status := tracker.GetNodeStatus(ids.NodeAlias(record.Alias)); status.HasHeartbeat {
 				node.HasHeartbeat = true
 				node.HeartbeatAge = int64(now - status.LastContactAt)
@@ -102,7 +112,9 @@ func (service adminService) ListNodes(ctx context.Context, _ *adminpb.ListNodesR
 	return response, nil
 }
 
-func (service adminService) ListAccounts(ctx context.Context, _ *adminpb.ListAccountsRequest) (*adminpb.ListAccountsResponse, error) {
+func (service adminService) ListAccounts(
+	ctx context.Context, _ *adminpb.ListAccountsRequest,
+) (*adminpb.ListAccountsResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
@@ -115,7 +127,9 @@ func (service adminService) ListAccounts(ctx context.Context, _ *adminpb.ListAcc
 	return response, nil
 }
 
-func (service adminService) GetAccount(ctx context.Context, request *adminpb.GetAccountRequest) (*adminpb.GetAccountResponse, error) {
+func (service adminService) GetAccount(
+	ctx context.Context, request *adminpb.GetAccountRequest,
+) (*adminpb.GetAccountResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
@@ -137,7 +151,9 @@ func (service adminService) GetAccount(ctx context.Context, request *adminpb.Get
 	return response, nil
 }
 
-func (service adminService) ListJoinTokens(ctx context.Context, _ *adminpb.ListJoinTokensRequest) (*adminpb.ListJoinTokensResponse, error) {
+func (service adminService) ListJoinTokens(
+	ctx context.Context, _ *adminpb.ListJoinTokensRequest,
+) (*adminpb.ListJoinTokensResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
@@ -148,7 +164,9 @@ func (service adminService) ListJoinTokens(ctx context.Context, _ *adminpb.ListJ
 	return response, nil
 }
 
-func (service adminService) ListRegionRules(ctx context.Context, _ *adminpb.ListRegionRulesRequest) (*adminpb.ListRegionRulesResponse, error) {
+func (service adminService) ListRegionRules(
+	ctx context.Context, _ *adminpb.ListRegionRulesRequest,
+) (*adminpb.ListRegionRulesResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}

@@ -83,7 +83,9 @@ func (authorizer *Authorizer) getSecret(key *controlpb.AccessKey) string {
 	return deriveSecret(authorizer.derivationKey, key.Id)
 }
 
-var errInvalidCredential = fmt.Errorf("the access key is unknown, revoked or expired, or the secret key is incorrect: %w", rpcerror.ErrUnauthenticated)
+var errInvalidCredential = fmt.Errorf(
+	"the access key is unknown, revoked or expired, or the secret key is incorrect: %w", rpcerror.ErrUnauthenticated,
+)
 
 // findIdentity fails for a key that is unknown, revoked, expired or locked.
 func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
@@ -111,7 +113,9 @@ func (authorizer *Authorizer) Authenticate(ctx context.Context) (Identity, error
 // AuthorizeBucket is Authenticate for a request on the objects of bucket. It returns
 // controlerror.ErrBucketNotFound for a deleted bucket ID, and
 // rpcerror.ErrPermissionDenied for another account's bucket or an insufficient key.
-func (authorizer *Authorizer) AuthorizeBucket(ctx context.Context, bucket ids.BucketID, access Access) (ids.AccountID, error) {
+func (authorizer *Authorizer) AuthorizeBucket(
+	ctx context.Context, bucket ids.BucketID, access Access,
+) (ids.AccountID, error) {
 	identity, err := authorizer.authorize(ctx, access, func(identity Identity) error {
 		record := authorizer.replica.state.GetBucket(bucket)
 		if record == nil {
@@ -165,8 +169,11 @@ func (authorizer *Authorizer) countRequest(account *controlpb.Account, access Ac
 		tokenCount = min(tokenCount, limit)
 	}
 	tokensPerSecond := limit * tokensPerRequest
-	if !authorizer.requestRates.takeTokens(account.Id, rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}, tokenCount) {
-		return fmt.Errorf("account %q is limited to %d requests a second: %w", account.Name, limit, controlerror.ErrRateLimited)
+	if !authorizer.requestRates.takeTokens(
+		account.Id, rateLimit{rate.Limit(tokensPerSecond), tokensPerSecond}, tokenCount,
+	) {
+		return fmt.Errorf("account %q is limited to %d requests a second: %w",
+			account.Name, limit, controlerror.ErrRateLimited)
 	}
 	return nil
 }
@@ -182,7 +189,8 @@ func (identity Identity) checkBucket(bucket *controlpb.Bucket, access Access) er
 func (identity Identity) checkAccess(bucketName string, access Access) error {
 	switch key, account := identity.Key, identity.Account; {
 	case len(key.BucketNames) > 0 && !slices.Contains(key.BucketNames, bucketName):
-		return fmt.Errorf("access key %s does not cover bucket %q: %w", key.Id, bucketName, rpcerror.ErrPermissionDenied)
+		return fmt.Errorf("access key %s does not cover bucket %q: %w",
+			key.Id, bucketName, rpcerror.ErrPermissionDenied)
 	case access != AccessRead && access != AccessList && key.ReadOnly:
 		return fmt.Errorf("access key %s is read-only: %w", key.Id, rpcerror.ErrPermissionDenied)
 	case access == AccessUpload && account.QuotaBytes != 0 && account.UsedBytes >= account.QuotaBytes:

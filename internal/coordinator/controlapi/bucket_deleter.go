@@ -34,8 +34,14 @@ type SealFunc func(ctx context.Context, shard ids.ShardID, seal *shardpb.SetSeal
 
 func newRoutedSealFunc(coordinators *router.Router) SealFunc {
 	return func(ctx context.Context, shard ids.ShardID, seal *shardpb.SetSeal) error {
-		_, err := router.CallMethod(ctx, coordinators, shard.Group(),
-			shardpb.NewShardsClient, shardpb.ShardsClient.SetBucketSeal, &shardpb.SetBucketSealRequest{Shard: uint32(shard), Seal: seal})
+		_, err := router.CallMethod(
+			ctx,
+			coordinators,
+			shard.Group(),
+			shardpb.NewShardsClient,
+			shardpb.ShardsClient.SetBucketSeal,
+			&shardpb.SetBucketSealRequest{Shard: uint32(shard), Seal: seal},
+		)
 		return err
 	}
 }
@@ -97,9 +103,17 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 	if err != nil {
 		return fmt.Errorf("delete bucket %q: %w", bucket.Name, err)
 	}
-	_, err = control.ProposeCore(ctx, deleter.replica.group, &controlpb.Command{Operation: &controlpb.Command_AdvanceBucketDeletion{
-		AdvanceBucketDeletion: &controlpb.AdvanceBucketDeletion{BucketId: bucket.Id, ExpectedAttempt: bucket.DeletionAttempt, Step: step},
-	}})
+	_, err = control.ProposeCore(
+		ctx,
+		deleter.replica.group,
+		&controlpb.Command{Operation: &controlpb.Command_AdvanceBucketDeletion{
+			AdvanceBucketDeletion: &controlpb.AdvanceBucketDeletion{
+				BucketId:        bucket.Id,
+				ExpectedAttempt: bucket.DeletionAttempt,
+				Step:            step,
+			},
+		}},
+	)
 	if errors.Is(err, controlerror.ErrConflict) || errors.Is(err, controlerror.ErrBucketNotFound) {
 		return nil // Another driver has made this step.
 	}
@@ -108,7 +122,9 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 
 // setSeals applies action in every shard and returns the first error. A refused seal
 // cancels the other calls; the unseal that follows fences any that still arrive.
-func (deleter *bucketDeleter) setSeals(ctx context.Context, bucket *controlpb.Bucket, action shardpb.SetSeal_Action) error {
+func (deleter *bucketDeleter) setSeals(
+	ctx context.Context, bucket *controlpb.Bucket, action shardpb.SetSeal_Action,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 	defer cancel()
 	seal := &shardpb.SetSeal{BucketId: bucket.Id, Attempt: bucket.DeletionAttempt, Action: action}

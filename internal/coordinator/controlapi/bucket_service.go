@@ -36,7 +36,8 @@ func (service *bucketService) authenticateAtLeader(ctx context.Context) (Identit
 
 func (service *bucketService) checkChangeRate(identity Identity) error {
 	if !service.changeRates.takeToken(identity.Account.Id, bucketChangeLimit) {
-		return fmt.Errorf("an account may create or delete %v buckets a second: %w", bucketChangeLimit.perSecond, controlerror.ErrRateLimited)
+		return fmt.Errorf("an account may create or delete %v buckets a second: %w",
+			bucketChangeLimit.perSecond, controlerror.ErrRateLimited)
 	}
 	return nil
 }
@@ -55,13 +56,20 @@ func (service *bucketService) BeginBucketCreation(ctx context.Context, _ *contro
 	return &controlpb.BeginBucketCreationResponse{ApplyDeadline: int64(deadline)}, nil
 }
 
-func (service *bucketService) CreateBucket(ctx context.Context, request *controlpb.CreateBucketRequest) (*controlpb.BucketInfo, error) {
+func (service *bucketService) CreateBucket(
+	ctx context.Context, request *controlpb.CreateBucketRequest,
+) (*controlpb.BucketInfo, error) {
 	identity, err := service.authenticateAtLeader(ctx)
 	if err != nil {
 		return nil, err
 	}
 	requestID, err := scopeRequestID(identity.Account.Id, request.RequestId)
-	err = cmp.Or(err, control.ValidateBucketName(request.Name), identity.checkAccess(request.Name, AccessWrite), service.checkChangeRate(identity))
+	err = cmp.Or(
+		err,
+		control.ValidateBucketName(request.Name),
+		identity.checkAccess(request.Name, AccessWrite),
+		service.checkChangeRate(identity),
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -69,9 +77,13 @@ func (service *bucketService) CreateBucket(ctx context.Context, request *control
 	if service.replica.group.GetFeatureVersion() >= feature.Version2 {
 		creation.ApplyDeadline = request.ApplyDeadline
 	}
-	id, err := control.ProposeCore(ctx, service.replica.group, &controlpb.Command{RequestId: requestID, Operation: &controlpb.Command_CreateBucket{
-		CreateBucket: creation,
-	}})
+	id, err := control.ProposeCore(
+		ctx,
+		service.replica.group,
+		&controlpb.Command{RequestId: requestID, Operation: &controlpb.Command_CreateBucket{
+			CreateBucket: creation,
+		}},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +92,9 @@ func (service *bucketService) CreateBucket(ctx context.Context, request *control
 	return service.newBucketInfo(&controlpb.Bucket{Id: id, Name: request.Name, CreatedAt: createdAt}), nil
 }
 
-func (service *bucketService) ListBuckets(ctx context.Context, _ *controlpb.ListBucketsRequest) (*controlpb.ListBucketsResponse, error) {
+func (service *bucketService) ListBuckets(
+	ctx context.Context, _ *controlpb.ListBucketsRequest,
+) (*controlpb.ListBucketsResponse, error) {
 	identity, err := service.authenticateAtLeader(ctx)
 	if err != nil {
 		return nil, err
@@ -97,7 +111,9 @@ func (service *bucketService) ListBuckets(ctx context.Context, _ *controlpb.List
 	return response, nil
 }
 
-func (service *bucketService) ResolveBucket(ctx context.Context, request *controlpb.ResolveBucketRequest) (*controlpb.BucketInfo, error) {
+func (service *bucketService) ResolveBucket(
+	ctx context.Context, request *controlpb.ResolveBucketRequest,
+) (*controlpb.BucketInfo, error) {
 	identity, err := service.authenticateAtLeader(ctx)
 	if err != nil {
 		return nil, err
@@ -127,7 +143,9 @@ func (service *bucketService) findSettledBucket(ctx context.Context, name string
 	}
 }
 
-func (service *bucketService) DeleteBucket(ctx context.Context, request *controlpb.DeleteBucketRequest) (*controlpb.DeleteBucketResponse, error) {
+func (service *bucketService) DeleteBucket(
+	ctx context.Context, request *controlpb.DeleteBucketRequest,
+) (*controlpb.DeleteBucketResponse, error) {
 	identity, err := service.authenticateAtLeader(ctx)
 	if err != nil {
 		return nil, err

@@ -18,7 +18,9 @@ type credentialService struct {
 	*Server
 }
 
-func (service credentialService) GetCredential(ctx context.Context, request *controlpb.GetCredentialRequest) (*controlpb.GetCredentialResponse, error) {
+func (service credentialService) GetCredential(
+	ctx context.Context, request *controlpb.GetCredentialRequest,
+) (*controlpb.GetCredentialResponse, error) {
 	var identity Identity
 	err := service.replica.confirmDenial(ctx, func() (err error) {
 		identity, err = service.authorizer.findIdentity(request.AccessKey)
@@ -42,7 +44,9 @@ type fleetService struct {
 	*Server
 }
 
-func (service fleetService) WatchFleet(ctx context.Context, request *controlpb.WatchFleetRequest) (*controlpb.WatchFleetResponse, error) {
+func (service fleetService) WatchFleet(
+	ctx context.Context, request *controlpb.WatchFleetRequest,
+) (*controlpb.WatchFleetResponse, error) {
 	state := service.replica.state
 	since := fleet.Epoch(request.SinceEpoch)
 	if err := service.replica.checkCurrent(); err != nil {
@@ -78,21 +82,27 @@ type peerService struct {
 	*Server
 }
 
-func (service peerService) GetReadIndex(ctx context.Context, _ *controlpb.GetReadIndexRequest) (*controlpb.GetReadIndexResponse, error) {
+func (service peerService) GetReadIndex(
+	ctx context.Context, _ *controlpb.GetReadIndexRequest,
+) (*controlpb.GetReadIndexResponse, error) {
 	if err := service.replica.readAtLeader(ctx); err != nil {
 		return nil, err
 	}
 	return &controlpb.GetReadIndexResponse{AppliedIndex: service.replica.state.GetAppliedIndex()}, nil
 }
 
-func (service peerService) ForwardCommand(ctx context.Context, command *controlpb.Command) (*controlpb.ForwardCommandResponse, error) {
+func (service peerService) ForwardCommand(
+	ctx context.Context, command *controlpb.Command,
+) (*controlpb.ForwardCommandResponse, error) {
 	if _, err := control.ProposeCore(ctx, service.replica.group, command); err != nil {
 		return nil, err
 	}
 	return &controlpb.ForwardCommandResponse{AppliedIndex: service.replica.state.GetAppliedIndex()}, nil
 }
 
-func (service peerService) ForwardHeartbeats(_ context.Context, request *controlpb.ForwardHeartbeatsRequest) (*controlpb.ForwardHeartbeatsResponse, error) {
+func (service peerService) ForwardHeartbeats(
+	_ context.Context, request *controlpb.ForwardHeartbeatsRequest,
+) (*controlpb.ForwardHeartbeatsResponse, error) {
 	return service.liveness.recordHeartbeats(request)
 }
 
@@ -101,7 +111,9 @@ type probeService struct {
 	*Server
 }
 
-func (service probeService) ExchangeProbe(ctx context.Context, request *controlpb.ExchangeProbeRequest) (*controlpb.ExchangeProbeResponse, error) {
+func (service probeService) ExchangeProbe(
+	ctx context.Context, request *controlpb.ExchangeProbeRequest,
+) (*controlpb.ExchangeProbeResponse, error) {
 	term, err := service.liveness.getTerm()
 	if err != nil {
 		return nil, err

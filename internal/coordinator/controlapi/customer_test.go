@@ -67,7 +67,9 @@ func (f *fixture) newContext(key admin.Key) context.Context {
 
 func (f *fixture) createBucket(key admin.Key, name string, expected error) uint64 {
 	f.t.Helper()
-	bucket, err := f.buckets.CreateBucket(f.newContext(key), &controlpb.CreateBucketRequest{Name: name, RequestId: []byte(rand.Text()[:16])})
+	bucket, err := f.buckets.CreateBucket(
+		f.newContext(key), &controlpb.CreateBucketRequest{Name: name, RequestId: []byte(rand.Text()[:16])},
+	)
 	expectError(f.t, "CreateBucket", err, expected)
 	return bucket.GetId()
 }
@@ -84,7 +86,9 @@ func TestKeysAreConfinedToTheirScope(t *testing.T) {
 	photos, logs := f.createBucket(owner, "photos", nil), f.createBucket(owner, "logs", nil)
 	f.createBucket(owner, "photos", controlerror.ErrBucketAlreadyOwned)
 	f.createBucket(other, "photos", controlerror.ErrBucketExists)
-	reader := controltest.Must(f.operator.CreateKey(t.Context(), "owner", admin.KeyScope{ReadOnly: true, Buckets: []string{"photos"}}))
+	reader := controltest.Must(
+		f.operator.CreateKey(t.Context(), "owner", admin.KeyScope{ReadOnly: true, Buckets: []string{"photos"}}),
+	)
 
 	f.expectAccess(owner, photos, controlapi.AccessUpload, nil)
 	f.expectAccess(owner, logs+1, controlapi.AccessRead, controlerror.ErrBucketNotFound)
@@ -92,7 +96,12 @@ func TestKeysAreConfinedToTheirScope(t *testing.T) {
 	f.expectAccess(reader, photos, controlapi.AccessRead, nil)
 	f.expectAccess(reader, photos, controlapi.AccessWrite, rpcerror.ErrPermissionDenied)
 	f.expectAccess(reader, logs, controlapi.AccessRead, rpcerror.ErrPermissionDenied)
-	f.expectAccess(admin.Key{AccessKey: owner.AccessKey, SecretKey: other.SecretKey}, photos, controlapi.AccessRead, rpcerror.ErrUnauthenticated)
+	f.expectAccess(
+		admin.Key{AccessKey: owner.AccessKey, SecretKey: other.SecretKey},
+		photos,
+		controlapi.AccessRead,
+		rpcerror.ErrUnauthenticated,
+	)
 	f.expectAccess(admin.Key{}, photos, controlapi.AccessRead, rpcerror.ErrUnauthenticated)
 	for _, key := range []admin.Key{other, reader} {
 		_, err := f.buckets.DeleteBucket(f.newContext(key), &controlpb.DeleteBucketRequest{BucketId: photos})
@@ -125,7 +134,11 @@ func TestKeyAndAccountLifeCycle(t *testing.T) {
 
 	controltest.Must(f.operator.UpdateAccount(ctx, "acme", admin.AccountChanges{Suspended: new(true)}))
 	f.expectAccess(newKey, bucket, controlapi.AccessRead, controlerror.ErrAccountSuspended)
-	controltest.Must(f.operator.UpdateAccount(ctx, "acme", admin.AccountChanges{Suspended: new(false), RequestsPerSecond: new(uint32(1))}))
+	controltest.Must(
+		f.operator.UpdateAccount(
+			ctx, "acme", admin.AccountChanges{Suspended: new(false), RequestsPerSecond: new(uint32(1))},
+		),
+	)
 	f.expectAccess(newKey, bucket, controlapi.AccessRead, nil)
 	testcheck.WaitUntil(t, "requests are rate limited", func() bool {
 		_, err := f.Follower.Server.GetAuthorizer().Authenticate(f.newContext(newKey))
@@ -238,7 +251,9 @@ func TestBucketDeletionIsUndoneOrResumed(t *testing.T) {
 
 	newID := f.createBucket(key, "photos", nil)
 	deleteBucket(nil)
-	bucket := controltest.Must(f.buckets.ResolveBucket(f.newContext(key), &controlpb.ResolveBucketRequest{Name: "photos"}))
+	bucket := controltest.Must(
+		f.buckets.ResolveBucket(f.newContext(key), &controlpb.ResolveBucketRequest{Name: "photos"}),
+	)
 	if bucket.Id != newID {
 		t.Fatalf("after a repeated deletion the name resolves to %d, expected %d", bucket.Id, newID)
 	}
@@ -261,7 +276,9 @@ func TestReusedRequestIDReturnsNoSecretOfAnotherKey(t *testing.T) {
 	f.createCustomer("second")
 	coordinators := f.NewRouter(pki.RoleAdmin)
 	createKey := func(keyID string) error {
-		operation := &controlpb.OperatorCommand_CreateKey{CreateKey: &controlpb.CreateKey{Id: keyID, AccountName: "second"}}
+		operation := &controlpb.OperatorCommand_CreateKey{
+			CreateKey: &controlpb.CreateKey{Id: keyID, AccountName: "second"},
+		}
 		request := &adminpb.ExecuteCommandRequest{
 			RequestId: make([]byte, 16), Command: &controlpb.OperatorCommand{Operation: operation},
 		}

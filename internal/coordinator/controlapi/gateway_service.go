@@ -107,8 +107,14 @@ func (service *gatewayService) listReports() *controlpb.GatewayList {
 		if age > gatewayReportTimeout {
 			report.problem = fmt.Sprintf("it has not reported for %s", age.Round(time.Second))
 		}
-		list.Gateways = append(list.Gateways,
-			&controlpb.GatewayStatus{Name: identity.name, MetricsAddress: identity.metricsAddress, Problem: report.problem})
+		list.Gateways = append(
+			list.Gateways,
+			&controlpb.GatewayStatus{
+				Name:           identity.name,
+				MetricsAddress: identity.metricsAddress,
+				Problem:        report.problem,
+			},
+		)
 	}
 	slices.SortFunc(list.Gateways, func(left, right *controlpb.GatewayStatus) int {
 		return cmp.Compare(left.Name, right.Name)

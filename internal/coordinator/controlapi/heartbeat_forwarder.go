@@ -50,7 +50,8 @@ func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbe
 	defer forwarder.mutex.Unlock()
 	batch := forwarder.pending
 	if forwarder.isFailing || len(batch.Aliases) >= maxBatchHeartbeats {
-		return fmt.Errorf("this coordinator cannot forward heartbeats to the control leader: %w", rpcerror.ErrUnavailable)
+		return fmt.Errorf("this coordinator cannot forward heartbeats to the control leader: %w",
+			rpcerror.ErrUnavailable)
 	}
 	batch.Aliases = append(batch.Aliases, uint32(heartbeat.Alias))
 	batch.InstanceIds = append(batch.InstanceIds, heartbeat.InstanceID)
@@ -106,7 +107,9 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 	})
 }
 
-func (forwarder *heartbeatForwarder) sendBatch(ctx context.Context, batch *controlpb.ForwardHeartbeatsRequest) (*controlpb.ForwardHeartbeatsResponse, error) {
+func (forwarder *heartbeatForwarder) sendBatch(
+	ctx context.Context, batch *controlpb.ForwardHeartbeatsRequest,
+) (*controlpb.ForwardHeartbeatsResponse, error) {
 	if response, err := forwarder.leader.recordHeartbeats(batch); err == nil {
 		return response, nil
 	}

@@ -54,7 +54,9 @@ func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
 	network := &fakeNetwork{}
 	network.setAddresses("203.0.113.1", "203.0.113.1")
 	f := newFixture(t, controltest.Options{Dial: network.dial, Resolver: network})
-	expectError(t, "SetSettings", f.operator.SetSettings(t.Context(), map[string]string{"node.offline_timeout": "1s"}), nil)
+	expectError(
+		t, "SetSettings", f.operator.SetSettings(t.Context(), map[string]string{"node.offline_timeout": "1s"}), nil,
+	)
 	node := f.newNode()
 	request := f.newJoinRequest(f.startListener(node))
 	request.Address = advertised
@@ -65,7 +67,9 @@ func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
 	}
 	sendHeartbeat := func() string {
 		time.Sleep(heartbeatSpacing)
-		response, _ := node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1, FreeBytes: 1 << 40})
+		response, _ := node.Heartbeat(
+			t.Context(), &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1, FreeBytes: 1 << 40},
+		)
 		return response.GetAddressError()
 	}
 	if address := getPublishedAddress(); address != "203.0.113.1:7777" {

@@ -57,7 +57,8 @@ func TestKeyedLimiterDeletesIdleKeys(t *testing.T) {
 		for key := range 10 * minSweepSize {
 			limiter.takeToken(key, rateLimit{perSecond: 1, burst: 1})
 			if limiter.hasToken(key) || len(limiter.limiters) > minSweepSize {
-				t.Fatalf("key %d has a token: %t; limiter has %d keys", key, limiter.hasToken(key), len(limiter.limiters))
+				t.Fatalf("key %d has a token: %t; limiter has %d keys",
+					key, limiter.hasToken(key), len(limiter.limiters))
 			}
 			time.Sleep(10 * time.Millisecond)
 		}

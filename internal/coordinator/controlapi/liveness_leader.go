@@ -62,14 +62,17 @@ func (leader *livenessLeader) getTerm() (*livenessTerm, error) {
 	return nil, fmt.Errorf("the control leader has not started its liveness loop: %w", rpcerror.ErrUnavailable)
 }
 
-func (leader *livenessLeader) recordHeartbeats(batch *controlpb.ForwardHeartbeatsRequest) (*controlpb.ForwardHeartbeatsResponse, error) {
+func (leader *livenessLeader) recordHeartbeats(
+	batch *controlpb.ForwardHeartbeatsRequest,
+) (*controlpb.ForwardHeartbeatsResponse, error) {
 	term, err := leader.getTerm()
 	if err != nil {
 		return nil, err
 	}
 	count := len(batch.Aliases)
 	if len(batch.FreeBytes) != count || len(batch.UsedBytes) != count || len(batch.InstanceIds) != count {
-		return nil, fmt.Errorf("heartbeat batch has arrays of different lengths, expected %d each: %w", count, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf("heartbeat batch has arrays of different lengths, expected %d each: %w",
+			count, rpcerror.ErrInvalidArgument)
 	}
 	view, _ := leader.replica.state.GetView()
 	response := &controlpb.ForwardHeartbeatsResponse{DuplicateInstances: map[uint32]uint64{}}
@@ -144,8 +147,15 @@ func (leader *livenessLeader) proposeUpdate(ctx context.Context, update *control
 	if _, err := control.ProposeCore(ctx, leader.replica.group, command); err != nil {
 		leader.logger.Debug("liveness update was not replicated", "error", err)
 	} else if len(update.Online)+len(update.Offline)+len(update.Disqualified) > 0 {
-		leader.logger.Info("node liveness changed",
-			"online_count", len(update.Online), "offline_count", len(update.Offline), "disqualified_count", len(update.Disqualified))
+		leader.logger.Info(
+			"node liveness changed",
+			"online_count",
+			len(update.Online),
+			"offline_count",
+			len(update.Offline),
+			"disqualified_count",
+			len(update.Disqualified),
+		)
 	}
 }
 

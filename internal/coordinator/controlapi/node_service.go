@@ -25,8 +25,12 @@ import (
 // Nodes act on the codes of these errors.
 var (
 	errNodeUnknown       = rpcerror.Define(codes.NotFound, "NODE_UNKNOWN", "the node has not joined this cluster")
-	errDuplicateInstance = rpcerror.Define(codes.AlreadyExists, "NODE_DUPLICATE", "another running process uses this node identity")
-	errDialBackFailed    = rpcerror.Define(codes.FailedPrecondition, "NODE_UNREACHABLE", "the coordinator cannot reach the node at its address")
+	errDuplicateInstance = rpcerror.Define(
+		codes.AlreadyExists, "NODE_DUPLICATE", "another running process uses this node identity",
+	)
+	errDialBackFailed = rpcerror.Define(
+		codes.FailedPrecondition, "NODE_UNREACHABLE", "the coordinator cannot reach the node at its address",
+	)
 )
 
 const (
@@ -54,7 +58,9 @@ type nodeService struct {
 var errNotNode = fmt.Errorf("the caller has no node certificate: %w", rpcerror.ErrUnauthenticated)
 
 // findCaller returns the record of the calling node and takes one of its tokens.
-func (service *nodeService) findCaller(ctx context.Context, limiter *keyedLimiter[uint32], limit rateLimit) (*controlpb.NodeRecord, error) {
+func (service *nodeService) findCaller(
+	ctx context.Context, limiter *keyedLimiter[uint32], limit rateLimit,
+) (*controlpb.NodeRecord, error) {
 	caller := peerauth.GetPeer(ctx)
 	if !caller.IsNode {
 		return nil, errNotNode
@@ -68,7 +74,8 @@ func (service *nodeService) findCaller(ctx context.Context, limiter *keyedLimite
 		return nil
 	})
 	if err == nil && !limiter.takeToken(node.Alias, limit) {
-		err = fmt.Errorf("node %d is limited to %v such calls a second: %w", node.Alias, limit.perSecond, rpcerror.ErrResourceExhausted)
+		err = fmt.Errorf("node %d is limited to %v such calls a second: %w",
+			node.Alias, limit.perSecond, rpcerror.ErrResourceExhausted)
 	}
 	return node, err
 }
@@ -81,7 +88,8 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 	}
 	subnet := fleet.GetSubnet(caller.Address)
 	if !service.failedJoins.hasToken(subnet) {
-		return nil, fmt.Errorf("too many joins from the subnet of %s have failed: %w", caller.Address, rpcerror.ErrResourceExhausted)
+		return nil, fmt.Errorf("too many joins from the subnet of %s have failed: %w",
+			caller.Address, rpcerror.ErrResourceExhausted)
 	}
 	digest := control.DigestJoinSecret(request.TokenSecret)
 	err := service.replica.confirmDenial(ctx, func() error {
@@ -110,7 +118,9 @@ func isCallerFault(err error) bool {
 	return errors.Is(err, errDialBackFailed) || errors.Is(err, rpcerror.ErrPermissionDenied)
 }
 
-func (service *nodeService) admitNode(ctx context.Context, caller peerauth.Peer, digest string, request *nodepb.JoinRequest) error {
+func (service *nodeService) admitNode(
+	ctx context.Context, caller peerauth.Peer, digest string, request *nodepb.JoinRequest,
+) error {
 	verified, err := service.addresses.verifyJoin(ctx, caller.NodeID, request.Address)
 	if err != nil {
 		return err
@@ -122,18 +132,23 @@ func (service *nodeService) admitNode(ctx context.Context, caller peerauth.Peer,
 	}
 	// A node of feature.Version1 does not state whether it has pieces.
 	mayHavePieces := request.HasPieces || feature.GetCallerVersion(ctx) < feature.Version2
-	return service.replica.proposeCommand(ctx, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-		Profile: profile,
-		NodeId:  caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
-		Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
-		Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
-		NeedsListing: mayHavePieces && service.replica.state.GetIncarnation() != 0,
-	}}})
+	return service.replica.proposeCommand(
+		ctx,
+		&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
+			Profile: profile,
+			NodeId:  caller.NodeID[:], TokenDigest: digest, ObservedIp: caller.Address.String(),
+			Address: verified, AdvertisedAddress: encodeAdvertisedAddress(request.Address, verified),
+			Full:         clampByteCount(request.FreeBytes) < settings.NodeMinimumFreeSpace.Get(view.Settings),
+			NeedsListing: mayHavePieces && service.replica.state.GetIncarnation() != 0,
+		}}},
+	)
 }
 
 func clampByteCount(count uint64) int64 { return int64(min(count, math.MaxInt64)) }
 
-func (service *nodeService) Heartbeat(ctx context.Context, request *nodepb.HeartbeatRequest) (*nodepb.HeartbeatResponse, error) {
+func (service *nodeService) Heartbeat(
+	ctx context.Context, request *nodepb.HeartbeatRequest,
+) (*nodepb.HeartbeatResponse, error) {
 	// The reply sets the node's clock, so a replica without a leader does not answer.
 	if err := service.replica.checkCurrent(); err != nil {
 		return nil, err
@@ -203,7 +218,9 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 	return response
 }
 
-func (service *nodeService) RequestExit(ctx context.Context, _ *nodepb.RequestExitRequest) (*nodepb.RequestExitResponse, error) {
+func (service *nodeService) RequestExit(
+	ctx context.Context, _ *nodepb.RequestExitRequest,
+) (*nodepb.RequestExitResponse, error) {
 	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
 	if err == nil && !fleet.Facts(node.Facts).HasAny(fleet.Exiting) {
 		if auditNode := service.NodeHooks.AuditBeforeExit; auditNode != nil {
@@ -216,7 +233,9 @@ func (service *nodeService) RequestExit(ctx context.Context, _ *nodepb.RequestEx
 	return &nodepb.RequestExitResponse{}, err
 }
 
-func (service *nodeService) GetStatus(ctx context.Context, _ *nodepb.GetStatusRequest) (*nodepb.GetStatusResponse, error) {
+func (service *nodeService) GetStatus(
+	ctx context.Context, _ *nodepb.GetStatusRequest,
+) (*nodepb.GetStatusResponse, error) {
 	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
 	if err == nil {
 		err = service.replica.synchronize(ctx)
@@ -247,7 +266,9 @@ func (service *nodeService) GetStatus(ctx context.Context, _ *nodepb.GetStatusRe
 	return status, nil
 }
 
-func (service *nodeService) ReportDamagedPieces(ctx context.Context, request *nodepb.ReportDamagedPiecesRequest) (*nodepb.ReportDamagedPiecesResponse, error) {
+func (service *nodeService) ReportDamagedPieces(
+	ctx context.Context, request *nodepb.ReportDamagedPiecesRequest,
+) (*nodepb.ReportDamagedPiecesResponse, error) {
 	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
 	if err != nil {
 		return nil, err
@@ -259,7 +280,9 @@ func (service *nodeService) ReportDamagedPieces(ctx context.Context, request *no
 	if service.NodeHooks.MarkPiecesLost == nil {
 		return service.UnimplementedNodeServiceServer.ReportDamagedPieces(ctx, request)
 	}
-	return &nodepb.ReportDamagedPiecesResponse{}, service.NodeHooks.MarkPiecesLost(ctx, ids.NodeAlias(node.Alias), pieces)
+	return &nodepb.ReportDamagedPiecesResponse{}, service.NodeHooks.MarkPiecesLost(
+		ctx, ids.NodeAlias(node.Alias), pieces,
+	)
 }
 
 func parsePieceIDs(encoded []byte, shardCount int) ([]ids.PieceID, error) {
@@ -271,7 +294,8 @@ func parsePieceIDs(encoded []byte, shardCount int) ([]ids.PieceID, error) {
 	for entry := range slices.Chunk(encoded, encodedPieceIDSize) {
 		piece := ids.PieceID{Segment: ids.SegmentID(entry), Number: ids.PieceNumber(entry[encodedPieceIDSize-1])}
 		if piece.Number >= ids.TotalPieces || int(piece.Segment.Shard()) >= shardCount {
-			return nil, fmt.Errorf("piece %s is outside %d pieces and %d shards: %w", piece, ids.TotalPieces, shardCount, rpcerror.ErrInvalidArgument)
+			return nil, fmt.Errorf("piece %s is outside %d pieces and %d shards: %w",
+				piece, ids.TotalPieces, shardCount, rpcerror.ErrInvalidArgument)
 		}
 		pieces = append(pieces, piece)
 	}

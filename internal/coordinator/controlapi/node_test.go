@@ -37,7 +37,11 @@ type testNode struct {
 func (f *fixture) newNode() *testNode {
 	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
 	certificate := controltest.Must(pki.NewNodeCertificate(privateKey))
-	return &testNode{nodepb.NewNodeServiceClient(f.Connect(f.Follower, &certificate)), ids.NodeID(publicKey), certificate}
+	return &testNode{
+		nodepb.NewNodeServiceClient(f.Connect(f.Follower, &certificate)),
+		ids.NodeID(publicKey),
+		certificate,
+	}
 }
 
 // testListener completes TLS handshakes with a node's key.
@@ -47,7 +51,9 @@ type testListener struct {
 }
 
 func (f *fixture) startListener(node *testNode) *testListener {
-	listener := &testListener{Listener: controltest.Must(tls.Listen("tcp", "127.0.0.1:0", pki.NewNodeServerTLS(node.certificate)))}
+	listener := &testListener{
+		Listener: controltest.Must(tls.Listen("tcp", "127.0.0.1:0", pki.NewNodeServerTLS(node.certificate))),
+	}
 	f.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
@@ -66,8 +72,16 @@ func (f *fixture) allowLoopbackNodes(offlineTimeout string) {
 }
 
 func (f *fixture) newJoinRequest(listener net.Listener) *nodepb.JoinRequest {
-	token := controltest.Must(f.operator.CreateJoinToken(f.t.Context(), admin.JoinTokenOptions{AuthorityPEM: f.Authority.CertificatePEM, Region: "north"}))
-	return &nodepb.JoinRequest{TokenSecret: controltest.Must(jointoken.Parse(token.Token)).Secret, Address: listener.Addr().String(), FreeBytes: 1 << 40}
+	token := controltest.Must(
+		f.operator.CreateJoinToken(
+			f.t.Context(), admin.JoinTokenOptions{AuthorityPEM: f.Authority.CertificatePEM, Region: "north"},
+		),
+	)
+	return &nodepb.JoinRequest{
+		TokenSecret: controltest.Must(jointoken.Parse(token.Token)).Secret,
+		Address:     listener.Addr().String(),
+		FreeBytes:   1 << 40,
+	}
 }
 
 func (f *fixture) joinNode() (*testNode, *testListener) {
@@ -80,9 +94,14 @@ func (f *fixture) joinNode() (*testNode, *testListener) {
 // heartbeatSpacing precedes each heartbeat, so that a loop stays below their rate limit.
 const heartbeatSpacing = 110 * time.Millisecond
 
-func (node *testNode) sendHeartbeat(t *testing.T, listener net.Listener, instance uint64) (*nodepb.HeartbeatResponse, error) {
+func (node *testNode) sendHeartbeat(
+	t *testing.T, listener net.Listener, instance uint64,
+) (*nodepb.HeartbeatResponse, error) {
 	time.Sleep(heartbeatSpacing)
-	return node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: instance, FreeBytes: 1 << 40})
+	return node.Heartbeat(
+		t.Context(),
+		&nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: instance, FreeBytes: 1 << 40},
+	)
 }
 
 func (f *fixture) getMember() admin.Member {
@@ -151,7 +170,8 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 	node, listener := f.joinNode()
 	expectError(t, "Refresh", watcher.Refresh(t.Context()), nil)
 	if name := watcher.GetRegionName(1); name != "north" || watcher.GetControlTime() < f.Group.GetTime() {
-		t.Fatalf("watcher has region %q and time %d, expected north and at least %d", name, watcher.GetControlTime(), f.Group.GetTime())
+		t.Fatalf("watcher has region %q and time %d, expected north and at least %d",
+			name, watcher.GetControlTime(), f.Group.GetTime())
 	}
 
 	_ = listener.Close()
@@ -175,7 +195,9 @@ func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 		t.Fatalf("heartbeat returned %d keys, expected the worker's version 2 and then version 1", len(keys))
 	}
 
-	controltest.Must(node.ReportDamagedPieces(t.Context(), &nodepb.ReportDamagedPiecesRequest{PieceIds: make([]byte, 34)}))
+	controltest.Must(
+		node.ReportDamagedPieces(t.Context(), &nodepb.ReportDamagedPiecesRequest{PieceIds: make([]byte, 34)}),
+	)
 	controltest.Must(node.RequestExit(t.Context(), &nodepb.RequestExitRequest{}))
 	reply := controltest.Must(node.GetStatus(t.Context(), &nodepb.GetStatusRequest{}))
 	if reply.State != "exiting" || reply.Exit == nil || damagedCount.Load() != 2 {
@@ -215,7 +237,8 @@ func TestSecondCopyIsRefusedAndKeepsAddressUnchanged(t *testing.T) {
 	})
 	controltest.Must(node.sendHeartbeat(t, listener, 1))
 	if member := f.getMember(); member.Address != listener.Addr().String() || !member.Heartbeat.DuplicateInstance {
-		t.Fatalf("member is %+v with %+v, expected a duplicate at address %s", member, member.Heartbeat, listener.Addr())
+		t.Fatalf("member is %+v with %+v, expected a duplicate at address %s",
+			member, member.Heartbeat, listener.Addr())
 	}
 }
 

@@ -26,7 +26,11 @@ func newProbeExchange() *probeExchange { return &probeExchange{started: make(cha
 func (exchange *probeExchange) startRound(sample []uint32, timeout time.Duration) {
 	exchange.mutex.Lock()
 	defer exchange.mutex.Unlock()
-	exchange.round = &controlpb.ExchangeProbeResponse{RoundId: rand.Uint64() | 1, Aliases: sample, Timeout: int64(timeout)}
+	exchange.round = &controlpb.ExchangeProbeResponse{
+		RoundId: rand.Uint64() | 1,
+		Aliases: sample,
+		Timeout: int64(timeout),
+	}
 	exchange.reachable = map[uint32]bool{}
 	close(exchange.started)
 	exchange.started = make(chan struct{})
@@ -41,7 +45,9 @@ func (exchange *probeExchange) finishRound() []uint32 {
 }
 
 // exchangeRound records report and waits for another round until ctx ends.
-func (exchange *probeExchange) exchangeRound(ctx context.Context, report *controlpb.ExchangeProbeRequest) *controlpb.ExchangeProbeResponse {
+func (exchange *probeExchange) exchangeRound(
+	ctx context.Context, report *controlpb.ExchangeProbeRequest,
+) *controlpb.ExchangeProbeResponse {
 	for {
 		exchange.mutex.Lock()
 		round, started := exchange.round, exchange.started

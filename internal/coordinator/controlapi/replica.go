@@ -115,7 +115,9 @@ func (replica *replica) runRound(round *synchronizeRound) {
 	if replica.group.CheckLeader() == nil && replica.readAtLeader(ctx) == nil {
 		return
 	}
-	response, err := callPeer(ctx, replica.router, controlpb.ControlPeerClient.GetReadIndex, &controlpb.GetReadIndexRequest{})
+	response, err := callPeer(
+		ctx, replica.router, controlpb.ControlPeerClient.GetReadIndex, &controlpb.GetReadIndexRequest{},
+	)
 	if err == nil {
 		err = replica.state.WaitForIndex(ctx, response.AppliedIndex)
 	}
@@ -155,8 +157,11 @@ func (replica *replica) proposeCommand(ctx context.Context, command *controlpb.C
 }
 
 // callPeer calls a method of the ControlPeer service at the control leader.
-func callPeer[Request, Response any](ctx context.Context, coordinators *router.Router,
-	method func(controlpb.ControlPeerClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+func callPeer[Request, Response any](
+	ctx context.Context,
+	coordinators *router.Router,
+	method func(controlpb.ControlPeerClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
 ) (Response, error) {
 	return router.CallMethod(ctx, coordinators, ids.ControlGroup, controlpb.NewControlPeerClient, method, request)
 }

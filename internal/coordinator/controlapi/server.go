@@ -95,7 +95,12 @@ func New(config Config) *Server {
 	if config.SetSeal == nil {
 		config.SetSeal = newRoutedSealFunc(config.Router)
 	}
-	local := &replica{state: config.State, group: config.Groups.GetGroup(ids.ControlGroup), router: config.Router, createdAt: time.Now()}
+	local := &replica{
+		state:     config.State,
+		group:     config.Groups.GetGroup(ids.ControlGroup),
+		router:    config.Router,
+		createdAt: time.Now(),
+	}
 	local.isOverridePending = config.IsOverridePending
 	leader := &livenessLeader{replica: local, dial: config.Dial, logger: config.Logger}
 	server := &Server{
@@ -106,7 +111,12 @@ func New(config Config) *Server {
 		liveness:   leader,
 		forwarder:  newHeartbeatForwarder(local, leader, config.Logger),
 		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),
-		deleter:    &bucketDeleter{replica: local, setSeal: config.SetSeal, shardCount: config.Groups.GetShardCount(), logger: config.Logger},
+		deleter: &bucketDeleter{
+			replica:    local,
+			setSeal:    config.SetSeal,
+			shardCount: config.Groups.GetShardCount(),
+			logger:     config.Logger,
+		},
 	}
 	server.reachability = newReachabilityChecker(server.addresses)
 	server.counters = &storeCounterGuard{replica: local, forwarder: server.forwarder, logger: config.Logger}

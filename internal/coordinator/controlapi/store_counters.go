@@ -43,7 +43,8 @@ func (guard *storeCounterGuard) admitCounter(alias ids.NodeAlias, reported *node
 	}
 	remembered := guard.replica.state.GetStoreCounter(alias)
 	if reported.Value < remembered {
-		return 0, fmt.Errorf("store counter is %d, expected at least %d: %w", reported.Value, remembered, errOutdatedStore)
+		return 0, fmt.Errorf("store counter is %d, expected at least %d: %w",
+			reported.Value, remembered, errOutdatedStore)
 	}
 	if reported.Value > remembered {
 		guard.enqueueCounter(alias, reported.Value)

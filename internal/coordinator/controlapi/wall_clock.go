@@ -26,7 +26,10 @@ func (server *Server) trackWallClock(ctx context.Context) {
 	group := server.replica.group
 	isRecorded := false
 	poll.RunNowAndAtEachTick(ctx, wallClockCheckInterval, func() {
-		record := &controlpb.RecordWallTime{Since: int64(group.GetTime()), WallUnixNanos: group.GetWallTime().UnixNano()}
+		record := &controlpb.RecordWallTime{
+			Since:         int64(group.GetTime()),
+			WallUnixNanos: group.GetWallTime().UnixNano(),
+		}
 		dateError := time.Duration(record.WallUnixNanos - server.replica.state.ToWallTime(record.Since))
 		if group.GetFeatureVersion() < feature.Version2 || isRecorded && dateError.Abs() < maxDateError {
 			return

@@ -10,23 +10,30 @@ import (
 )
 
 var (
-	nodeCount      = describeMetric("nimbara_nodes", "Storage nodes by region and state.", "region", "state")
-	uploadTargets  = describeMetric("nimbara_nodes_upload_targets", "Nodes that accept new pieces, at most one per subnet if placement.distinct_subnets is true.")
+	nodeCount     = describeMetric("nimbara_nodes", "Storage nodes by region and state.", "region", "state")
+	uploadTargets = describeMetric("nimbara_nodes_upload_targets",
+		"Nodes that accept new pieces, at most one per subnet if placement.distinct_subnets is true.")
 	duplicateNodes = describeMetric("nimbara_nodes_duplicated", "Node identities that run in two processes.")
 	freeBytes      = describeMetric("nimbara_nodes_free_bytes", "Free space that the selectable nodes report.")
-	usedBytes      = describeMetric("nimbara_nodes_used_bytes", "Used space that the selectable and the full nodes report.")
-	trashBytes     = describeMetric("nimbara_nodes_trash_bytes", "The part of the used space that is trash.")
-	massSilence    = describeMetric("nimbara_nodes_mass_silence", "1 while over a third of the nodes send no heartbeats but answer probes.")
+	usedBytes      = describeMetric("nimbara_nodes_used_bytes",
+		"Used space that the selectable and the full nodes report.")
+	trashBytes  = describeMetric("nimbara_nodes_trash_bytes", "The part of the used space that is trash.")
+	massSilence = describeMetric("nimbara_nodes_mass_silence",
+		"1 while over a third of the nodes send no heartbeats but answer probes.")
 
 	repairThreshold = describeMetric("nimbara_repair_threshold", "The setting repair.threshold.")
 	urgentThreshold = describeMetric("nimbara_repair_urgent_threshold", "The setting repair.urgent_threshold.")
-	bandwidthLimit  = describeMetric("nimbara_repair_bandwidth_limit_bytes_per_second", "The setting repair.bandwidth_limit; 0 is unlimited.")
-	taskPaused      = describeMetric("nimbara_paused", "1 while the operator has paused the task.", "task")
+	bandwidthLimit  = describeMetric("nimbara_repair_bandwidth_limit_bytes_per_second",
+		"The setting repair.bandwidth_limit; 0 is unlimited.")
+	taskPaused = describeMetric("nimbara_paused", "1 while the operator has paused the task.", "task")
 
-	garbageCycles   = describeMetric("nimbara_gc_cycles_total", "Garbage collection cycles since the cluster was created.")
+	garbageCycles = describeMetric("nimbara_gc_cycles_total",
+		"Garbage collection cycles since the cluster was created.")
 	garbageFailures = describeMetric("nimbara_gc_failed_shards", "Shards whose pass failed in the last cycle.")
-	garbageWithheld = describeMetric("nimbara_gc_withheld_nodes", "Nodes that get no filter because of an audit, a suspension or a restore.")
-	unlistedNodes   = describeMetric("nimbara_unlisted_online_nodes", "Online nodes that reconciliation has yet to reach.")
+	garbageWithheld = describeMetric("nimbara_gc_withheld_nodes",
+		"Nodes that get no filter because of an audit, a suspension or a restore.")
+	unlistedNodes = describeMetric("nimbara_unlisted_online_nodes",
+		"Online nodes that reconciliation has yet to reach.")
 )
 
 var pauseSettings = map[string]settings.Setting[bool]{
@@ -44,7 +51,10 @@ func (collector *Collector) collectControl(ctx context.Context, output sink) {
 	collectNodes(output, nodes)
 
 	view, _ := collector.Fleet.GetView()
-	output.addGauge(uploadTargets, float64(adminpb.CountUploadTargets(nodes.Nodes, settings.PlacementDistinctSubnets.Get(view.Settings))))
+	output.addGauge(
+		uploadTargets,
+		float64(adminpb.CountUploadTargets(nodes.Nodes, settings.PlacementDistinctSubnets.Get(view.Settings))),
+	)
 	collectReadiness(output, view)
 	output.addGauge(repairThreshold, float64(settings.RepairThreshold.Get(view.Settings)))
 	output.addGauge(urgentThreshold, float64(settings.RepairUrgentThreshold.Get(view.Settings)))

@@ -11,8 +11,10 @@ import (
 var (
 	shardCount       = describeMetric("nimbara_raft_shards", "Number of metadata shards in the cluster.")
 	replicaCount     = describeMetric("nimbara_raft_replicas", "Replicas on this coordinator by state.", "state")
-	leaderlessGroups = describeMetric("nimbara_raft_groups_without_leader", "Groups for which this coordinator knows no leader.")
-	memberReachable  = describeMetric("nimbara_raft_member_reachable", "1 if this coordinator has recently heard from the member.", "member")
+	leaderlessGroups = describeMetric("nimbara_raft_groups_without_leader",
+		"Groups for which this coordinator knows no leader.")
+	memberReachable = describeMetric("nimbara_raft_member_reachable",
+		"1 if this coordinator has recently heard from the member.", "member")
 
 	coordinatorProblem = describeMetric("nimbara_coordinator_problem",
 		"1 while this coordinator has the problem.", "cause")

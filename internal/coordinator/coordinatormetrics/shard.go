@@ -10,19 +10,31 @@ import (
 
 var (
 	segmentCount     = describeMetric("nimbara_shard_segments", "Segments in the last scan.", "shard")
-	segmentsByHealth = describeMetric("nimbara_shard_segments_by_health", "Segments by number of healthy pieces. Counts of 0 are omitted.", "shard", "health")
-	minimumHealth    = describeMetric("nimbara_shard_minimum_health", "Lowest health of a segment, or 80 without segments.", "shard")
-	belowThreshold   = describeMetric("nimbara_shard_segments_below_threshold", "Segments whose health is below repair.threshold.", "shard")
-	unrecoverable    = describeMetric("nimbara_shard_segments_unrecoverable", "Segments with fewer than 29 retrievable pieces.", "shard")
-	inconsistent     = describeMetric("nimbara_shard_segments_inconsistent", "Segments that their uploader coded inconsistently.", "shard")
-	scanAge          = describeMetric("nimbara_shard_scan_age_seconds", "Time since the last complete scan started.", "shard")
-	repairQueued     = describeMetric("nimbara_shard_repair_queued_segments", "Segments that wait for a worker or are leased to one.", "shard")
-	repairBacklog    = describeMetric("nimbara_shard_repair_queued_bytes", "Estimated traffic for the segments that wait for a worker.", "shard")
-	repairDeferred   = describeMetric("nimbara_shard_repair_deferred_segments", "Segments that need work that is not possible now.", "shard")
-	repairedSegments = describeMetric("nimbara_shard_repaired_segments_total", "Segments repaired since the cluster was created.", "shard")
-	repairBytes      = describeMetric("nimbara_shard_repair_bytes_total", "Traffic of repair and exits since the cluster was created.", "shard", "direction")
-	exitRemaining    = describeMetric("nimbara_shard_exit_remaining_pieces", "Pieces that exiting nodes still hold.", "shard")
-	exitBlocked      = describeMetric("nimbara_shard_exit_blocked_pieces", "Pieces of exiting nodes that cannot be moved now.", "shard")
+	segmentsByHealth = describeMetric("nimbara_shard_segments_by_health",
+		"Segments by number of healthy pieces. Counts of 0 are omitted.", "shard", "health")
+	minimumHealth = describeMetric("nimbara_shard_minimum_health",
+		"Lowest health of a segment, or 80 without segments.", "shard")
+	belowThreshold = describeMetric("nimbara_shard_segments_below_threshold",
+		"Segments whose health is below repair.threshold.", "shard")
+	unrecoverable = describeMetric("nimbara_shard_segments_unrecoverable",
+		"Segments with fewer than 29 retrievable pieces.", "shard")
+	inconsistent = describeMetric("nimbara_shard_segments_inconsistent",
+		"Segments that their uploader coded inconsistently.", "shard")
+	scanAge      = describeMetric("nimbara_shard_scan_age_seconds", "Time since the last complete scan started.", "shard")
+	repairQueued = describeMetric("nimbara_shard_repair_queued_segments",
+		"Segments that wait for a worker or are leased to one.", "shard")
+	repairBacklog = describeMetric("nimbara_shard_repair_queued_bytes",
+		"Estimated traffic for the segments that wait for a worker.", "shard")
+	repairDeferred = describeMetric("nimbara_shard_repair_deferred_segments",
+		"Segments that need work that is not possible now.", "shard")
+	repairedSegments = describeMetric("nimbara_shard_repaired_segments_total",
+		"Segments repaired since the cluster was created.", "shard")
+	repairBytes = describeMetric("nimbara_shard_repair_bytes_total",
+		"Traffic of repair and exits since the cluster was created.", "shard", "direction")
+	exitRemaining = describeMetric("nimbara_shard_exit_remaining_pieces",
+		"Pieces that exiting nodes still hold.", "shard")
+	exitBlocked = describeMetric("nimbara_shard_exit_blocked_pieces",
+		"Pieces of exiting nodes that cannot be moved now.", "shard")
 
 	belowGuarantee = describeMetric("nimbara_shard_segments_below_two_region_guarantee",
 		"Segments with fewer than 31 healthy pieces outside some two regions.", "shard")

@@ -52,8 +52,10 @@ func (service *Service) NewCollector() prometheus.Collector {
 func (service *Service) SetWebhook(ctx context.Context, webhook *pb.Webhook) (*pb.WebhookStatus, error) {
 	if webhook.Url != "" && !isAcceptedURL(webhook.Url) {
 		// The error is logged, and the URL may contain a credential.
-		return nil, fmt.Errorf("URL is refused, expected at most %d bytes with https, or http to a loopback address: %w",
-			maxURLLength, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf(
+			"URL is refused, expected at most %d bytes with https, or http to a loopback address: %w",
+			maxURLLength, rpcerror.ErrInvalidArgument,
+		)
 	}
 	command := &pb.Command{Operation: &pb.Command_SetWebhook{SetWebhook: webhook}}
 	if _, err := control.Propose(ctx, service.Group, control.TagEvents, command); err != nil {

@@ -63,7 +63,12 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 		fenceEpoch := state.GetNode(exitingAlias).ExitEpoch
 		clean := &repairpb.ShardReport{FleetEpoch: fenceEpoch}
 		newBacklog := func(remaining, blocked uint64) *repairpb.ShardReport {
-			return &repairpb.ShardReport{FleetEpoch: fenceEpoch, Exits: []*repairpb.ExitBacklog{{NodeAlias: exitingAlias, RemainingPieces: remaining, BlockedPieces: blocked}}}
+			return &repairpb.ShardReport{
+				FleetEpoch: fenceEpoch,
+				Exits: []*repairpb.ExitBacklog{
+					{NodeAlias: exitingAlias, RemainingPieces: remaining, BlockedPieces: blocked},
+				},
+			}
 		}
 
 		// The first shard is always clean. secondReport is nil while the second has no leader.
@@ -119,8 +124,11 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			}
 			progress, err := monitor.GetProgress(t.Context(), exitingAlias)
 			if (err != nil) != (step.report == nil) || progress.RemainingPieces != step.expectedRemaining ||
-				!strings.Contains(progress.BlockingReason, step.expectedReason) || (progress.BlockingReason == "") != (step.expectedReason == "") {
-				t.Errorf("%s: progress is %+v with error %v, expected %d pieces and reason %q", step.name, progress, err, step.expectedRemaining, step.expectedReason)
+				!strings.Contains(
+					progress.BlockingReason, step.expectedReason,
+				) || (progress.BlockingReason == "") != (step.expectedReason == "") {
+				t.Errorf("%s: progress is %+v with error %v, expected %d pieces and reason %q",
+					step.name, progress, err, step.expectedRemaining, step.expectedReason)
 			}
 		}
 	})

@@ -50,7 +50,10 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 	switch {
 	case progress.BlockingReason != "":
 	case progress.BlockedPieces > 0:
-		progress.BlockingReason = fmt.Sprintf("%d pieces cannot be moved now: no eligible node can take them, or too few holders of their segments answer", progress.BlockedPieces)
+		progress.BlockingReason = fmt.Sprintf(
+			"%d pieces cannot be moved now: no eligible node can take them, or too few holders of their segments answer",
+			progress.BlockedPieces,
+		)
 	case progress.RemainingPieces > 0 && settings.RepairPaused.Get(view.Settings):
 		progress.BlockingReason = "the operator has paused repair"
 	case progress.RemainingPieces == 0 && monitor.config.HasOpenChallenge(alias):

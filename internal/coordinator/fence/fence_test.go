@@ -39,7 +39,8 @@ func TestCoordinatorThatMissedAnOverrideServesOnceItCatchesUp(t *testing.T) {
 	fence, group := newTestFence(t)
 	fence.observePeer(&clusterpb.Identity{ClusterId: localClusterID, Incarnation: 7})
 	if err := fence.CheckRequest(t.Context()); !errors.Is(err, rpcerror.ErrUnavailable) || len(fence.supersession) > 0 {
-		t.Errorf("CheckRequest returned %v with %d reasons to stop, expected only a refusal", err, len(fence.supersession))
+		t.Errorf("CheckRequest returned %v with %d reasons to stop, expected only a refusal",
+			err, len(fence.supersession))
 	}
 	startIncarnation(t, group, &restorepb.Incarnation{Number: 7})
 	testcheck.RequireNoError(t, fence.CheckRequest(t.Context()))
@@ -49,10 +50,17 @@ func TestTrialRestoreDoesNotContactTheLiveCoordinators(t *testing.T) {
 	fence, group := newTestFence(t)
 	digest, nodeID := control.DigestJoinSecret(nil), ids.NodeID{1}
 	token := &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}}
-	_, tokenError := control.ProposeCore(t.Context(), group,
-		&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{Operation: token}}})
+	_, tokenError := control.ProposeCore(
+		t.Context(),
+		group,
+		&controlpb.Command{
+			Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{Operation: token}},
+		},
+	)
 	join := &controlpb.JoinNode{NodeId: nodeID[:], TokenDigest: digest, Address: "127.0.0.1:1", ObservedIp: "127.0.0.1"}
-	_, joinError := control.ProposeCore(t.Context(), group, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: join}})
+	_, joinError := control.ProposeCore(
+		t.Context(), group, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: join}},
+	)
 	testcheck.RequireNoError(t, errors.Join(tokenError, joinError))
 	group.AdvanceTime(1)
 	previousAddresses := []string{"live.test:7100"}

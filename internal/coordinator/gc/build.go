@@ -30,7 +30,9 @@ type buildPlan struct {
 // buildFilters calls emit with the filter of each alias from 0 to plan.aliasLimit-1,
 // in order. A filter has every slot that names the alias, lost or not. The emitted
 // filters are valid only if the error is nil.
-func buildFilters(ctx context.Context, snapshot kv.Reader, plan buildPlan, emit func(*bloom.Filter) error) (*gcpb.Pass, error) {
+func buildFilters(
+	ctx context.Context, snapshot kv.Reader, plan buildPlan, emit func(*bloom.Filter) error,
+) (*gcpb.Pass, error) {
 	pass := &gcpb.Pass{}
 	pieceCounts := make([]int, plan.aliasLimit)
 	err := scanSegments(ctx, snapshot, func(segment record.View) error {
@@ -38,7 +40,8 @@ func buildFilters(ctx context.Context, snapshot kv.Reader, plan buildPlan, emit 
 		for number := range ids.PieceNumber(ids.TotalPieces) {
 			alias := segment.GetSlot(number).Alias
 			if int(alias) >= plan.aliasLimit {
-				return fmt.Errorf("segment %s names alias %d, expected less than %d", segment.GetID(), alias, plan.aliasLimit)
+				return fmt.Errorf("segment %s names alias %d, expected less than %d",
+					segment.GetID(), alias, plan.aliasLimit)
 			}
 			pieceCounts[alias]++
 		}

@@ -50,21 +50,31 @@ func TestFiltersHaveEverySlotWithinTheMemoryBudget(t *testing.T) {
 	}
 	for _, budget := range []int64{1, 10_000, 1 << 30} {
 		var filters []*bloom.Filter
-		plan := buildPlan{aliasLimit: nodeCount + 2, seed: uint64(budget), falsePositiveRate: rate, memoryBudget: budget}
+		plan := buildPlan{
+			aliasLimit:        nodeCount + 2,
+			seed:              uint64(budget),
+			falsePositiveRate: rate,
+			memoryBudget:      budget,
+		}
 		pass, err := buildFilters(t.Context(), store, plan, func(filter *bloom.Filter) error {
 			filters = append(filters, filter)
 			return nil
 		})
 		minRangeCount := min(uint64(plan.aliasLimit), pass.GetFilterBytes()/uint64(budget))
-		if err != nil || len(filters) != plan.aliasLimit || uint64(pass.RangeCount) < minRangeCount || pass.PieceCount != segmentCount*(ids.TotalPieces-1) {
-			t.Fatalf("budget %d: received %d filters, %v and %v; expected %d filters in at least %d ranges", budget, len(filters), pass, err, plan.aliasLimit, minRangeCount)
+		if err != nil || len(filters) != plan.aliasLimit || uint64(pass.RangeCount) < minRangeCount ||
+			pass.PieceCount != segmentCount*(ids.TotalPieces-1) {
+			t.Fatalf("budget %d: received %d filters, %v and %v; expected %d filters in at least %d ranges",
+				budget, len(filters), pass, err, plan.aliasLimit, minRangeCount)
 		}
 		falsePositiveCount := 0
 		for _, segment := range segments {
 			for number, slot := range segment.Slots {
 				piece := ids.PieceID{Segment: segment.ID, Number: ids.PieceNumber(number)}
 				if !slot.IsEmpty() && !filters[slot.Alias].Contains(piece) || filters[nodeCount+1].Contains(piece) {
-					t.Fatalf("budget %d: piece %s is absent from the filter of node %d, or present in that of a node without slots", budget, piece, slot.Alias)
+					t.Fatalf(
+						"budget %d: piece %s is absent from the filter of node %d, or present in that of a node without slots",
+						budget, piece, slot.Alias,
+					)
 				}
 				if piece.Segment[2]++; filters[slot.Alias].Contains(piece) {
 					falsePositiveCount++

@@ -48,7 +48,8 @@ func (service *Service) runCycleIfDue(ctx context.Context) {
 	}
 	defer service.cycleLock.Release(1)
 	view, _ := service.config.Control.GetView()
-	if settings.GCPaused.Get(view.Settings) || service.getControlGroup().GetTime() < getNextCycleTime(service.config.State.lastCycle.Load(), view.Settings) {
+	if settings.GCPaused.Get(view.Settings) ||
+		service.getControlGroup().GetTime() < getNextCycleTime(service.config.State.lastCycle.Load(), view.Settings) {
 		return
 	}
 	if err := service.runPasses(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, ErrPaused) {
@@ -70,7 +71,8 @@ func (service *Service) runPasses(ctx context.Context) error {
 			return errors.Join(ctx.Err(), err)
 		}
 		if err != nil {
-			service.config.Logger.Error("garbage collection pass failed and sends no filter", "shard", index, "error", err)
+			service.config.Logger.Error("garbage collection pass failed and sends no filter",
+				"shard", index, "error", err)
 			pass = &gcpb.Pass{Error: strings.ToValidUTF8(err.Error(), "?")}
 		}
 		cycle.Passes = append(cycle.Passes, pass)

@@ -35,7 +35,9 @@ type pieceBuffer struct {
 }
 
 // fillFilters adds the slots of alias firstAlias+index to filters[index], which has seed.
-func fillFilters(ctx context.Context, snapshot kv.Reader, seed uint64, firstAlias ids.NodeAlias, filters []*bloom.Filter) error {
+func fillFilters(
+	ctx context.Context, snapshot kv.Reader, seed uint64, firstAlias ids.NodeAlias, filters []*bloom.Filter,
+) error {
 	buffer := pieceBuffer{filters: filters, partitions: make([][]bufferedPiece, len(filters)/filtersPerPartition+1)}
 	err := scanSegments(ctx, snapshot, func(segment record.View) error {
 		if len(buffer.segments) == rowsPerBatch {
@@ -48,7 +50,9 @@ func fillFilters(ctx context.Context, snapshot kv.Reader, seed uint64, firstAlia
 			alias := segment.GetSlot(number).Alias
 			if index := uint(alias - firstAlias); index < uint(len(filters)) && alias != 0 {
 				partition := &buffer.partitions[index/filtersPerPartition]
-				*partition = append(*partition, bufferedPiece{row: row, filter: uint8(index % filtersPerPartition), number: number})
+				*partition = append(
+					*partition, bufferedPiece{row: row, filter: uint8(index % filtersPerPartition), number: number},
+				)
 			}
 		}
 		return nil

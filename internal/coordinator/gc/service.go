@@ -25,7 +25,9 @@ import (
 const scheduleCheckInterval = 500 * time.Millisecond
 
 // ErrPaused is returned for a pass or a cycle while gc.paused is set.
-var ErrPaused = rpcerror.Define(codes.FailedPrecondition, "GC_PAUSED", "garbage collection is paused by the setting gc.paused")
+var ErrPaused = rpcerror.Define(
+	codes.FailedPrecondition, "GC_PAUSED", "garbage collection is paused by the setting gc.paused",
+)
 
 // BuildFunc runs a pass on the leader of shard.
 type BuildFunc func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error)
@@ -33,8 +35,14 @@ type BuildFunc func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error)
 // NewRoutedBuildFunc returns the BuildFunc that reaches shard leaders through peers.
 func NewRoutedBuildFunc(peers *router.Router) BuildFunc {
 	return func(ctx context.Context, shard ids.ShardID) (*gcpb.Pass, error) {
-		return router.CallMethod(ctx, peers, shard.Group(),
-			gcpb.NewFilterBuilderClient, gcpb.FilterBuilderClient.BuildFilters, &gcpb.BuildFiltersRequest{Shard: uint32(shard)})
+		return router.CallMethod(
+			ctx,
+			peers,
+			shard.Group(),
+			gcpb.NewFilterBuilderClient,
+			gcpb.FilterBuilderClient.BuildFilters,
+			&gcpb.BuildFiltersRequest{Shard: uint32(shard)},
+		)
 	}
 }
 

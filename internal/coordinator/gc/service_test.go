@@ -86,7 +86,13 @@ func newFixture(t *testing.T) *fixture {
 		},
 	})
 	digest := control.DigestJoinSecret(nil)
-	f.proposeOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest}}})
+	f.proposeOperatorCommand(
+		&controlpb.OperatorCommand{
+			Operation: &controlpb.OperatorCommand_CreateJoinToken{
+				CreateJoinToken: &controlpb.CreateJoinToken{Digest: digest},
+			},
+		},
+	)
 	for index := range byte(testNodeCount) {
 		id, address := ids.NodeID{index + 1}, netip.AddrFrom4([4]byte{127, 0, 0, 1})
 		f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
@@ -123,7 +129,9 @@ func (f *fixture) putRow(key, value []byte) {
 }
 
 func (f *fixture) fetchFilters(alias byte, appliedTimes map[uint32]int64) ([]*nodepb.Filter, error) {
-	recorder := &filterRecorder{ctx: peerauth.WithPeer(f.t.Context(), peerauth.Peer{IsNode: true, NodeID: ids.NodeID{alias}})}
+	recorder := &filterRecorder{
+		ctx: peerauth.WithPeer(f.t.Context(), peerauth.Peer{IsNode: true, NodeID: ids.NodeID{alias}}),
+	}
 	err := f.FetchFilters(&nodepb.FetchFiltersRequest{AppliedShardTimes: appliedTimes}, recorder)
 	return recorder.filters, err
 }
@@ -147,7 +155,8 @@ func TestEachCycleSendsFreshlySeededFiltersOnce(t *testing.T) {
 	f.requireNoError(f.RunCycle(t.Context(), nil))
 	second := f.requireFilterCount(2, applied, 2)
 	if second[0].Seed == first[0].Seed || f.config.State.GetFilterGeneration(2) != 2 {
-		t.Errorf("the second cycle has seed %x after %x and generation %d, expected a new seed and generation 2", second[0].Seed, first[0].Seed, f.config.State.GetFilterGeneration(2))
+		t.Errorf("the second cycle has seed %x after %x and generation %d, expected a new seed and generation 2",
+			second[0].Seed, first[0].Seed, f.config.State.GetFilterGeneration(2))
 	}
 	if _, err := f.fetchFilters(testNodeCount+1, nil); !errors.Is(err, rpcerror.ErrPermissionDenied) {
 		t.Errorf("an unknown node received %v, expected %v", err, rpcerror.ErrPermissionDenied)

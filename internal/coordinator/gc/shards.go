@@ -88,7 +88,9 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 
 // FetchFilters implements nodepb.FilterServiceServer. A node whose filters are
 // withheld gets an empty stream, and asks again at its poll interval.
-func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream grpc.ServerStreamingServer[nodepb.Filter]) error {
+func (service *Service) FetchFilters(
+	request *nodepb.FetchFiltersRequest, stream grpc.ServerStreamingServer[nodepb.Filter],
+) error {
 	// A replica that is recovering does not know which nodes exist or have a pending challenge.
 	if err := service.config.Groups.GetGroup(ids.ControlGroup).CheckCurrent(); err != nil {
 		return err
@@ -135,7 +137,9 @@ func (service *Service) FetchFilters(request *nodepb.FetchFiltersRequest, stream
 	return nil
 }
 
-func (service *Service) sendFilter(stream grpc.ServerStreamingServer[nodepb.Filter], held *spool, alias ids.NodeAlias, retention time.Duration) error {
+func (service *Service) sendFilter(
+	stream grpc.ServerStreamingServer[nodepb.Filter], held *spool, alias ids.NodeAlias, retention time.Duration,
+) error {
 	size := int64(held.filters[alias].size)
 	if err := service.sendMemory.Acquire(stream.Context(), size); err != nil {
 		return err

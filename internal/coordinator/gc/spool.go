@@ -49,7 +49,12 @@ func newSpool(directory string, shard ids.ShardID, shardTime clustertime.Time) (
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &spool{shard: shard, shardTime: shardTime, file: file, writer: bufio.NewWriterSize(file, spoolBufferSize)}, nil
+	return &spool{
+		shard:     shard,
+		shardTime: shardTime,
+		file:      file,
+		writer:    bufio.NewWriterSize(file, spoolBufferSize),
+	}, nil
 }
 
 // appendFilter stores the filter of the next alias.
@@ -87,9 +92,16 @@ func (s *spool) readFilter(alias ids.NodeAlias) (*nodepb.Filter, error) {
 		return nil, fmt.Errorf("read the filter of node %d in shard %d: %w", alias, s.shard, err)
 	}
 	if checksum := crc32.Checksum(bitArray, castagnoliTable); checksum != stored.checksum {
-		return nil, fmt.Errorf("the filter of node %d in shard %d has checksum %08x, expected %08x", alias, s.shard, checksum, stored.checksum)
+		return nil, fmt.Errorf("the filter of node %d in shard %d has checksum %08x, expected %08x",
+			alias, s.shard, checksum, stored.checksum)
 	}
-	return &nodepb.Filter{Shard: uint32(s.shard), ShardTime: int64(s.shardTime), Seed: stored.seed, HashCount: stored.hashCount, Bits: bitArray}, nil
+	return &nodepb.Filter{
+		Shard:     uint32(s.shard),
+		ShardTime: int64(s.shardTime),
+		Seed:      stored.seed,
+		HashCount: stored.hashCount,
+		Bits:      bitArray,
+	}, nil
 }
 
 // closeFile makes later reads fail with os.ErrClosed. s may be nil.

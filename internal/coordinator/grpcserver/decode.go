@@ -41,12 +41,17 @@ func meterMethod(handler grpc.MethodHandler) grpc.MethodHandler {
 			// An element of 2 bytes decodes to a struct of about 100.
 			elementCount := countElements(encoded, message.ProtoReflect().Descriptor())
 			if elementCount > MaxElementCount {
-				return rpcerror.ToStatus(fmt.Errorf("request has %d list and map elements, expected at most %d: %w", elementCount, MaxElementCount, rpcerror.ErrResourceExhausted))
+				return rpcerror.ToStatus(
+					fmt.Errorf("request has %d list and map elements, expected at most %d: %w",
+						elementCount, MaxElementCount, rpcerror.ErrResourceExhausted),
+				)
 			}
 			decodedSize = int64(len(encoded) + elementCount*elementOverhead)
 			caller.addCharge(decodedSize)
 			if err := proto.Unmarshal(encoded, message); err != nil {
-				return rpcerror.ToStatus(fmt.Errorf("decode the request: %s: %w", err.Error(), rpcerror.ErrInvalidArgument))
+				return rpcerror.ToStatus(
+					fmt.Errorf("decode the request: %s: %w", err.Error(), rpcerror.ErrInvalidArgument),
+				)
 			}
 			return nil
 		}, interceptor)

@@ -57,9 +57,24 @@ type profile struct {
 }
 
 var (
-	clusterProfile  = profile{maxMessageSize: router.MaxMessageSize, maxStreamCount: 4096, streamWindow: router.FlowControlWindow, workersPerProcessor: 32}
-	customerProfile = profile{maxMessageSize: MaxCustomerMessageSize, maxStreamCount: 1024, streamWindow: minFlowControlWindow, workersPerProcessor: 32}
-	nodeProfile     = profile{maxMessageSize: MaxNodeMessageSize, maxStreamCount: 8, streamWindow: minFlowControlWindow, workersPerProcessor: 4}
+	clusterProfile = profile{
+		maxMessageSize:      router.MaxMessageSize,
+		maxStreamCount:      4096,
+		streamWindow:        router.FlowControlWindow,
+		workersPerProcessor: 32,
+	}
+	customerProfile = profile{
+		maxMessageSize:      MaxCustomerMessageSize,
+		maxStreamCount:      1024,
+		streamWindow:        minFlowControlWindow,
+		workersPerProcessor: 32,
+	}
+	nodeProfile = profile{
+		maxMessageSize:      MaxNodeMessageSize,
+		maxStreamCount:      8,
+		streamWindow:        minFlowControlWindow,
+		workersPerProcessor: 4,
+	}
 )
 
 // Limits applies to all clients without a cluster certificate together.

@@ -25,7 +25,8 @@ func TestSegmentSizeIsLimitedInBothDirections(t *testing.T) {
 		testcheck.RequireNoError(t, socket.Control(func(descriptor uintptr) {
 			size, err := syscall.GetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
 			if err != nil || size > maxTCPSegmentSize {
-				t.Errorf("the %s's segment size is %d with error %v, expected at most %d", name, size, err, maxTCPSegmentSize)
+				t.Errorf("the %s's segment size is %d with error %v, expected at most %d",
+					name, size, err, maxTCPSegmentSize)
 			}
 		}))
 	}

@@ -28,7 +28,14 @@ func TestSelectVictimsTakesFromTheLargestSource(t *testing.T) {
 // The frames must not depend on how the bytes are split into reads, and the end of all
 // requests must release exactly what they were charged.
 func FuzzFrameAccounting(f *testing.F) {
-	f.Add(slices.Concat(appendFrame(nil, frameHeaders, 0, 1, []byte("headers")), largeResponseRequest, appendFrame(nil, frameReset, 0, 3, make([]byte, 4))), uint8(3))
+	f.Add(
+		slices.Concat(
+			appendFrame(nil, frameHeaders, 0, 1, []byte("headers")),
+			largeResponseRequest,
+			appendFrame(nil, frameReset, 0, 3, make([]byte, 4)),
+		),
+		uint8(3),
+	)
 	f.Fuzz(func(t *testing.T, wire []byte, readSize uint8) {
 		var expected, actual []frameHeader
 		new(frameScanner).scanBytes(wire, func(frame frameHeader) { expected = append(expected, frame) })
@@ -55,7 +62,11 @@ func FuzzFrameAccounting(f *testing.F) {
 }
 
 func FuzzCountElements(f *testing.F) {
-	encoded, err := proto.Marshal(&metadatapb.CommitObjectRequest{Attributes: &metadatapb.Attributes{Tags: map[string]string{"a": "b", "c": "d"}}})
+	encoded, err := proto.Marshal(
+		&metadatapb.CommitObjectRequest{
+			Attributes: &metadatapb.Attributes{Tags: map[string]string{"a": "b", "c": "d"}},
+		},
+	)
 	testcheck.RequireNoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -63,7 +74,9 @@ func FuzzCountElements(f *testing.F) {
 		count := countElements(encoded, request.ProtoReflect().Descriptor())
 		_ = proto.Unmarshal(encoded, request) // The elements before an error are allocated too.
 		attributes := request.GetAttributes()
-		decodedCount := len(attributes.GetTags()) + len(attributes.GetUserMetadata()) + len(attributes.GetContentHeaders())
+		decodedCount := len(attributes.GetTags()) + len(attributes.GetUserMetadata()) + len(
+			attributes.GetContentHeaders(),
+		)
 		if count < decodedCount {
 			t.Fatalf("counted %d elements, expected at least the %d that were decoded", count, decodedCount)
 		}

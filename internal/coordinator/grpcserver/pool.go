@@ -48,7 +48,13 @@ type pool struct {
 
 func newPool(name string, limit int64, getUsage func(*connection) int64) *pool {
 	closedConnections.WithLabelValues(name) // Exports the series at 0, so that rate() sees the first closure.
-	return &pool{name: name, limit: limit, getUsage: getUsage, members: map[*connection]struct{}{}, membersByNode: map[ids.NodeID][]*connection{}}
+	return &pool{
+		name:          name,
+		limit:         limit,
+		getUsage:      getUsage,
+		members:       map[*connection]struct{}{},
+		membersByNode: map[ids.NodeID][]*connection{},
+	}
 }
 
 func newConnectionPool(name string, limit int64) *pool {
@@ -112,7 +118,9 @@ func (p *pool) enforceLimit() {
 	for _, member := range p.listMembers() {
 		if usage := p.getUsage(member); usage > 0 {
 			origin, lastRequestAt := member.getActivity()
-			candidates = append(candidates, candidate{connection: member, source: origin, usage: usage, lastRequestAt: lastRequestAt})
+			candidates = append(
+				candidates, candidate{connection: member, source: origin, usage: usage, lastRequestAt: lastRequestAt},
+			)
 		}
 	}
 	for _, victim := range selectVictims(candidates, p.usage.Load()-(p.limit-p.limit/evictionDivisor)) {
@@ -143,7 +151,9 @@ func selectVictims(candidates []candidate, excess int64) []candidate {
 		current.sourceUsage = usageBySource[current.source]
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int {
-		return cmp.Or(cmp.Compare(right.sourceUsage, left.sourceUsage), cmp.Compare(left.lastRequestAt, right.lastRequestAt))
+		return cmp.Or(
+			cmp.Compare(right.sourceUsage, left.sourceUsage), cmp.Compare(left.lastRequestAt, right.lastRequestAt),
+		)
 	})
 	victimCount := 0
 	for ; victimCount < len(candidates) && excess > 0; victimCount++ {

@@ -109,7 +109,9 @@ func TestSerialCallClosesTheConnectionOfOtherMethods(t *testing.T) {
 	certificate, _ := f.newNodeCertificate()
 	node := f.newSerialClient(certificate)
 	for range 2 {
-		testcheck.RequireNoError(t, f.sendRequest(metadatapb.NewMetadataClient(node), &metadatapb.CompleteUploadRequest{}))
+		testcheck.RequireNoError(
+			t, f.sendRequest(metadatapb.NewMetadataClient(node), &metadatapb.CompleteUploadRequest{}),
+		)
 		expectHeartbeat(t.Context(), t, node, "", codes.OK)
 		f.waitForUsage(f.publicConnections, 1, 1)
 	}

@@ -79,8 +79,12 @@ func (server *Server) newGRPCServer(limits profile) *grpc.Server {
 		grpc.ConnectionTimeout(server.config.Limits.HandshakeTimeout),
 		grpc.NumStreamWorkers(uint32(limits.workersPerProcessor * runtime.GOMAXPROCS(0))),
 		grpc.WaitForHandlers(true),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: router.KeepaliveInterval / 2, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 6 * router.KeepaliveInterval, Timeout: 2 * router.KeepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(
+			keepalive.EnforcementPolicy{MinTime: router.KeepaliveInterval / 2, PermitWithoutStream: true},
+		),
+		grpc.KeepaliveParams(
+			keepalive.ServerParameters{Time: 6 * router.KeepaliveInterval, Timeout: 2 * router.KeepaliveInterval},
+		),
 	}, server.config.Options...)...)
 }
 
@@ -162,7 +166,9 @@ func getSubnetSource(accepted net.Conn) source {
 // identifyClient runs the TLS handshake, and returns the gRPC server for a client that
 // uses gRPC. It closes pending after an error.
 func (server *Server) identifyClient(pending *connection) (*grpc.Server, identifiedStream, error) {
-	_ = pending.SetDeadline(time.Now().Add(server.config.Limits.HandshakeTimeout)) // The handshake reports a closed connection.
+	_ = pending.SetDeadline(
+		time.Now().Add(server.config.Limits.HandshakeTimeout),
+	) // The handshake reports a closed connection.
 	plaintext, info, err := server.config.Credentials.ServerHandshake(pending)
 	if err != nil {
 		_ = pending.Close()
@@ -181,7 +187,10 @@ func (server *Server) identifyClient(pending *connection) (*grpc.Server, identif
 	if caller.isSerial() {
 		return nil, identifiedStream{plaintext, caller}, nil
 	}
-	stream := identifiedStream{&meteredStream{Conn: plaintext, connection: pending, received: frameScanner{skipCount: clientPrefaceSize}}, caller}
+	stream := identifiedStream{
+		&meteredStream{Conn: plaintext, connection: pending, received: frameScanner{skipCount: clientPrefaceSize}},
+		caller,
+	}
 	if caller.Peer.IsNode {
 		return server.nodeServer, stream, nil
 	}

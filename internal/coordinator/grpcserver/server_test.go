@@ -40,8 +40,12 @@ type echoService struct {
 	metadatapb.UnimplementedMetadataServer
 }
 
-func (echoService) CompleteUpload(_ context.Context, request *metadatapb.CompleteUploadRequest) (*metadatapb.CompleteUploadResponse, error) {
-	return &metadatapb.CompleteUploadResponse{Object: &metadatapb.Object{Key: strings.Repeat("k", int(request.GetExpectedSize()))}}, nil
+func (echoService) CompleteUpload(
+	_ context.Context, request *metadatapb.CompleteUploadRequest,
+) (*metadatapb.CompleteUploadResponse, error) {
+	return &metadatapb.CompleteUploadResponse{
+		Object: &metadatapb.Object{Key: strings.Repeat("k", int(request.GetExpectedSize()))},
+	}, nil
 }
 
 type fixture struct {
@@ -79,7 +83,8 @@ func startServer(t testing.TB, adjustLimits func(*Limits)) *fixture {
 		for _, checked := range []*pool{f.handshakes, f.publicConnections, f.nodeConnections, f.requestMemory} {
 			usage, memberCount := checked.usage.Load(), len(checked.listMembers())+len(checked.membersByNode)
 			if usage != 0 || memberCount != 0 {
-				t.Errorf("pool %s has usage %d and %d members after Serve, expected none", checked.name, usage, memberCount)
+				t.Errorf("pool %s has usage %d and %d members after Serve, expected none",
+					checked.name, usage, memberCount)
 			}
 		}
 	})
@@ -110,7 +115,9 @@ func (f *fixture) newClientTLS(certificate *tls.Certificate) *tls.Config {
 }
 
 func (f *fixture) newClient(certificate *tls.Certificate) metadatapb.MetadataClient {
-	connection, err := grpc.NewClient("passthrough:///"+f.address, router.NewDialOptions(f.newClientTLS(certificate))...)
+	connection, err := grpc.NewClient(
+		"passthrough:///"+f.address,
+		router.NewDialOptions(f.newClientTLS(certificate))...)
 	testcheck.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { testcheck.RequireNoError(f.t, connection.Close()) })
 	return metadatapb.NewMetadataClient(connection)
@@ -148,7 +155,9 @@ func (f *fixture) sendFrames(frames []byte) net.Conn {
 		{":path", metadatapb.Metadata_CompleteUpload_FullMethodName}, {"content-type", "application/grpc"},
 	} {
 		// An HPACK literal without indexing.
-		headers = slices.Concat(headers, []byte{0, byte(len(field[0]))}, []byte(field[0]), []byte{byte(len(field[1]))}, []byte(field[1]))
+		headers = slices.Concat(
+			headers, []byte{0, byte(len(field[0]))}, []byte(field[0]), []byte{byte(len(field[1]))}, []byte(field[1]),
+		)
 	}
 	wire := appendFrame([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), frameSettings, 0, 0, nil)
 	stream, err := tls.Dial("tcp", f.address, f.newClientTLS(nil))
@@ -160,7 +169,9 @@ func (f *fixture) sendFrames(frames []byte) net.Conn {
 }
 
 // largeResponseRequest is a complete request with an expected_size of 2 MiB.
-var largeResponseRequest = appendFrame(nil, frameData, flagEndStream, 1, []byte{0, 0, 0, 0, 5, 8 << 3, 0x80, 0x80, 0x80, 1})
+var largeResponseRequest = appendFrame(
+	nil, frameData, flagEndStream, 1, []byte{0, 0, 0, 0, 5, 8 << 3, 0x80, 0x80, 0x80, 1},
+)
 
 func requireClosed(t *testing.T, stream net.Conn) {
 	t.Helper()
@@ -180,7 +191,10 @@ func TestMessageLimitsDependOnIdentity(t *testing.T) {
 		return &metadatapb.CompleteUploadRequest{Ticket: make([]byte, size)}
 	}
 	digest := strings.Repeat("d", objectlimit.MaxDigestSize)
-	largestParts := slices.Repeat([]*metadatapb.CompletedPart{{Number: objectlimit.MaxPartCount, Etag: digest, ChecksumValue: digest}}, objectlimit.MaxPartCount)
+	largestParts := slices.Repeat(
+		[]*metadatapb.CompletedPart{{Number: objectlimit.MaxPartCount, Etag: digest, ChecksumValue: digest}},
+		objectlimit.MaxPartCount,
+	)
 	for name, test := range map[string]struct {
 		caller   metadatapb.MetadataClient
 		request  *metadatapb.CompleteUploadRequest
@@ -208,7 +222,13 @@ func TestCompletedAndCanceledRequestsReleaseTheirMemory(t *testing.T) {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(index*index)*10*time.Microsecond)
 			defer cancel()
-			_, _ = customer.CompleteUpload(ctx, &metadatapb.CompleteUploadRequest{Ticket: make([]byte, index*1000), ExpectedSize: new(uint64(index * 1000))})
+			_, _ = customer.CompleteUpload(
+				ctx,
+				&metadatapb.CompleteUploadRequest{
+					Ticket:       make([]byte, index*1000),
+					ExpectedSize: new(uint64(index * 1000)),
+				},
+			)
 		})
 	}
 	calls.Wait()
@@ -275,7 +295,9 @@ func TestConnectionFloodKeepsJoinedNodesAndClusterProcesses(t *testing.T) {
 		silentConnections = append(silentConnections, silent)
 	}
 	requireClosed(t, silentConnections[0])
-	testcheck.RequireNoError(t, f.sendRequest(f.newClient(f.issueCertificate(pki.RoleWorker)), &metadatapb.CompleteUploadRequest{}))
+	testcheck.RequireNoError(
+		t, f.sendRequest(f.newClient(f.issueCertificate(pki.RoleWorker)), &metadatapb.CompleteUploadRequest{}),
+	)
 }
 
 func TestOversizedHandshakeIsRefused(t *testing.T) {
@@ -299,7 +321,10 @@ func BenchmarkRequest(b *testing.B) {
 			b.SetParallelism(32)
 			b.RunParallel(func(iterations *testing.PB) {
 				for iterations.Next() {
-					err := f.sendRequest(caller, &metadatapb.CompleteUploadRequest{Ticket: make([]byte, 2000), ExpectedSize: new(uint64(2000))})
+					err := f.sendRequest(
+						caller,
+						&metadatapb.CompleteUploadRequest{Ticket: make([]byte, 2000), ExpectedSize: new(uint64(2000))},
+					)
 					if err != nil {
 						b.Error(err)
 					}

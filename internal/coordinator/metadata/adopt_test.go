@@ -27,7 +27,9 @@ func TestAdoptionChangesOnlyTheSlotThatItsProposerRead(t *testing.T) {
 	} {
 		step.adoption.SegmentId = put.GetId()
 		command := &shardpb.AdoptPieces{Adoptions: []*shardpb.Adoption{step.adoption}}
-		result, err := Propose(t.Context(), shard, &shardpb.Command{Command: &shardpb.Command_AdoptPieces{AdoptPieces: command}})
+		result, err := Propose(
+			t.Context(), shard, &shardpb.Command{Command: &shardpb.Command_AdoptPieces{AdoptPieces: command}},
+		)
 		shard.expectError(err, nil)
 		if actual := SlotOutcome(result.GetOutcomes()[0]); actual != step.expected {
 			t.Errorf("the outcome of %v is %d, expected %d", step.adoption, actual, step.expected)

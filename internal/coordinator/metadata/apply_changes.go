@@ -43,12 +43,19 @@ func (apply *applier) addRepairCounters(added RepairCounters) error {
 
 func validateSegmentChange(change *shardpb.ChangeSegments_Segment) error {
 	if len(change.GetSlotChanges())%slotChangeSize != 0 {
-		return reject(shardpb.Rejection_REJECTION_MALFORMED, "slot changes have %d bytes, expected a multiple of %d", len(change.GetSlotChanges()), slotChangeSize)
+		return reject(
+			shardpb.Rejection_REJECTION_MALFORMED,
+			"slot changes have %d bytes, expected a multiple of %d",
+			len(change.GetSlotChanges()),
+			slotChangeSize,
+		)
 	}
 	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
 		action, slot := decodeSlotChange(encoded)
 		if action < actionMarkLost || action > actionReplace || slot.Number >= ids.TotalPieces {
-			return reject(shardpb.Rejection_REJECTION_MALFORMED, "invalid action %d on piece number %d", action, slot.Number)
+			return reject(
+				shardpb.Rejection_REJECTION_MALFORMED, "invalid action %d on piece number %d", action, slot.Number,
+			)
 		}
 	}
 	return checkIDSize("segment ID", change.GetSegmentId())
@@ -97,7 +104,9 @@ func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, 
 	var err error
 	editor.segment, err = ReadSegment(editor.apply.store, ids.SegmentID(change.GetSegmentId()))
 	if errors.Is(err, objecterror.ErrSegmentNotFound) {
-		return append(outcomes, slices.Repeat([]byte{byte(SlotSegmentNotFound)}, len(change.GetSlotChanges())/slotChangeSize)...), nil
+		return append(
+			outcomes,
+			slices.Repeat([]byte{byte(SlotSegmentNotFound)}, len(change.GetSlotChanges())/slotChangeSize)...), nil
 	}
 	if err != nil {
 		return nil, err

@@ -31,7 +31,10 @@ func (apply *applier) createContent(mutation *shardpb.Mutation, content *shardpb
 		return createdContent{reference, uint64(segment.PlaintextSize), pieceCount}, apply.writeSegment(segment, true)
 	case len(content.GetStreamId()) > 0:
 		reference := &shardpb.ContentRef{StreamId: content.GetStreamId()}
-		return createdContent{reference: reference, size: content.GetStreamSize()}, apply.closeStream(content.GetStreamId(), content.GetStreamSize())
+		return createdContent{
+			reference: reference,
+			size:      content.GetStreamSize(),
+		}, apply.closeStream(content.GetStreamId(), content.GetStreamSize())
 	default:
 		return createdContent{}, nil
 	}
@@ -39,9 +42,13 @@ func (apply *applier) createContent(mutation *shardpb.Mutation, content *shardpb
 
 // admitSegment decodes a proposed record and empties each slot whose holder is
 // ineligible or violates a placement rule.
-func (apply *applier) admitSegment(mutation *shardpb.Mutation, encoded []byte) (segment *record.Segment, pieceCount uint32, err error) {
+func (apply *applier) admitSegment(
+	mutation *shardpb.Mutation, encoded []byte,
+) (segment *record.Segment, pieceCount uint32, err error) {
 	if segment, err = record.Decode(ids.SegmentID(mutation.GetId()), encoded); err != nil {
-		return nil, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "segment %x has an invalid record", mutation.GetId())
+		return nil, 0, reject(
+			shardpb.Rejection_REJECTION_MALFORMED, "segment %x has an invalid record", mutation.GetId(),
+		)
 	}
 	// This loop is separate, so that the processor overlaps its 80 cache misses.
 	var facts [ids.TotalPieces]fleet.Facts
@@ -64,8 +71,13 @@ func (apply *applier) admitSegment(mutation *shardpb.Mutation, encoded []byte) (
 		}
 	}
 	if pieceCount < ids.MinimumCommitPieces {
-		return nil, 0, reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%d of %d receipts are from eligible nodes, expected at least %d",
-			pieceCount, receiptCount, ids.MinimumCommitPieces)
+		return nil, 0, reject(
+			shardpb.Rejection_REJECTION_TOO_FEW_PIECES,
+			"%d of %d receipts are from eligible nodes, expected at least %d",
+			pieceCount,
+			receiptCount,
+			ids.MinimumCommitPieces,
+		)
 	}
 	// The growth of a fleet must not fail the uploads whose nodes were selected before it.
 	isBoundByRules := segment.ID.GetCreationMilliseconds() >= apply.survivalRulesSince.Milliseconds()
@@ -93,7 +105,9 @@ func (apply *applier) writeSegment(segment *record.Segment, mayNeedRepair bool) 
 	return nil
 }
 
-func (apply *applier) commitSegment(mutation *shardpb.Mutation, commit *shardpb.CommitSegment) (*shardpb.Result, error) {
+func (apply *applier) commitSegment(
+	mutation *shardpb.Mutation, commit *shardpb.CommitSegment,
+) (*shardpb.Result, error) {
 	streamID := commit.GetStreamId()
 	if err := checkIDSize("stream ID", streamID); err != nil {
 		return nil, err
@@ -138,7 +152,11 @@ func (apply *applier) checkExtent(streamID []byte, stream *shardpb.StreamRow, ad
 		return reject(shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE, "segment of %d bytes at offset %d ends beyond %d",
 			added.size, added.offset, uint64(objectlimit.MaxObjectSize))
 	case stream.GetSegmentCount() >= objectlimit.MaxSegmentCount:
-		return reject(shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE, "the stream already has %d segments", stream.GetSegmentCount())
+		return reject(
+			shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE,
+			"the stream already has %d segments",
+			stream.GetSegmentCount(),
+		)
 	case added.offset >= stream.GetEndOffset():
 		return nil
 	}
@@ -161,8 +179,13 @@ func (apply *applier) closeStream(streamID []byte, size uint64) error {
 	case stream == nil || stream.GetIsClosed():
 		return reject(shardpb.Rejection_REJECTION_INVALID_STREAM, "the stream is unknown, expired or closed")
 	case stream.GetByteCount() != size || stream.GetEndOffset() != size:
-		return reject(shardpb.Rejection_REJECTION_INVALID_STREAM, "the stream has %d bytes and ends at offset %d, expected %d",
-			stream.GetByteCount(), stream.GetEndOffset(), size)
+		return reject(
+			shardpb.Rejection_REJECTION_INVALID_STREAM,
+			"the stream has %d bytes and ends at offset %d, expected %d",
+			stream.GetByteCount(),
+			stream.GetEndOffset(),
+			size,
+		)
 	}
 	if err := apply.checkHealth(&shardpb.ContentRef{StreamId: streamID}); err != nil {
 		return err

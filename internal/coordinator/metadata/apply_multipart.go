@@ -22,7 +22,9 @@ func (apply *applier) createUpload(mutation *shardpb.Mutation, create *shardpb.C
 }
 
 // readUpload returns an upload of the mutation's key, or a rejection.
-func (apply *applier) readUpload(mutation *shardpb.Mutation, uploadID []byte) (rowKey []byte, row *shardpb.UploadRow, err error) {
+func (apply *applier) readUpload(
+	mutation *shardpb.Mutation, uploadID []byte,
+) (rowKey []byte, row *shardpb.UploadRow, err error) {
 	rowKey = makeUploadKey(getBucket(mutation), mutation.GetKey(), uploadID)
 	if row, err = readRow[shardpb.UploadRow](apply.store, rowKey); err == nil && row == nil {
 		err = reject(shardpb.Rejection_REJECTION_UPLOAD_NOT_FOUND, "upload %x", uploadID)
@@ -76,7 +78,9 @@ func (apply *applier) deleteUpload(rowKey []byte) error {
 	return apply.startDeletion(timerDeletePendingParts, rowKey[len(rowKey)-idSize:])
 }
 
-func (apply *applier) completeUpload(mutation *shardpb.Mutation, complete *shardpb.CompleteUpload) (*shardpb.Result, error) {
+func (apply *applier) completeUpload(
+	mutation *shardpb.Mutation, complete *shardpb.CompleteUpload,
+) (*shardpb.Result, error) {
 	uploadID := complete.GetUploadId()
 	objectKey := makeObjectKey(getBucket(mutation), mutation.GetKey())
 	previous, err := readRow[shardpb.ObjectRow](apply.store, objectKey)
@@ -124,26 +128,33 @@ func (apply *applier) completeUpload(mutation *shardpb.Mutation, complete *shard
 	if err := apply.deleteContent(previous.GetContent()); err != nil {
 		return nil, err
 	}
-	return apply.writeObject(objectKey, &shardpb.ObjectRow{Content: &shardpb.ContentRef{UploadId: uploadID}, Object: &metadatapb.Object{
-		Version:           mutation.GetId(),
-		Size:              size,
-		Etag:              complete.GetEtag(),
-		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
-		Checksum:          complete.GetChecksum(),
-		Attributes:        upload.GetUpload().GetAttributes(),
-		PartCount:         uint32(len(parts)),
-	}})
+	return apply.writeObject(
+		objectKey,
+		&shardpb.ObjectRow{Content: &shardpb.ContentRef{UploadId: uploadID}, Object: &metadatapb.Object{
+			Version:           mutation.GetId(),
+			Size:              size,
+			Etag:              complete.GetEtag(),
+			ModifiedUnixNanos: mutation.GetWallUnixNanos(),
+			Checksum:          complete.GetChecksum(),
+			Attributes:        upload.GetUpload().GetAttributes(),
+			PartCount:         uint32(len(parts)),
+		}},
+	)
 }
 
 // readListedParts returns the rows of the parts that complete lists, and their
 // total size, after S3's validation.
-func (apply *applier) readListedParts(complete *shardpb.CompleteUpload) (parts []*shardpb.PartRow, size uint64, err error) {
+func (apply *applier) readListedParts(
+	complete *shardpb.CompleteUpload,
+) (parts []*shardpb.PartRow, size uint64, err error) {
 	var previousNumber uint32
 	var segmentCount int
 	for _, listed := range complete.GetParts() {
 		// A repeated number would give one content two owners.
 		if listed.GetNumber() <= previousNumber {
-			return nil, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "part %d follows part %d", listed.GetNumber(), previousNumber)
+			return nil, 0, reject(
+				shardpb.Rejection_REJECTION_MALFORMED, "part %d follows part %d", listed.GetNumber(), previousNumber,
+			)
 		}
 		previousNumber = listed.GetNumber()
 		row, err := apply.readListedPart(complete.GetUploadId(), listed)
@@ -162,15 +173,31 @@ func (apply *applier) readListedParts(complete *shardpb.CompleteUpload) (parts [
 	case len(parts) == 0:
 		return nil, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "no part is listed")
 	case size > objectlimit.MaxObjectSize || segmentCount > objectlimit.MaxSegmentCount:
-		return nil, 0, reject(shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE, "%d bytes in %d segments, expected at most %d in %d",
-			size, segmentCount, uint64(objectlimit.MaxObjectSize), objectlimit.MaxSegmentCount)
+		return nil, 0, reject(
+			shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE,
+			"%d bytes in %d segments, expected at most %d in %d",
+			size,
+			segmentCount,
+			uint64(objectlimit.MaxObjectSize),
+			objectlimit.MaxSegmentCount,
+		)
 	case complete.ExpectedSize != nil && size != complete.GetExpectedSize():
-		return nil, 0, reject(shardpb.Rejection_REJECTION_SIZE_MISMATCH, "the parts have %d bytes, expected %d", size, complete.GetExpectedSize())
+		return nil, 0, reject(
+			shardpb.Rejection_REJECTION_SIZE_MISMATCH,
+			"the parts have %d bytes, expected %d",
+			size,
+			complete.GetExpectedSize(),
+		)
 	}
 	for _, row := range parts[:len(parts)-1] {
 		if part := row.GetPart(); part.GetSize() < objectlimit.MinPartSize {
-			return nil, 0, reject(shardpb.Rejection_REJECTION_PART_TOO_SMALL, "part %d has %d bytes, expected at least %d",
-				part.GetNumber(), part.GetSize(), objectlimit.MinPartSize)
+			return nil, 0, reject(
+				shardpb.Rejection_REJECTION_PART_TOO_SMALL,
+				"part %d has %d bytes, expected at least %d",
+				part.GetNumber(),
+				part.GetSize(),
+				objectlimit.MinPartSize,
+			)
 		}
 	}
 	return parts, size, nil
@@ -184,7 +211,13 @@ func (apply *applier) readListedPart(uploadID []byte, listed *metadatapb.Complet
 	case row == nil:
 		return nil, reject(shardpb.Rejection_REJECTION_INVALID_PART, "part %d was not uploaded", listed.GetNumber())
 	case part.GetEtag() != listed.GetEtag():
-		return nil, reject(shardpb.Rejection_REJECTION_INVALID_PART, "part %d has ETag %q, expected %q", listed.GetNumber(), part.GetEtag(), listed.GetEtag())
+		return nil, reject(
+			shardpb.Rejection_REJECTION_INVALID_PART,
+			"part %d has ETag %q, expected %q",
+			listed.GetNumber(),
+			part.GetEtag(),
+			listed.GetEtag(),
+		)
 	case listed.GetChecksumValue() != "" && part.GetChecksum().GetValue() != listed.GetChecksumValue():
 		return nil, reject(shardpb.Rejection_REJECTION_INVALID_PART, "part %d has checksum %q, expected %q",
 			listed.GetNumber(), part.GetChecksum().GetValue(), listed.GetChecksumValue())

@@ -21,7 +21,9 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 	}
 	deadline := clustertime.Time(mutation.GetDeadline())
 	if apply.now > deadline {
-		return nil, reject(shardpb.Rejection_REJECTION_TICKET_EXPIRED, "the deadline passed %s ago", apply.now.Sub(deadline))
+		return nil, reject(
+			shardpb.Rejection_REJECTION_TICKET_EXPIRED, "the deadline passed %s ago", apply.now.Sub(deadline),
+		)
 	}
 	resultKey := makeTimerKey(deadline, timerResult, mutation.GetId())
 	mutationID := ids.SegmentID(mutation.GetId())
@@ -30,7 +32,11 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 	case err != nil:
 		return nil, err
 	case result != nil && result.GetOperation() != uint32(field.Number()):
-		return nil, reject(shardpb.Rejection_REJECTION_TICKET_REUSED, "the ticket was used for an operation other than %s", field.Name())
+		return nil, reject(
+			shardpb.Rejection_REJECTION_TICKET_REUSED,
+			"the ticket was used for an operation other than %s",
+			field.Name(),
+		)
 	case result != nil:
 		return result, nil
 	}

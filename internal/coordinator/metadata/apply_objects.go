@@ -23,11 +23,23 @@ func checkConditions(conditions *metadatapb.Conditions, current *metadatapb.Obje
 	matchesETag := func(pattern string) bool { return pattern == "*" || pattern == current.GetEtag() }
 	switch {
 	case ifMatch != "" && !matchesETag(ifMatch):
-		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "ETag is %q, expected %q", current.GetEtag(), ifMatch)
+		return reject(
+			shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "ETag is %q, expected %q", current.GetEtag(), ifMatch,
+		)
 	case ifNoneMatch != "" && matchesETag(ifNoneMatch):
-		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "ETag %q matches if_none_match %q", current.GetEtag(), ifNoneMatch)
+		return reject(
+			shardpb.Rejection_REJECTION_PRECONDITION_FAILED,
+			"ETag %q matches if_none_match %q",
+			current.GetEtag(),
+			ifNoneMatch,
+		)
 	case len(ifVersion) > 0 && !bytes.Equal(ifVersion, current.GetVersion()):
-		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "version is %x, expected %x", current.GetVersion(), ifVersion)
+		return reject(
+			shardpb.Rejection_REJECTION_PRECONDITION_FAILED,
+			"version is %x, expected %x",
+			current.GetVersion(),
+			ifVersion,
+		)
 	}
 	return nil
 }
@@ -78,7 +90,9 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	return result, nil
 }
 
-func (apply *applier) deleteObjects(mutation *shardpb.Mutation, command *shardpb.DeleteObjects) (*shardpb.Result, error) {
+func (apply *applier) deleteObjects(
+	mutation *shardpb.Mutation, command *shardpb.DeleteObjects,
+) (*shardpb.Result, error) {
 	outcomes := make([]byte, len(command.GetTargets()))
 	for index, target := range command.GetTargets() {
 		outcome, err := apply.deleteObject(makeObjectKey(getBucket(mutation), target.GetKey()), target.GetConditions())

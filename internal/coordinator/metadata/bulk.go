@@ -13,8 +13,12 @@ import (
 // records, which sort by segment ID.
 
 // EncodeObjectRow returns the row that a commit stores for an object of one segment.
-func EncodeObjectRow(bucket ids.BucketID, key string, object *metadatapb.Object, segment ids.SegmentID) (rowKey, value []byte, err error) {
-	value, err = proto.MarshalOptions{Deterministic: true}.Marshal(&shardpb.ObjectRow{Object: object, Content: &shardpb.ContentRef{SegmentId: segment[:]}})
+func EncodeObjectRow(
+	bucket ids.BucketID, key string, object *metadatapb.Object, segment ids.SegmentID,
+) (rowKey, value []byte, err error) {
+	value, err = proto.MarshalOptions{
+		Deterministic: true,
+	}.Marshal(&shardpb.ObjectRow{Object: object, Content: &shardpb.ContentRef{SegmentId: segment[:]}})
 	return makeObjectKey(bucket, key), value, err
 }
 

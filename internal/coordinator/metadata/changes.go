@@ -126,7 +126,9 @@ const (
 const slotChangeSize = 12
 
 func appendSlotChange(encoded []byte, action slotAction, change Replacement) []byte {
-	encoded = binary.LittleEndian.AppendUint16(append(encoded, byte(action), byte(change.Number)), uint16(change.Generation))
+	encoded = binary.LittleEndian.AppendUint16(
+		append(encoded, byte(action), byte(change.Number)), uint16(change.Generation),
+	)
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(change.Holder))
 	return binary.LittleEndian.AppendUint32(encoded, uint32(change.NewHolder))
 }
@@ -143,7 +145,11 @@ func decodeSlotChange(encoded []byte) (slotAction, Replacement) {
 }
 
 func (batch ChangeBatch) toCommand() *shardpb.Command {
-	command := &shardpb.ChangeSegments{IsRepair: batch.IsRepair, BytesRead: batch.BytesRead, BytesWritten: batch.BytesWritten}
+	command := &shardpb.ChangeSegments{
+		IsRepair:     batch.IsRepair,
+		BytesRead:    batch.BytesRead,
+		BytesWritten: batch.BytesWritten,
+	}
 	for index := range batch.Segments {
 		change := &batch.Segments[index]
 		encoded := make([]byte, 0, slotChangeSize*(len(change.MarkLost)+len(change.ClearLost)+len(change.Replacements)))

@@ -102,7 +102,12 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 				})
 				stale := &history[len(history)-1-random.IntN(min(len(history), 10))]
 				pickSlot := func() SlotRef { return NewSlotRef(stale, ids.PieceNumber(random.IntN(ids.TotalPieces))) }
-				change := SegmentChange{Segment: expected.ID, Deadline: shard.GetTime(), MarkLost: []SlotRef{pickSlot(), pickSlot()}, ClearLost: []SlotRef{pickSlot()}}
+				change := SegmentChange{
+					Segment:   expected.ID,
+					Deadline:  shard.GetTime(),
+					MarkLost:  []SlotRef{pickSlot(), pickSlot()},
+					ClearLost: []SlotRef{pickSlot()},
+				}
 				for index, slot := range append(change.MarkLost[:2:2], change.ClearLost...) {
 					if slot.Holder != 0 && slot == NewSlotRef(expected, slot.Number) {
 						isLost, isMark := &expected.Slots[slot.Number].Lost, index < len(change.MarkLost)
@@ -119,7 +124,10 @@ func TestStaleSlotChangesMatchTheModel(t *testing.T) {
 					}
 					change.Replacements = append(change.Replacements, replacement)
 					if isReplacementAllowed(expected, shard.nodes, replacement) {
-						expected.Slots[replacement.Number] = record.Slot{Alias: replacement.NewHolder, Generation: replacement.Generation + 1}
+						expected.Slots[replacement.Number] = record.Slot{
+							Alias:      replacement.NewHolder,
+							Generation: replacement.Generation + 1,
+						}
 					}
 				}
 				_, err := ChangeSegments(t.Context(), shard, ChangeBatch{Segments: []SegmentChange{change}})
@@ -164,11 +172,15 @@ func TestPausedRepairCannotCommitAfterItsDeadlineOrADeletion(t *testing.T) {
 	segment := shard.createSegment(40)
 	expectOutcome := func(number ids.PieceNumber, expected SlotOutcome) {
 		t.Helper()
-		outcomes, err := ChangeSegments(t.Context(), shard, ChangeBatch{IsRepair: true, BytesRead: 10, Segments: []SegmentChange{{
-			Segment:      segment.ID,
-			Deadline:     replicationtest.StartTime,
-			Replacements: []Replacement{{NewSlotRef(segment, number), 50 + ids.NodeAlias(number)}},
-		}}})
+		outcomes, err := ChangeSegments(
+			t.Context(),
+			shard,
+			ChangeBatch{IsRepair: true, BytesRead: 10, Segments: []SegmentChange{{
+				Segment:      segment.ID,
+				Deadline:     replicationtest.StartTime,
+				Replacements: []Replacement{{NewSlotRef(segment, number), 50 + ids.NodeAlias(number)}},
+			}}},
+		)
 		if err != nil || outcomes[0].Replacements[0] != expected {
 			t.Fatalf("replacement of slot %d returned %v and %v, expected outcome %d", number, outcomes, err, expected)
 		}
@@ -206,7 +218,9 @@ func TestCommitDropsIneligibleAndCollocatedHolders(t *testing.T) {
 	shard := newTestShard(t)
 	shard.setFacts(1, fleet.Exiting)
 	shard.changeNodes(fleet.Node{Alias: 3, Region: 3, Subnet: 2})
-	shard.expectMutation(shard.newPut("key", &shardpb.NewContent{Record: shard.encodeRecord(1, 36)}), objecterror.ErrTooFewPieces)
+	shard.expectMutation(
+		shard.newPut("key", &shardpb.NewContent{Record: shard.encodeRecord(1, 36)}), objecterror.ErrTooFewPieces,
+	)
 	if slots := shard.createSegment(37).Slots; !slots[0].IsEmpty() || slots[1].IsEmpty() || !slots[2].IsEmpty() {
 		t.Fatalf("the first slots are %v, expected only the second to have a holder", slots[:3])
 	}
@@ -216,7 +230,9 @@ func TestFleetDeltaThatIsStaleOrLeavesAGapIsIgnored(t *testing.T) {
 	shard := newTestShard(t)
 	stale := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes}), 0, feature.Latest)
 	shard.setFacts(1, fleet.Exiting)
-	afterGap := newFleetDelta(placement.NewSelector(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}), 3, feature.Latest)
+	afterGap := newFleetDelta(
+		placement.NewSelector(fleet.View{Nodes: shard.nodes.WithChanges(9, nil)}), 3, feature.Latest,
+	)
 	for _, delta := range []*shardpb.Command{stale, afterGap} {
 		if result, err := Propose(t.Context(), shard, delta); err != nil || result.GetFleetEpoch() != 2 {
 			t.Fatalf("delta returned %v and %v, expected epoch 2", result, err)

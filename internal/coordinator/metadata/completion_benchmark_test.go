@@ -39,9 +39,16 @@ func BenchmarkHealthCheckOfLargestObject(b *testing.B) {
 	streamID, transaction := make([]byte, idSize), state.GetGroup(0).Begin()
 	apply := &applier{StateMachine: &StateMachine{nodes: new(fleet.Table).WithChanges(1, nodes)}, store: transaction}
 	for offset := uint64(0); offset < objectlimit.MaxObjectSize; offset += ids.MaxSegmentSize {
-		segment := &record.Segment{ID: ids.NewSegmentID(0, clustertime.Time(offset)), ShareSize: 4096, PlaintextSize: ids.MaxSegmentSize, PieceSize: 4096}
+		segment := &record.Segment{
+			ID:            ids.NewSegmentID(0, clustertime.Time(offset)),
+			ShareSize:     4096,
+			PlaintextSize: ids.MaxSegmentSize,
+			PieceSize:     4096,
+		}
 		for number := range segment.Slots {
-			segment.Slots[number].Alias = ids.NodeAlias(1 + number*(nodeCount/ids.TotalPieces) + rand.IntN(nodeCount/ids.TotalPieces))
+			segment.Slots[number].Alias = ids.NodeAlias(
+				1 + number*(nodeCount/ids.TotalPieces) + rand.IntN(nodeCount/ids.TotalPieces),
+			)
 		}
 		added := extent{segmentID: segment.ID, offset: offset, size: ids.MaxSegmentSize}
 		transaction.Set(makeExtentKey(streamID, added.getEndOffset()), added.encode())

@@ -34,10 +34,16 @@ type testShard struct {
 }
 
 func newTestShard(t testing.TB) *testShard {
-	shard := &testShard{Group: replicationtest.NewGroup(1, NewStateMachine(StateMachineConfig{})), t: t, nodes: &fleet.Table{}}
+	shard := &testShard{
+		Group: replicationtest.NewGroup(1, NewStateMachine(StateMachineConfig{})),
+		t:     t,
+		nodes: &fleet.Table{},
+	}
 	var nodes []fleet.Node
 	for alias := ids.NodeAlias(1); alias <= nodeCount; alias++ {
-		nodes = append(nodes, fleet.Node{Alias: alias, Region: fleet.RegionID(alias % regionCount), Subnet: fleet.SubnetID(alias)})
+		nodes = append(
+			nodes, fleet.Node{Alias: alias, Region: fleet.RegionID(alias % regionCount), Subnet: fleet.SubnetID(alias)},
+		)
 	}
 	shard.changeNodes(nodes...)
 	return shard
@@ -81,7 +87,9 @@ func (shard *testShard) newMutation(key string, mutation *shardpb.Mutation) *sha
 }
 
 func (shard *testShard) propose(mutation *shardpb.Mutation) (*shardpb.Result, error) {
-	return Propose(context.Background(), shard, &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
+	return Propose(
+		context.Background(), shard, &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}},
+	)
 }
 
 func (shard *testShard) expectMutation(mutation *shardpb.Mutation, expected error) *shardpb.Result {
@@ -93,7 +101,13 @@ func (shard *testShard) expectMutation(mutation *shardpb.Mutation, expected erro
 
 // encodeRecord returns a record whose slot N, for N below pieceCount, has alias N+1.
 func (shard *testShard) encodeRecord(size uint32, pieceCount int) []byte {
-	segment := record.Segment{ShareSize: 4096, PlaintextSize: size, PieceSize: 64, Bucket: testBucket, WrappedKey: make([]byte, 48)}
+	segment := record.Segment{
+		ShareSize:     4096,
+		PlaintextSize: size,
+		PieceSize:     64,
+		Bucket:        testBucket,
+		WrappedKey:    make([]byte, 48),
+	}
 	for number := range pieceCount {
 		segment.Slots[number].Alias = ids.NodeAlias(number + 1)
 	}
@@ -103,18 +117,36 @@ func (shard *testShard) encodeRecord(size uint32, pieceCount int) []byte {
 }
 
 func (shard *testShard) newPut(key string, content *shardpb.NewContent) *shardpb.Mutation {
-	return shard.newMutation(key, &shardpb.Mutation{Operation: &shardpb.Mutation_CommitObject{CommitObject: &shardpb.CommitObject{Content: content, Etag: "etag"}}})
+	return shard.newMutation(
+		key,
+		&shardpb.Mutation{
+			Operation: &shardpb.Mutation_CommitObject{
+				CommitObject: &shardpb.CommitObject{Content: content, Etag: "etag"},
+			},
+		},
+	)
 }
 
 func (shard *testShard) newDelete(key string) *shardpb.Mutation {
 	targets := []*shardpb.DeleteObjects_Target{{Key: key}}
-	return shard.newMutation(key, &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: &shardpb.DeleteObjects{Targets: targets}}})
+	return shard.newMutation(
+		key,
+		&shardpb.Mutation{
+			Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: &shardpb.DeleteObjects{Targets: targets}},
+		},
+	)
 }
 
 func (shard *testShard) newSegment(streamID []byte, offset uint64, size uint32) *shardpb.Mutation {
-	return shard.newMutation("", &shardpb.Mutation{Operation: &shardpb.Mutation_CommitSegment{CommitSegment: &shardpb.CommitSegment{
-		Record: shard.encodeRecord(size, 40), StreamId: streamID, Offset: offset, IdleTimeoutNanos: int64(idleTimeout),
-	}}})
+	return shard.newMutation(
+		"",
+		&shardpb.Mutation{Operation: &shardpb.Mutation_CommitSegment{CommitSegment: &shardpb.CommitSegment{
+			Record:           shard.encodeRecord(size, 40),
+			StreamId:         streamID,
+			Offset:           offset,
+			IdleTimeoutNanos: int64(idleTimeout),
+		}}},
+	)
 }
 
 // createStream commits segmentCount segments of size bytes, the last one first.
@@ -130,15 +162,31 @@ func (shard *testShard) createStream(segmentCount int, size uint32) (*shardpb.Ne
 }
 
 func (shard *testShard) createUpload(key string) []byte {
-	mutation := shard.newMutation(key, &shardpb.Mutation{Operation: &shardpb.Mutation_CreateUpload{CreateUpload: &shardpb.CreateUpload{IdleTimeoutNanos: int64(idleTimeout)}}})
+	mutation := shard.newMutation(
+		key,
+		&shardpb.Mutation{
+			Operation: &shardpb.Mutation_CreateUpload{
+				CreateUpload: &shardpb.CreateUpload{IdleTimeoutNanos: int64(idleTimeout)},
+			},
+		},
+	)
 	shard.expectMutation(mutation, nil)
 	return mutation.GetId()
 }
 
-func (shard *testShard) newPart(key string, uploadID []byte, number uint32, content *shardpb.NewContent) *shardpb.Mutation {
-	return shard.newMutation(key, &shardpb.Mutation{Operation: &shardpb.Mutation_CommitPart{CommitPart: &shardpb.CommitPart{
-		UploadId: uploadID, PartNumber: number, Content: content, Etag: "part", IdleTimeoutNanos: int64(idleTimeout),
-	}}})
+func (shard *testShard) newPart(
+	key string, uploadID []byte, number uint32, content *shardpb.NewContent,
+) *shardpb.Mutation {
+	return shard.newMutation(
+		key,
+		&shardpb.Mutation{Operation: &shardpb.Mutation_CommitPart{CommitPart: &shardpb.CommitPart{
+			UploadId:         uploadID,
+			PartNumber:       number,
+			Content:          content,
+			Etag:             "part",
+			IdleTimeoutNanos: int64(idleTimeout),
+		}}},
+	)
 }
 
 func (shard *testShard) newCompletion(key string, uploadID []byte, numbers ...uint32) *shardpb.Mutation {
@@ -146,7 +194,9 @@ func (shard *testShard) newCompletion(key string, uploadID []byte, numbers ...ui
 	for _, number := range numbers {
 		complete.Parts = append(complete.Parts, &metadatapb.CompletedPart{Number: number, Etag: "part"})
 	}
-	return shard.newMutation(key, &shardpb.Mutation{Operation: &shardpb.Mutation_CompleteUpload{CompleteUpload: complete}})
+	return shard.newMutation(
+		key, &shardpb.Mutation{Operation: &shardpb.Mutation_CompleteUpload{CompleteUpload: complete}},
+	)
 }
 
 // sweepAfter runs the timers that are due after duration, and those that they create.

@@ -37,8 +37,13 @@ func checkContentHealth(store kv.Reader, nodes *fleet.Table, content *shardpb.Co
 			}
 		}
 		if health < ids.MinimumCommitPieces {
-			return reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "segment %s has %d healthy pieces, expected at least %d",
-				view.GetID(), health, ids.MinimumCommitPieces)
+			return reject(
+				shardpb.Rejection_REJECTION_TOO_FEW_PIECES,
+				"segment %s has %d healthy pieces, expected at least %d",
+				view.GetID(),
+				health,
+				ids.MinimumCommitPieces,
+			)
 		}
 		return nil
 	})
@@ -77,7 +82,9 @@ func checkMutationHealth(store kv.Reader, nodes *fleet.Table, mutation *shardpb.
 	}
 	complete := mutation.GetCompleteUpload()
 	for _, part := range complete.GetParts() {
-		row, err := readRow[shardpb.PartRow](store, makePartKey(tablePendingPart, complete.GetUploadId(), part.GetNumber()))
+		row, err := readRow[shardpb.PartRow](
+			store, makePartKey(tablePendingPart, complete.GetUploadId(), part.GetNumber()),
+		)
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,13 @@ func TestStreamMustCoverItsContentExactlyOnce(t *testing.T) {
 	shard.expectMutation(shard.newSegment(content.GetStreamId(), 10, 10), nil)
 	shard.expectMutation(shard.newPut("key", content), nil)
 	shard.expectMutation(shard.newPut("key", content), objecterror.ErrInvalidStream)
-	_, err := Propose(t.Context(), shard, &shardpb.Command{Command: &shardpb.Command_AbortStream{AbortStream: &shardpb.AbortStream{StreamId: content.GetStreamId()}}})
+	_, err := Propose(
+		t.Context(),
+		shard,
+		&shardpb.Command{
+			Command: &shardpb.Command_AbortStream{AbortStream: &shardpb.AbortStream{StreamId: content.GetStreamId()}},
+		},
+	)
 	shard.expectError(err, nil)
 	shard.sweepAfter(2 * idleTimeout)
 	if count := shard.countRows(tableSegment); count != 3 {
@@ -67,7 +73,10 @@ func TestCompletionValidatesPartsAndHealth(t *testing.T) {
 	for index, size := range []uint32{objectlimit.MinPartSize, 1, 1} {
 		// Each part postpones the upload's expiry.
 		shard.sweepAfter(idleTimeout * 2 / 3)
-		shard.expectMutation(shard.newPart("key", uploadID, uint32(index+1), &shardpb.NewContent{Record: shard.encodeRecord(size, 35)}), nil)
+		shard.expectMutation(
+			shard.newPart("key", uploadID, uint32(index+1), &shardpb.NewContent{Record: shard.encodeRecord(size, 35)}),
+			nil,
+		)
 	}
 	shard.expectMutation(shard.newCompletion("other", uploadID, 1), objecterror.ErrUploadNotFound)
 	shard.expectMutation(shard.newCompletion("key", uploadID, 1, 4), objecterror.ErrInvalidPart)
@@ -91,7 +100,15 @@ func TestSealsAreOrderedByAttempt(t *testing.T) {
 	shard := newTestShard(t)
 	expectSeal := func(action shardpb.SetSeal_Action, attempt uint64, expected error) {
 		t.Helper()
-		_, err := Propose(t.Context(), shard, &shardpb.Command{Command: &shardpb.Command_SetSeal{SetSeal: &shardpb.SetSeal{BucketId: uint64(testBucket), Attempt: attempt, Action: action}}})
+		_, err := Propose(
+			t.Context(),
+			shard,
+			&shardpb.Command{
+				Command: &shardpb.Command_SetSeal{
+					SetSeal: &shardpb.SetSeal{BucketId: uint64(testBucket), Attempt: attempt, Action: action},
+				},
+			},
+		)
 		shard.expectError(err, expected)
 	}
 	shard.expectMutation(shard.newPut("key", nil), nil)
@@ -100,7 +117,9 @@ func TestSealsAreOrderedByAttempt(t *testing.T) {
 	expectSeal(shardpb.SetSeal_ACTION_SEAL, 1, objecterror.ErrStaleSealAttempt)
 	expectSeal(shardpb.SetSeal_ACTION_UNSEAL, 2, nil)
 	expectSeal(shardpb.SetSeal_ACTION_SEAL, 2, objecterror.ErrStaleSealAttempt)
-	shard.expectMutation(shard.newPart("key", shard.createUpload("key"), 1, &shardpb.NewContent{Record: shard.encodeRecord(1, 35)}), nil)
+	shard.expectMutation(
+		shard.newPart("key", shard.createUpload("key"), 1, &shardpb.NewContent{Record: shard.encodeRecord(1, 35)}), nil,
+	)
 	expectSeal(shardpb.SetSeal_ACTION_SEAL, 3, nil)
 	expectSeal(shardpb.SetSeal_ACTION_UNSEAL, 2, nil)
 	shard.Reload(NewStateMachine(StateMachineConfig{}))
@@ -133,7 +152,11 @@ func FuzzApply(f *testing.F) {
 	} {
 		f.Add(encodeMutation(f, mutation))
 	}
-	change, err := proto.Marshal(ChangeBatch{Segments: []SegmentChange{{Segment: segment.ID, MarkLost: []SlotRef{NewSlotRef(segment, 1)}}}}.toCommand())
+	change, err := proto.Marshal(
+		ChangeBatch{
+			Segments: []SegmentChange{{Segment: segment.ID, MarkLost: []SlotRef{NewSlotRef(segment, 1)}}},
+		}.toCommand(),
+	)
 	shard.expectError(err, nil)
 	f.Add(change)
 	f.Fuzz(func(t *testing.T, command []byte) {
@@ -165,7 +188,9 @@ func BenchmarkApply(b *testing.B) {
 			segment := shard.createSegment(45)
 			change := SegmentChange{Segment: segment.ID, Deadline: shard.GetTime()}
 			for number := ids.PieceNumber(45); number < ids.TotalPieces; number++ {
-				change.Replacements = append(change.Replacements, Replacement{NewSlotRef(segment, number), ids.NodeAlias(number) + 1})
+				change.Replacements = append(
+					change.Replacements, Replacement{NewSlotRef(segment, number), ids.NodeAlias(number) + 1},
+				)
 			}
 			_, err := ChangeSegments(b.Context(), shard, ChangeBatch{Segments: []SegmentChange{change}})
 			shard.expectError(err, nil)

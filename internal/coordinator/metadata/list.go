@@ -28,15 +28,19 @@ func ListObjects(store kv.Reader, query ListQuery) (*metadatapb.ListObjectsRespo
 	response := &metadatapb.ListObjectsResponse{}
 	start := append(makeNamePrefix(tableObject, query.Bucket, query.StartAfter), nameTerminator+1)
 	var err error
-	response.CommonPrefixes, response.IsTruncated, err = query.scanNames(store, start, func(key string, rowKey, value []byte) error {
-		row, err := decodeRow[shardpb.ObjectRow](rowKey, value)
-		if err == nil {
-			row.Object.Key = key
-			row.Object.Attributes = nil
-			response.Objects = append(response.Objects, row.GetObject())
-		}
-		return err
-	})
+	response.CommonPrefixes, response.IsTruncated, err = query.scanNames(
+		store,
+		start,
+		func(key string, rowKey, value []byte) error {
+			row, err := decodeRow[shardpb.ObjectRow](rowKey, value)
+			if err == nil {
+				row.Object.Key = key
+				row.Object.Attributes = nil
+				response.Objects = append(response.Objects, row.GetObject())
+			}
+			return err
+		},
+	)
 	return response, err
 }
 
@@ -49,21 +53,27 @@ func ListUploads(store kv.Reader, query ListQuery, startAfterUploadID []byte) (*
 		start = append(makeUploadKey(query.Bucket, query.StartAfter, startAfterUploadID), 0)
 	}
 	var err error
-	response.CommonPrefixes, response.IsTruncated, err = query.scanNames(store, start, func(key string, rowKey, value []byte) error {
-		row, err := decodeRow[shardpb.UploadRow](rowKey, value)
-		if err == nil {
-			row.Upload.Key = key
-			row.Upload.Attributes = nil
-			response.Uploads = append(response.Uploads, row.GetUpload())
-		}
-		return err
-	})
+	response.CommonPrefixes, response.IsTruncated, err = query.scanNames(
+		store,
+		start,
+		func(key string, rowKey, value []byte) error {
+			row, err := decodeRow[shardpb.UploadRow](rowKey, value)
+			if err == nil {
+				row.Upload.Key = key
+				row.Upload.Attributes = nil
+				response.Uploads = append(response.Uploads, row.GetUpload())
+			}
+			return err
+		},
+	)
 	return response, err
 }
 
 // scanNames visits the rows of start's table from start on. It seeks past the keys
 // under each common prefix, so its cost does not depend on their number.
-func (query ListQuery) scanNames(store kv.Reader, start []byte, visit func(key string, rowKey, value []byte) error) (commonPrefixes []string, isTruncated bool, err error) {
+func (query ListQuery) scanNames(
+	store kv.Reader, start []byte, visit func(key string, rowKey, value []byte) error,
+) (commonPrefixes []string, isTruncated bool, err error) {
 	if err := checkUnsealed(store, query.Bucket); err != nil {
 		return nil, false, err
 	}

@@ -53,7 +53,13 @@ func NewMaintainer(groups replication.Groups, source fleet.Source, logger *slog.
 	for index := range feeds {
 		feeds[index].proposing = semaphore.NewWeighted(1)
 	}
-	return &Maintainer{groups: groups, fleet: source, selectors: placement.NewCache(source), logger: logger, feeds: feeds}
+	return &Maintainer{
+		groups:    groups,
+		fleet:     source,
+		selectors: placement.NewCache(source),
+		logger:    logger,
+		feeds:     feeds,
+	}
 }
 
 // Run maintains the shards that this coordinator leads until ctx is canceled.
@@ -142,7 +148,11 @@ func proposeSweeps(ctx context.Context, group replication.Group) error {
 	})
 	for err == nil && hasMore {
 		var result *shardpb.Result
-		result, err = Propose(ctx, group, &shardpb.Command{Command: &shardpb.Command_Sweep{Sweep: &shardpb.Sweep{RowLimit: sweepRowLimit}}})
+		result, err = Propose(
+			ctx,
+			group,
+			&shardpb.Command{Command: &shardpb.Command_Sweep{Sweep: &shardpb.Sweep{RowLimit: sweepRowLimit}}},
+		)
 		hasMore = result.GetHasMore()
 	}
 	return err

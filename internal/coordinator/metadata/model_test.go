@@ -136,7 +136,8 @@ func (model *objectModel) checkObject(key string) {
 		start := uint64(index) * modelSegmentSize
 		for _, offset := range []uint64{start, start + modelSegmentSize - 1} {
 			if view, found, err := object.FindSegment(offset); err != nil || view.GetID() != id || found != start {
-				model.t.Fatalf("FindSegment(%d) returned %s at %d and %v, expected %s at %d", offset, view.GetID(), found, err, id, start)
+				model.t.Fatalf("FindSegment(%d) returned %s at %d and %v, expected %s at %d",
+					offset, view.GetID(), found, err, id, start)
 			}
 		}
 	}
@@ -144,7 +145,13 @@ func (model *objectModel) checkObject(key string) {
 
 func (model *objectModel) checkListing() {
 	pick := func(values ...string) string { return values[model.random.IntN(len(values))] }
-	query := ListQuery{Bucket: testBucket, Prefix: pick("", "a", "a/", "b/"), Delimiter: pick("", "/", "b/"), StartAfter: pick("", pick(modelKeys...)), Limit: 1 + model.random.IntN(5)}
+	query := ListQuery{
+		Bucket:     testBucket,
+		Prefix:     pick("", "a", "a/", "b/"),
+		Delimiter:  pick("", "/", "b/"),
+		StartAfter: pick("", pick(modelKeys...)),
+		Limit:      1 + model.random.IntN(5),
+	}
 	var expected []string
 	for _, key := range slices.Sorted(maps.Keys(model.objects)) {
 		rest, hasPrefix := strings.CutPrefix(key, query.Prefix)
@@ -162,8 +169,10 @@ func (model *objectModel) checkListing() {
 		actual = append(actual, object.GetKey())
 	}
 	slices.Sort(actual)
-	if !slices.Equal(actual, expected[:min(len(expected), query.Limit)]) || page.GetIsTruncated() != (len(expected) > query.Limit) {
-		model.t.Fatalf("query %#v returned %q (truncated: %t), expected the start of %q", query, actual, page.GetIsTruncated(), expected)
+	if !slices.Equal(actual, expected[:min(len(expected), query.Limit)]) ||
+		page.GetIsTruncated() != (len(expected) > query.Limit) {
+		model.t.Fatalf("query %#v returned %q (truncated: %t), expected the start of %q",
+			query, actual, page.GetIsTruncated(), expected)
 	}
 }
 
@@ -192,7 +201,11 @@ func (model *objectModel) runStep() {
 func TestDelayedAndReplayedWritesMatchTheModel(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			model := &objectModel{testShard: newTestShard(t), random: rand.New(rand.NewPCG(seed, 0)), objects: map[string][]ids.SegmentID{}}
+			model := &objectModel{
+				testShard: newTestShard(t),
+				random:    rand.New(rand.NewPCG(seed, 0)),
+				objects:   map[string][]ids.SegmentID{},
+			}
 			for range 300 {
 				model.runStep()
 			}

@@ -82,17 +82,26 @@ func (object Object) VisitSegments(visit func(record.View) error) error {
 func (object Object) ReadPart(number uint32) (*metadatapb.Part, error) {
 	info := object.Info
 	if number == 0 || number > max(1, info.GetPartCount()) {
-		return nil, fmt.Errorf("part %d of an object with %d parts: %w", number, info.GetPartCount(), objecterror.ErrPartNumberOutOfRange)
+		return nil, fmt.Errorf("part %d of an object with %d parts: %w",
+			number, info.GetPartCount(), objecterror.ErrPartNumberOutOfRange)
 	}
 	if info.GetPartCount() == 0 {
-		return &metadatapb.Part{Number: 1, Size: info.GetSize(), Etag: info.GetEtag(), Checksum: info.GetChecksum(), ModifiedUnixNanos: info.GetModifiedUnixNanos()}, nil
+		return &metadatapb.Part{
+			Number:            1,
+			Size:              info.GetSize(),
+			Etag:              info.GetEtag(),
+			Checksum:          info.GetChecksum(),
+			ModifiedUnixNanos: info.GetModifiedUnixNanos(),
+		}, nil
 	}
 	row, err := object.readPartRow(number)
 	return row.GetPart(), err
 }
 
 func (object Object) readPartRow(number uint32) (*shardpb.PartRow, error) {
-	row, err := readRow[shardpb.PartRow](object.store, makePartKey(tableCompletedPart, object.content.GetUploadId(), number))
+	row, err := readRow[shardpb.PartRow](
+		object.store, makePartKey(tableCompletedPart, object.content.GetUploadId(), number),
+	)
 	if err == nil && row == nil {
 		err = fmt.Errorf("upload %x has no row for completed part %d", object.content.GetUploadId(), number)
 	}
@@ -152,7 +161,9 @@ func (object Object) ListParts(startAfter uint32, limit int) (*metadatapb.ListPa
 
 // ListUploadParts returns an unfinished upload and up to limit of its parts with a
 // number above startAfter, or objecterror.ErrUploadNotFound.
-func ListUploadParts(store kv.Reader, bucket ids.BucketID, key string, uploadID []byte, startAfter uint32, limit int) (*metadatapb.ListPartsResponse, error) {
+func ListUploadParts(
+	store kv.Reader, bucket ids.BucketID, key string, uploadID []byte, startAfter uint32, limit int,
+) (*metadatapb.ListPartsResponse, error) {
 	if err := checkUnsealed(store, bucket); err != nil {
 		return nil, err
 	}
@@ -172,7 +183,9 @@ func ListUploadParts(store kv.Reader, bucket ids.BucketID, key string, uploadID 
 	return response, nil
 }
 
-func listParts(store kv.Reader, table table, uploadID []byte, startAfter uint32, limit int) (*metadatapb.ListPartsResponse, error) {
+func listParts(
+	store kv.Reader, table table, uploadID []byte, startAfter uint32, limit int,
+) (*metadatapb.ListPartsResponse, error) {
 	lower := append(makePartKey(table, uploadID, startAfter), 0)
 	rows, hasMore, err := readRange(store, lower, kv.PrefixEnd(makeIDKey(table, uploadID)), limit)
 	if err != nil {

@@ -103,13 +103,19 @@ func decodeExtent(key, value []byte) (extent, error) {
 		return extent{}, fmt.Errorf("extent row %x has invalid value %x", key, value)
 	}
 	size := binary.BigEndian.Uint32(value[idSize:])
-	return extent{segmentID: ids.SegmentID(value), offset: binary.BigEndian.Uint64(key[1+idSize:]) - uint64(size), size: size}, nil
+	return extent{
+		segmentID: ids.SegmentID(value),
+		offset:    binary.BigEndian.Uint64(key[1+idSize:]) - uint64(size),
+		size:      size,
+	}, nil
 }
 
 // findExtent returns the first extent of a stream that ends after offset, which
 // must be below the stream's end offset.
 func findExtent(store kv.Reader, streamID []byte, offset uint64) (extent, error) {
-	rows, _, err := readRange(store, makeExtentKey(streamID, offset+1), kv.PrefixEnd(makeIDKey(tableExtent, streamID)), 1)
+	rows, _, err := readRange(
+		store, makeExtentKey(streamID, offset+1), kv.PrefixEnd(makeIDKey(tableExtent, streamID)), 1,
+	)
 	if err != nil {
 		return extent{}, err
 	}
@@ -140,13 +146,17 @@ func visitContentSegments(store kv.Reader, content *shardpb.ContentRef, visit fu
 			return visitID(decoded.segmentID)
 		})
 	case len(content.GetUploadId()) > 0:
-		return kv.ScanPrefix(store, makeIDKey(tableCompletedPart, content.GetUploadId()), func(key, value []byte) error {
-			part, err := decodeRow[shardpb.PartRow](key, value)
-			if err != nil {
-				return err
-			}
-			return visitContentSegments(store, part.GetContent(), visit)
-		})
+		return kv.ScanPrefix(
+			store,
+			makeIDKey(tableCompletedPart, content.GetUploadId()),
+			func(key, value []byte) error {
+				part, err := decodeRow[shardpb.PartRow](key, value)
+				if err != nil {
+					return err
+				}
+				return visitContentSegments(store, part.GetContent(), visit)
+			},
+		)
 	}
 	return nil
 }

@@ -37,9 +37,11 @@ func VerifyReceipt(keys *order.Keyring, segment *record.Segment, node *fleet.Nod
 	versionDistance := int8(receipt.KeyVersion - node.KeyVersion)
 	switch {
 	case receipt.Piece.Number >= ids.TotalPieces || *receipt != expected:
-		return fmt.Errorf("receipt for piece %s differs from the record of segment %s or from node %s: %w", receipt.Piece, segment.ID, node.ID, ErrInvalidReceipt)
+		return fmt.Errorf("receipt for piece %s differs from the record of segment %s or from node %s: %w",
+			receipt.Piece, segment.ID, node.ID, ErrInvalidReceipt)
 	case versionDistance < -1 || versionDistance > 1:
-		return fmt.Errorf("receipt for piece %s has key version %d, expected %d: %w", receipt.Piece, receipt.KeyVersion, node.KeyVersion, ErrInvalidReceipt)
+		return fmt.Errorf("receipt for piece %s has key version %d, expected %d: %w",
+			receipt.Piece, receipt.KeyVersion, node.KeyVersion, ErrInvalidReceipt)
 	case !keys.VerifyReceipt(receipt):
 		return fmt.Errorf("receipt for piece %s has an incorrect MAC: %w", receipt.Piece, ErrInvalidReceipt)
 	}

@@ -27,7 +27,9 @@ func (shard *testShard) expectRowCount(table table, expected int) {
 
 func (shard *testShard) removeBucket(sealRetention time.Duration) {
 	removal := &shardpb.RemoveBucket{BucketId: uint64(testBucket), SealRetentionNanos: int64(sealRetention)}
-	_, err := Propose(shard.t.Context(), shard, &shardpb.Command{Command: &shardpb.Command_RemoveBucket{RemoveBucket: removal}})
+	_, err := Propose(
+		shard.t.Context(), shard, &shardpb.Command{Command: &shardpb.Command_RemoveBucket{RemoveBucket: removal}},
+	)
 	shard.expectError(err, nil)
 }
 
@@ -65,7 +67,9 @@ func TestRemovedBucketLeavesNoRow(t *testing.T) {
 	kept.BucketId++
 	shard.expectMutation(kept, nil)
 	for index := range 2 * inlineDeleteRows {
-		shard.expectMutation(shard.newPut(strconv.Itoa(index), &shardpb.NewContent{Record: shard.encodeRecord(100, 40)}), nil)
+		shard.expectMutation(
+			shard.newPut(strconv.Itoa(index), &shardpb.NewContent{Record: shard.encodeRecord(100, 40)}), nil,
+		)
 	}
 	stream, _ := shard.createStream(3, 100)
 	shard.expectMutation(shard.newPart("pending", shard.createUpload("pending"), 1, stream), nil)

@@ -43,7 +43,9 @@ func (apply *applier) setSeal(command *shardpb.SetSeal) error {
 		return apply.sealBucket(bucket, attempt, row)
 	case shardpb.SetSeal_ACTION_PURGE:
 		if !row.GetIsSealed() || attempt != row.GetAttempt() {
-			return reject(shardpb.Rejection_REJECTION_STALE_ATTEMPT, "bucket ID %d is not sealed by attempt %d", bucket, attempt)
+			return reject(
+				shardpb.Rejection_REJECTION_STALE_ATTEMPT, "bucket ID %d is not sealed by attempt %d", bucket, attempt,
+			)
 		}
 		return apply.startDeletion(timerDeleteUploads, encodeBucketID(uint64(bucket)))
 	case shardpb.SetSeal_ACTION_REMOVE:

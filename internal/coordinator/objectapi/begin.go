@@ -22,11 +22,18 @@ func (server *Server) newTicket(kind ticketKind, maxSize uint32, scope scope) (t
 	timeout := settings.UploadCommitTimeout.Get(server.getView().Settings)
 	timeout += time.Duration(3 * float64(timeout) * float64(min(maxSize, ids.MaxSegmentSize)) / ids.MaxSegmentSize)
 	now := scope.group.GetTime()
-	return ticket{Kind: kind, ID: ids.NewSegmentID(scope.shard, now), Deadline: now.Add(timeout), MaxSize: maxSize}, timeout
+	return ticket{
+		Kind:     kind,
+		ID:       ids.NewSegmentID(scope.shard, now),
+		Deadline: now.Add(timeout),
+		MaxSize:  maxSize,
+	}, timeout
 }
 
 // BeginMutation implements metadatapb.MetadataServer.
-func (server *Server) BeginMutation(ctx context.Context, request *metadatapb.BeginMutationRequest) (*metadatapb.BeginMutationResponse, error) {
+func (server *Server) BeginMutation(
+	ctx context.Context, request *metadatapb.BeginMutationRequest,
+) (*metadatapb.BeginMutationResponse, error) {
 	access := controlapi.AccessWrite
 	if request.GetChecksQuota() {
 		access = controlapi.AccessUpload
@@ -45,7 +52,9 @@ func (server *Server) BeginMutation(ctx context.Context, request *metadatapb.Beg
 
 // BeginSegment implements metadatapb.MetadataServer. No commit checks
 // the quota, so a segment that has been uploaded can always be committed.
-func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.BeginSegmentRequest) (*metadatapb.BeginSegmentResponse, error) {
+func (server *Server) BeginSegment(
+	ctx context.Context, request *metadatapb.BeginSegmentRequest,
+) (*metadatapb.BeginSegmentResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessUpload)
 	if err != nil {
 		return nil, err
@@ -55,7 +64,9 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 	if err != nil {
 		return nil, err
 	}
-	selector := server.selectors.getSelector(request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime())
+	selector := server.selectors.getSelector(
+		request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime(),
+	)
 	upload, err := selector.SelectForUpload(placement.SharedRandom)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
@@ -75,7 +86,9 @@ func (server *Server) BeginSegment(ctx context.Context, request *metadatapb.Begi
 
 // SelectMoreNodes implements metadatapb.MetadataServer. A false list of holders gains
 // nothing, because the commit applies the placement rules to the receipts.
-func (server *Server) SelectMoreNodes(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.SelectMoreNodesResponse, error) {
+func (server *Server) SelectMoreNodes(
+	ctx context.Context, request *metadatapb.SelectMoreNodesRequest,
+) (*metadatapb.SelectMoreNodesResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
@@ -98,7 +111,11 @@ func (server *Server) SelectMoreNodes(ctx context.Context, request *metadatapb.S
 	if err != nil {
 		return nil, err
 	}
-	selection := placement.Request{Count: len(numbers), Holders: convertAliases(holders), Excluded: convertAliases(excluded)}
+	selection := placement.Request{
+		Count:    len(numbers),
+		Holders:  convertAliases(holders),
+		Excluded: convertAliases(excluded),
+	}
 	nodes := server.selectors.wholeFleet.GetSelector().SelectNodes(selection, placement.SharedRandom)
 	return &metadatapb.SelectMoreNodesResponse{Orders: server.signPutOrders(template, numbers, nodes)}, nil
 }

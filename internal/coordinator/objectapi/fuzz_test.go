@@ -20,7 +20,9 @@ func FuzzCustomerRequest(f *testing.F) {
 	server.expectError(server.maintainer.SyncFleet(f.Context(), 0, 1), nil)
 	begun := server.beginSegment()
 	server.commitObject(newCommit(server.storePieces(begun, 0, 60)))
-	upload, err := server.CreateUpload(f.Context(), &metadatapb.CreateUploadRequest{BucketId: 1, Key: "key", Ticket: server.beginMutation()})
+	upload, err := server.CreateUpload(
+		f.Context(), &metadatapb.CreateUploadRequest{BucketId: 1, Key: "key", Ticket: server.beginMutation()},
+	)
 	server.expectError(err, nil)
 	methods := metadatapb.Metadata_ServiceDesc.Methods
 	for name, request := range map[string]proto.Message{

@@ -34,8 +34,11 @@ func TestKeyRotationDuringAnUploadKeepsReceiptsAndRenewsOrders(t *testing.T) {
 		node := f.nodes.GetNode(ids.NodeAlias(alias))
 		key := f.config.Keys.GetKey(node.ID, node.KeyVersion)
 		f.expectError(key.CheckOrder(&order.Order{
-			Action:         order.ActionGet,
-			Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(orders.GetPieceNumbers()[index])},
+			Action: order.ActionGet,
+			Piece: ids.PieceID{
+				Segment: ids.SegmentID(begun.GetSegmentId()),
+				Number:  ids.PieceNumber(orders.GetPieceNumbers()[index]),
+			},
 			SizeLimit:      orders.GetSizeLimit(),
 			Expiry:         clustertime.Time(orders.GetExpiry()),
 			KeyVersion:     node.KeyVersion,

@@ -40,15 +40,21 @@ type inspectionService struct {
 	objectCounters sync.Map
 }
 
-func (service *inspectionService) ResolveBucket(ctx context.Context, request *shardpb.ResolveBucketRequest) (*shardpb.ResolveBucketResponse, error) {
+func (service *inspectionService) ResolveBucket(
+	ctx context.Context, request *shardpb.ResolveBucketRequest,
+) (*shardpb.ResolveBucketResponse, error) {
 	config := &service.server.config
-	return readGroup(ctx, config.Groups.GetGroup(ids.ControlGroup), func(kv.Reader) (*shardpb.ResolveBucketResponse, error) {
-		bucket := config.Catalog.FindBucket(request.GetName())
-		if bucket == nil {
-			return nil, fmt.Errorf("bucket %q: %w", request.GetName(), controlerror.ErrBucketNotFound)
-		}
-		return &shardpb.ResolveBucketResponse{BucketId: bucket.GetId()}, nil
-	})
+	return readGroup(
+		ctx,
+		config.Groups.GetGroup(ids.ControlGroup),
+		func(kv.Reader) (*shardpb.ResolveBucketResponse, error) {
+			bucket := config.Catalog.FindBucket(request.GetName())
+			if bucket == nil {
+				return nil, fmt.Errorf("bucket %q: %w", request.GetName(), controlerror.ErrBucketNotFound)
+			}
+			return &shardpb.ResolveBucketResponse{BucketId: bucket.GetId()}, nil
+		},
+	)
 }
 
 func exportRecord(view record.View) *shardpb.SegmentRecord {
@@ -56,7 +62,9 @@ func exportRecord(view record.View) *shardpb.SegmentRecord {
 	return &shardpb.SegmentRecord{SegmentId: id[:], Record: view.EncodeWithoutKey()}
 }
 
-func (service *inspectionService) ScanSegments(ctx context.Context, request *shardpb.ScanSegmentsRequest) (*shardpb.ScanSegmentsResponse, error) {
+func (service *inspectionService) ScanSegments(
+	ctx context.Context, request *shardpb.ScanSegmentsRequest,
+) (*shardpb.ScanSegmentsResponse, error) {
 	group, err := service.server.getLedGroup(request.GetShard())
 	if err != nil {
 		return nil, err
@@ -103,31 +111,43 @@ func scanSegmentPage(
 	return nextCursor, err
 }
 
-func (service *inspectionService) GetObjectSegments(ctx context.Context, request *shardpb.GetObjectSegmentsRequest) (*shardpb.GetObjectSegmentsResponse, error) {
+func (service *inspectionService) GetObjectSegments(
+	ctx context.Context, request *shardpb.GetObjectSegmentsRequest,
+) (*shardpb.GetObjectSegmentsResponse, error) {
 	bucket := ids.BucketID(request.GetBucketId())
 	shard, err := locateKeys(bucket, []string{request.GetKey()}, service.server.config.Groups.GetShardCount())
 	if err != nil {
 		return nil, err
 	}
-	return readGroup(ctx, service.server.config.Groups.GetGroup(shard.Group()), func(store kv.Reader) (*shardpb.GetObjectSegmentsResponse, error) {
-		object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
-		if err != nil {
-			return nil, err
-		}
-		response := &shardpb.GetObjectSegmentsResponse{Version: object.Info.GetVersion(), Size: object.Info.GetSize(), NextOffset: request.GetOffset()}
-		for response.GetNextOffset() < response.GetSize() && len(response.GetSegments()) < maxPageSegments {
-			view, offset, err := object.FindSegment(response.GetNextOffset())
+	return readGroup(
+		ctx,
+		service.server.config.Groups.GetGroup(shard.Group()),
+		func(store kv.Reader) (*shardpb.GetObjectSegmentsResponse, error) {
+			object, err := readObjectVersion(store, bucket, request.GetKey(), request.GetVersion())
 			if err != nil {
 				return nil, err
 			}
-			response.Segments = append(response.Segments, exportRecord(view))
-			response.NextOffset = offset + uint64(view.GetPlaintextSize())
-		}
-		return response, nil
-	})
+			response := &shardpb.GetObjectSegmentsResponse{
+				Version:    object.Info.GetVersion(),
+				Size:       object.Info.GetSize(),
+				NextOffset: request.GetOffset(),
+			}
+			for response.GetNextOffset() < response.GetSize() && len(response.GetSegments()) < maxPageSegments {
+				view, offset, err := object.FindSegment(response.GetNextOffset())
+				if err != nil {
+					return nil, err
+				}
+				response.Segments = append(response.Segments, exportRecord(view))
+				response.NextOffset = offset + uint64(view.GetPlaintextSize())
+			}
+			return response, nil
+		},
+	)
 }
 
-func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request *shardpb.FindAtRiskObjectsRequest) (*shardpb.FindAtRiskObjectsResponse, error) {
+func (service *inspectionService) FindAtRiskObjects(
+	ctx context.Context, request *shardpb.FindAtRiskObjectsRequest,
+) (*shardpb.FindAtRiskObjectsResponse, error) {
 	group, err := service.server.getLedGroup(request.GetShard())
 	if err != nil {
 		return nil, err
@@ -152,17 +172,22 @@ func (service *inspectionService) FindAtRiskObjects(ctx context.Context, request
 	if err != nil || len(index) == 0 {
 		return response, err
 	}
-	response.NextCursor, err = metadata.ScanObjects(snapshot, request.GetCursor(), maxPageObjects, func(object metadata.Object) error {
-		atRisk, err := assessObject(object, assessor, index)
-		if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
-			catalog := service.server.config.Catalog
-			bucket := catalog.GetBucket(object.Bucket)
-			atRisk.Bucket = bucket.GetName()
-			atRisk.Account = catalog.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
-			response.Objects = append(response.Objects, atRisk)
-		}
-		return err
-	})
+	response.NextCursor, err = metadata.ScanObjects(
+		snapshot,
+		request.GetCursor(),
+		maxPageObjects,
+		func(object metadata.Object) error {
+			atRisk, err := assessObject(object, assessor, index)
+			if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
+				catalog := service.server.config.Catalog
+				bucket := catalog.GetBucket(object.Bucket)
+				atRisk.Bucket = bucket.GetName()
+				atRisk.Account = catalog.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
+				response.Objects = append(response.Objects, atRisk)
+			}
+			return err
+		},
+	)
 	return response, err
 }
 

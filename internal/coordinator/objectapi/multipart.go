@@ -18,7 +18,9 @@ import (
 )
 
 // CreateUpload implements metadatapb.MetadataServer.
-func (server *Server) CreateUpload(ctx context.Context, request *metadatapb.CreateUploadRequest) (*metadatapb.CreateUploadResponse, error) {
+func (server *Server) CreateUpload(
+	ctx context.Context, request *metadatapb.CreateUploadRequest,
+) (*metadatapb.CreateUploadResponse, error) {
 	scope, issued, err := server.authorizeMutation(ctx, request)
 	if err != nil {
 		return nil, err
@@ -39,7 +41,9 @@ func (server *Server) CreateUpload(ctx context.Context, request *metadatapb.Crea
 }
 
 // CommitPart implements metadatapb.MetadataServer.
-func (server *Server) CommitPart(ctx context.Context, request *metadatapb.CommitPartRequest) (*metadatapb.CommitPartResponse, error) {
+func (server *Server) CommitPart(
+	ctx context.Context, request *metadatapb.CommitPartRequest,
+) (*metadatapb.CommitPartResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
@@ -47,7 +51,11 @@ func (server *Server) CommitPart(ctx context.Context, request *metadatapb.Commit
 	if number := request.GetPartNumber(); number == 0 || number > objectlimit.MaxPartCount {
 		return nil, newArgumentError("part_number is %d, expected 1 to %d", number, objectlimit.MaxPartCount)
 	}
-	err = cmp.Or(validateUploadID(request.GetUploadId()), validateDigests("etag", request.GetEtag()), validateChecksum(request.GetChecksum()))
+	err = cmp.Or(
+		validateUploadID(request.GetUploadId()),
+		validateDigests("etag", request.GetEtag()),
+		validateChecksum(request.GetChecksum()),
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -76,10 +84,12 @@ func validateCompletedParts(parts []*metadatapb.CompletedPart) error {
 	}
 	for index, part := range parts {
 		if part.GetNumber() == 0 || max(len(part.GetEtag()), len(part.GetChecksumValue())) > objectlimit.MaxDigestSize {
-			return fmt.Errorf("part %d has an invalid number, ETag or checksum: %w", part.GetNumber(), objecterror.ErrInvalidPart)
+			return fmt.Errorf("part %d has an invalid number, ETag or checksum: %w",
+				part.GetNumber(), objecterror.ErrInvalidPart)
 		}
 		if index > 0 && part.GetNumber() <= parts[index-1].GetNumber() {
-			return fmt.Errorf("part %d follows part %d: %w", part.GetNumber(), parts[index-1].GetNumber(), objecterror.ErrInvalidPartOrder)
+			return fmt.Errorf("part %d follows part %d: %w",
+				part.GetNumber(), parts[index-1].GetNumber(), objecterror.ErrInvalidPartOrder)
 		}
 		if err := rejectUnknownFields(part); err != nil {
 			return err
@@ -102,7 +112,9 @@ func computeMultipartETag(parts []*metadatapb.CompletedPart) string {
 }
 
 // CompleteUpload implements metadatapb.MetadataServer.
-func (server *Server) CompleteUpload(ctx context.Context, request *metadatapb.CompleteUploadRequest) (*metadatapb.CompleteUploadResponse, error) {
+func (server *Server) CompleteUpload(
+	ctx context.Context, request *metadatapb.CompleteUploadRequest,
+) (*metadatapb.CompleteUploadResponse, error) {
 	scope, issued, err := server.authorizeMutation(ctx, request)
 	if err != nil {
 		return nil, err
@@ -129,7 +141,9 @@ func (server *Server) CompleteUpload(ctx context.Context, request *metadatapb.Co
 }
 
 // AbortUpload implements metadatapb.MetadataServer.
-func (server *Server) AbortUpload(ctx context.Context, request *metadatapb.AbortUploadRequest) (*metadatapb.AbortUploadResponse, error) {
+func (server *Server) AbortUpload(
+	ctx context.Context, request *metadatapb.AbortUploadRequest,
+) (*metadatapb.AbortUploadResponse, error) {
 	scope, issued, err := server.authorizeMutation(ctx, request)
 	if err != nil {
 		return nil, err
@@ -143,7 +157,9 @@ func (server *Server) AbortUpload(ctx context.Context, request *metadatapb.Abort
 }
 
 // ListParts implements metadatapb.MetadataServer.
-func (server *Server) ListParts(ctx context.Context, request *metadatapb.ListPartsRequest) (*metadatapb.ListPartsResponse, error) {
+func (server *Server) ListParts(
+	ctx context.Context, request *metadatapb.ListPartsRequest,
+) (*metadatapb.ListPartsResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessRead)
 	if err != nil {
 		return nil, err
@@ -167,7 +183,9 @@ func (server *Server) ListParts(ctx context.Context, request *metadatapb.ListPar
 }
 
 // ListUploads implements metadatapb.MetadataServer.
-func (server *Server) ListUploads(ctx context.Context, request *metadatapb.ListUploadsRequest) (*metadatapb.ListUploadsResponse, error) {
+func (server *Server) ListUploads(
+	ctx context.Context, request *metadatapb.ListUploadsRequest,
+) (*metadatapb.ListUploadsResponse, error) {
 	scope, query, err := server.authorizeList(ctx, request)
 	if err != nil {
 		return nil, err

@@ -15,19 +15,23 @@ import (
 )
 
 // ResolveNodes implements metadatapb.MetadataServer.
-func (server *Server) ResolveNodes(ctx context.Context, request *metadatapb.ResolveNodesRequest) (*metadatapb.ResolveNodesResponse, error) {
+func (server *Server) ResolveNodes(
+	ctx context.Context, request *metadatapb.ResolveNodesRequest,
+) (*metadatapb.ResolveNodesResponse, error) {
 	if _, err := server.config.Authorizer.Authenticate(ctx); err != nil {
 		return nil, err
 	}
 	if count := len(request.GetAliases()); count > objectlimit.MaxResolveAliases {
-		return nil, newArgumentError("request has %d aliases, expected at most %d", count, objectlimit.MaxResolveAliases)
+		return nil, newArgumentError("request has %d aliases, expected at most %d",
+			count, objectlimit.MaxResolveAliases)
 	}
 	nodes := server.getView().Nodes
 	response := &metadatapb.ResolveNodesResponse{}
 	for _, alias := range request.GetAliases() {
 		node := nodes.GetNode(ids.NodeAlias(alias))
 		if node == nil {
-			return nil, fmt.Errorf("node alias %d is unknown at fleet epoch %d: %w", alias, nodes.GetEpoch(), rpcerror.ErrUnavailable)
+			return nil, fmt.Errorf("node alias %d is unknown at fleet epoch %d: %w",
+				alias, nodes.GetEpoch(), rpcerror.ErrUnavailable)
 		}
 		response.Nodes = append(response.Nodes, newNodeAddress(node))
 	}
@@ -35,7 +39,12 @@ func (server *Server) ResolveNodes(ctx context.Context, request *metadatapb.Reso
 }
 
 func newNodeAddress(node *fleet.Node) *metadatapb.NodeAddress {
-	return &metadatapb.NodeAddress{Alias: uint32(node.Alias), NodeId: node.ID[:], Address: node.Address, AddressVersion: node.AddressVersion}
+	return &metadatapb.NodeAddress{
+		Alias:          uint32(node.Alias),
+		NodeId:         node.ID[:],
+		Address:        node.Address,
+		AddressVersion: node.AddressVersion,
+	}
 }
 
 const (
@@ -58,7 +67,9 @@ func newReportLimiter() *reportLimiter {
 
 // ReportPieces implements metadatapb.MetadataServer. It ignores a piece whose slot
 // does not name the reported node.
-func (server *Server) ReportPieces(ctx context.Context, request *metadatapb.ReportPiecesRequest) (*metadatapb.ReportPiecesResponse, error) {
+func (server *Server) ReportPieces(
+	ctx context.Context, request *metadatapb.ReportPiecesRequest,
+) (*metadatapb.ReportPiecesResponse, error) {
 	scope, id, err := server.authorizeSegment(ctx, request)
 	if err != nil {
 		return nil, err
@@ -66,13 +77,15 @@ func (server *Server) ReportPieces(ctx context.Context, request *metadatapb.Repo
 	numbers := request.GetPieceNumbers()
 	aliases := request.GetAliases()
 	if len(numbers) != len(aliases) {
-		return nil, newArgumentError("report has %d piece numbers and %d aliases, expected equal counts", len(numbers), len(aliases))
+		return nil, newArgumentError("report has %d piece numbers and %d aliases, expected equal counts",
+			len(numbers), len(aliases))
 	}
 	if err := validatePieceNumbers(numbers); err != nil {
 		return nil, err
 	}
 	if !server.reportLimits[scope.account%reportLimiterCount].AllowN(time.Now(), len(numbers)) {
-		return nil, fmt.Errorf("an account may report %d pieces a second: %w", reportedPiecesPerSecond, rpcerror.ErrResourceExhausted)
+		return nil, fmt.Errorf("an account may report %d pieces a second: %w",
+			reportedPiecesPerSecond, rpcerror.ErrResourceExhausted)
 	}
 	view, err := readBucketSegment(ctx, scope, id)
 	if err != nil {

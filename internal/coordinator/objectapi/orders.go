@@ -73,7 +73,8 @@ func (server *Server) getControlTime() clustertime.Time {
 func (server *Server) newPutTemplate(issued ticket, scope scope) (order.Order, error) {
 	layout, err := segment.NewLayout(int(issued.MaxSize))
 	if err != nil {
-		return order.Order{}, newArgumentError("max_size is %d, expected at most %d", issued.MaxSize, ids.MaxSegmentSize)
+		return order.Order{}, newArgumentError("max_size is %d, expected at most %d",
+			issued.MaxSize, ids.MaxSegmentSize)
 	}
 	return order.Order{
 		Action:         order.ActionPut,
@@ -88,7 +89,8 @@ func (server *Server) newPutTemplate(issued ticket, scope scope) (order.Order, e
 func (server *Server) describeSegment(ctx context.Context, view record.View) (*metadatapb.Segment, error) {
 	id, root, wrappedKey := view.GetID(), view.GetRoot(), view.GetWrappedKey()
 	if len(wrappedKey) != segment.WrappedKeySize {
-		return nil, fmt.Errorf("segment %s has a wrapped key of %d bytes, expected %d", id, len(wrappedKey), segment.WrappedKeySize)
+		return nil, fmt.Errorf("segment %s has a wrapped key of %d bytes, expected %d",
+			id, len(wrappedKey), segment.WrappedKeySize)
 	}
 	key, err := server.keyWrapper.Unwrap(id, segment.WrappedKey(wrappedKey))
 	if err != nil {

@@ -18,7 +18,8 @@ import (
 // readObjectVersion reads an object that must have version, unless that is empty.
 func readObjectVersion(store kv.Reader, bucket ids.BucketID, key string, version []byte) (metadata.Object, error) {
 	object, err := metadata.ReadObject(store, bucket, key)
-	isChanged := errors.Is(err, objecterror.ErrObjectNotFound) || err == nil && !bytes.Equal(version, object.Info.GetVersion())
+	isChanged := errors.Is(err, objecterror.ErrObjectNotFound) ||
+		err == nil && !bytes.Equal(version, object.Info.GetVersion())
 	if len(version) > 0 && isChanged {
 		return metadata.Object{}, fmt.Errorf("key %q: %w", key, objecterror.ErrObjectChanged)
 	}
@@ -35,7 +36,9 @@ func resolveOffset(offset int64, size uint64) uint64 {
 }
 
 // GetObject implements metadatapb.MetadataServer.
-func (server *Server) GetObject(ctx context.Context, request *metadatapb.GetObjectRequest) (*metadatapb.GetObjectResponse, error) {
+func (server *Server) GetObject(
+	ctx context.Context, request *metadatapb.GetObjectRequest,
+) (*metadatapb.GetObjectResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessRead)
 	if err != nil {
 		return nil, err
@@ -73,7 +76,9 @@ func (server *Server) readObject(
 }
 
 // HeadObject implements metadatapb.MetadataServer.
-func (server *Server) HeadObject(ctx context.Context, request *metadatapb.HeadObjectRequest) (*metadatapb.HeadObjectResponse, error) {
+func (server *Server) HeadObject(
+	ctx context.Context, request *metadatapb.HeadObjectRequest,
+) (*metadatapb.HeadObjectResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessRead)
 	if err != nil {
 		return nil, err
@@ -115,7 +120,9 @@ func readBucketSegment(ctx context.Context, scope scope, id ids.SegmentID) (reco
 }
 
 // GetSegment implements metadatapb.MetadataServer.
-func (server *Server) GetSegment(ctx context.Context, request *metadatapb.GetSegmentRequest) (*metadatapb.GetSegmentResponse, error) {
+func (server *Server) GetSegment(
+	ctx context.Context, request *metadatapb.GetSegmentRequest,
+) (*metadatapb.GetSegmentResponse, error) {
 	scope, id, err := server.authorizeSegment(ctx, request)
 	if err != nil {
 		return nil, err
@@ -138,7 +145,9 @@ func (server *Server) authorizeList(ctx context.Context, request listRequest) (s
 }
 
 // ListObjects implements metadatapb.MetadataServer.
-func (server *Server) ListObjects(ctx context.Context, request *metadatapb.ListObjectsRequest) (*metadatapb.ListObjectsResponse, error) {
+func (server *Server) ListObjects(
+	ctx context.Context, request *metadatapb.ListObjectsRequest,
+) (*metadatapb.ListObjectsResponse, error) {
 	scope, query, err := server.authorizeList(ctx, request)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,9 @@ type ringService struct {
 	server *Server
 }
 
-func (service *ringService) ListRingNodes(_ context.Context, request *metadatapb.ListRingNodesRequest) (*metadatapb.ListRingNodesResponse, error) {
+func (service *ringService) ListRingNodes(
+	_ context.Context, request *metadatapb.ListRingNodesRequest,
+) (*metadatapb.ListRingNodesResponse, error) {
 	nodes := service.server.selectors.listRing(request.GetSubsetSeed(), service.server.getControlTime())
 	response := &metadatapb.ListRingNodesResponse{}
 	for _, node := range nodes[:min(len(nodes), int(min(request.GetCount(), maxRingNodes)))] {

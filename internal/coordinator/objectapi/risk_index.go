@@ -71,7 +71,9 @@ func getRiskIndexKey(request *shardpb.FindAtRiskObjectsRequest) string {
 
 // getIndex calls build for the first page of a report, and for a later one if the
 // index has expired or was built by another coordinator.
-func (cache *riskIndexCache) getIndex(request *shardpb.FindAtRiskObjectsRequest, build func() (riskIndex, error)) (riskIndex, error) {
+func (cache *riskIndexCache) getIndex(
+	request *shardpb.FindAtRiskObjectsRequest, build func() (riskIndex, error),
+) (riskIndex, error) {
 	key := getRiskIndexKey(request)
 	if value, found := cache.indexes.Load(key); found && len(request.GetCursor()) > 0 {
 		cached := value.(*cachedRiskIndex)

@@ -31,7 +31,9 @@ func TestAtRiskPagesListEachInjuredObjectOnce(t *testing.T) {
 		actual, listedCount := map[string]uint32{}, 0
 		var cursor []byte
 		for _, service := range services {
-			page, err := service.FindAtRiskObjects(t.Context(), &shardpb.FindAtRiskObjectsRequest{HealthThreshold: threshold, Cursor: cursor})
+			page, err := service.FindAtRiskObjects(
+				t.Context(), &shardpb.FindAtRiskObjectsRequest{HealthThreshold: threshold, Cursor: cursor},
+			)
 			f.expectError(err, nil)
 			for _, object := range page.GetObjects() {
 				actual[object.GetKey()] = object.GetMinHealth()
@@ -40,7 +42,10 @@ func TestAtRiskPagesListEachInjuredObjectOnce(t *testing.T) {
 			cursor = page.GetNextCursor()
 		}
 		if len(cursor) > 0 || listedCount != len(expected) || !maps.Equal(actual, expected) {
-			t.Fatalf("two pages listed %d objects and ended at cursor %x, expected the %d injured ones with their health", listedCount, cursor, len(expected))
+			t.Fatalf(
+				"two pages listed %d objects and ended at cursor %x, expected the %d injured ones with their health",
+				listedCount, cursor, len(expected),
+			)
 		}
 	}
 }

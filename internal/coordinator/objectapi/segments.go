@@ -30,9 +30,12 @@ type verifiedSegment struct {
 
 func validateReceipts(receipts *metadatapb.Receipts) error {
 	count := len(receipts.GetPieceNumbers())
-	if len(receipts.GetAliases()) != count || len(receipts.GetKeyVersions()) != count || len(receipts.GetMacs()) != count*order.MACSize {
-		return newArgumentError("receipts have %d piece numbers, %d aliases, %d key versions and %d MAC bytes, expected equal counts",
-			count, len(receipts.GetAliases()), len(receipts.GetKeyVersions()), len(receipts.GetMacs()))
+	if len(receipts.GetAliases()) != count || len(receipts.GetKeyVersions()) != count ||
+		len(receipts.GetMacs()) != count*order.MACSize {
+		return newArgumentError(
+			"receipts have %d piece numbers, %d aliases, %d key versions and %d MAC bytes, expected equal counts",
+			count, len(receipts.GetAliases()), len(receipts.GetKeyVersions()), len(receipts.GetMacs()),
+		)
 	}
 	return validatePieceNumbers(receipts.GetPieceNumbers())
 }
@@ -61,7 +64,9 @@ func newSegmentRecord(uploaded *metadatapb.UploadedSegment, issued ticket, scope
 // verifySegment verifies the ticket and the receipts, and returns once the shard
 // knows their nodes. It skips an invalid receipt instead of failing: customers cannot
 // check receipts, so one faulty node would otherwise fail their uploads.
-func (server *Server) verifySegment(ctx context.Context, uploaded *metadatapb.UploadedSegment, scope scope) (verified verifiedSegment, err error) {
+func (server *Server) verifySegment(
+	ctx context.Context, uploaded *metadatapb.UploadedSegment, scope scope,
+) (verified verifiedSegment, err error) {
 	if verified.ticket, err = server.tickets.verifyTicket(uploaded.GetTicket(), segmentTicket, scope); err != nil {
 		return verified, err
 	}
@@ -126,29 +131,40 @@ func (server *Server) fillSlots(verified *verifiedSegment, receipts *metadatapb.
 }
 
 // encodeNewSegment is verifySegment for a commit, which needs enough valid receipts.
-func (server *Server) encodeNewSegment(ctx context.Context, uploaded *metadatapb.UploadedSegment, scope scope) (ticket, []byte, error) {
+func (server *Server) encodeNewSegment(
+	ctx context.Context, uploaded *metadatapb.UploadedSegment, scope scope,
+) (ticket, []byte, error) {
 	verified, err := server.verifySegment(ctx, uploaded, scope)
 	switch {
 	case err != nil:
 		return ticket{}, nil, err
 	case verified.validCount+verified.unknownCount < ids.MinimumCommitPieces:
-		return ticket{}, nil, fmt.Errorf("%d of %d receipts are valid, expected at least %d: %w",
-			verified.validCount, len(uploaded.GetReceipts().GetPieceNumbers()), ids.MinimumCommitPieces, objecterror.ErrTooFewPieces)
+		return ticket{}, nil, fmt.Errorf(
+			"%d of %d receipts are valid, expected at least %d: %w",
+			verified.validCount,
+			len(uploaded.GetReceipts().GetPieceNumbers()),
+			ids.MinimumCommitPieces,
+			objecterror.ErrTooFewPieces,
+		)
 	case verified.validCount < ids.MinimumCommitPieces:
 		// A previous leader with a newer fleet view may have selected those nodes.
-		return ticket{}, nil, fmt.Errorf("%d receipts name nodes that this coordinator does not know: %w", verified.unknownCount, rpcerror.ErrUnavailable)
+		return ticket{}, nil, fmt.Errorf("%d receipts name nodes that this coordinator does not know: %w",
+			verified.unknownCount, rpcerror.ErrUnavailable)
 	}
 	encoded, err := verified.record.Encode()
 	return verified.ticket, encoded, err
 }
 
 // verifyContent verifies the content of an object or a part of at most maxSize bytes.
-func (server *Server) verifyContent(ctx context.Context, content *metadatapb.Content, maxSize uint64, scope scope) (issued ticket, verified *shardpb.NewContent, err error) {
+func (server *Server) verifyContent(
+	ctx context.Context, content *metadatapb.Content, maxSize uint64, scope scope,
+) (issued ticket, verified *shardpb.NewContent, err error) {
 	verified = &shardpb.NewContent{StreamSize: content.GetSize()}
 	hasStream := len(content.GetStreamId()) > 0
 	switch {
 	case content.GetSize() > maxSize:
-		return ticket{}, nil, fmt.Errorf("content has %d bytes, expected at most %d: %w", content.GetSize(), maxSize, objecterror.ErrObjectTooLarge)
+		return ticket{}, nil, fmt.Errorf("content has %d bytes, expected at most %d: %w",
+			content.GetSize(), maxSize, objecterror.ErrObjectTooLarge)
 	case content.GetSegment() != nil && hasStream:
 		return ticket{}, nil, newArgumentError("content has both a segment and a stream_id")
 	case content.GetSegment() != nil:
@@ -159,14 +175,17 @@ func (server *Server) verifyContent(ctx context.Context, content *metadatapb.Con
 			return ticket{}, nil, err
 		}
 	case content.GetSize() > 0:
-		return ticket{}, nil, newArgumentError("content of %d bytes has neither a segment nor a stream_id", content.GetSize())
+		return ticket{}, nil, newArgumentError("content of %d bytes has neither a segment nor a stream_id",
+			content.GetSize())
 	}
 	issued, err = server.tickets.verifyTicket(content.GetTicket(), mutationTicket, scope)
 	return issued, verified, err
 }
 
 // CommitSegment implements metadatapb.MetadataServer.
-func (server *Server) CommitSegment(ctx context.Context, request *metadatapb.CommitSegmentRequest) (*metadatapb.CommitSegmentResponse, error) {
+func (server *Server) CommitSegment(
+	ctx context.Context, request *metadatapb.CommitSegmentRequest,
+) (*metadatapb.CommitSegmentResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
@@ -179,12 +198,17 @@ func (server *Server) CommitSegment(ctx context.Context, request *metadatapb.Com
 	if err != nil {
 		return nil, err
 	}
-	result, err := proposeMutation(ctx, scope, issued, &shardpb.Mutation{Operation: &shardpb.Mutation_CommitSegment{CommitSegment: &shardpb.CommitSegment{
-		Record:           encoded,
-		StreamId:         streamID,
-		Offset:           request.GetOffset(),
-		IdleTimeoutNanos: int64(settings.UploadStreamTimeout.Get(server.getView().Settings)),
-	}}})
+	result, err := proposeMutation(
+		ctx,
+		scope,
+		issued,
+		&shardpb.Mutation{Operation: &shardpb.Mutation_CommitSegment{CommitSegment: &shardpb.CommitSegment{
+			Record:           encoded,
+			StreamId:         streamID,
+			Offset:           request.GetOffset(),
+			IdleTimeoutNanos: int64(settings.UploadStreamTimeout.Get(server.getView().Settings)),
+		}}},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +216,9 @@ func (server *Server) CommitSegment(ctx context.Context, request *metadatapb.Com
 }
 
 // AbortStream implements metadatapb.MetadataServer.
-func (server *Server) AbortStream(ctx context.Context, request *metadatapb.AbortStreamRequest) (*metadatapb.AbortStreamResponse, error) {
+func (server *Server) AbortStream(
+	ctx context.Context, request *metadatapb.AbortStreamRequest,
+) (*metadatapb.AbortStreamResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
@@ -201,13 +227,19 @@ func (server *Server) AbortStream(ctx context.Context, request *metadatapb.Abort
 	if err != nil {
 		return nil, err
 	}
-	_, err = metadata.Propose(ctx, scope.group, &shardpb.Command{Command: &shardpb.Command_AbortStream{AbortStream: &shardpb.AbortStream{StreamId: streamID}}})
+	_, err = metadata.Propose(
+		ctx,
+		scope.group,
+		&shardpb.Command{Command: &shardpb.Command_AbortStream{AbortStream: &shardpb.AbortStream{StreamId: streamID}}},
+	)
 	return &metadatapb.AbortStreamResponse{}, err
 }
 
 // AddReceipts implements metadatapb.MetadataServer. It fills only slots that never
 // had a holder, so a replayed receipt cannot return a lost or replaced piece.
-func (server *Server) AddReceipts(ctx context.Context, request *metadatapb.AddReceiptsRequest) (*metadatapb.AddReceiptsResponse, error) {
+func (server *Server) AddReceipts(
+	ctx context.Context, request *metadatapb.AddReceiptsRequest,
+) (*metadatapb.AddReceiptsResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
@@ -218,7 +250,11 @@ func (server *Server) AddReceipts(ctx context.Context, request *metadatapb.AddRe
 	}
 	late := verified.record
 	// Root and size never change, so they need no second check when the entry is applied.
-	committed, err := readGroup(ctx, scope.group, func(store kv.Reader) (record.View, error) { return metadata.ReadSegmentView(store, late.ID) })
+	committed, err := readGroup(
+		ctx,
+		scope.group,
+		func(store kv.Reader) (record.View, error) { return metadata.ReadSegmentView(store, late.ID) },
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -228,13 +264,18 @@ func (server *Server) AddReceipts(ctx context.Context, request *metadatapb.AddRe
 	change := metadata.SegmentChange{Segment: late.ID, Deadline: verified.ticket.Deadline}
 	for number, slot := range late.Slots {
 		if !slot.IsEmpty() {
-			change.Replacements = append(change.Replacements, metadata.Replacement{SlotRef: metadata.SlotRef{Number: ids.PieceNumber(number)}, NewHolder: slot.Alias})
+			change.Replacements = append(
+				change.Replacements,
+				metadata.Replacement{SlotRef: metadata.SlotRef{Number: ids.PieceNumber(number)}, NewHolder: slot.Alias},
+			)
 		}
 	}
 	if len(change.Replacements) == 0 {
 		return &metadatapb.AddReceiptsResponse{}, nil
 	}
-	outcomes, err := metadata.ChangeSegments(ctx, scope.group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{change}})
+	outcomes, err := metadata.ChangeSegments(
+		ctx, scope.group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{change}},
+	)
 	if err != nil {
 		return nil, err
 	}

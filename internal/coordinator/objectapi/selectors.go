@@ -68,7 +68,9 @@ func (cache *selectorCache) getSelector(connectionLimit, seed uint32, now cluste
 
 // listRing returns the selectable nodes. Every subset with seed is a prefix of them.
 func (cache *selectorCache) listRing(seed uint32, now clustertime.Time) []*fleet.Node {
-	return cache.wholeFleet.GetSelector().ListRing(uint64(seed%subsetSeedCount), float64(getSubsetStep(now))/subsetStepCount)
+	return cache.wholeFleet.GetSelector().ListRing(
+		uint64(seed%subsetSeedCount), float64(getSubsetStep(now))/subsetStepCount,
+	)
 }
 
 func getSubsetStep(now clustertime.Time) int64 {

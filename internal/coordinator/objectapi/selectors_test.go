@@ -18,7 +18,11 @@ func TestUploadsSelectFromAPrefixOfTheRing(t *testing.T) {
 	const seed, now = 12345, clustertime.Time(100 * subsetStepDuration)
 	nodes := make([]fleet.Node, 5000)
 	for index := range nodes {
-		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Region: fleet.RegionID(index % 7), Subnet: fleet.SubnetID(index)}
+		nodes[index] = fleet.Node{
+			Alias:  ids.NodeAlias(index + 1),
+			Region: fleet.RegionID(index % 7),
+			Subnet: fleet.SubnetID(index),
+		}
 	}
 	cache := newSelectorCache(constantFleet{fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes)}})
 	ring := cache.listRing(seed, now)

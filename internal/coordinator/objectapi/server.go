@@ -123,7 +123,9 @@ func (server *Server) getLedGroup(shard uint32) (replication.Group, error) {
 
 // authorizeShard checks leadership first, so that a misrouted attempt does not
 // count toward the account's rate limit.
-func (server *Server) authorizeShard(ctx context.Context, bucketID uint64, shard uint32, access controlapi.Access) (scope, error) {
+func (server *Server) authorizeShard(
+	ctx context.Context, bucketID uint64, shard uint32, access controlapi.Access,
+) (scope, error) {
 	group, err := server.getLedGroup(shard)
 	if err != nil {
 		return scope{}, err
@@ -142,7 +144,9 @@ func (server *Server) authorizeKey(ctx context.Context, request keyRequest, acce
 	return server.authorizeKeys(ctx, request.GetBucketId(), []string{request.GetKey()}, access)
 }
 
-func (server *Server) authorizeKeys(ctx context.Context, bucketID uint64, keys []string, access controlapi.Access) (scope, error) {
+func (server *Server) authorizeKeys(
+	ctx context.Context, bucketID uint64, keys []string, access controlapi.Access,
+) (scope, error) {
 	shard, err := locateKeys(ids.BucketID(bucketID), keys, server.config.Groups.GetShardCount())
 	if err != nil {
 		return scope{}, err
@@ -153,7 +157,9 @@ func (server *Server) authorizeKeys(ctx context.Context, bucketID uint64, keys [
 }
 
 // readGroup returns the result of read on a linearizable view of group.
-func readGroup[Result any](ctx context.Context, group replication.Group, read func(kv.Reader) (Result, error)) (result Result, err error) {
+func readGroup[Result any](
+	ctx context.Context, group replication.Group, read func(kv.Reader) (Result, error),
+) (result Result, err error) {
 	err = group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
 		result, err = read(store)
 		return err

@@ -43,15 +43,30 @@ type fixture struct {
 func newFixture(t testing.TB, nodeCount int) *fixture {
 	nodes := make([]fleet.Node, nodeCount)
 	for index := range nodes {
-		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), ID: ids.NodeID{byte(index), byte(index >> 8)}, Region: fleet.RegionID(index % 7), Subnet: fleet.SubnetID(index), ChangedAt: 1}
+		nodes[index] = fleet.Node{
+			Alias:     ids.NodeAlias(index + 1),
+			ID:        ids.NodeID{byte(index), byte(index >> 8)},
+			Region:    fleet.RegionID(index % 7),
+			Subnet:    fleet.SubnetID(index),
+			ChangedAt: 1,
+		}
 	}
 	f := &fixture{t: t, nodes: new(fleet.Table).WithChanges(1, nodes), account: 1}
 	f.groups = replicationtest.NewGroups(1, func(ids.GroupID) replication.StateMachine {
 		return metadata.NewStateMachine(metadata.StateMachineConfig{})
 	})
-	f.Server = NewServer(Config{Groups: f.groups, Fleet: f, Authorizer: f, Logger: slog.Default(), ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) {
-		f.suspects = append(f.suspects, alias)
-	}, Keys: order.NewKeyring(order.RootKey{1})})
+	f.Server = NewServer(
+		Config{
+			Groups:     f.groups,
+			Fleet:      f,
+			Authorizer: f,
+			Logger:     slog.Default(),
+			ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) {
+				f.suspects = append(f.suspects, alias)
+			},
+			Keys: order.NewKeyring(order.RootKey{1}),
+		},
+	)
 	return f
 }
 
@@ -86,14 +101,21 @@ func (f *fixture) storePieces(begun *metadatapb.BeginSegmentResponse, first, end
 	layout, err := segment.NewLayout(1000)
 	f.expectError(err, nil)
 	root, orders := ids.Hash{9}, begun.GetOrders()
-	receipts := &metadatapb.Receipts{PieceNumbers: orders.GetPieceNumbers()[first:end], Aliases: orders.GetAliases()[first:end], KeyVersions: orders.GetKeyVersions()[first:end]}
+	receipts := &metadatapb.Receipts{
+		PieceNumbers: orders.GetPieceNumbers()[first:end],
+		Aliases:      orders.GetAliases()[first:end],
+		KeyVersions:  orders.GetKeyVersions()[first:end],
+	}
 	for index, alias := range receipts.GetAliases() {
 		receipt := order.Receipt{
-			Node:           f.nodes.GetNode(ids.NodeAlias(alias)).ID,
-			Root:           root,
-			Length:         uint32(layout.PieceLength),
-			ShareSize:      segment.ShareSize,
-			Piece:          ids.PieceID{Segment: ids.SegmentID(begun.GetSegmentId()), Number: ids.PieceNumber(receipts.GetPieceNumbers()[index])},
+			Node:      f.nodes.GetNode(ids.NodeAlias(alias)).ID,
+			Root:      root,
+			Length:    uint32(layout.PieceLength),
+			ShareSize: segment.ShareSize,
+			Piece: ids.PieceID{
+				Segment: ids.SegmentID(begun.GetSegmentId()),
+				Number:  ids.PieceNumber(receipts.GetPieceNumbers()[index]),
+			},
 			CommitDeadline: clustertime.Time(orders.GetCommitDeadline()),
 		}
 		key := f.config.Keys.GetKey(receipt.Node, 0)
@@ -128,14 +150,17 @@ func TestUploadIsReadBackWithLateReceipts(t *testing.T) {
 	if count := f.commitObject(newCommit(uploaded)).GetPieceCount(); count != 59 {
 		t.Fatalf("commit kept %d pieces, expected 59 without the invalid receipt", count)
 	}
-	late, err := f.AddReceipts(t.Context(), &metadatapb.AddReceiptsRequest{BucketId: 1, Key: "key", Segment: f.storePieces(begun, 55, 80)})
+	late, err := f.AddReceipts(
+		t.Context(), &metadatapb.AddReceiptsRequest{BucketId: 1, Key: "key", Segment: f.storePieces(begun, 55, 80)},
+	)
 	if err != nil || late.GetAddedCount() != 20 {
 		t.Fatalf("AddReceipts returned %v and %v, expected 20 added", late, err)
 	}
 	response, err := f.GetObject(t.Context(), &metadatapb.GetObjectRequest{BucketId: 1, Key: "key", Offset: -1})
 	f.expectError(err, nil)
 	orders := response.GetSegment().GetOrders()
-	if !bytes.Equal(response.GetSegment().GetSegmentKey(), begun.GetSegmentKey()) || !slices.Equal(orders.GetAliases(), begun.GetOrders().GetAliases()[1:]) {
+	if !bytes.Equal(response.GetSegment().GetSegmentKey(), begun.GetSegmentKey()) ||
+		!slices.Equal(orders.GetAliases(), begun.GetOrders().GetAliases()[1:]) {
 		t.Fatalf("segment is %v, expected the key and the last 79 nodes of %v", response.GetSegment(), begun)
 	}
 	key := f.config.Keys.GetKey(f.nodes.GetNode(ids.NodeAlias(orders.GetAliases()[0])).ID, 0)
@@ -154,7 +179,9 @@ func TestUploadIsReadBackWithLateReceipts(t *testing.T) {
 	}
 
 	f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 43)))
-	_, err = f.GetObject(t.Context(), &metadatapb.GetObjectRequest{BucketId: 1, Key: "key", Version: response.GetObject().GetVersion()})
+	_, err = f.GetObject(
+		t.Context(), &metadatapb.GetObjectRequest{BucketId: 1, Key: "key", Version: response.GetObject().GetVersion()},
+	)
 	f.expectError(err, objecterror.ErrObjectChanged)
 }
 
@@ -162,7 +189,9 @@ func TestCommitRejectsAlteredRequests(t *testing.T) {
 	f := newFixture(t, 140)
 	type commit = metadatapb.CommitObjectRequest
 	withUnknownField := &metadatapb.Attributes{}
-	withUnknownField.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), []byte("x")))
+	withUnknownField.ProtoReflect().SetUnknown(
+		protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), []byte("x")),
+	)
 	for name, test := range map[string]struct {
 		alter    func(*commit)
 		expected error
@@ -212,7 +241,11 @@ func TestCommitRejectsAlteredRequests(t *testing.T) {
 func TestReplayedCommitAndDeleteLeaveTheLaterWrite(t *testing.T) {
 	f := newFixture(t, 140)
 	first := newCommit(f.storePieces(f.beginSegment(), 0, 80))
-	deletion := &metadatapb.DeleteObjectsRequest{BucketId: 1, Ticket: f.beginMutation(), Objects: []*metadatapb.ObjectToDelete{{Key: "key"}}}
+	deletion := &metadatapb.DeleteObjectsRequest{
+		BucketId: 1,
+		Ticket:   f.beginMutation(),
+		Objects:  []*metadatapb.ObjectToDelete{{Key: "key"}},
+	}
 	var last *metadatapb.Object
 	for range 2 {
 		f.commitObject(first)
@@ -222,10 +255,13 @@ func TestReplayedCommitAndDeleteLeaveTheLaterWrite(t *testing.T) {
 			last = f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 80))).GetObject()
 		}
 	}
-	if head, err := f.HeadObject(t.Context(), &metadatapb.HeadObjectRequest{BucketId: 1, Key: "key"}); err != nil || !proto.Equal(head.GetObject(), last) {
+	if head, err := f.HeadObject(t.Context(), &metadatapb.HeadObjectRequest{BucketId: 1, Key: "key"}); err != nil ||
+		!proto.Equal(head.GetObject(), last) {
 		t.Fatalf("object is %v with error %v, expected %v", head, err, last)
 	}
-	_, err := f.UpdateObject(t.Context(), &metadatapb.UpdateObjectRequest{BucketId: 1, Key: "key", Ticket: deletion.GetTicket()})
+	_, err := f.UpdateObject(
+		t.Context(), &metadatapb.UpdateObjectRequest{BucketId: 1, Key: "key", Ticket: deletion.GetTicket()},
+	)
 	f.expectError(err, objecterror.ErrInvalidTicket)
 }
 
@@ -233,7 +269,12 @@ func TestSegmentIsHiddenFromOtherAccountsAndReportsAreLimited(t *testing.T) {
 	f := newFixture(t, 140)
 	begun := f.beginSegment()
 	f.commitObject(newCommit(f.storePieces(begun, 0, 40)))
-	report := &metadatapb.ReportPiecesRequest{BucketId: 1, SegmentId: begun.GetSegmentId(), PieceNumbers: begun.GetOrders().GetPieceNumbers(), Aliases: begun.GetOrders().GetAliases()}
+	report := &metadatapb.ReportPiecesRequest{
+		BucketId:     1,
+		SegmentId:    begun.GetSegmentId(),
+		PieceNumbers: begun.GetOrders().GetPieceNumbers(),
+		Aliases:      begun.GetOrders().GetAliases(),
+	}
 	_, err := f.ReportPieces(t.Context(), report)
 	if err != nil || len(f.suspects) != 40 {
 		t.Fatalf("report gave %d suspects and error %v, expected the 40 holders", len(f.suspects), err)
@@ -252,10 +293,21 @@ func TestSegmentIsHiddenFromOtherAccountsAndReportsAreLimited(t *testing.T) {
 func TestMultipartObjectIsReadByPartAndKeepsUpdatedTags(t *testing.T) {
 	f, ctx := newFixture(t, 140), t.Context()
 	attributes := &metadatapb.Attributes{UserMetadata: map[string]string{"author": "a"}}
-	upload, err := f.CreateUpload(ctx, &metadatapb.CreateUploadRequest{BucketId: 1, Key: "key", Ticket: f.beginMutation(), Attributes: attributes})
+	upload, err := f.CreateUpload(
+		ctx,
+		&metadatapb.CreateUploadRequest{BucketId: 1, Key: "key", Ticket: f.beginMutation(), Attributes: attributes},
+	)
 	f.expectError(err, nil)
 	streamID, begun := make([]byte, idSize), f.beginSegment()
-	_, err = f.CommitSegment(ctx, &metadatapb.CommitSegmentRequest{BucketId: 1, Key: "key", StreamId: streamID, Segment: f.storePieces(begun, 0, 80)})
+	_, err = f.CommitSegment(
+		ctx,
+		&metadatapb.CommitSegmentRequest{
+			BucketId: 1,
+			Key:      "key",
+			StreamId: streamID,
+			Segment:  f.storePieces(begun, 0, 80),
+		},
+	)
 	f.expectError(err, nil)
 	const partETag = "d41d8cd98f00b204e9800998ecf8427e"
 	_, err = f.CommitPart(ctx, &metadatapb.CommitPartRequest{
@@ -264,13 +316,24 @@ func TestMultipartObjectIsReadByPartAndKeepsUpdatedTags(t *testing.T) {
 	})
 	f.expectError(err, nil)
 	for startAfterID, expectedCount := range map[string]int{string(make([]byte, idSize)): 1, string(upload.GetUploadId()): 0} {
-		page, err := f.ListUploads(ctx, &metadatapb.ListUploadsRequest{BucketId: 1, StartAfter: "key", StartAfterUploadId: []byte(startAfterID)})
+		page, err := f.ListUploads(
+			ctx,
+			&metadatapb.ListUploadsRequest{BucketId: 1, StartAfter: "key", StartAfterUploadId: []byte(startAfterID)},
+		)
 		if err != nil || len(page.GetUploads()) != expectedCount {
 			t.Fatalf("uploads after %x are %v with error %v, expected %d", startAfterID, page, err, expectedCount)
 		}
 	}
 	for startAfter, expectedCount := range map[uint32]int{6: 1, 7: 0} {
-		page, err := f.ListParts(ctx, &metadatapb.ListPartsRequest{BucketId: 1, Key: "key", UploadId: upload.GetUploadId(), StartAfterNumber: startAfter})
+		page, err := f.ListParts(
+			ctx,
+			&metadatapb.ListPartsRequest{
+				BucketId:         1,
+				Key:              "key",
+				UploadId:         upload.GetUploadId(),
+				StartAfterNumber: startAfter,
+			},
+		)
 		if err != nil || len(page.GetParts()) != expectedCount {
 			t.Fatalf("parts after %d are %v with error %v, expected %d", startAfter, page, err, expectedCount)
 		}
@@ -284,15 +347,26 @@ func TestMultipartObjectIsReadByPartAndKeepsUpdatedTags(t *testing.T) {
 	})
 	f.expectError(err, nil)
 	attributes.Tags = map[string]string{"class": "b"}
-	_, err = f.UpdateObject(ctx, &metadatapb.UpdateObjectRequest{BucketId: 1, Key: "key", Ticket: f.beginMutation(), ReplaceTags: true, Attributes: &metadatapb.Attributes{Tags: attributes.GetTags()}})
+	_, err = f.UpdateObject(
+		ctx,
+		&metadatapb.UpdateObjectRequest{
+			BucketId:    1,
+			Key:         "key",
+			Ticket:      f.beginMutation(),
+			ReplaceTags: true,
+			Attributes:  &metadatapb.Attributes{Tags: attributes.GetTags()},
+		},
+	)
 	f.expectError(err, nil)
 
 	response, err := f.GetObject(ctx, &metadatapb.GetObjectRequest{BucketId: 1, Key: "key", PartNumber: 1})
 	f.expectError(err, nil)
 	const expectedETag = "59adb24ef3cdbe0297f05b395827453f-1"
 	object := response.GetObject()
-	if object.GetEtag() != expectedETag || !proto.Equal(object.GetAttributes(), attributes) || !bytes.Equal(response.GetSegment().GetSegmentId(), begun.GetSegmentId()) {
-		t.Fatalf("object is %v, expected ETag %s, attributes %v and segment %x", object, expectedETag, attributes, begun.GetSegmentId())
+	if object.GetEtag() != expectedETag || !proto.Equal(object.GetAttributes(), attributes) ||
+		!bytes.Equal(response.GetSegment().GetSegmentId(), begun.GetSegmentId()) {
+		t.Fatalf("object is %v, expected ETag %s, attributes %v and segment %x",
+			object, expectedETag, attributes, begun.GetSegmentId())
 	}
 	_, err = f.HeadObject(ctx, &metadatapb.HeadObjectRequest{BucketId: 1, Key: "key", PartNumber: 2})
 	f.expectError(err, objecterror.ErrPartNumberOutOfRange)

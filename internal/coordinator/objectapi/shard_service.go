@@ -20,12 +20,16 @@ type shardService struct {
 	server *Server
 }
 
-func (service *shardService) SetBucketSeal(ctx context.Context, request *shardpb.SetBucketSealRequest) (*shardpb.SetBucketSealResponse, error) {
+func (service *shardService) SetBucketSeal(
+	ctx context.Context, request *shardpb.SetBucketSealRequest,
+) (*shardpb.SetBucketSealResponse, error) {
 	group, err := service.server.getLedGroup(request.GetShard())
 	if err != nil {
 		return nil, err
 	}
-	_, err = metadata.Propose(ctx, group, &shardpb.Command{Command: &shardpb.Command_SetSeal{SetSeal: request.GetSeal()}})
+	_, err = metadata.Propose(
+		ctx, group, &shardpb.Command{Command: &shardpb.Command_SetSeal{SetSeal: request.GetSeal()}},
+	)
 	if err == nil && request.GetSeal().GetAction() == shardpb.SetSeal_ACTION_REMOVE {
 		err = waitForDeletions(ctx, group)
 	}

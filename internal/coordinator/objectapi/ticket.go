@@ -100,7 +100,8 @@ func (signer ticketSigner) verifyTicket(encoded []byte, kind ticketKind, scope s
 	macOffset := len(encoded) - ticketMACSize
 	if macOffset < ticketOffsetIncarnation || len(encoded) > maxTicketSize || ticketKind(encoded[0]) != kind ||
 		!hmac.Equal(encoded[macOffset:], signer.computeMAC(encoded[:macOffset], scope)) {
-		return ticket{}, fmt.Errorf("the ticket was not issued for this account, bucket, key and kind of write: %w", objecterror.ErrInvalidTicket)
+		return ticket{}, fmt.Errorf("the ticket was not issued for this account, bucket, key and kind of write: %w",
+			objecterror.ErrInvalidTicket)
 	}
 	// The lost entries of an earlier incarnation may have used the ticket.
 	if !bytes.Equal(encoded[ticketOffsetIncarnation:macOffset], signer.encodeIncarnation()) {
@@ -114,7 +115,8 @@ func (signer ticketSigner) verifyTicket(encoded []byte, kind ticketKind, scope s
 		WrappedKey: segment.WrappedKey(encoded[ticketOffsetWrappedKey:]),
 	}
 	if now := scope.group.GetTime(); now > verified.Deadline {
-		return ticket{}, fmt.Errorf("the deadline passed %s ago: %w", now.Sub(verified.Deadline), objecterror.ErrTicketExpired)
+		return ticket{}, fmt.Errorf("the deadline passed %s ago: %w",
+			now.Sub(verified.Deadline), objecterror.ErrTicketExpired)
 	}
 	return verified, nil
 }

@@ -21,7 +21,8 @@ const idSize = len(ids.SegmentID{})
 // validateName checks a key, a prefix or a delimiter.
 func validateName(field, name string) error {
 	if len(name) > objectlimit.MaxKeySize {
-		return fmt.Errorf("%s has %d bytes, expected at most %d: %w", field, len(name), objectlimit.MaxKeySize, objecterror.ErrKeyTooLong)
+		return fmt.Errorf("%s has %d bytes, expected at most %d: %w",
+			field, len(name), objectlimit.MaxKeySize, objecterror.ErrKeyTooLong)
 	}
 	if !utf8.ValidString(name) {
 		return newArgumentError("%s %q is not valid UTF-8", field, name)
@@ -68,20 +69,29 @@ func sumPairSizes(pairs map[string]string) (size int) {
 
 func validateAttributes(attributes *metadatapb.Attributes) error {
 	if size := sumPairSizes(attributes.GetUserMetadata()); size > objectlimit.MaxUserMetadataSize {
-		return fmt.Errorf("user metadata has %d bytes, expected at most %d: %w", size, objectlimit.MaxUserMetadataSize, objecterror.ErrMetadataTooLarge)
+		return fmt.Errorf("user metadata has %d bytes, expected at most %d: %w",
+			size, objectlimit.MaxUserMetadataSize, objecterror.ErrMetadataTooLarge)
 	}
 	if size := sumPairSizes(attributes.GetContentHeaders()); size > objectlimit.MaxContentHeadersSize {
-		return fmt.Errorf("content headers have %d bytes, expected at most %d: %w", size, objectlimit.MaxContentHeadersSize, objecterror.ErrMetadataTooLarge)
+		return fmt.Errorf("content headers have %d bytes, expected at most %d: %w",
+			size, objectlimit.MaxContentHeadersSize, objecterror.ErrMetadataTooLarge)
 	}
 	if count := len(attributes.GetTags()); count > objectlimit.MaxTagCount {
-		return fmt.Errorf("object has %d tags, expected at most %d: %w", count, objectlimit.MaxTagCount, objecterror.ErrInvalidTags)
+		return fmt.Errorf("object has %d tags, expected at most %d: %w",
+			count, objectlimit.MaxTagCount, objecterror.ErrInvalidTags)
 	}
 	for name, value := range attributes.GetTags() {
 		nameLength := utf8.RuneCountInString(name)
 		valueLength := utf8.RuneCountInString(value)
 		if nameLength == 0 || nameLength > objectlimit.MaxTagNameLength || valueLength > objectlimit.MaxTagValueLength {
-			return fmt.Errorf("tag has a name of %d and a value of %d characters, expected 1 to %d and at most %d: %w",
-				nameLength, valueLength, objectlimit.MaxTagNameLength, objectlimit.MaxTagValueLength, objecterror.ErrInvalidTags)
+			return fmt.Errorf(
+				"tag has a name of %d and a value of %d characters, expected 1 to %d and at most %d: %w",
+				nameLength,
+				valueLength,
+				objectlimit.MaxTagNameLength,
+				objectlimit.MaxTagValueLength,
+				objecterror.ErrInvalidTags,
+			)
 		}
 	}
 	return rejectUnknownFields(attributes)
@@ -90,19 +100,24 @@ func validateAttributes(attributes *metadatapb.Attributes) error {
 func validateDigests(field string, digests ...string) error {
 	for _, digest := range digests {
 		if len(digest) > objectlimit.MaxDigestSize {
-			return newArgumentError("%s has %d bytes, expected at most %d", field, len(digest), objectlimit.MaxDigestSize)
+			return newArgumentError("%s has %d bytes, expected at most %d",
+				field, len(digest), objectlimit.MaxDigestSize)
 		}
 	}
 	return nil
 }
 
 func validateChecksum(checksum *metadatapb.Checksum) error {
-	return cmp.Or(validateDigests("checksum", checksum.GetAlgorithm(), checksum.GetType(), checksum.GetValue()), rejectUnknownFields(checksum))
+	return cmp.Or(
+		validateDigests("checksum", checksum.GetAlgorithm(), checksum.GetType(), checksum.GetValue()),
+		rejectUnknownFields(checksum),
+	)
 }
 
 func validateConditions(conditions *metadatapb.Conditions) error {
 	return cmp.Or(
-		validateDigests("condition", conditions.GetIfMatch(), conditions.GetIfNoneMatch(), string(conditions.GetIfVersion())),
+		validateDigests("condition",
+			conditions.GetIfMatch(), conditions.GetIfNoneMatch(), string(conditions.GetIfVersion())),
 		rejectUnknownFields(conditions),
 	)
 }
@@ -110,7 +125,8 @@ func validateConditions(conditions *metadatapb.Conditions) error {
 // validateUploadID treats a malformed ID as S3 does: as an upload that does not exist.
 func validateUploadID(uploadID []byte) error {
 	if len(uploadID) != idSize {
-		return fmt.Errorf("upload ID has %d bytes, expected %d: %w", len(uploadID), idSize, objecterror.ErrUploadNotFound)
+		return fmt.Errorf("upload ID has %d bytes, expected %d: %w",
+			len(uploadID), idSize, objecterror.ErrUploadNotFound)
 	}
 	return nil
 }
@@ -147,7 +163,11 @@ func newListQuery(request listRequest) (metadata.ListQuery, error) {
 		StartAfter: request.GetStartAfter(),
 		Limit:      clampListLimit(request.GetLimit()),
 	}
-	return query, cmp.Or(validateName("prefix", query.Prefix), validateName("delimiter", query.Delimiter), validateName("start_after", query.StartAfter))
+	return query, cmp.Or(
+		validateName("prefix", query.Prefix),
+		validateName("delimiter", query.Delimiter),
+		validateName("start_after", query.StartAfter),
+	)
 }
 
 func validatePieceNumbers(numbers []byte) error {

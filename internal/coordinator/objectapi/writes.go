@@ -12,7 +12,9 @@ import (
 )
 
 // proposeMutation completes mutation, which has only its operation, and replicates it.
-func proposeMutation(ctx context.Context, scope scope, issued ticket, mutation *shardpb.Mutation) (*shardpb.Result, error) {
+func proposeMutation(
+	ctx context.Context, scope scope, issued ticket, mutation *shardpb.Mutation,
+) (*shardpb.Result, error) {
 	mutation.Id = issued.ID[:]
 	mutation.Deadline = int64(issued.Deadline)
 	mutation.BucketId = uint64(scope.bucket)
@@ -20,7 +22,9 @@ func proposeMutation(ctx context.Context, scope scope, issued ticket, mutation *
 	if mutation.GetDeleteObjects() == nil {
 		mutation.Key = scope.keys[0]
 	}
-	result, err := metadata.Propose(ctx, scope.group, &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
+	result, err := metadata.Propose(
+		ctx, scope.group, &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}},
+	)
 	if result.GetObject() != nil {
 		result.Object.Key = mutation.GetKey()
 	}
@@ -43,7 +47,9 @@ func (server *Server) authorizeMutation(ctx context.Context, request ticketReque
 }
 
 // CommitObject implements metadatapb.MetadataServer.
-func (server *Server) CommitObject(ctx context.Context, request *metadatapb.CommitObjectRequest) (*metadatapb.CommitObjectResponse, error) {
+func (server *Server) CommitObject(
+	ctx context.Context, request *metadatapb.CommitObjectRequest,
+) (*metadatapb.CommitObjectResponse, error) {
 	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
 	if err != nil {
 		return nil, err
@@ -78,7 +84,9 @@ func (server *Server) CommitObject(ctx context.Context, request *metadatapb.Comm
 }
 
 // DeleteObjects implements metadatapb.MetadataServer.
-func (server *Server) DeleteObjects(ctx context.Context, request *metadatapb.DeleteObjectsRequest) (*metadatapb.DeleteObjectsResponse, error) {
+func (server *Server) DeleteObjects(
+	ctx context.Context, request *metadatapb.DeleteObjectsRequest,
+) (*metadatapb.DeleteObjectsResponse, error) {
 	keys := make([]string, len(request.GetObjects()))
 	for index, object := range request.GetObjects() {
 		keys[index] = object.GetKey()
@@ -96,7 +104,9 @@ func (server *Server) DeleteObjects(ctx context.Context, request *metadatapb.Del
 		if err := validateConditions(object.GetConditions()); err != nil {
 			return nil, err
 		}
-		command.Targets = append(command.Targets, &shardpb.DeleteObjects_Target{Key: object.GetKey(), Conditions: object.GetConditions()})
+		command.Targets = append(
+			command.Targets, &shardpb.DeleteObjects_Target{Key: object.GetKey(), Conditions: object.GetConditions()},
+		)
 	}
 	operation := &shardpb.Mutation_DeleteObjects{DeleteObjects: command}
 	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
@@ -111,12 +121,18 @@ func (server *Server) DeleteObjects(ctx context.Context, request *metadatapb.Del
 }
 
 // UpdateObject implements metadatapb.MetadataServer.
-func (server *Server) UpdateObject(ctx context.Context, request *metadatapb.UpdateObjectRequest) (*metadatapb.UpdateObjectResponse, error) {
+func (server *Server) UpdateObject(
+	ctx context.Context, request *metadatapb.UpdateObjectRequest,
+) (*metadatapb.UpdateObjectResponse, error) {
 	scope, issued, err := server.authorizeMutation(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	err = cmp.Or(validateAttributes(request.GetAttributes()), validateChecksum(request.GetChecksum()), validateConditions(request.GetConditions()))
+	err = cmp.Or(
+		validateAttributes(request.GetAttributes()),
+		validateChecksum(request.GetChecksum()),
+		validateConditions(request.GetConditions()),
+	)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,11 @@ func newFixture(t *testing.T) fixture {
 	server := &Server{Groups: groups, Control: state, SynchronizeControl: synchronize, Logger: slog.Default()}
 	f := fixture{Server: server, t: t, shard: groups.GetGroup(1).(*replicationtest.Group)}
 	account := &controlpb.OperatorCommand_CreateAccount{CreateAccount: &controlpb.CreateAccount{Name: "customer"}}
-	f.proposeControl(&controlpb.Command{Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{Operation: account}}})
+	f.proposeControl(
+		&controlpb.Command{
+			Operation: &controlpb.Command_Operator{Operator: &controlpb.OperatorCommand{Operation: account}},
+		},
+	)
 	return f
 }
 
@@ -61,7 +65,9 @@ func (f fixture) createBucket(name string) uint64 {
 
 func (f fixture) advanceDeletion(bucket, attempt uint64, step controlpb.DeletionStep) {
 	advance := &controlpb.AdvanceBucketDeletion{BucketId: bucket, ExpectedAttempt: attempt, Step: step}
-	f.proposeControl(&controlpb.Command{Operation: &controlpb.Command_AdvanceBucketDeletion{AdvanceBucketDeletion: advance}})
+	f.proposeControl(
+		&controlpb.Command{Operation: &controlpb.Command_AdvanceBucketDeletion{AdvanceBucketDeletion: advance}},
+	)
 }
 
 func (f fixture) sealBucket(bucket uint64) {

@@ -23,7 +23,9 @@ import (
 
 // ErrAuditsRunning refuses a reconciliation outside a restore, where it would excuse
 // nodes that have dropped pieces.
-var ErrAuditsRunning = rpcerror.Define(codes.FailedPrecondition, "AUDITS_RUNNING", "reconciliation excuses missing pieces and requires audit.paused=true")
+var ErrAuditsRunning = rpcerror.Define(
+	codes.FailedPrecondition, "AUDITS_RUNNING", "reconciliation excuses missing pieces and requires audit.paused=true",
+)
 
 // Server implements restorepb.ReconciliationServer.
 type Server struct {
@@ -72,7 +74,9 @@ func (server *Server) AdoptPieces(ctx context.Context, request *restorepb.AdoptP
 }
 
 // MarkSlotsLost implements restorepb.ReconciliationServer.
-func (server *Server) MarkSlotsLost(ctx context.Context, request *restorepb.MarkSlotsLostRequest) (*restorepb.MarkSlotsLostResponse, error) {
+func (server *Server) MarkSlotsLost(
+	ctx context.Context, request *restorepb.MarkSlotsLostRequest,
+) (*restorepb.MarkSlotsLostResponse, error) {
 	group, err := replication.GetShardGroup(server.Groups, request.Shard)
 	if err != nil {
 		return nil, err
@@ -102,12 +106,15 @@ func parseSlots(slots *restorepb.SegmentSlots) (change metadata.SegmentChange, e
 	}
 	count := len(slots.PieceNumbers)
 	if count > ids.TotalPieces || len(slots.Aliases) != count || len(slots.Generations) != count {
-		return change, fmt.Errorf("segment %s has %d piece numbers, %d aliases and %d generations, expected equal counts of at most %d",
-			change.Segment, count, len(slots.Aliases), len(slots.Generations), ids.TotalPieces)
+		return change, fmt.Errorf(
+			"segment %s has %d piece numbers, %d aliases and %d generations, expected equal counts of at most %d",
+			change.Segment, count, len(slots.Aliases), len(slots.Generations), ids.TotalPieces,
+		)
 	}
 	for index, number := range slots.PieceNumbers {
 		if number >= ids.TotalPieces || slots.Generations[index] > uint32(record.MaxGeneration) {
-			return change, fmt.Errorf("piece number %d or generation %d of segment %s is out of range", number, slots.Generations[index], change.Segment)
+			return change, fmt.Errorf("piece number %d or generation %d of segment %s is out of range",
+				number, slots.Generations[index], change.Segment)
 		}
 		change.MarkLost = append(change.MarkLost, metadata.SlotRef{
 			Number:     ids.PieceNumber(number),

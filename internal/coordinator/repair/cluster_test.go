@@ -97,7 +97,9 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 		}})
 	})
 	cluster.maintainer = metadata.NewMaintainer(cluster.groups, cluster, logger)
-	scanner = checker.New(checker.Config{Groups: cluster.groups, Fleet: cluster, QueueCapacity: queueCapacity, Logger: logger})
+	scanner = checker.New(
+		checker.Config{Groups: cluster.groups, Fleet: cluster, QueueCapacity: queueCapacity, Logger: logger},
+	)
 	cluster.Service = repair.NewService(repair.Config{
 		Groups:    cluster.groups,
 		Fleet:     cluster,
@@ -123,7 +125,9 @@ func (cluster *testCluster) RegisterService(_ *grpc.ServiceDesc, server any) {
 	}
 }
 
-func (cluster *testCluster) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {
+func (cluster *testCluster) CommitResults(
+	ctx context.Context, request *repairpb.CommitResultsRequest,
+) (*repairpb.CommitResultsResponse, error) {
 	if hook := cluster.beforeCommit.Load(); hook != nil {
 		if err := (*hook)(ctx, request); err != nil {
 			return nil, err
@@ -240,9 +244,12 @@ func (cluster *testCluster) commitSegment(added *upload, health int) {
 	}
 	encoded, err := stored.Encode()
 	testcheck.RequireNoError(cluster.t, err)
-	cluster.proposeMutation(added.id, &shardpb.Mutation{Key: added.id.String(), Operation: &shardpb.Mutation_CommitObject{
-		CommitObject: &shardpb.CommitObject{Content: &shardpb.NewContent{Record: encoded}},
-	}})
+	cluster.proposeMutation(
+		added.id,
+		&shardpb.Mutation{Key: added.id.String(), Operation: &shardpb.Mutation_CommitObject{
+			CommitObject: &shardpb.CommitObject{Content: &shardpb.NewContent{Record: encoded}},
+		}},
+	)
 	cluster.uploads = append(cluster.uploads, added)
 }
 
@@ -254,21 +261,32 @@ func (cluster *testCluster) addSegments(count, size, health int) {
 
 func (cluster *testCluster) proposeMutation(id ids.SegmentID, mutation *shardpb.Mutation) {
 	view, _ := cluster.GetView()
-	testcheck.RequireNoError(cluster.t, cluster.maintainer.SyncFleet(cluster.t.Context(), id.Shard(), view.Nodes.GetEpoch()))
+	testcheck.RequireNoError(
+		cluster.t, cluster.maintainer.SyncFleet(cluster.t.Context(), id.Shard(), view.Nodes.GetEpoch()),
+	)
 	mutation.Id, mutation.BucketId, mutation.Deadline = id[:], bucketID, int64(replicationtest.StartTime.Add(time.Hour))
-	_, err := metadata.Propose(cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
+	_, err := metadata.Propose(
+		cluster.t.Context(),
+		cluster.groups.GetGroup(id.Shard().Group()),
+		&shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}},
+	)
 	testcheck.RequireNoError(cluster.t, err)
 }
 
 func (cluster *testCluster) deleteSegment(id ids.SegmentID) {
-	cluster.proposeMutation(ids.NewSegmentID(id.Shard(), 0), &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{
-		DeleteObjects: &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{{Key: id.String()}}},
-	}})
+	cluster.proposeMutation(
+		ids.NewSegmentID(id.Shard(), 0),
+		&shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{
+			DeleteObjects: &shardpb.DeleteObjects{Targets: []*shardpb.DeleteObjects_Target{{Key: id.String()}}},
+		}},
+	)
 }
 
 // readSegment returns nil for a deleted segment.
 func (cluster *testCluster) readSegment(id ids.SegmentID) *record.Segment {
-	segments, err := metadata.GetSegments(cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), []ids.SegmentID{id})
+	segments, err := metadata.GetSegments(
+		cluster.t.Context(), cluster.groups.GetGroup(id.Shard().Group()), []ids.SegmentID{id},
+	)
 	testcheck.RequireNoError(cluster.t, err)
 	return segments[0]
 }
@@ -283,7 +301,9 @@ type totals struct {
 
 func (cluster *testCluster) getTotals() (sum totals, err error) {
 	for shard := range uint32(shardCount) {
-		report, err := cluster.GetShardReport(cluster.t.Context(), &repairpb.GetShardReportRequest{Shard: shard, Fresh: true})
+		report, err := cluster.GetShardReport(
+			cluster.t.Context(), &repairpb.GetShardReportRequest{Shard: shard, Fresh: true},
+		)
 		if err != nil {
 			return sum, err
 		}
@@ -331,7 +351,8 @@ func (cluster *testCluster) checkPieces(expectedHealth int) {
 	cluster.t.Helper()
 	for _, checked := range cluster.uploads {
 		if health, err := cluster.verifySegment(checked); err != nil || health != expectedHealth {
-			cluster.t.Fatalf("segment %s has health %d and error %v, expected %d", checked.id, health, err, expectedHealth)
+			cluster.t.Fatalf("segment %s has health %d and error %v, expected %d",
+				checked.id, health, err, expectedHealth)
 		}
 	}
 }

@@ -25,7 +25,9 @@ import (
 const segmentsPerEntry = schedule.SegmentsPerQuantum
 
 // CommitResults implements repairpb.WorkServiceServer.
-func (service *Service) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {
+func (service *Service) CommitResults(
+	ctx context.Context, request *repairpb.CommitResultsRequest,
+) (*repairpb.CommitResultsResponse, error) {
 	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
@@ -142,7 +144,9 @@ func (entry *commitEntry) reportLosses(
 }
 
 // verifyResult omits the replacements whose receipts are invalid.
-func (entry *commitEntry) verifyResult(segment *record.Segment, result *repairpb.SegmentResult) (metadata.SegmentChange, error) {
+func (entry *commitEntry) verifyResult(
+	segment *record.Segment, result *repairpb.SegmentResult,
+) (metadata.SegmentChange, error) {
 	change := metadata.SegmentChange{
 		Segment:          segment.ID,
 		Deadline:         clustertime.Time(entry.request.CommitDeadline),
@@ -162,17 +166,21 @@ func (entry *commitEntry) verifyResult(segment *record.Segment, result *repairpb
 	for _, replacement := range entry.replacements {
 		target := entry.nodes.GetNode(replacement.Target)
 		if target == nil {
-			return change, fmt.Errorf("target alias %d is unknown at epoch %d", replacement.Target, entry.nodes.GetEpoch())
+			return change, fmt.Errorf("target alias %d is unknown at epoch %d",
+				replacement.Target, entry.nodes.GetEpoch())
 		}
 		receipt := metadata.NewExpectedReceipt(segment, replacement.Number, target)
 		receipt.CommitDeadline = change.Deadline
 		receipt.KeyVersion = replacement.KeyVersion
 		receipt.MAC = replacement.MAC
 		if err := metadata.VerifyReceipt(entry.service.config.Keys, segment, target, &receipt); err != nil {
-			entry.service.config.Logger.Warn("repair receipt rejected", "node", target.ID, "piece", receipt.Piece, "error", err)
+			entry.service.config.Logger.Warn("repair receipt rejected",
+				"node", target.ID, "piece", receipt.Piece, "error", err)
 			continue
 		}
-		change.Replacements = append(change.Replacements, metadata.Replacement{SlotRef: convertSlot(replacement.Slot), NewHolder: target.Alias})
+		change.Replacements = append(
+			change.Replacements, metadata.Replacement{SlotRef: convertSlot(replacement.Slot), NewHolder: target.Alias},
+		)
 	}
 	return change, nil
 }

@@ -72,7 +72,8 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 func hasNodeReturned(before, after *fleet.Table) bool {
 	for node := range after.AllNodes() {
 		previous := before.GetFacts(node.Alias)
-		if (node.Facts.IsReachable() && !previous.IsReachable()) || (node.Facts.IsSelectable() && !previous.IsSelectable()) {
+		if (node.Facts.IsReachable() && !previous.IsReachable()) ||
+			(node.Facts.IsSelectable() && !previous.IsSelectable()) {
 			return true
 		}
 	}

@@ -37,13 +37,16 @@ const (
 )
 
 // LeaseSegments implements repairpb.WorkServiceServer.
-func (service *Service) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest) (*repairpb.LeaseSegmentsResponse, error) {
+func (service *Service) LeaseSegments(
+	ctx context.Context, request *repairpb.LeaseSegmentsRequest,
+) (*repairpb.LeaseSegmentsResponse, error) {
 	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
 	}
 	if request.MaxRank > uint32(ranking.RankMove) {
-		return nil, fmt.Errorf("max_rank is %d, expected at most %d: %w", request.MaxRank, ranking.RankMove, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf("max_rank is %d, expected at most %d: %w",
+			request.MaxRank, ranking.RankMove, rpcerror.ErrInvalidArgument)
 	}
 	defer term.isReportStale.Store(true)
 	assessor := service.config.Checker.GetShardAssessor(term.shard)
@@ -131,7 +134,8 @@ func (service *Service) RenewLeases(
 		return nil, err
 	}
 	if len(request.Leases) > maxRenewedLeases {
-		return nil, fmt.Errorf("request has %d leases, expected at most %d: %w", len(request.Leases), maxRenewedLeases, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf("request has %d leases, expected at most %d: %w",
+			len(request.Leases), maxRenewedLeases, rpcerror.ErrInvalidArgument)
 	}
 	now := time.Now()
 	for _, traffic := range request.Leases {

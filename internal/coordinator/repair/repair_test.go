@@ -36,7 +36,8 @@ func TestRepairRestoresEverySlotWithBatchedPuts(t *testing.T) {
 		pieceBytes += uint64(uploaded.encoded.Layout.PieceLength)
 	}
 	if sum.repaired != 202 || sum.bytesRead < 29*pieceBytes || sum.bytesWritten < 30*pieceBytes {
-		t.Errorf("totals are %+v, expected 202 segments, %d bytes read and %d written", sum, 29*pieceBytes, 30*pieceBytes)
+		t.Errorf("totals are %+v, expected 202 segments, %d bytes read and %d written",
+			sum, 29*pieceBytes, 30*pieceBytes)
 	}
 	if _, putCount, putCallCount := cluster.countTransfers(); putCount < 16*putCallCount {
 		t.Errorf("%d pieces took %d puts, expected at least 16 pieces a put", putCount, putCallCount)
@@ -67,7 +68,8 @@ func TestUrgentSegmentDoesNotRaiseThePriorityOfItsBatch(t *testing.T) {
 	}
 	// On a loaded machine a piece can be sent to several targets.
 	if expected := int64(ids.TotalPieces - urgentHealth); foregroundCount < expected || foregroundCount > 4*expected {
-		t.Errorf("%d pieces were put with foreground priority, expected the %d of the urgent segment", foregroundCount, expected)
+		t.Errorf("%d pieces were put with foreground priority, expected the %d of the urgent segment",
+			foregroundCount, expected)
 	}
 }
 
@@ -99,7 +101,8 @@ func TestMissingAndCorruptInputsAreRebuiltInTheSameJob(t *testing.T) {
 				continue
 			}
 			if replacedCount++; alias > 16 || !isSuspect {
-				t.Errorf("node %d was replaced and suspect is %t, expected only suspects among the first 16 nodes", alias, isSuspect)
+				t.Errorf("node %d was replaced and suspect is %t, expected only suspects among the first 16 nodes",
+					alias, isSuspect)
 			}
 		}
 	}
@@ -248,7 +251,9 @@ func TestCommitRejectsForgedReceiptsAndMalformedResults(t *testing.T) {
 	for !stored.Slots[emptyNumber].IsEmpty() {
 		emptyNumber++
 	}
-	forged := workwire.AppendReplacement(nil, workwire.Replacement{Slot: workwire.Slot{Number: emptyNumber}, Target: 100})
+	forged := workwire.AppendReplacement(
+		nil, workwire.Replacement{Slot: workwire.Slot{Number: emptyNumber}, Target: 100},
+	)
 	for _, test := range []struct {
 		shard    uint32
 		result   *repairpb.SegmentResult
@@ -321,7 +326,8 @@ func TestExitCopiesEachPieceWithOneRead(t *testing.T) {
 	sum := cluster.waitUntilRepaired()
 	cluster.checkPieces(60)
 	if getCount, putCount, _ := cluster.countTransfers(); getCount != 40 || putCount < 40 || sum.repaired != 0 {
-		t.Errorf("exit took %d reads, %d writes and %d repairs, expected 40, 40 and 0", getCount, putCount, sum.repaired)
+		t.Errorf("exit took %d reads, %d writes and %d repairs, expected 40, 40 and 0",
+			getCount, putCount, sum.repaired)
 	}
 }
 

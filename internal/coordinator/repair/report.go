@@ -15,7 +15,9 @@ import (
 
 // GetShardReport implements repairpb.ReportServiceServer. It may also be called
 // in-process on the shard's leader.
-func (service *Service) GetShardReport(ctx context.Context, request *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error) {
+func (service *Service) GetShardReport(
+	ctx context.Context, request *repairpb.GetShardReportRequest,
+) (*repairpb.ShardReport, error) {
 	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
@@ -83,7 +85,10 @@ func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRe
 		}
 	}
 	if request.IncludeNodes {
-		report.Nodes = &repairpb.NodeUsage{PieceCounts: make([]uint64, len(summary.Nodes)), PieceBytes: make([]uint64, len(summary.Nodes))}
+		report.Nodes = &repairpb.NodeUsage{
+			PieceCounts: make([]uint64, len(summary.Nodes)),
+			PieceBytes:  make([]uint64, len(summary.Nodes)),
+		}
 		for alias, usage := range summary.Nodes {
 			report.Nodes.PieceCounts[alias] = usage.PieceCount
 			report.Nodes.PieceBytes[alias] = usage.PieceBytes

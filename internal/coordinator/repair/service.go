@@ -49,9 +49,18 @@ type Config struct {
 }
 
 // NewQueueReporter returns the Config.ReportQueue that uses coordinators.
-func NewQueueReporter(coordinators *router.Router) func(context.Context, *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
+func NewQueueReporter(
+	coordinators *router.Router,
+) func(context.Context, *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
 	return func(ctx context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
-		return router.CallMethod(ctx, coordinators, ids.ControlGroup, repairpb.NewScheduleServiceClient, repairpb.ScheduleServiceClient.ReportQueue, request)
+		return router.CallMethod(
+			ctx,
+			coordinators,
+			ids.ControlGroup,
+			repairpb.NewScheduleServiceClient,
+			repairpb.ScheduleServiceClient.ReportQueue,
+			request,
+		)
 	}
 }
 

@@ -30,7 +30,10 @@ type trafficMeter struct {
 }
 
 func newTrafficMeter(replicated metadata.RepairCounters) *trafficMeter {
-	return &trafficMeter{total: byteCounts{replicated.BytesRead, replicated.BytesWritten}, leases: map[uint64]leaseTraffic{}}
+	return &trafficMeter{
+		total:  byteCounts{replicated.BytesRead, replicated.BytesWritten},
+		leases: map[uint64]leaseTraffic{},
+	}
 }
 
 // recordTraffic counts the growth of a lease's totals. The first report of a lease sets

@@ -60,9 +60,12 @@ func TestExitCopiesPiecesOfSegmentsThatCannotBeRebuilt(t *testing.T) {
 					if slot.Generation == 0 {
 						continue
 					}
-					piece, _ := cluster.nodes[slot.Alias].LoadPiece(ids.PieceID{Segment: added.id, Number: ids.PieceNumber(number)})
+					piece, _ := cluster.nodes[slot.Alias].LoadPiece(
+						ids.PieceID{Segment: added.id, Number: ids.PieceNumber(number)},
+					)
 					if string(piece.Data) != string(added.encoded.Pieces[number].Data) {
-						t.Errorf("piece %d of segment %s on node %d differs from the upload", number, added.id, slot.Alias)
+						t.Errorf("piece %d of segment %s on node %d differs from the upload",
+							number, added.id, slot.Alias)
 					}
 				}
 			}

@@ -16,7 +16,8 @@ func TestLoggedRequestOmitsTheCredentialsOfAWebhookURL(t *testing.T) {
 		webhook := &eventpb.Webhook{Url: url}
 		change := newChange(peerauth.Peer{}, eventpb.Webhooks_SetWebhook_FullMethodName, webhook)
 		if strings.Contains(change.Request, "secret") || webhook.Url != url {
-			t.Errorf("URL %q was logged as %q and became %q, expected no secret and no change", url, change.Request, webhook.Url)
+			t.Errorf("URL %q was logged as %q and became %q, expected no secret and no change",
+				url, change.Request, webhook.Url)
 		}
 	}
 }

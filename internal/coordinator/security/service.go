@@ -112,7 +112,9 @@ func (service *Service) commitRevocation(ctx context.Context, request *pb.Revoca
 	if err := service.checkRevocation(peerauth.GetPeer(ctx), pki.Role(request.Role), request.Name); err != nil {
 		return fmt.Errorf("%w: %w", err, rpcerror.ErrInvalidArgument)
 	}
-	return service.proposeCommand(ctx, &pb.Command{Operation: &pb.Command_RevokeCertificate{RevokeCertificate: request}})
+	return service.proposeCommand(
+		ctx, &pb.Command{Operation: &pb.Command_RevokeCertificate{RevokeCertificate: request}},
+	)
 }
 
 // checkRevocation refuses a revocation that would lock out its caller or end a quorum.

@@ -47,7 +47,9 @@ func Start(t *testing.T, cluster *devtest.Cluster, scheme string, adjust func(*g
 	t.Helper()
 	file, err := config.LoadGateway(cluster.GetConfigPath("gateway-0"))
 	testcheck.RequireNoError(t, err)
-	settings, err := gateway.NewConfig(file, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
+	settings, err := gateway.NewConfig(
+		file, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+	)
 	testcheck.RequireNoError(t, err)
 	certificate := newCertificate(t)
 	if scheme == "https" {
@@ -63,7 +65,9 @@ func Start(t *testing.T, cluster *devtest.Cluster, scheme string, adjust func(*g
 
 	stopped := make(chan error, 1)
 	go func() { stopped <- gateway.Run(t.Context(), settings) }()
-	started := &Gateway{CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})}
+	started := &Gateway{
+		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}),
+	}
 	select {
 	case address := <-bound:
 		started.Address = address.String()

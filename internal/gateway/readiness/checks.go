@@ -55,7 +55,8 @@ func (monitor *monitor) checkLocalState(now time.Time) error {
 		return fmt.Errorf("its clock differs from the coordinators' by %s, expected at most %s",
 			monitor.clockOffset.Round(time.Second), maxClockOffset)
 	case certificate != nil && (now.Before(certificate.NotBefore) || now.After(certificate.NotAfter)):
-		return fmt.Errorf("its HTTPS certificate is valid only from %s to %s", certificate.NotBefore, certificate.NotAfter)
+		return fmt.Errorf("its HTTPS certificate is valid only from %s to %s",
+			certificate.NotBefore, certificate.NotAfter)
 	case monitor.IsIsolated():
 		return errors.New("most nodes fail its reads")
 	default:

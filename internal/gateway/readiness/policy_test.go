@@ -22,7 +22,8 @@ func TestStateChangesOnlyAfterConsecutiveResults(t *testing.T) {
 	for index, result := range results {
 		history.recordResult(resultErrors[result])
 		if (history.problem != nil) != (expectedStates[index] == 'F') {
-			t.Errorf("problem after %s is %v, expected state %c", results[:index+1], history.problem, expectedStates[index])
+			t.Errorf("problem after %s is %v, expected state %c",
+				results[:index+1], history.problem, expectedStates[index])
 		}
 	}
 }

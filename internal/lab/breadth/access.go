@@ -40,7 +40,10 @@ func newAccess(name string, bed *testbed.Testbed) (access, error) {
 		return newS3Access(bed)
 	default:
 		executable, err := os.Executable()
-		return commandAccess{program: filepath.Join(filepath.Dir(executable), "nimbara"), configPath: bed.GetClientConfigPath()}, err
+		return commandAccess{
+			program:    filepath.Join(filepath.Dir(executable), "nimbara"),
+			configPath: bed.GetClientConfigPath(),
+		}, err
 	}
 }
 
@@ -52,7 +55,9 @@ func (via clientAccess) putObject(ctx context.Context, key string, body io.Reade
 }
 
 func (via clientAccess) getRange(ctx context.Context, key string, offset, length int64, output io.Writer) error {
-	reader, err := via.cluster.Get(ctx, testbed.Bucket, key, client.GetOptions{Range: &client.Range{Offset: offset, Length: length}})
+	reader, err := via.cluster.Get(
+		ctx, testbed.Bucket, key, client.GetOptions{Range: &client.Range{Offset: offset, Length: length}},
+	)
 	if err != nil {
 		return err
 	}
@@ -100,7 +105,9 @@ func newS3Access(bed *testbed.Testbed) (s3Access, error) {
 }
 
 func (via s3Access) putObject(ctx context.Context, key string, body io.Reader, size int64) error {
-	_, err := via.service.PutObject(ctx, &s3.PutObjectInput{Bucket: new(testbed.Bucket), Key: &key, Body: body, ContentLength: &size})
+	_, err := via.service.PutObject(
+		ctx, &s3.PutObjectInput{Bucket: new(testbed.Bucket), Key: &key, Body: body, ContentLength: &size},
+	)
 	return err
 }
 
@@ -116,8 +123,12 @@ func (via s3Access) getRange(ctx context.Context, key string, offset, length int
 	return err
 }
 
-func (via s3Access) visitPages(ctx context.Context, prefix, delimiter string, visit func(*s3.ListObjectsV2Output) error) error {
-	pages := s3.NewListObjectsV2Paginator(via.service, &s3.ListObjectsV2Input{Bucket: new(testbed.Bucket), Prefix: &prefix, Delimiter: &delimiter})
+func (via s3Access) visitPages(
+	ctx context.Context, prefix, delimiter string, visit func(*s3.ListObjectsV2Output) error,
+) error {
+	pages := s3.NewListObjectsV2Paginator(
+		via.service, &s3.ListObjectsV2Input{Bucket: new(testbed.Bucket), Prefix: &prefix, Delimiter: &delimiter},
+	)
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
 		if err == nil {
@@ -148,9 +159,12 @@ func (via s3Access) deletePrefix(ctx context.Context, prefix string) error {
 		for _, object := range page.Contents {
 			deletion.Objects = append(deletion.Objects, types.ObjectIdentifier{Key: object.Key})
 		}
-		response, err := via.service.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: new(testbed.Bucket), Delete: &deletion})
+		response, err := via.service.DeleteObjects(
+			ctx, &s3.DeleteObjectsInput{Bucket: new(testbed.Bucket), Delete: &deletion},
+		)
 		if err == nil && len(response.Errors) > 0 {
-			return fmt.Errorf("%d deletions failed, the first with %s", len(response.Errors), aws.ToString(response.Errors[0].Message))
+			return fmt.Errorf("%d deletions failed, the first with %s",
+				len(response.Errors), aws.ToString(response.Errors[0].Message))
 		}
 		return err
 	})
@@ -179,12 +193,24 @@ func (via commandAccess) putObject(ctx context.Context, key string, body io.Read
 }
 
 func (via commandAccess) getRange(ctx context.Context, key string, offset, length int64, output io.Writer) error {
-	return via.runCommand(ctx, nil, output, "cat", "--offset", strconv.FormatInt(offset, 10), "--length", strconv.FormatInt(length, 10), formatLocation(key))
+	return via.runCommand(
+		ctx,
+		nil,
+		output,
+		"cat",
+		"--offset",
+		strconv.FormatInt(offset, 10),
+		"--length",
+		strconv.FormatInt(length, 10),
+		formatLocation(key),
+	)
 }
 
 func (via commandAccess) listNames(ctx context.Context, prefix, delimiter string, visit func(string)) error {
 	var output bytes.Buffer
-	err := via.runCommand(ctx, nil, &output, "ls", "--recursive="+strconv.FormatBool(delimiter == ""), formatLocation(prefix))
+	err := via.runCommand(
+		ctx, nil, &output, "ls", "--recursive="+strconv.FormatBool(delimiter == ""), formatLocation(prefix),
+	)
 	if err != nil {
 		return err
 	}

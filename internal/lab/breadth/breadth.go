@@ -87,8 +87,12 @@ func NewCommand() *cobra.Command {
 	}
 	testbed.AddFlags(command, &options.Options)
 	command.Flags().StringSliceVar(&options.Interfaces, "interfaces", interfaceNames, "any of s3, client and cli")
-	command.Flags().StringSliceVar(&sizes, "sizes", []string{"1KiB", "1MiB", "16MiB", "512MiB"}, "object sizes; ranges are read from the largest")
-	command.Flags().IntVar(&options.KeyCount, "keys", 1_000_000, "number of empty objects to list and delete; 0 skips these steps")
+	command.Flags().StringSliceVar(
+		&sizes, "sizes", []string{"1KiB", "1MiB", "16MiB", "512MiB"}, "object sizes; ranges are read from the largest",
+	)
+	command.Flags().IntVar(
+		&options.KeyCount, "keys", 1_000_000, "number of empty objects to list and delete; 0 skips these steps",
+	)
 	return command
 }
 
@@ -155,15 +159,23 @@ func (run *benchmark) measureTransfers(ctx context.Context, name string, size in
 		return via.putObject(ctx, formatKey(index), newContentReader(formatKey(index), 0, size), size)
 	})
 	if err == nil {
-		err = run.measureRow(Row{Interface: name, Operation: "download", Bytes: size}, repeatCount, func(index int) error {
-			return checkRange(formatKey(index), 0, size)
-		})
+		err = run.measureRow(
+			Row{Interface: name, Operation: "download", Bytes: size},
+			repeatCount,
+			func(index int) error {
+				return checkRange(formatKey(index), 0, size)
+			},
+		)
 	}
 	for _, length := range rangeLengths {
 		if err == nil && size == slices.Max(run.Sizes) && length < size {
-			err = run.measureRow(Row{Interface: name, Operation: "range", Bytes: length}, maxRepeatCount, func(int) error {
-				return checkRange(formatKey(0), rand.Int64N(size-length), length)
-			})
+			err = run.measureRow(
+				Row{Interface: name, Operation: "range", Bytes: length},
+				maxRepeatCount,
+				func(int) error {
+					return checkRange(formatKey(0), rand.Int64N(size-length), length)
+				},
+			)
 		}
 	}
 	return err

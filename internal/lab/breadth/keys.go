@@ -29,7 +29,9 @@ func newKeyGroup(groupIndex, keyCount int) keyGroup {
 		if index%keysPerDirectory == 0 {
 			group.directories = append(group.directories, fmt.Sprintf("%s%07d/", group.prefix, index/keysPerDirectory))
 		}
-		group.keys = append(group.keys, fmt.Sprintf("%s%02d", group.directories[len(group.directories)-1], index%keysPerDirectory))
+		group.keys = append(
+			group.keys, fmt.Sprintf("%s%02d", group.directories[len(group.directories)-1], index%keysPerDirectory),
+		)
 	}
 	return group
 }
@@ -41,7 +43,8 @@ func checkListing(ctx context.Context, via access, prefix, delimiter string, exp
 		return err
 	}
 	if !slices.Equal(actual, expected) {
-		return fmt.Errorf("listing of %q with delimiter %q has %d names, which differ from the %d expected", prefix, delimiter, len(actual), len(expected))
+		return fmt.Errorf("listing of %q with delimiter %q has %d names, which differ from the %d expected",
+			prefix, delimiter, len(actual), len(expected))
 	}
 	return nil
 }
@@ -73,19 +76,27 @@ func (run *benchmark) measureKeys(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		err := run.measureRow(Row{Interface: name, Operation: "list-delimiter", Entries: directoryCount}, 1, func(int) error {
-			return workload.ForEachIndex(len(groups), 1, func(index int) error {
-				return checkListing(ctx, run.accesses[name], groups[index].prefix, "/", groups[index].directories)
-			})
-		})
+		err := run.measureRow(
+			Row{Interface: name, Operation: "list-delimiter", Entries: directoryCount},
+			1,
+			func(int) error {
+				return workload.ForEachIndex(len(groups), 1, func(index int) error {
+					return checkListing(ctx, run.accesses[name], groups[index].prefix, "/", groups[index].directories)
+				})
+			},
+		)
 		if err != nil {
 			return err
 		}
 	}
 	for index, name := range run.Interfaces {
-		err := run.measureRow(Row{Interface: name, Operation: "delete", Entries: len(groups[index].keys)}, 1, func(int) error {
-			return run.accesses[name].deletePrefix(ctx, groups[index].prefix)
-		})
+		err := run.measureRow(
+			Row{Interface: name, Operation: "delete", Entries: len(groups[index].keys)},
+			1,
+			func(int) error {
+				return run.accesses[name].deletePrefix(ctx, groups[index].prefix)
+			},
+		)
 		if err != nil {
 			return err
 		}

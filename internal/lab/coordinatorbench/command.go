@@ -43,7 +43,9 @@ func NewCommand() *cobra.Command {
 	addTrafficFlags(flags, &options.Rates, &options.Duration)
 	flags.IntVar(&options.CoordinatorCount, "coordinators", 3, "number of coordinators")
 	flags.BoolVar(&options.SkipFaults, "skip-faults", false, "measure only scans and traffic")
-	flags.StringVar(&options.ParentDirectory, "dir", "", "parent of the deployment's directory (default: the temporary directory)")
+	flags.StringVar(
+		&options.ParentDirectory, "dir", "", "parent of the deployment's directory (default: the temporary directory)",
+	)
 	flags.BoolVar(&options.KeepDirectory, "keep", false, "keep the data and the logs")
 	command.PersistentFlags().Bool("json", false, "print the result as JSON")
 	command.PersistentFlags().Duration("timeout", time.Hour, "limit of a measurement")
@@ -54,9 +56,19 @@ func NewCommand() *cobra.Command {
 
 func addPlanFlags(flags *pflag.FlagSet, plan *Plan) {
 	flags.IntVar(&plan.NodeCount, "nodes", 20_000, "number of simulated nodes")
-	flags.IntVar(&plan.SegmentCount, "segments", 1_000_000, "number of loaded objects and segments; a replica of one takes about 650 bytes")
+	flags.IntVar(
+		&plan.SegmentCount,
+		"segments",
+		1_000_000,
+		"number of loaded objects and segments; a replica of one takes about 650 bytes",
+	)
 	flags.IntVar(&plan.AccountCount, "accounts", 60_000, "number of accounts, each with a bucket and an access key")
-	flags.IntVar(&plan.MinHealth, "min-health", settings.RepairThreshold.Get(settings.Values{}), "lowest number of pieces of a loaded segment")
+	flags.IntVar(
+		&plan.MinHealth,
+		"min-health",
+		settings.RepairThreshold.Get(settings.Values{}),
+		"lowest number of pieces of a loaded segment",
+	)
 	flags.IntVar(&plan.ShardCount, "shards", replication.DefaultShardCount, "number of shards")
 	flags.IntVar(&plan.ReplicaCount, "replicas", 3, "number of voters per group")
 	flags.StringToStringVar(&plan.Settings, "set", map[string]string{}, "KEY=VALUE of a cluster setting (repeatable)")
@@ -66,10 +78,21 @@ func addTrafficFlags(flags *pflag.FlagSet, rates *Rates, duration *time.Duration
 	flags.Float64Var(&rates.Uploads, "uploads", 4000, "offered uploads a second")
 	flags.Float64Var(&rates.Downloads, "downloads", 12_000, "offered downloads a second")
 	flags.Float64Var(&rates.Listings, "listings", 0, "listings of a whole bucket a second")
-	flags.Float64Var(&rates.Repairs, "repairs", 0, "repairs a second, of the segments that a --min-health below 52 injures")
-	flags.IntVar(&rates.ConnectionCount, "connections", 4, "number of simulated gateways, each connected to every coordinator")
-	flags.BoolVar(&rates.IsDirect, "direct", false, "simulate Go clients, which make one gRPC call per request, instead of gateways")
-	flags.BoolVar(&rates.IsZipf, "zipf", false, "download the object of rank k in proportion to 1/k, instead of uniformly")
+	flags.Float64Var(
+		&rates.Repairs, "repairs", 0, "repairs a second, of the segments that a --min-health below 52 injures",
+	)
+	flags.IntVar(
+		&rates.ConnectionCount, "connections", 4, "number of simulated gateways, each connected to every coordinator",
+	)
+	flags.BoolVar(
+		&rates.IsDirect,
+		"direct",
+		false,
+		"simulate Go clients, which make one gRPC call per request, instead of gateways",
+	)
+	flags.BoolVar(
+		&rates.IsZipf, "zipf", false, "download the object of rank k in proportion to 1/k, instead of uniformly",
+	)
 	flags.DurationVar(duration, "duration", 30*time.Second, "length of the traffic measurement")
 }
 
@@ -108,39 +131,60 @@ func newDeploymentCommand(name, summary string, run func(*cobra.Command, *Deploy
 
 func newPrepareCommand() *cobra.Command {
 	var plan Plan
-	command := newStepCommand("prepare", "Write the secrets and the configuration of a deployment", func(_ *cobra.Command, directory string) error {
-		return Prepare(directory, plan)
-	})
+	command := newStepCommand(
+		"prepare",
+		"Write the secrets and the configuration of a deployment",
+		func(_ *cobra.Command, directory string) error {
+			return Prepare(directory, plan)
+		},
+	)
 	addPlanFlags(command.Flags(), &plan)
-	command.Flags().StringSliceVar(&plan.Addresses, "addresses", nil, "HOST:PORT of each coordinator; its metrics use the next port")
-	command.Flags().StringVar(&plan.ListenHost, "listen-host", "", "address that coordinators bind (default: their HOST)")
+	command.Flags().StringSliceVar(
+		&plan.Addresses, "addresses", nil, "HOST:PORT of each coordinator; its metrics use the next port",
+	)
+	command.Flags().StringVar(
+		&plan.ListenHost, "listen-host", "", "address that coordinators bind (default: their HOST)",
+	)
 	return command
 }
 
 func newLoadCommand() *cobra.Command {
 	var index int
-	command := newDeploymentCommand("load", "Generate one coordinator's replicas, before its first start", func(command *cobra.Command, deployment *Deployment) error {
-		return deployment.LoadCoordinator(command.Context(), index)
-	})
+	command := newDeploymentCommand(
+		"load",
+		"Generate one coordinator's replicas, before its first start",
+		func(command *cobra.Command, deployment *Deployment) error {
+			return deployment.LoadCoordinator(command.Context(), index)
+		},
+	)
 	command.Flags().IntVar(&index, "index", 0, "index of the coordinator in --addresses")
 	return command
 }
 
 func newNodesCommand() *cobra.Command {
 	var config simulated.NodesConfig
-	command := newDeploymentCommand("nodes", "Run a range of simulated nodes until interrupted", func(command *cobra.Command, deployment *Deployment) error {
-		if config.First < 0 || config.Count < 1 {
-			return fmt.Errorf("--first is %d and --count is %d, expected at least 0 and 1", config.First, config.Count)
-		}
-		config.Dataset = deployment.Dataset
-		config.Coordinators = deployment.Addresses
-		config.Logger = cli.NewLogger()
-		config.AuthorityPEM = []byte(deployment.authority.CertificatePEM)
-		return simulated.RunNodes(command.Context(), config)
-	})
-	command.Flags().IntVar(&config.First, "first", 0, "index of the first node; the first 15% of the fleet are region 0")
+	command := newDeploymentCommand(
+		"nodes",
+		"Run a range of simulated nodes until interrupted",
+		func(command *cobra.Command, deployment *Deployment) error {
+			if config.First < 0 || config.Count < 1 {
+				return fmt.Errorf("--first is %d and --count is %d, expected at least 0 and 1",
+					config.First, config.Count)
+			}
+			config.Dataset = deployment.Dataset
+			config.Coordinators = deployment.Addresses
+			config.Logger = cli.NewLogger()
+			config.AuthorityPEM = []byte(deployment.authority.CertificatePEM)
+			return simulated.RunNodes(command.Context(), config)
+		},
+	)
+	command.Flags().IntVar(
+		&config.First, "first", 0, "index of the first node; the first 15% of the fleet are region 0",
+	)
 	command.Flags().IntVar(&config.Count, "count", 0, "number of nodes, each of which takes a descriptor")
-	command.Flags().StringVar(&config.Host, "host", "127.0.0.1", "this machine's name or address, at which coordinators dial back")
+	command.Flags().StringVar(
+		&config.Host, "host", "127.0.0.1", "this machine's name or address, at which coordinators dial back",
+	)
 	command.Flags().StringVar(&config.ListenHost, "listen-host", "", "address to bind (default: --host)")
 	command.Flags().IntVar(&config.FirstPort, "first-port", 0, "first of 64 consecutive ports to bind (default: any)")
 	return command
@@ -162,36 +206,57 @@ func newSessionCommand(name, summary string, measure func(context.Context, *Sess
 func newMeasurementCommands() []*cobra.Command {
 	var rates Rates
 	var duration time.Duration
-	traffic := newSessionCommand("traffic", "Offer uploads and downloads, and answer audits", func(ctx context.Context, session *Session) (any, error) {
-		return session.MeasureTraffic(ctx, rates, func(ctx context.Context) error {
-			return poll.SleepFor(ctx, duration)
-		})
-	})
+	traffic := newSessionCommand(
+		"traffic",
+		"Offer uploads and downloads, and answer audits",
+		func(ctx context.Context, session *Session) (any, error) {
+			return session.MeasureTraffic(ctx, rates, func(ctx context.Context) error {
+				return poll.SleepFor(ctx, duration)
+			})
+		},
+	)
 	addTrafficFlags(traffic.Flags(), &rates, &duration)
 
 	var onlineCount int
-	wait := newSessionCommand("wait", "Time the recovery of every replica, and the arrival of nodes", func(ctx context.Context, session *Session) (any, error) {
-		start := time.Now()
-		err := session.WaitForReplicas(ctx)
-		if err == nil {
-			err = session.WaitForNodes(ctx, onlineCount)
-		}
-		return map[string]float64{"seconds": time.Since(start).Seconds()}, err
-	})
+	wait := newSessionCommand(
+		"wait",
+		"Time the recovery of every replica, and the arrival of nodes",
+		func(ctx context.Context, session *Session) (any, error) {
+			start := time.Now()
+			err := session.WaitForReplicas(ctx)
+			if err == nil {
+				err = session.WaitForNodes(ctx, onlineCount)
+			}
+			return map[string]float64{"seconds": time.Since(start).Seconds()}, err
+		},
+	)
 	wait.Flags().IntVar(&onlineCount, "nodes", 0, "number of nodes that must be online")
 
 	return []*cobra.Command{
-		traffic, wait,
-		newSessionCommand("scan", "Measure the CPU cost of scans, without traffic", func(ctx context.Context, session *Session) (any, error) {
-			return session.MeasureScans(ctx)
-		}),
-		newSessionCommand("gc", "Time the first garbage collection cycle", func(ctx context.Context, session *Session) (any, error) {
-			return session.MeasureCollection(ctx)
-		}),
-		newSessionCommand("queue", "Time the repair queue after the nodes of region 0 are frozen", func(ctx context.Context, session *Session) (any, error) {
-			injuredCount := session.CountInjured()
-			cli.NewLogger().Info("waiting for the loss of region 0", "injured_segments", injuredCount)
-			return session.MeasureQueue(ctx, injuredCount)
-		}),
+		traffic,
+		wait,
+		newSessionCommand(
+			"scan",
+			"Measure the CPU cost of scans, without traffic",
+			func(ctx context.Context, session *Session) (any, error) {
+				return session.MeasureScans(ctx)
+			},
+		),
+		newSessionCommand(
+			"gc",
+			"Time the first garbage collection cycle",
+			func(ctx context.Context, session *Session) (any, error) {
+				return session.MeasureCollection(ctx)
+			},
+		),
+		newSessionCommand(
+			"queue",
+			"Time the repair queue after the nodes of region 0 are frozen",
+			func(ctx context.Context, session *Session) (any, error) {
+				injuredCount := session.CountInjured()
+				cli.NewLogger().Info("waiting for the loss of region 0", "injured_segments", injuredCount)
+				return session.MeasureQueue(ctx, injuredCount)
+			},
+		),
 	}
 }

@@ -101,7 +101,15 @@ func Prepare(directory string, plan Plan) error {
 		if err != nil {
 			return err
 		}
-		bundles = append(bundles, clustersetup.Bundle{Role: pki.RoleCoordinator, Name: getCoordinatorName(index), Listen: address, MetricsListen: metricsAddress})
+		bundles = append(
+			bundles,
+			clustersetup.Bundle{
+				Role:          pki.RoleCoordinator,
+				Name:          getCoordinatorName(index),
+				Listen:        address,
+				MetricsListen: metricsAddress,
+			},
+		)
 	}
 	if err := clustersetup.CreateEmptyDirectory(directory); err != nil {
 		return err
@@ -124,10 +132,16 @@ func OpenDeployment(directory string) (*Deployment, error) {
 	}
 	masterKey, err := hex.DecodeString(authority.MasterKey)
 	if err != nil || len(masterKey) != len(deployment.Dataset.MasterKey) {
-		return nil, fmt.Errorf("the master key in %s is not %d hexadecimal bytes", directory, len(deployment.Dataset.MasterKey))
+		return nil, fmt.Errorf("the master key in %s is not %d hexadecimal bytes",
+			directory, len(deployment.Dataset.MasterKey))
 	}
 	deployment.authority = authority
-	deployment.Dataset = dataset.Dataset{Shape: deployment.Shape, ShardCount: authority.ShardCount, MasterKey: [32]byte(masterKey), StartTime: authority.StartTime}
+	deployment.Dataset = dataset.Dataset{
+		Shape:      deployment.Shape,
+		ShardCount: authority.ShardCount,
+		MasterKey:  [32]byte(masterKey),
+		StartTime:  authority.StartTime,
+	}
 	return deployment, deployment.Validate()
 }
 
@@ -163,7 +177,10 @@ func (deployment *Deployment) LoadCoordinator(ctx context.Context, index int) er
 
 // newRouter returns a router with the certificate of role, or a customer's for "".
 func (deployment *Deployment) newRouter(role pki.Role) (*router.Router, error) {
-	connection := config.Connection{Coordinators: slices.Clone(deployment.Addresses), AuthorityPEM: []byte(deployment.authority.CertificatePEM)}
+	connection := config.Connection{
+		Coordinators: slices.Clone(deployment.Addresses),
+		AuthorityPEM: []byte(deployment.authority.CertificatePEM),
+	}
 	if role != "" {
 		encoded, err := os.ReadFile(filepath.Join(deployment.Directory, string(role), clustersetup.CertificateFileName))
 		if err != nil {

@@ -72,7 +72,8 @@ type localRun struct {
 // RunLocal runs every step on this machine, with one process per coordinator.
 func RunLocal(ctx context.Context, options LocalOptions) (Result, error) {
 	if options.CoordinatorCount < 3 || options.ReplicaCount < 3 {
-		return Result{}, fmt.Errorf("%d coordinators with %d replicas cannot fail over, expected at least 3 of each", options.CoordinatorCount, options.ReplicaCount)
+		return Result{}, fmt.Errorf("%d coordinators with %d replicas cannot fail over, expected at least 3 of each",
+			options.CoordinatorCount, options.ReplicaCount)
 	}
 	directory, err := os.MkdirTemp(options.ParentDirectory, "nimbara-coordinator-")
 	if err != nil {
@@ -81,8 +82,15 @@ func RunLocal(ctx context.Context, options LocalOptions) (Result, error) {
 	if !options.KeepDirectory {
 		defer os.RemoveAll(directory)
 	}
-	run := &localRun{LocalOptions: options, processes: &processSet{options.BinaryDirectory, directory, map[string]*exec.Cmd{}}}
-	run.result = Result{NodeCount: options.NodeCount, SegmentCount: options.SegmentCount, TrafficByPhase: map[string]TrafficResult{}}
+	run := &localRun{
+		LocalOptions: options,
+		processes:    &processSet{options.BinaryDirectory, directory, map[string]*exec.Cmd{}},
+	}
+	run.result = Result{
+		NodeCount:      options.NodeCount,
+		SegmentCount:   options.SegmentCount,
+		TrafficByPhase: map[string]TrafficResult{},
+	}
 	defer run.processes.killAll()
 	deployment, err := run.loadDeployment(ctx, directory)
 	if err != nil {
@@ -179,7 +187,9 @@ func (run *localRun) measureSteadyState(ctx context.Context) (err error) {
 	return err
 }
 
-func (run *localRun) measureUnderTraffic(ctx context.Context, phase string, action func(context.Context) error) (err error) {
+func (run *localRun) measureUnderTraffic(
+	ctx context.Context, phase string, action func(context.Context) error,
+) (err error) {
 	run.Logger.Info("measuring under traffic", "phase", phase)
 	if run.result.TrafficByPhase[phase], err = run.session.MeasureTraffic(ctx, run.Rates, action); err != nil {
 		return fmt.Errorf("phase %s: %w", phase, err)

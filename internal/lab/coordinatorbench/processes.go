@@ -18,7 +18,9 @@ type processSet struct {
 }
 
 func (processes *processSet) startProcess(name, program string, arguments ...string) error {
-	log, err := os.OpenFile(filepath.Join(processes.logDirectory, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(
+		filepath.Join(processes.logDirectory, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600,
+	)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,9 @@ func (session *Session) repairDuring(
 	repairContext, stopRepairs := context.WithCancel(ctx)
 	var repairs errgroup.Group
 	repairs.Go(func() error {
-		return simulated.NewRepairer(worker, session.fleet).Run(repairContext, session.Dataset.ShardCount, segmentsPerSecond)
+		return simulated.NewRepairer(worker, session.fleet).Run(
+			repairContext, session.Dataset.ShardCount, segmentsPerSecond,
+		)
 	})
 	err = during(ctx)
 	stopRepairs()

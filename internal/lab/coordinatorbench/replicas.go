@@ -31,15 +31,19 @@ func (session *Session) checkReplicas(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	status, err := replicationpb.NewCoordinatorAdminClient(connection).GetReplicationStatus(ctx, &replicationpb.GetReplicationStatusRequest{})
+	status, err := replicationpb.NewCoordinatorAdminClient(connection).GetReplicationStatus(
+		ctx, &replicationpb.GetReplicationStatusRequest{},
+	)
 	if err != nil {
 		return err
 	}
 	for id, group := range status.Groups {
-		isCurrent := group.IsActiveVoter || slices.Contains(group.Learners, name) && group.State == replicationpb.ReplicaState_REPLICA_STATE_LEARNER
+		isCurrent := group.IsActiveVoter ||
+			slices.Contains(group.Learners, name) && group.State == replicationpb.ReplicaState_REPLICA_STATE_LEARNER
 		hasReplica := slices.Contains(group.Voters, name) || slices.Contains(group.Learners, name)
 		if !group.IsSettled || hasReplica && !isCurrent {
-			return fmt.Errorf("its replica of group %s is in state %s, and the voters are %q", ids.GroupID(id), group.State, group.Voters)
+			return fmt.Errorf("its replica of group %s is in state %s, and the voters are %q",
+				ids.GroupID(id), group.State, group.Voters)
 		}
 	}
 	return nil

@@ -35,7 +35,10 @@ type ScanResult struct {
 // processes, less their idle rate. No traffic may run.
 func (session *Session) MeasureScans(ctx context.Context) (result ScanResult, err error) {
 	// These values stop periodic scans, and make every scan draw audit samples.
-	changes := map[string]string{settings.CheckerCPUBudget.GetName(): "0.001", settings.AuditChallengesPerDay.GetName(): "864000"}
+	changes := map[string]string{
+		settings.CheckerCPUBudget.GetName():      "0.001",
+		settings.AuditChallengesPerDay.GetName(): "864000",
+	}
 	current, err := session.admin.ListSettings(ctx)
 	if err != nil {
 		return result, err
@@ -149,7 +152,14 @@ type CollectionResult struct {
 // MeasureCollection resumes garbage collection and waits for its first cycle.
 func (session *Session) MeasureCollection(ctx context.Context) (result CollectionResult, err error) {
 	getCycle := func() (*gcpb.Cycle, error) {
-		status, err := router.CallMethod(ctx, session.router, ids.ControlGroup, gcpb.NewGarbageAdminClient, gcpb.GarbageAdminClient.GetStatus, &gcpb.GetStatusRequest{})
+		status, err := router.CallMethod(
+			ctx,
+			session.router,
+			ids.ControlGroup,
+			gcpb.NewGarbageAdminClient,
+			gcpb.GarbageAdminClient.GetStatus,
+			&gcpb.GetStatusRequest{},
+		)
 		return status.GetLastCycle(), err
 	}
 	cycle, err := getCycle()

@@ -92,9 +92,14 @@ type trafficRun struct {
 
 // MeasureTraffic offers Poisson arrivals at rates, and answers audits, while during
 // runs. It fails on any wrong answer, and if an acknowledged upload cannot be read back.
-func (session *Session) MeasureTraffic(ctx context.Context, rates Rates, during func(context.Context) error) (TrafficResult, error) {
+func (session *Session) MeasureTraffic(
+	ctx context.Context, rates Rates, during func(context.Context) error,
+) (TrafficResult, error) {
 	if !(rates.Uploads >= 0 && rates.Downloads >= 0 && rates.Uploads+rates.Downloads >= 1) {
-		return TrafficResult{}, fmt.Errorf("rates are %v uploads and %v downloads a second, expected at least 1 together and none negative", rates.Uploads, rates.Downloads)
+		return TrafficResult{}, fmt.Errorf(
+			"rates are %v uploads and %v downloads a second, expected at least 1 together and none negative",
+			rates.Uploads, rates.Downloads,
+		)
 	}
 	routerCount := max(rates.ConnectionCount, 1)
 	callerRole := pki.RoleGateway

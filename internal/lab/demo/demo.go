@@ -43,7 +43,9 @@ func NewCommand() *cobra.Command {
 			return Run(command.Context(), sourceDirectory, devcluster.Launch{}, command.OutOrStdout())
 		},
 	}
-	command.Flags().StringVar(&sourceDirectory, "source", "", fmt.Sprintf("directory to take up to %d files from", maxFileCount))
+	command.Flags().StringVar(
+		&sourceDirectory, "source", "", fmt.Sprintf("directory to take up to %d files from", maxFileCount),
+	)
 	cobra.CheckErr(command.MarkFlagRequired("source"))
 	return command
 }
@@ -102,7 +104,8 @@ func (run *demo) runSteps(ctx context.Context) error {
 	run.Logf("Reading every file back through S3")
 	objectCount, err := run.files.compareAll(ctx, run.Gateways[0])
 	if err == nil {
-		run.Logf("All %d objects are identical to their source files, with %d of %d nodes gone", objectCount, len(run.stoppedIDs), devcluster.DefaultShape.NodeCount)
+		run.Logf("All %d objects are identical to their source files, with %d of %d nodes gone",
+			objectCount, len(run.stoppedIDs), devcluster.DefaultShape.NodeCount)
 	}
 	return err
 }
@@ -123,7 +126,9 @@ func (run *demo) killRegions(regions ...string) error {
 func (run *demo) loseRegions(ctx context.Context, bandwidthLimit uint64, regions ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	if err := run.Admin.SetSettings(ctx, map[string]string{settings.RepairBandwidthLimit.GetName(): fmt.Sprint(bandwidthLimit)}); err != nil {
+	if err := run.Admin.SetSettings(
+		ctx, map[string]string{settings.RepairBandwidthLimit.GetName(): fmt.Sprint(bandwidthLimit)},
+	); err != nil {
 		return err
 	}
 	if err := run.killRegions(regions...); err != nil {
@@ -144,7 +149,8 @@ func (run *demo) loseRegions(ctx context.Context, bandwidthLimit uint64, regions
 		if offlineSince.IsZero() {
 			offlineSince = time.Now()
 		}
-		if status.Segments.BelowThreshold > 0 || status.Segments.ScanAgeSeconds > requestedAt.Sub(offlineSince).Seconds() {
+		if status.Segments.BelowThreshold > 0 ||
+			status.Segments.ScanAgeSeconds > requestedAt.Sub(offlineSince).Seconds() {
 			return fmt.Errorf("%d segments are below the threshold", status.Segments.BelowThreshold)
 		}
 		return nil
@@ -181,6 +187,7 @@ func (run *demo) checkOriginalsAreInsufficient(originals []record.View) error {
 	if insufficientCount == 0 {
 		return errors.New("every segment still has 29 original pieces, so the read would not test repair")
 	}
-	run.Logf("%d of the first %d segments have fewer than 29 original pieces left: they depend on repaired pieces", insufficientCount, len(originals))
+	run.Logf("%d of the first %d segments have fewer than 29 original pieces left: they depend on repaired pieces",
+		insufficientCount, len(originals))
 	return nil
 }

@@ -114,7 +114,8 @@ func (files *fileSet) compareAll(ctx context.Context, gateway *s3client.Client) 
 			return err
 		}
 		if !bytes.Equal(actual.Bytes(), expected) {
-			return fmt.Errorf("object %s (%d bytes) differs from its source file (%d bytes)", key, actual.Len(), len(expected))
+			return fmt.Errorf("object %s (%d bytes) differs from its source file (%d bytes)",
+				key, actual.Len(), len(expected))
 		}
 		return nil
 	})

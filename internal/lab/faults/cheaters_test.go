@@ -20,7 +20,9 @@ func TestOnlyAnEmptiedUnservingCheaterMayRecover(t *testing.T) {
 		{"dropping", fleet.Unserving, 0, false},
 	} {
 		r := &run{
-			schedule:               schedule.Schedule{Cheaters: []string{"dropping", "stalling", "corrupting", "selective"}},
+			schedule: schedule.Schedule{
+				Cheaters: []string{"dropping", "stalling", "corrupting", "selective"},
+			},
 			wasEmptyWhileUnserving: map[string]bool{},
 		}
 		r.recordCheater(test.name, test.earlierFacts, test.pieceCount)

@@ -48,7 +48,14 @@ func checkSuccessRates(collected *report, outcomes []callOutcome, faultsStartedA
 			}
 		}
 		collected.SuccessRates[class] = float64(successCount) / float64(max(callCount, 1))
-		collected.expect(CheckAvailability, collected.SuccessRates[class] >= minSuccessRate,
-			"%d of %d %s calls succeeded during the faults, expected a fraction of at least %v", successCount, callCount, class, minSuccessRate)
+		collected.expect(
+			CheckAvailability,
+			collected.SuccessRates[class] >= minSuccessRate,
+			"%d of %d %s calls succeeded during the faults, expected a fraction of at least %v",
+			successCount,
+			callCount,
+			class,
+			minSuccessRate,
+		)
 	}
 }

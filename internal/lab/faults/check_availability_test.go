@@ -9,7 +9,9 @@ import (
 func TestAvailabilityFloorAppliesToReadsAndWritesDuringFaults(t *testing.T) {
 	const faultsStartedAt = time.Second
 	newOutcomes := func(class callClass, calledAt time.Duration, successCount, failureCount int) []callOutcome {
-		return append(slices.Repeat([]callOutcome{{class, calledAt, true}}, successCount), slices.Repeat([]callOutcome{{class, calledAt, false}}, failureCount)...)
+		return append(
+			slices.Repeat([]callOutcome{{class, calledAt, true}}, successCount),
+			slices.Repeat([]callOutcome{{class, calledAt, false}}, failureCount)...)
 	}
 	common := slices.Concat(newOutcomes(classWrite, 0, 100, 0), newOutcomes(classRead, faultsStartedAt, 100, 0))
 	for name, test := range map[string]struct {

@@ -66,7 +66,8 @@ func (r *run) checkHealth(ctx context.Context) error {
 			isRecovered = node.State == fleet.StateExited
 		}
 		if !isRecovered {
-			return fmt.Errorf("%s is %s with %d pieces, %d pending challenges and %d failed audits", name, node.State, node.PieceCount, node.AuditsPending, node.AuditsFailed)
+			return fmt.Errorf("%s is %s with %d pieces, %d pending challenges and %d failed audits",
+				name, node.State, node.PieceCount, node.AuditsPending, node.AuditsFailed)
 		}
 	}
 	status, err := r.Admin.GetStatus(ctx)
@@ -98,7 +99,8 @@ func (r *run) checkVerdicts(ctx context.Context) error {
 }
 
 func (r *run) describeNode(ctx context.Context, node admin.Node, includesHistory bool) string {
-	text := fmt.Sprintf("%s is %s after %d passed and %d failed audits", r.nodes[node.Alias].Name, node.State, node.AuditsPassed, node.AuditsFailed)
+	text := fmt.Sprintf("%s is %s after %d passed and %d failed audits",
+		r.nodes[node.Alias].Name, node.State, node.AuditsPassed, node.AuditsFailed)
 	if includesHistory {
 		audit, _ := r.getNodeAudit(ctx, node.Alias) // The description is useful without it.
 		text += fmt.Sprintf(": %.1500v", audit.GetHistory())
@@ -112,20 +114,28 @@ func (r *run) checkPieces(ctx context.Context) error {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	defer pool.Close()
 	readRecords := verify.NewClusterSource(r.Router, verify.Scope{})
-	result, err := verify.VerifySegments(ctx, verify.Config{Cluster: r.Fleet, Pool: pool}, func(ctx context.Context, visit func([]record.View) error) error {
-		return readRecords(ctx, func(page []record.View) (err error) {
-			for index := range page {
-				if page[index], err = r.removeDamagedHolders(page[index]); err != nil {
-					return err
+	result, err := verify.VerifySegments(
+		ctx,
+		verify.Config{Cluster: r.Fleet, Pool: pool},
+		func(ctx context.Context, visit func([]record.View) error) error {
+			return readRecords(ctx, func(page []record.View) (err error) {
+				for index := range page {
+					if page[index], err = r.removeDamagedHolders(page[index]); err != nil {
+						return err
+					}
 				}
-			}
-			return visit(page)
-		})
-	})
+				return visit(page)
+			})
+		},
+	)
 	if err == nil {
 		r.report.countCases(CheckPiecesPresent, int(result.VerifiedPieces))
-		r.report.expect(CheckPiecesPresent, result.MissingPieces+result.CorruptPieces+result.UnreadPieces == 0 && result.Unrecoverable == 0,
-			"the pieces listed on honest nodes gave %+v", result)
+		r.report.expect(
+			CheckPiecesPresent,
+			result.MissingPieces+result.CorruptPieces+result.UnreadPieces == 0 && result.Unrecoverable == 0,
+			"the pieces listed on honest nodes gave %+v",
+			result,
+		)
 	}
 	return err
 }
@@ -161,7 +171,13 @@ func (r *run) checkLogs() error {
 			return err
 		}
 		for _, crash := range crashPattern.FindAll(content, -1) {
-			r.report.expect(CheckNoCrash, process.Role == devcluster.RoleCoordinator && fullDiskPattern.Match(crash), "%s logged %q", name, crash)
+			r.report.expect(
+				CheckNoCrash,
+				process.Role == devcluster.RoleCoordinator && fullDiskPattern.Match(crash),
+				"%s logged %q",
+				name,
+				crash,
+			)
 		}
 		denial := denialPattern.Find(content)
 		r.report.expect(CheckNoWrongRefusal, denial == nil, "%s logged %.400s", name, denial)

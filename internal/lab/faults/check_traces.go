@@ -40,7 +40,9 @@ func (r *run) readTraces() (nodeTraces, error) {
 
 // checkDurability covers the acknowledged segments that lived long enough for a scan
 // to give their ID. segmentSizes has those.
-func checkDurability(report *report, traces nodeTraces, segmentSizes map[ids.SegmentID]int, acknowledgements []acknowledgement) {
+func checkDurability(
+	report *report, traces nodeTraces, segmentSizes map[ids.SegmentID]int, acknowledgements []acknowledgement,
+) {
 	type receipt struct {
 		node   string
 		number ids.PieceNumber
@@ -52,9 +54,18 @@ func checkDurability(report *report, traces nodeTraces, segmentSizes map[ids.Seg
 			if event.Kind == trace.KindGet {
 				continue
 			}
-			report.expect(CheckSyncedReceipt, event.Kind == trace.KindSyncedPut, "%s issued a receipt for piece %s before a sync", name, event.Piece)
+			report.expect(
+				CheckSyncedReceipt,
+				event.Kind == trace.KindSyncedPut,
+				"%s issued a receipt for piece %s before a sync",
+				name,
+				event.Piece,
+			)
 			if event.Kind == trace.KindSyncedPut {
-				receipts[event.Piece.Segment] = append(receipts[event.Piece.Segment], receipt{node: name, number: event.Piece.Number, at: event.AnsweredAt})
+				receipts[event.Piece.Segment] = append(
+					receipts[event.Piece.Segment],
+					receipt{node: name, number: event.Piece.Number, at: event.AnsweredAt},
+				)
 			}
 		}
 	}
@@ -78,8 +89,14 @@ func checkDurability(report *report, traces nodeTraces, segmentSizes map[ids.Seg
 		}
 		pieceCount := min(len(nodes), len(numbers))
 		report.MinDurablePieces = min(report.MinDurablePieces, pieceCount)
-		report.expect(CheckDurableAtAck, pieceCount >= ids.MinimumCommitPieces,
-			"segment %s had %d synced pieces at its acknowledgement, expected at least %d", id, pieceCount, ids.MinimumCommitPieces)
+		report.expect(
+			CheckDurableAtAck,
+			pieceCount >= ids.MinimumCommitPieces,
+			"segment %s had %d synced pieces at its acknowledgement, expected at least %d",
+			id,
+			pieceCount,
+			ids.MinimumCommitPieces,
+		)
 	}
 }
 
@@ -88,9 +105,11 @@ func checkDurability(report *report, traces nodeTraces, segmentSizes map[ids.Seg
 func listRepairTransfers(traces nodeTraces, end time.Duration, releases []release) (transfers []trace.Event) {
 	for name, events := range traces {
 		for _, event := range events {
-			if event.IsBackground && event.ArrivedAt < end && !slices.ContainsFunc(releases, func(released release) bool {
-				return (event.ArrivedAt-released.at).Abs() < arrivalAllowance && slices.Contains(released.nodes, name)
-			}) {
+			if event.IsBackground && event.ArrivedAt < end &&
+				!slices.ContainsFunc(releases, func(released release) bool {
+					return (event.ArrivedAt-released.at).Abs() < arrivalAllowance &&
+						slices.Contains(released.nodes, name)
+				}) {
 				transfers = append(transfers, event)
 			}
 		}
@@ -135,7 +154,15 @@ func checkRepairOrder(report *report, transfers []trace.Event, preloadedHealth m
 		if preloadedHealth[id] == lowHealth {
 			startedLowCount++
 		}
-		report.expect(CheckRepairOrder, preloadedHealth[id] == lowHealth || 4*startedLowCount >= 3*lowCount,
-			"the repair of segment %s at health %d started after only %d of the %d at health %d", id, highHealth, startedLowCount, lowCount, lowHealth)
+		report.expect(
+			CheckRepairOrder,
+			preloadedHealth[id] == lowHealth || 4*startedLowCount >= 3*lowCount,
+			"the repair of segment %s at health %d started after only %d of the %d at health %d",
+			id,
+			highHealth,
+			startedLowCount,
+			lowCount,
+			lowHealth,
+		)
 	}
 }

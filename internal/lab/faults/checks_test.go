@@ -23,8 +23,15 @@ func expectViolations(t *testing.T, name string, collected *report, expected ...
 func TestShardObserverJudgesEachSlotChange(t *testing.T) {
 	const healthy, spare, offline, returned, exiting, exited, damaged = 1, 2, 3, 4, 5, 6, 7
 	nodes := (&fleet.Table{}).WithChanges(2, []fleet.Node{
-		{Alias: healthy}, {Alias: spare}, {Alias: offline, Facts: fleet.Offline, ChangedAt: 1}, {Alias: returned, ChangedAt: 2},
-		{Alias: exiting, Facts: fleet.Exiting}, {Alias: exited, Facts: fleet.Exited, ChangedAt: 2}, {Alias: damaged},
+		{
+			Alias: healthy,
+		},
+		{Alias: spare},
+		{Alias: offline, Facts: fleet.Offline, ChangedAt: 1},
+		{Alias: returned, ChangedAt: 2},
+		{Alias: exiting, Facts: fleet.Exiting},
+		{Alias: exited, Facts: fleet.Exited, ChangedAt: 2},
+		{Alias: damaged},
 	})
 	replacement := &record.Slot{Alias: spare, Generation: 1}
 	for name, test := range map[string]struct {
@@ -43,9 +50,18 @@ func TestShardObserverJudgesEachSlotChange(t *testing.T) {
 		"piece on an exited node":      {[]*record.Slot{{Alias: exited}}, []Check{CheckExit}},
 		"revived segment":              {[]*record.Slot{{Alias: healthy}, nil, {Alias: healthy}}, []Check{CheckNoRevival}},
 	} {
-		observer := shardObserver{report: newReport(func(string, ...any) {}), isDamaged: map[ids.NodeAlias]bool{damaged: true}, sizes: map[ids.SegmentID]int{}}
+		observer := shardObserver{
+			report:    newReport(func(string, ...any) {}),
+			isDamaged: map[ids.NodeAlias]bool{damaged: true},
+			sizes:     map[ids.SegmentID]int{},
+		}
 		for _, slot := range test.slots {
-			scan := shardScan{fleetEpoch: 1, nodesBefore: nodes, nodesAfter: nodes, segments: map[ids.SegmentID]*record.Segment{}}
+			scan := shardScan{
+				fleetEpoch:  1,
+				nodesBefore: nodes,
+				nodesAfter:  nodes,
+				segments:    map[ids.SegmentID]*record.Segment{},
+			}
 			if slot != nil {
 				scan.segments[ids.SegmentID{}] = &record.Segment{Slots: [ids.TotalPieces]record.Slot{*slot}}
 			}
@@ -68,10 +84,17 @@ func TestDurabilityCountsOnlyPiecesSyncedBeforeTheAcknowledgement(t *testing.T) 
 	} {
 		traces := nodeTraces{"last": {test.last}}
 		for number := 1; number < ids.MinimumCommitPieces; number++ {
-			traces[strconv.Itoa(number)] = []trace.Event{{Kind: trace.KindSyncedPut, Piece: ids.PieceID{Number: ids.PieceNumber(number)}}}
+			traces[strconv.Itoa(number)] = []trace.Event{
+				{Kind: trace.KindSyncedPut, Piece: ids.PieceID{Number: ids.PieceNumber(number)}},
+			}
 		}
 		collected := newReport(func(string, ...any) {})
-		checkDurability(collected, traces, map[ids.SegmentID]int{{}: size}, []acknowledgement{{segmentSize: size, at: acknowledgedAt}})
+		checkDurability(
+			collected,
+			traces,
+			map[ids.SegmentID]int{{}: size},
+			[]acknowledgement{{segmentSize: size, at: acknowledgedAt}},
+		)
 		expectViolations(t, name+" as piece 35", collected, test.expected...)
 	}
 }

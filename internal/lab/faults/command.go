@@ -29,7 +29,8 @@ func NewCommand() *cobra.Command {
 				options.Kinds = append(options.Kinds, schedule.Kind(kind))
 			}
 			if seedCount < 1 || parallelCount < 1 {
-				return fmt.Errorf("--count is %d and --parallel is %d, expected at least 1 each", seedCount, parallelCount)
+				return fmt.Errorf("--count is %d and --parallel is %d, expected at least 1 each",
+					seedCount, parallelCount)
 			}
 			if seedCount > 1 {
 				return runSeeds(command, options, seedCount, parallelCount)
@@ -46,7 +47,9 @@ func NewCommand() *cobra.Command {
 	flags.Lookup("coordinators").Usage += " (default 3 for an even seed, 5 for an odd one)"
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the schedule and of the clients")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "time in which faults begin")
-	flags.DurationVar(&options.HealTimeout, "heal-timeout", options.HealTimeout, "time for the recovery after the last fault")
+	flags.DurationVar(
+		&options.HealTimeout, "heal-timeout", options.HealTimeout, "time for the recovery after the last fault",
+	)
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprintf("kinds of fault to use, of %v", schedule.ListKinds()))
 	flags.BoolVar(&options.IsPartial, "partial", false, fmt.Sprintf(
 		"degrade one process or link at a time, for --duration each; --only then selects from %v", ListPartialKinds()))
@@ -73,7 +76,12 @@ func addCounts[Key comparable](total, added map[Key]int) {
 }
 
 func runSeeds(command *cobra.Command, options Options, seedCount, parallelCount int) error {
-	total := summary{FailedSeeds: []uint64{}, Checked: map[Check]int{}, Faults: map[string]int{}, Operations: map[string]int{}}
+	total := summary{
+		FailedSeeds: []uint64{},
+		Checked:     map[Check]int{},
+		Faults:      map[string]int{},
+		Operations:  map[string]int{},
+	}
 	var mutex sync.Mutex
 	var runs errgroup.Group
 	runs.SetLimit(parallelCount)
@@ -97,8 +105,16 @@ func runSeeds(command *cobra.Command, options Options, seedCount, parallelCount 
 				command.PrintErrln(err)
 				return nil
 			}
-			command.PrintErrf("seed %d passed in %.0f s: repair peaked at %.2f of the cap, %.2f of reads and %.2f of writes succeeded, healed in %.0f s (last: %.80s)\n",
-				result.Seed, result.Seconds, result.PeakRepairRate, result.SuccessRates[classRead], result.SuccessRates[classWrite], result.HealSeconds, result.LastToHeal)
+			command.PrintErrf(
+				"seed %d passed in %.0f s: repair peaked at %.2f of the cap, %.2f of reads and %.2f of writes succeeded, healed in %.0f s (last: %.80s)\n",
+				result.Seed,
+				result.Seconds,
+				result.PeakRepairRate,
+				result.SuccessRates[classRead],
+				result.SuccessRates[classWrite],
+				result.HealSeconds,
+				result.LastToHeal,
+			)
 			return nil
 		})
 	}

@@ -32,7 +32,9 @@ func (s directStore) headObject(ctx context.Context, key string) (int, error) {
 	if err != nil {
 		return history.Absent, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	}
-	response, err := metadatapb.NewMetadataClient(connection).HeadObject(ctx, &metadatapb.HeadObjectRequest{BucketId: uint64(s.bucket), Key: key})
+	response, err := metadatapb.NewMetadataClient(connection).HeadObject(
+		ctx, &metadatapb.HeadObjectRequest{BucketId: uint64(s.bucket), Key: key},
+	)
 	if code := status.Code(err); code == codes.DeadlineExceeded || code == codes.Canceled {
 		return history.Absent, fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 	}

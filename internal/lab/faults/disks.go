@@ -64,7 +64,10 @@ func (r *run) saveDisks(names ...string) error {
 	for _, name := range names {
 		// A copy fails if a file is removed meanwhile.
 		err = errors.Join(err, poll.WaitUntil(ctx, stopDelay, func() error {
-			return errors.Join(os.RemoveAll(r.getDiskCopyPath(name)), os.CopyFS(r.getDiskCopyPath(name), os.DirFS(r.getDiskPath(name))))
+			return errors.Join(
+				os.RemoveAll(r.getDiskCopyPath(name)),
+				os.CopyFS(r.getDiskCopyPath(name), os.DirFS(r.getDiskPath(name))),
+			)
 		}))
 	}
 	return errors.Join(err, r.Resume(names...))

@@ -160,7 +160,9 @@ func (r *run) checkRunning(names ...string) error {
 		pid := processes[slices.IndexFunc(processes, func(process devcluster.Process) bool {
 			return process.Name == name
 		})].PID
-		r.report.expect(CheckNoCrash, false, "%s (pid %d) ended outside the schedule, with %s", name, pid, describeExitStatus(pid))
+		r.report.expect(
+			CheckNoCrash, false, "%s (pid %d) ended outside the schedule, with %s", name, pid, describeExitStatus(pid),
+		)
 	}
 	return nil
 }
@@ -176,7 +178,11 @@ func (r *run) partitionTargets(ctx context.Context, fault schedule.Fault) error 
 	} else if fault.Kind == schedule.KindOneWay {
 		flows = listFlows(fault.Targets, fault.Peers)
 	}
-	return errors.Join(r.environment.holdFlows(flows), poll.SleepFor(ctx, fault.Duration), r.environment.releaseFlows(flows, fault.Resets))
+	return errors.Join(
+		r.environment.holdFlows(flows),
+		poll.SleepFor(ctx, fault.Duration),
+		r.environment.releaseFlows(flows, fault.Resets),
+	)
 }
 
 func (r *run) loseReplies(ctx context.Context, fault schedule.Fault) error {
@@ -197,7 +203,8 @@ func (r *run) loseReplies(ctx context.Context, fault schedule.Fault) error {
 // the passivity of the restarted member keeps it from electing a leader.
 func (r *run) offerStaleQuorum(ctx context.Context, fault schedule.Fault) error {
 	current, err := r.ListNames(func(process devcluster.Process) bool {
-		return process.Role == devcluster.RoleCoordinator && !slices.Contains(fault.Targets, process.Name) && !slices.Contains(fault.Peers, process.Name)
+		return process.Role == devcluster.RoleCoordinator && !slices.Contains(fault.Targets, process.Name) &&
+			!slices.Contains(fault.Peers, process.Name)
 	})
 	if err != nil {
 		return err

@@ -30,8 +30,11 @@ type auditObserver struct {
 	passedChallenges []passedChallenge
 }
 
-func callAuditAdmin[Request, Response any](ctx context.Context, coordinators *router.Router,
-	method func(auditpb.AuditAdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+func callAuditAdmin[Request, Response any](
+	ctx context.Context,
+	coordinators *router.Router,
+	method func(auditpb.AuditAdminClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
 	defer cancel()
@@ -39,7 +42,9 @@ func callAuditAdmin[Request, Response any](ctx context.Context, coordinators *ro
 }
 
 func (r *run) getNodeAudit(ctx context.Context, alias ids.NodeAlias) (*auditpb.NodeAudit, error) {
-	return callAuditAdmin(ctx, r.Router, auditpb.AuditAdminClient.GetNodeAudit, &auditpb.GetNodeAuditRequest{Node: r.nodes[alias].NodeID})
+	return callAuditAdmin(
+		ctx, r.Router, auditpb.AuditAdminClient.GetNodeAudit, &auditpb.GetNodeAuditRequest{Node: r.nodes[alias].NodeID},
+	)
 }
 
 func (observer *auditObserver) observePendingChallenges(ctx context.Context) {
@@ -49,7 +54,9 @@ func (observer *auditObserver) observePendingChallenges(ctx context.Context) {
 }
 
 func (observer *auditObserver) checkPendingChallenges(ctx context.Context) error {
-	list, err := callAuditAdmin(ctx, observer.run.Router, auditpb.AuditAdminClient.ListNodeAudits, &auditpb.ListNodeAuditsRequest{})
+	list, err := callAuditAdmin(
+		ctx, observer.run.Router, auditpb.AuditAdminClient.ListNodeAudits, &auditpb.ListNodeAuditsRequest{},
+	)
 	if err != nil {
 		return err
 	}
@@ -75,12 +82,17 @@ func (observer *auditObserver) checkClosedChallenges(name string, before, after 
 	if fleet.Facts(after.GetFacts()).HasAny(fleet.Disqualified) {
 		return
 	}
-	passCount := after.GetCounters().GetPassed() - min(after.GetCounters().GetPassed(), before.GetCounters().GetPassed())
+	passCount := after.GetCounters().GetPassed() - min(
+		after.GetCounters().GetPassed(), before.GetCounters().GetPassed(),
+	)
 	for _, entry := range before.GetHistory().GetPendingChallenges() {
 		challenge := entry.GetChallenge()
-		isStillPending := slices.ContainsFunc(after.GetHistory().GetPendingChallenges(), func(other *auditpb.PendingChallenge) bool {
-			return other.GetChallenge().GetId() == challenge.GetId()
-		})
+		isStillPending := slices.ContainsFunc(
+			after.GetHistory().GetPendingChallenges(),
+			func(other *auditpb.PendingChallenge) bool {
+				return other.GetChallenge().GetId() == challenge.GetId()
+			},
+		)
 		hasFailed := slices.ContainsFunc(after.GetHistory().GetFailures(), func(failure *auditpb.Failure) bool {
 			return getPieceID(failure.GetChallenge()) == getPieceID(challenge)
 		})
@@ -90,9 +102,17 @@ func (observer *auditObserver) checkClosedChallenges(name string, before, after 
 			observer.run.report.countCases(CheckChallengeKept, 1)
 		case passCount > 0:
 			passCount--
-			observer.passedChallenges = append(observer.passedChallenges, passedChallenge{node: name, challenge: challenge, seenAt: trace.GetTime()})
+			observer.passedChallenges = append(
+				observer.passedChallenges, passedChallenge{node: name, challenge: challenge, seenAt: trace.GetTime()},
+			)
 		default:
-			observer.run.report.expect(CheckChallengeKept, false, "the pending challenge of %s for piece %s closed with neither a pass nor a failure", name, getPieceID(challenge))
+			observer.run.report.expect(
+				CheckChallengeKept,
+				false,
+				"the pending challenge of %s for piece %s closed with neither a pass nor a failure",
+				name,
+				getPieceID(challenge),
+			)
 		}
 	}
 }
@@ -108,8 +128,16 @@ func (observer *auditObserver) checkPassedChallenges(traces nodeTraces) {
 	for _, entry := range observer.passedChallenges {
 		piece := getPieceID(entry.challenge)
 		wasServed := slices.ContainsFunc(traces[entry.node], func(event trace.Event) bool {
-			return event.Kind == trace.KindGet && event.Piece == piece && event.FirstStripe == entry.challenge.GetStripeIndex() && event.AnsweredAt <= entry.seenAt
+			return event.Kind == trace.KindGet && event.Piece == piece &&
+				event.FirstStripe == entry.challenge.GetStripeIndex() &&
+				event.AnsweredAt <= entry.seenAt
 		})
-		observer.run.report.expect(CheckChallengeKept, wasServed, "the pending challenge of %s for piece %s closed without a failure, but the node never served it", entry.node, piece)
+		observer.run.report.expect(
+			CheckChallengeKept,
+			wasServed,
+			"the pending challenge of %s for piece %s closed without a failure, but the node never served it",
+			entry.node,
+			piece,
+		)
 	}
 }

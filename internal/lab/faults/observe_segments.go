@@ -48,13 +48,23 @@ type shardObserver struct {
 func (r *run) scanShard(ctx context.Context, shard ids.ShardID) (scan shardScan, err error) {
 	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
 	defer cancel()
-	shardReport, err := router.CallMethod(ctx, r.Router, shard.Group(),
-		repairpb.NewReportServiceClient, repairpb.ReportServiceClient.GetShardReport, &repairpb.GetShardReportRequest{Shard: uint32(shard)})
+	shardReport, err := router.CallMethod(
+		ctx,
+		r.Router,
+		shard.Group(),
+		repairpb.NewReportServiceClient,
+		repairpb.ReportServiceClient.GetShardReport,
+		&repairpb.GetShardReportRequest{Shard: uint32(shard)},
+	)
 	if err != nil {
 		return scan, err
 	}
 	view, _ := r.Fleet.GetView()
-	scan = shardScan{fleetEpoch: fleet.Epoch(shardReport.GetFleetEpoch()), nodesBefore: view.Nodes, segments: map[ids.SegmentID]*record.Segment{}}
+	scan = shardScan{
+		fleetEpoch:  fleet.Epoch(shardReport.GetFleetEpoch()),
+		nodesBefore: view.Nodes,
+		segments:    map[ids.SegmentID]*record.Segment{},
+	}
 	err = verify.ScanShard(ctx, r.Router, shard, verify.Scope{}, func(page []record.View) error {
 		for _, segment := range page {
 			scan.segments[segment.GetID()] = segment.ToSegment()
@@ -102,7 +112,13 @@ func (observer *shardObserver) checkScan(scan shardScan) {
 	for id, segment := range scan.segments {
 		before := observer.previous.segments[id]
 		if _, wasListed := observer.sizes[id]; wasListed && before == nil {
-			observer.report.expect(CheckNoRevival, false, "segment %s (size %d) is listed again after a scan without it", id, segment.PlaintextSize)
+			observer.report.expect(
+				CheckNoRevival,
+				false,
+				"segment %s (size %d) is listed again after a scan without it",
+				id,
+				segment.PlaintextSize,
+			)
 		}
 		observer.sizes[id] = int(segment.PlaintextSize)
 		if before == nil {
@@ -110,7 +126,9 @@ func (observer *shardObserver) checkScan(scan shardScan) {
 		}
 		for number, slot := range segment.Slots {
 			if previous := before.Slots[number]; slot != previous {
-				observer.checkSlotChange(scan, ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}, previous, slot)
+				observer.checkSlotChange(
+					scan, ids.PieceID{Segment: id, Number: ids.PieceNumber(number)}, previous, slot,
+				)
 			}
 		}
 	}
@@ -120,7 +138,9 @@ func (observer *shardObserver) checkScan(scan shardScan) {
 }
 
 // getConstantFacts returns the node's facts if the shard saw no others between the scans.
-func (observer *shardObserver) getConstantFacts(scan shardScan, alias ids.NodeAlias) (facts fleet.Facts, isConstant bool) {
+func (observer *shardObserver) getConstantFacts(
+	scan shardScan, alias ids.NodeAlias,
+) (facts fleet.Facts, isConstant bool) {
 	node := scan.nodesAfter.GetNode(alias)
 	if node == nil {
 		return 0, false
@@ -131,13 +151,22 @@ func (observer *shardObserver) getConstantFacts(scan shardScan, alias ids.NodeAl
 func (observer *shardObserver) checkSlotChange(scan shardScan, piece ids.PieceID, before, after record.Slot) {
 	report := observer.report
 	if after.Lost && !observer.isDamaged[after.Alias] {
-		report.expect(CheckGoodPieceKept, false, "piece %s on the honest node with alias %d is marked lost", piece, after.Alias)
+		report.expect(
+			CheckGoodPieceKept, false, "piece %s on the honest node with alias %d is marked lost", piece, after.Alias,
+		)
 	}
 	if before.Alias == after.Alias && before.Generation == after.Generation {
 		return
 	}
 	if facts, isConstant := observer.getConstantFacts(scan, after.Alias); isConstant {
-		report.expect(CheckFence, facts.IsEligible(), "piece %s was placed on alias %d, which the shard knew to be %s", piece, after.Alias, facts.Summarize())
+		report.expect(
+			CheckFence,
+			facts.IsEligible(),
+			"piece %s was placed on alias %d, which the shard knew to be %s",
+			piece,
+			after.Alias,
+			facts.Summarize(),
+		)
 	}
 	if before.IsEmpty() {
 		return
@@ -145,8 +174,15 @@ func (observer *shardObserver) checkSlotChange(scan shardScan, piece ids.PieceID
 	facts, isConstant := observer.getConstantFacts(scan, before.Alias)
 	wasGood := isConstant && facts.IsHealthy() && !before.Lost && !observer.isDamaged[before.Alias] &&
 		!mayHoldExcess(observer.previous.segments[piece.Segment], before.Alias, scan.nodesAfter)
-	report.expect(CheckGoodPieceKept, !wasGood && !after.IsEmpty() && after.Generation > before.Generation,
-		"the slot of piece %s changed from %+v to %+v; its holder was healthy throughout: %t", piece, before, after, wasGood)
+	report.expect(
+		CheckGoodPieceKept,
+		!wasGood && !after.IsEmpty() && after.Generation > before.Generation,
+		"the slot of piece %s changed from %+v to %+v; its holder was healthy throughout: %t",
+		piece,
+		before,
+		after,
+		wasGood,
+	)
 }
 
 // checkExits needs no check of the replacements, because a slot is never emptied.
@@ -161,6 +197,8 @@ func (observer *shardObserver) checkExits(scan shardScan) {
 				slotCount++
 			}
 		}
-		observer.report.expect(CheckExit, slotCount == 0, "the exited node with alias %d holds %d slots", node.Alias, slotCount)
+		observer.report.expect(
+			CheckExit, slotCount == 0, "the exited node with alias %d holds %d slots", node.Alias, slotCount,
+		)
 	}
 }

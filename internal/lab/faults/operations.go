@@ -61,7 +61,9 @@ type customer struct {
 }
 
 // recordCall runs call, which returns the value of each key that it read or wrote.
-func (c customer) recordCall(ctx context.Context, method string, kind history.Kind, call func(context.Context) (map[string]int, error)) error {
+func (c customer) recordCall(
+	ctx context.Context, method string, kind history.Kind, call func(context.Context) (map[string]int, error),
+) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	operation := history.Operation{Client: c.name, Method: method, Kind: kind, CalledAt: trace.GetTime()}
@@ -81,14 +83,18 @@ func (c customer) recordCall(ctx context.Context, method string, kind history.Ki
 	return err
 }
 
-func (c customer) recordWrite(ctx context.Context, method, key string, size int, segmentSizes []int, write func(context.Context) error) error {
+func (c customer) recordWrite(
+	ctx context.Context, method, key string, size int, segmentSizes []int, write func(context.Context) error,
+) error {
 	return c.recordCall(ctx, method, history.KindWrite, func(ctx context.Context) (map[string]int, error) {
 		err := write(ctx)
 		if returnedAt := trace.GetTime(); err == nil {
 			c.run.mutex.Lock()
 			defer c.run.mutex.Unlock()
 			for _, segmentSize := range segmentSizes {
-				c.run.acknowledgements = append(c.run.acknowledgements, acknowledgement{segmentSize: segmentSize, at: returnedAt})
+				c.run.acknowledgements = append(
+					c.run.acknowledgements, acknowledgement{segmentSize: segmentSize, at: returnedAt},
+				)
 			}
 		}
 		return map[string]int{key: size}, err
@@ -133,8 +139,17 @@ func (c customer) runGet(ctx context.Context, key string, selected *client.Range
 			c.run.report.expect(CheckExactBytes, false, "%s decoded %s from an invalid share: %v", c.name, key, err)
 		} else if size != history.Absent {
 			expected := selectRange(generateContent(size), selected)
-			c.run.report.expect(CheckExactBytes, bytes.HasPrefix(expected, actual) && (err != nil || len(actual) == len(expected)),
-				"%s received %d bytes of %s (size %d, range %v) that differ from the %d expected", c.name, len(actual), key, size, selected, len(expected))
+			c.run.report.expect(
+				CheckExactBytes,
+				bytes.HasPrefix(expected, actual) && (err != nil || len(actual) == len(expected)),
+				"%s received %d bytes of %s (size %d, range %v) that differ from the %d expected",
+				c.name,
+				len(actual),
+				key,
+				size,
+				selected,
+				len(expected),
+			)
 		}
 		return map[string]int{key: size}, err
 	})

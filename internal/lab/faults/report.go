@@ -65,9 +65,26 @@ const (
 )
 
 var allChecks = []Check{
-	CheckLinearizable, CheckExactBytes, CheckDurableAtAck, CheckSyncedReceipt, CheckNoRevival, CheckGoodPieceKept, CheckPiecesPresent, CheckFence,
-	CheckExit, CheckChallengeKept, CheckHonestNode, CheckCheaterCaught, CheckRepairCap, CheckRepairOrder, CheckLiveness, CheckNoCrash,
-	CheckNoWrongRefusal, CheckRepairProgress, CheckClusterTime, CheckAvailability,
+	CheckLinearizable,
+	CheckExactBytes,
+	CheckDurableAtAck,
+	CheckSyncedReceipt,
+	CheckNoRevival,
+	CheckGoodPieceKept,
+	CheckPiecesPresent,
+	CheckFence,
+	CheckExit,
+	CheckChallengeKept,
+	CheckHonestNode,
+	CheckCheaterCaught,
+	CheckRepairCap,
+	CheckRepairOrder,
+	CheckLiveness,
+	CheckNoCrash,
+	CheckNoWrongRefusal,
+	CheckRepairProgress,
+	CheckClusterTime,
+	CheckAvailability,
 }
 
 // maxExamples bounds the messages that are kept for one check.
@@ -119,7 +136,8 @@ func (result Result) GetError() error {
 	}
 	text := ""
 	for _, check := range slices.Sorted(maps.Keys(result.Violations)) {
-		text += fmt.Sprintf("\n  %s (%d): %s", check, result.Violations[check].Count, result.Violations[check].Examples[0])
+		text += fmt.Sprintf("\n  %s (%d): %s",
+			check, result.Violations[check].Count, result.Violations[check].Examples[0])
 	}
 	return fmt.Errorf("seed %d has violations; its logs and history are in %s:%s", result.Seed, result.Directory, text)
 }

@@ -77,18 +77,36 @@ type Options struct {
 // NewOptions returns the defaults.
 func NewOptions() Options {
 	return Options{
-		Options: testbed.Options{Shape: devcluster.Shape{NodeCount: schedule.MinNodeCount, RegionCount: 7, WorkerCount: 2, GatewayCount: 2, ShardCount: 4}},
-		Seed:    1, Duration: 35 * time.Second, HealTimeout: 2 * time.Minute,
+		Options: testbed.Options{
+			Shape: devcluster.Shape{
+				NodeCount:    schedule.MinNodeCount,
+				RegionCount:  7,
+				WorkerCount:  2,
+				GatewayCount: 2,
+				ShardCount:   4,
+			},
+		},
+		Seed:        1,
+		Duration:    35 * time.Second,
+		HealTimeout: 2 * time.Minute,
 	}
 }
 
 func (options Options) validate() error {
-	if options.NodeCount < schedule.MinNodeCount || options.CoordinatorCount < 3 || min(options.WorkerCount, options.GatewayCount) < 1 {
-		return fmt.Errorf("%d nodes, %d coordinators, %d workers and %d gateways: expected at least %d, 3, 1 and 1",
-			options.NodeCount, options.CoordinatorCount, options.WorkerCount, options.GatewayCount, schedule.MinNodeCount)
+	if options.NodeCount < schedule.MinNodeCount || options.CoordinatorCount < 3 ||
+		min(options.WorkerCount, options.GatewayCount) < 1 {
+		return fmt.Errorf(
+			"%d nodes, %d coordinators, %d workers and %d gateways: expected at least %d, 3, 1 and 1",
+			options.NodeCount,
+			options.CoordinatorCount,
+			options.WorkerCount,
+			options.GatewayCount,
+			schedule.MinNodeCount,
+		)
 	}
 	if options.Duration <= 0 || options.Duration > maxDuration || options.HealTimeout <= 0 {
-		return fmt.Errorf("duration is %s and heal timeout %s, expected positive values and a duration of at most %s", options.Duration, options.HealTimeout, maxDuration)
+		return fmt.Errorf("duration is %s and heal timeout %s, expected positive values and a duration of at most %s",
+			options.Duration, options.HealTimeout, maxDuration)
 	}
 	validKinds := schedule.ListKinds()
 	if options.IsPartial {
@@ -164,8 +182,16 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return Result{}, err
 	}
 	r := &run{
-		options: options, preloadedHealth: map[int]int{},
-		schedule:    schedule.Generate(schedule.Options{Seed: options.Seed, Duration: options.Duration, Shape: options.Shape, Kinds: options.Kinds}),
+		options:         options,
+		preloadedHealth: map[int]int{},
+		schedule: schedule.Generate(
+			schedule.Options{
+				Seed:     options.Seed,
+				Duration: options.Duration,
+				Shape:    options.Shape,
+				Kinds:    options.Kinds,
+			},
+		),
 		environment: newEnvironment(filepath.Join(directory, "hosts")),
 	}
 	if options.IsPartial {
@@ -186,8 +212,12 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err != nil {
 		err = fmt.Errorf("seed %d, with logs in %s: %w", options.Seed, directory, err)
 	}
-	return result, errors.Join(err, history.SaveOperations(filepath.Join(directory, "history.jsonl"), r.history.ListOperations()),
-		saveJSON(filepath.Join(directory, "schedule.json"), r.schedule), saveJSON(filepath.Join(directory, "result.json"), result))
+	return result, errors.Join(
+		err,
+		history.SaveOperations(filepath.Join(directory, "history.jsonl"), r.history.ListOperations()),
+		saveJSON(filepath.Join(directory, "schedule.json"), r.schedule),
+		saveJSON(filepath.Join(directory, "result.json"), result),
+	)
 }
 
 func saveJSON(path string, value any) error {
@@ -246,7 +276,9 @@ func (r *run) indexProcesses() error {
 		r.isDamaged[node.Alias] = slices.Contains(damagedNames, r.nodes[node.Alias].Name)
 	}
 	for range r.options.ShardCount {
-		r.shards = append(r.shards, &shardObserver{report: r.report, isDamaged: r.isDamaged, sizes: map[ids.SegmentID]int{}})
+		r.shards = append(
+			r.shards, &shardObserver{report: r.report, isDamaged: r.isDamaged, sizes: map[ids.SegmentID]int{}},
+		)
 	}
 	r.audits = &auditObserver{run: r, challengedNodes: map[ids.NodeAlias]*auditpb.NodeAudit{}}
 	return err
@@ -282,8 +314,11 @@ func (r *run) runPhases(ctx context.Context) error {
 	stopObservers := r.startObservers(ctx)
 	defer stopObservers()
 
-	r.Logf("Seed %d at %s (trace time %d): the cheaters are %v", r.options.Seed, time.Now().Format(time.RFC3339Nano), trace.GetTime(), r.schedule.Cheaters)
-	if err := errors.Join(r.preloadSegments(ctx), poll.SleepFor(ctx, queueDelay), r.setSetting(ctx, "repair.paused", "false")); err != nil {
+	r.Logf("Seed %d at %s (trace time %d): the cheaters are %v",
+		r.options.Seed, time.Now().Format(time.RFC3339Nano), trace.GetTime(), r.schedule.Cheaters)
+	if err := errors.Join(
+		r.preloadSegments(ctx), poll.SleepFor(ctx, queueDelay), r.setSetting(ctx, "repair.paused", "false"),
+	); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
 	stopCustomers := startTasks(ctx, r.runCustomers)
@@ -349,7 +384,8 @@ func (r *run) checkRecords() error {
 	}
 	r.audits.checkPassedChallenges(traces)
 	if len(verdict.UndecidedKeys) > 0 {
-		err = fmt.Errorf("the search for a linearization of keys %v exceeded %s", verdict.UndecidedKeys, linearizationTimeout)
+		err = fmt.Errorf("the search for a linearization of keys %v exceeded %s",
+			verdict.UndecidedKeys, linearizationTimeout)
 	}
 	return errors.Join(err, r.checkLogs())
 }

@@ -46,7 +46,13 @@ type staleStore struct {
 }
 
 func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
-	bucket, err := verify.CallInspection(ctx, r.Router, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, &shardpb.ResolveBucketRequest{Name: testbed.Bucket})
+	bucket, err := verify.CallInspection(
+		ctx,
+		r.Router,
+		ids.ControlGroup,
+		shardpb.InspectionClient.ResolveBucket,
+		&shardpb.ResolveBucketRequest{Name: testbed.Bucket},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -54,9 +60,17 @@ func (r *run) newStaleStore(ctx context.Context) (*staleStore, error) {
 	credentials := r.GetCredentials()
 	engine := transfer.NewEngine(transfer.NewScheduler(transfer.SchedulerConfig{Pool: pool}))
 	return &staleStore{
-		store: goStore{r.Client}, ctx: ctx, router: r.Router, pool: pool, engine: engine, report: r.report,
-		headers: metadata.Pairs(controlapi.AccessKeyHeader, credentials.AccessKey, controlapi.SecretKeyHeader, credentials.SecretKey),
-		bucket:  ids.BucketID(bucket.GetBucketId()), shardCount: r.options.ShardCount,
+		store:  goStore{r.Client},
+		ctx:    ctx,
+		router: r.Router,
+		pool:   pool,
+		engine: engine,
+		report: r.report,
+		headers: metadata.Pairs(
+			controlapi.AccessKeyHeader, credentials.AccessKey, controlapi.SecretKeyHeader, credentials.SecretKey,
+		),
+		bucket:     ids.BucketID(bucket.GetBucketId()),
+		shardCount: r.options.ShardCount,
 	}, nil
 }
 
@@ -68,12 +82,23 @@ func (s *staleStore) close() {
 
 type metadataMethod[Request, Response any] func(metadatapb.MetadataClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-func callShard[Request, Response any](ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request) (Response, error) {
-	return router.CallMethod(metadata.NewOutgoingContext(ctx, s.headers), s.router, ids.LocateShard(s.bucket, key, s.shardCount).Group(), metadatapb.NewMetadataClient, method, request)
+func callShard[Request, Response any](
+	ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request,
+) (Response, error) {
+	return router.CallMethod(
+		metadata.NewOutgoingContext(ctx, s.headers),
+		s.router,
+		ids.LocateShard(s.bucket, key, s.shardCount).Group(),
+		metadatapb.NewMetadataClient,
+		method,
+		request,
+	)
 }
 
 // commitTwice sends request after a delay, and again in the background after it has returned.
-func commitTwice[Request, Response any](ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request) error {
+func commitTwice[Request, Response any](
+	ctx context.Context, s *staleStore, key string, method metadataMethod[Request, Response], request Request,
+) error {
 	_ = poll.SleepFor(s.ctx, rand.N(maxCommitDelay)) // At the end of the run the commit is sent at once.
 	_, err := callShard(ctx, s, key, method, request)
 	s.replays.Go(func() {
@@ -89,14 +114,22 @@ func commitTwice[Request, Response any](ctx context.Context, s *staleStore, key 
 
 func (s *staleStore) putObject(ctx context.Context, key string, content []byte) error {
 	bucketID := uint64(s.bucket)
-	begin, err := callShard(ctx, s, key, metadatapb.MetadataClient.BeginSegment, &metadatapb.BeginSegmentRequest{BucketId: bucketID, Key: key, MaxSize: uint32(len(content))})
+	begin, err := callShard(
+		ctx,
+		s,
+		key,
+		metadatapb.MetadataClient.BeginSegment,
+		&metadatapb.BeginSegmentRequest{BucketId: bucketID, Key: key, MaxSize: uint32(len(content))},
+	)
 	if err != nil {
 		return err
 	}
 	pieces, err := s.engine.NewStore(transfer.StoreRequest{
 		Begin: begin, Plaintext: content,
 		Resolve: func(ctx context.Context, aliases []uint32) ([]*metadatapb.NodeAddress, error) {
-			response, err := callShard(ctx, s, key, metadatapb.MetadataClient.ResolveNodes, &metadatapb.ResolveNodesRequest{Aliases: aliases})
+			response, err := callShard(
+				ctx, s, key, metadatapb.MetadataClient.ResolveNodes, &metadatapb.ResolveNodesRequest{Aliases: aliases},
+			)
 			return response.GetNodes(), err
 		},
 		SelectNodes: func(ctx context.Context, request *metadatapb.SelectMoreNodesRequest) (*metadatapb.Orders, error) {
@@ -119,10 +152,25 @@ func (s *staleStore) putObject(ctx context.Context, key string, content []byte) 
 }
 
 func (s *staleStore) deleteObject(ctx context.Context, key string) error {
-	begin, err := callShard(ctx, s, key, metadatapb.MetadataClient.BeginMutation, &metadatapb.BeginMutationRequest{BucketId: uint64(s.bucket), Keys: []string{key}})
+	begin, err := callShard(
+		ctx,
+		s,
+		key,
+		metadatapb.MetadataClient.BeginMutation,
+		&metadatapb.BeginMutationRequest{BucketId: uint64(s.bucket), Keys: []string{key}},
+	)
 	if err != nil {
 		return err
 	}
-	return commitTwice(ctx, s, key, metadatapb.MetadataClient.DeleteObjects,
-		&metadatapb.DeleteObjectsRequest{BucketId: uint64(s.bucket), Ticket: begin.GetTicket(), Objects: []*metadatapb.ObjectToDelete{{Key: key}}})
+	return commitTwice(
+		ctx,
+		s,
+		key,
+		metadatapb.MetadataClient.DeleteObjects,
+		&metadatapb.DeleteObjectsRequest{
+			BucketId: uint64(s.bucket),
+			Ticket:   begin.GetTicket(),
+			Objects:  []*metadatapb.ObjectToDelete{{Key: key}},
+		},
+	)
 }

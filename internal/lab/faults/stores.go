@@ -57,7 +57,16 @@ func (s goStore) putParts(ctx context.Context, key string, parts [][]byte) error
 	}
 	var completed []client.CompletedPart
 	for index, content := range parts {
-		part, err := s.PutPart(ctx, testbed.Bucket, key, uploadID, index+1, bytes.NewReader(content), int64(len(content)), client.PartOptions{})
+		part, err := s.PutPart(
+			ctx,
+			testbed.Bucket,
+			key,
+			uploadID,
+			index+1,
+			bytes.NewReader(content),
+			int64(len(content)),
+			client.PartOptions{},
+		)
 		if err != nil {
 			return err
 		}
@@ -121,13 +130,30 @@ func (s s3Store) putParts(ctx context.Context, key string, parts [][]byte) error
 	var completed types.CompletedMultipartUpload
 	for index, content := range parts {
 		number := aws.Int32(int32(index + 1))
-		part, err := s.UploadPart(ctx, &s3.UploadPartInput{Bucket: s3Bucket, Key: &key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(content)})
+		part, err := s.UploadPart(
+			ctx,
+			&s3.UploadPartInput{
+				Bucket:     s3Bucket,
+				Key:        &key,
+				UploadId:   upload.UploadId,
+				PartNumber: number,
+				Body:       bytes.NewReader(content),
+			},
+		)
 		if err != nil {
 			return err
 		}
 		completed.Parts = append(completed.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
 	}
-	_, err = s.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: s3Bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: &completed})
+	_, err = s.CompleteMultipartUpload(
+		ctx,
+		&s3.CompleteMultipartUploadInput{
+			Bucket:          s3Bucket,
+			Key:             &key,
+			UploadId:        upload.UploadId,
+			MultipartUpload: &completed,
+		},
+	)
 	return err
 }
 
@@ -163,7 +189,9 @@ func (s s3Store) headObject(ctx context.Context, key string) (int, error) {
 
 func (s s3Store) listObjects(ctx context.Context, prefix string) (map[string]int, error) {
 	sizes := map[string]int{}
-	pages := s3.NewListObjectsV2Paginator(s.Client, &s3.ListObjectsV2Input{Bucket: s3Bucket, Prefix: &prefix, MaxKeys: aws.Int32(listPageSize)})
+	pages := s3.NewListObjectsV2Paginator(
+		s.Client, &s3.ListObjectsV2Input{Bucket: s3Bucket, Prefix: &prefix, MaxKeys: aws.Int32(listPageSize)},
+	)
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
 		if err != nil {

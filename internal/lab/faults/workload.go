@@ -110,10 +110,24 @@ func (r *run) runCustomers(ctx context.Context) {
 		})
 	}
 	for index := range clientsPerStore {
-		startLoop(customer{run: r, name: fmt.Sprintf("go-%d", index), isOrdinary: true, store: goStore{r.Client}}.runRandomCall)
+		startLoop(
+			customer{
+				run:        r,
+				name:       fmt.Sprintf("go-%d", index),
+				isOrdinary: true,
+				store:      goStore{r.Client},
+			}.runRandomCall,
+		)
 		for gatewayIndex, gateway := range r.gateways {
 			name := fmt.Sprintf("s3-%d-%d", gatewayIndex, index)
-			startLoop(customer{run: r, name: name, isOrdinary: true, store: newS3Store(gateway, r.GetCredentials())}.runRandomCall)
+			startLoop(
+				customer{
+					run:        r,
+					name:       name,
+					isOrdinary: true,
+					store:      newS3Store(gateway, r.GetCredentials()),
+				}.runRandomCall,
+			)
 		}
 	}
 	for index := range staleWriterCount {

@@ -45,14 +45,18 @@ func newDamageCommand() *cobra.Command {
 				return cli.WriteJSON(command.OutOrStdout(),
 					map[string]int{"piece_count": result.PieceCount, "damaged_count": len(result.Damaged)})
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d of %d pieces.\n", verb, len(result.Damaged), result.PieceCount)
+			_, err = fmt.Fprintf(
+				command.OutOrStdout(), "%s %d of %d pieces.\n", verb, len(result.Damaged), result.PieceCount,
+			)
 			return err
 		},
 	}
 	addDataDirectoryFlag(command, &dataDirectory)
 	flags := command.Flags()
 	flags.Float64Var(&damage.Fraction, "drop", 0, "fraction of the pieces to remove, from 0 to 1")
-	flags.Float64Var(&damage.Fraction, "corrupt", 0, "fraction of the pieces in which to change every share, from 0 to 1")
+	flags.Float64Var(
+		&damage.Fraction, "corrupt", 0, "fraction of the pieces in which to change every share, from 0 to 1",
+	)
 	flags.BoolVar(&onlyLastShare, "last-share", false, "with --corrupt, change only the last share of each piece")
 	flags.StringVar((*string)(&damage.Selection), "select", string(SelectRandom),
 		"pieces to damage: random, newest, oldest or largest")

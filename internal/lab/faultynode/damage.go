@@ -92,7 +92,9 @@ func selectPieces(pieces []piecestore.Summary, damage Damage) ([]ids.PieceID, er
 	// The bytes after the shard are the creation time. Sorting first makes the
 	// result independent of the order of the records.
 	slices.SortFunc(pieces, func(left, right piecestore.Summary) int {
-		return cmp.Or(slices.Compare(left.ID.Segment[2:], right.ID.Segment[2:]), cmp.Compare(left.ID.Number, right.ID.Number))
+		return cmp.Or(
+			slices.Compare(left.ID.Segment[2:], right.ID.Segment[2:]), cmp.Compare(left.ID.Number, right.ID.Number),
+		)
 	})
 	switch damage.Selection {
 	case SelectOldest:

@@ -29,7 +29,10 @@ func newCheckCommand() *cobra.Command {
 			}
 			return options.useObjects(func(objects *workload.Objects, store workload.Store) error {
 				check := objects.CheckAll(command.Context(), store, concurrency)
-				return errors.Join(testbed.PrintResult(command, checkResult{objects.CountKeys(), check.LostCount, check.WrongCount}), check.FirstError)
+				return errors.Join(
+					testbed.PrintResult(command, checkResult{objects.CountKeys(), check.LostCount, check.WrongCount}),
+					check.FirstError,
+				)
 			})
 		},
 	}

@@ -23,9 +23,14 @@ func TestCommandsMeasureAndCheckARegionLoss(t *testing.T) {
 	logPath := filepath.Join(t.TempDir(), "writes.log")
 	runFleet := func(result any, arguments ...string) {
 		t.Helper()
-		testcheck.RequireNoError(t, json.Unmarshal(cluster.Run(t, "nimbara-lab", append([]string{"fleet", "--json"}, arguments...)...), result))
+		testcheck.RequireNoError(
+			t,
+			json.Unmarshal(cluster.Run(t, "nimbara-lab", append([]string{"fleet", "--json"}, arguments...)...), result),
+		)
 	}
-	runFleet(&preloadResult{}, "preload", "--log", logPath, "--segments", "100", "--concurrency", "8", "--health", "52-52")
+	runFleet(
+		&preloadResult{}, "preload", "--log", logPath, "--segments", "100", "--concurrency", "8", "--health", "52-52",
+	)
 
 	var output bytes.Buffer
 	observer := cluster.NewCommand(t, "nimbara-lab", "fleet", "observe", "--region", "region-0", "--json")
@@ -42,18 +47,34 @@ func TestCommandsMeasureAndCheckARegionLoss(t *testing.T) {
 	testcheck.RequireNoError(t, observer.Wait())
 	var observed observation
 	testcheck.RequireNoError(t, json.Unmarshal(output.Bytes(), &observed))
-	if observed.LostNodeCount != len(lostNodes) || observed.InjuredSegments < segmentCount*9/10 || observed.BytesMoved < observed.MinimumBytes/2 {
-		t.Errorf("observe reported %+v, expected %d lost nodes and the repair of nearly all segments", observed, len(lostNodes))
+	if observed.LostNodeCount != len(lostNodes) || observed.InjuredSegments < segmentCount*9/10 ||
+		observed.BytesMoved < observed.MinimumBytes/2 {
+		t.Errorf("observe reported %+v, expected %d lost nodes and the repair of nearly all segments",
+			observed, len(lostNodes))
 	}
 
 	var traffic trafficResult
 	var check checkResult
 	var verified verifyResult
-	runFleet(&traffic, "traffic", "--log", logPath, "--endpoint", endpoints[0], "--uploads", "20", "--downloads", "20", "--duration", "2s")
+	runFleet(
+		&traffic,
+		"traffic",
+		"--log",
+		logPath,
+		"--endpoint",
+		endpoints[0],
+		"--uploads",
+		"20",
+		"--downloads",
+		"20",
+		"--duration",
+		"2s",
+	)
 	runFleet(&check, "check", "--log", logPath, "--endpoint", endpoints[0])
 	runFleet(&verified, "verify")
 	if traffic.AcknowledgedWriteCount == 0 || check.KeyCount < segmentCount || verified.VerifiedPieces == 0 {
-		t.Errorf("the results are %+v, %+v and %+v, expected writes, keys and verified pieces", traffic, check, verified)
+		t.Errorf("the results are %+v, %+v and %+v, expected writes, keys and verified pieces",
+			traffic, check, verified)
 	}
 
 	// A write that is acknowledged in the log and absent from the cluster must fail the check.

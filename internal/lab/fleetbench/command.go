@@ -15,7 +15,8 @@ import (
 // NewCommand returns the "fleet" command.
 func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "fleet", Short: "Load, observe and check a cluster that runs on separate hosts"}
-	command.PersistentFlags().String("config", os.Getenv(config.ClientVariable), "configuration file of an admin bundle (default: $"+config.ClientVariable+")")
+	command.PersistentFlags().String("config",
+		os.Getenv(config.ClientVariable), "configuration file of an admin bundle (default: $"+config.ClientVariable+")")
 	command.PersistentFlags().Bool("json", false, "print the result as JSON")
 	command.AddCommand(newNodesCommand(), newPreloadCommand(), newTrafficCommand(), newCheckCommand(),
 		newObserveCommand(), newKillLeaderCommand(), newVerifyCommand(), newMergeCommand())
@@ -25,7 +26,9 @@ func NewCommand() *cobra.Command {
 func getConfigPath(command *cobra.Command) (string, error) {
 	path, err := command.Flags().GetString("config")
 	if err == nil && path == "" {
-		err = errors.New("--config and " + config.ClientVariable + " are empty, expected the configuration file of an admin bundle")
+		err = errors.New(
+			"--config and " + config.ClientVariable + " are empty, expected the configuration file of an admin bundle",
+		)
 	}
 	return path, err
 }

@@ -47,7 +47,9 @@ func newMergeCommand() *cobra.Command {
 		Short: "Combine an observation with the samples of every traffic generator",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, samplePaths []string) error {
-			result, err := mergeFiles(observationPath, samplePaths, time.UnixMilli(int64(lossUnixSeconds*1000)), calmDuration)
+			result, err := mergeFiles(
+				observationPath, samplePaths, time.UnixMilli(int64(lossUnixSeconds*1000)), calmDuration,
+			)
 			if err != nil {
 				return err
 			}
@@ -57,11 +59,18 @@ func newMergeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&observationPath, "observation", "", `output of "fleet observe --json"`)
 	flags.Float64Var(&lossUnixSeconds, "loss-time", 0, "Unix time in seconds at which the region began to be cut off")
-	flags.DurationVar(&calmDuration, "calm", 15*time.Second, "duration before the loss that counts as calm; earlier requests are warm-up")
+	flags.DurationVar(
+		&calmDuration,
+		"calm",
+		15*time.Second,
+		"duration before the loss that counts as calm; earlier requests are warm-up",
+	)
 	return requireFlags(command, "observation", "loss-time")
 }
 
-func mergeFiles(observationPath string, samplePaths []string, lostAt time.Time, calmDuration time.Duration) (result mergedResult, err error) {
+func mergeFiles(
+	observationPath string, samplePaths []string, lostAt time.Time, calmDuration time.Duration,
+) (result mergedResult, err error) {
 	content, err := os.ReadFile(observationPath)
 	if err != nil {
 		return result, err
@@ -70,10 +79,13 @@ func mergeFiles(observationPath string, samplePaths []string, lostAt time.Time, 
 		return result, fmt.Errorf("parse %s: %w", observationPath, err)
 	}
 	if !lostAt.Before(result.DetectedAt) {
-		return result, fmt.Errorf("--loss-time is %s, expected a time before the detection at %s", lostAt, result.DetectedAt)
+		return result, fmt.Errorf("--loss-time is %s, expected a time before the detection at %s",
+			lostAt, result.DetectedAt)
 	}
 	calmStart := lostAt.Add(-calmDuration)
-	stormDuration := max(result.DetectedAt.Sub(lostAt)+time.Duration(result.SecondsToSafe*float64(time.Second)), storm.Window)
+	stormDuration := max(
+		result.DetectedAt.Sub(lostAt)+time.Duration(result.SecondsToSafe*float64(time.Second)), storm.Window,
+	)
 	stormEnd := lostAt.Add(stormDuration)
 
 	var samples measure.Samples
@@ -82,8 +94,10 @@ func mergeFiles(observationPath string, samplePaths []string, lostAt time.Time, 
 		if err != nil {
 			return result, err
 		}
-		if len(hostSamples) == 0 || hostSamples[0].ScheduledAt.After(calmStart) || hostSamples[len(hostSamples)-1].ScheduledAt.Before(stormEnd) {
-			return result, fmt.Errorf("the %d samples of %s do not cover %s to %s", len(hostSamples), path, calmStart, stormEnd)
+		if len(hostSamples) == 0 || hostSamples[0].ScheduledAt.After(calmStart) ||
+			hostSamples[len(hostSamples)-1].ScheduledAt.Before(stormEnd) {
+			return result, fmt.Errorf("the %d samples of %s do not cover %s to %s",
+				len(hostSamples), path, calmStart, stormEnd)
 		}
 		samples = append(samples, hostSamples.SelectInterval(calmStart, stormEnd)...)
 		result.WrongAnswerCount += wrongAnswerCount

@@ -30,8 +30,15 @@ func TestMergeMeasuresFromTheCalmUntilSafety(t *testing.T) {
 	directory := t.TempDir()
 	observationPath := filepath.Join(directory, "observation")
 	samplePaths := []string{filepath.Join(directory, "reads"), filepath.Join(directory, "writes")}
-	encoded, err := json.Marshal(observation{DetectedAt: lostAt.Add(5 * time.Second), RepairFigures: storm.RepairFigures{SecondsToSafe: 25}})
-	err = errors.Join(err, os.WriteFile(observationPath, encoded, 0o600), saveSamples(samplePaths[0], reads, 2), saveSamples(samplePaths[1], writes, 1))
+	encoded, err := json.Marshal(
+		observation{DetectedAt: lostAt.Add(5 * time.Second), RepairFigures: storm.RepairFigures{SecondsToSafe: 25}},
+	)
+	err = errors.Join(
+		err,
+		os.WriteFile(observationPath, encoded, 0o600),
+		saveSamples(samplePaths[0], reads, 2),
+		saveSamples(samplePaths[1], writes, 1),
+	)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -42,7 +42,8 @@ func newNodesCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.count < 1 || options.firstPort < 1 || options.firstPort+options.count-1 > math.MaxUint16 {
-				return fmt.Errorf("--count is %d and --first-port is %d, expected ports from 1 to %d", options.count, options.firstPort, math.MaxUint16)
+				return fmt.Errorf("--count is %d and --first-port is %d, expected ports from 1 to %d",
+					options.count, options.firstPort, math.MaxUint16)
 			}
 			if err := initMissingNodes(command, options); err != nil {
 				return err
@@ -77,7 +78,9 @@ func initMissingNodes(command *cobra.Command, options nodesOptions) error {
 			return err
 		}
 		address := net.JoinHostPort(options.host, strconv.Itoa(options.firstPort+index))
-		id, err := storagenode.Init(dataDirectory, storagenode.Config{JoinToken: token, Address: address, Allocation: options.allocation})
+		id, err := storagenode.Init(
+			dataDirectory, storagenode.Config{JoinToken: token, Address: address, Allocation: options.allocation},
+		)
 		if err != nil {
 			return err
 		}
@@ -99,7 +102,10 @@ func createJoinToken(command *cobra.Command, options nodesOptions) (string, erro
 	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 	defer cancel()
 	token, err := clients.Admin.CreateJoinToken(ctx, admin.JoinTokenOptions{
-		AuthorityPEM: clients.Config.AuthorityPEM, Region: options.region, MaxUses: uint32(options.count), Lifetime: tokenLifetime,
+		AuthorityPEM: clients.Config.AuthorityPEM,
+		Region:       options.region,
+		MaxUses:      uint32(options.count),
+		Lifetime:     tokenLifetime,
 	})
 	return token.Token, err
 }
@@ -114,7 +120,13 @@ func runNodes(ctx context.Context, options nodesOptions) error {
 	var processes sync.WaitGroup
 	for index := range options.count {
 		processes.Go(func() {
-			node := exec.CommandContext(ctx, filepath.Join(filepath.Dir(executable), "nimbara-node"), "run", "--data-dir", options.getDataDirectory(index))
+			node := exec.CommandContext(
+				ctx,
+				filepath.Join(filepath.Dir(executable), "nimbara-node"),
+				"run",
+				"--data-dir",
+				options.getDataDirectory(index),
+			)
 			node.Stderr = os.Stderr
 			node.Cancel = func() error { return node.Process.Signal(syscall.SIGTERM) }
 			if err := node.Run(); err != nil && ctx.Err() == nil {

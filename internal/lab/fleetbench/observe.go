@@ -47,7 +47,9 @@ func newObserveCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&region, "region", "", `region that you cut off once this command reports "Ready"`)
-	command.Flags().DurationVar(&timeout, "timeout", defaultRepairTimeout, "time after which an unfinished repair is an error")
+	command.Flags().DurationVar(
+		&timeout, "timeout", defaultRepairTimeout, "time after which an unfinished repair is an error",
+	)
 	return requireFlags(command, "region")
 }
 
@@ -69,9 +71,15 @@ func observeRegionLoss(ctx context.Context, session *testbed.Session, region str
 	if err != nil {
 		return result, err
 	}
-	session.Logf("Ready: the loss of %d of %d nodes takes %d segments below the threshold", len(lostNodes), len(nodes), observer.Figures.InjuredSegments)
+	session.Logf("Ready: the loss of %d of %d nodes takes %d segments below the threshold",
+		len(lostNodes), len(nodes), observer.Figures.InjuredSegments)
 	detectedAt, err := observer.FollowRepair(ctx)
-	return observation{NodeCount: len(nodes), LostNodeCount: len(lostNodes), DetectedAt: detectedAt, RepairFigures: observer.Figures}, err
+	return observation{
+		NodeCount:     len(nodes),
+		LostNodeCount: len(lostNodes),
+		DetectedAt:    detectedAt,
+		RepairFigures: observer.Figures,
+	}, err
 }
 
 type killLeaderOptions struct {
@@ -90,7 +98,10 @@ func newKillLeaderCommand() *cobra.Command {
 			if options.pid < 2 {
 				return fmt.Errorf("--pid is %d, expected the process ID of a coordinator", options.pid)
 			}
-			return runSession(command, func(session *testbed.Session) error { return killLeader(command.Context(), session, options) })
+			return runSession(
+				command,
+				func(session *testbed.Session) error { return killLeader(command.Context(), session, options) },
+			)
 		},
 	}
 	flags := command.Flags()

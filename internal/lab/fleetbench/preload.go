@@ -42,10 +42,14 @@ func newPreloadCommand() *cobra.Command {
 		Short: "Create an account, a bucket and a write log, and upload objects straight to the nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.segmentCount < 1 || options.concurrency < 1 || options.objectSize < 1 || options.objectSize > ids.MaxSegmentSize {
-				return fmt.Errorf("expected at least 1 segment of 1 to %d bytes and a positive --concurrency", ids.MaxSegmentSize)
+			if options.segmentCount < 1 || options.concurrency < 1 || options.objectSize < 1 ||
+				options.objectSize > ids.MaxSegmentSize {
+				return fmt.Errorf("expected at least 1 segment of 1 to %d bytes and a positive --concurrency",
+					ids.MaxSegmentSize)
 			}
-			return runSession(command, func(session *testbed.Session) error { return runPreload(command, session, options) })
+			return runSession(
+				command, func(session *testbed.Session) error { return runPreload(command, session, options) },
+			)
 		},
 	}
 	flags := command.Flags()
@@ -54,7 +58,9 @@ func newPreloadCommand() *cobra.Command {
 	flags.Var(&options.objectSize, "size", "size of every object")
 	flags.Var(&options.health, "health", "range of the segments' health")
 	flags.IntVar(&options.concurrency, "concurrency", 256, "number of uploads in progress")
-	flags.IntVar(&options.maxConnectionCount, "connections", 0, "limit of node connections (default: from the descriptor limit)")
+	flags.IntVar(
+		&options.maxConnectionCount, "connections", 0, "limit of node connections (default: from the descriptor limit)",
+	)
 	return requireFlags(command, "log")
 }
 
@@ -98,11 +104,20 @@ func runPreload(command *cobra.Command, session *testbed.Session, options preloa
 	if err != nil {
 		return err
 	}
-	return testbed.PrintResult(command, preloadResult{options.segmentCount, retryCount.Load(), float64(options.segmentCount) / time.Since(startedAt).Seconds()})
+	return testbed.PrintResult(
+		command,
+		preloadResult{
+			options.segmentCount,
+			retryCount.Load(),
+			float64(options.segmentCount) / time.Since(startedAt).Seconds(),
+		},
+	)
 }
 
 // createCustomer creates header.Bucket in a new account, and sets header.Credentials.
-func createCustomer(command *cobra.Command, session *testbed.Session, header *workload.LogHeader, maxConnectionCount int) (*client.Client, error) {
+func createCustomer(
+	command *cobra.Command, session *testbed.Session, header *workload.LogHeader, maxConnectionCount int,
+) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 	defer cancel()
 	if _, err := session.Admin.CreateAccount(ctx, header.Bucket, admin.AccountLimits{}); err != nil {

@@ -27,7 +27,9 @@ func saveSamples(path string, samples measure.Samples, wrongAnswerCount int64) e
 	for _, sample := range slices.SortedFunc(slices.Values(samples), func(a, b measure.Sample) int { return a.ScheduledAt.Compare(b.ScheduledAt) }) {
 		content.GapMilliseconds = append(content.GapMilliseconds, sample.ScheduledAt.UnixMilli()-previousMilliseconds)
 		content.LatencyMicroseconds = append(content.LatencyMicroseconds, sample.Latency.Microseconds())
-		content.IsWrite, content.HasFailed = append(content.IsWrite, sample.IsWrite), append(content.HasFailed, sample.HasFailed)
+		content.IsWrite, content.HasFailed = append(content.IsWrite, sample.IsWrite), append(
+			content.HasFailed, sample.HasFailed,
+		)
 		previousMilliseconds = sample.ScheduledAt.UnixMilli()
 	}
 	file, err := os.Create(path)
@@ -52,15 +54,21 @@ func loadSamples(path string) (samples measure.Samples, wrongAnswerCount int64, 
 	if err != nil {
 		return nil, 0, fmt.Errorf("parse samples file %s: %w", path, err)
 	}
-	if count := len(content.GapMilliseconds); len(content.LatencyMicroseconds) != count || len(content.IsWrite) != count || len(content.HasFailed) != count {
-		return nil, 0, fmt.Errorf("samples file %s has columns of different lengths, expected %d rows in each", path, count)
+	if count := len(
+		content.GapMilliseconds,
+	); len(content.LatencyMicroseconds) != count || len(content.IsWrite) != count ||
+		len(content.HasFailed) != count {
+		return nil, 0, fmt.Errorf("samples file %s has columns of different lengths, expected %d rows in each",
+			path, count)
 	}
 	var milliseconds int64
 	for index, gap := range content.GapMilliseconds {
 		milliseconds += gap
 		samples = append(samples, measure.Sample{
-			ScheduledAt: time.UnixMilli(milliseconds), Latency: time.Duration(content.LatencyMicroseconds[index]) * time.Microsecond,
-			IsWrite: content.IsWrite[index], HasFailed: content.HasFailed[index],
+			ScheduledAt: time.UnixMilli(milliseconds),
+			Latency:     time.Duration(content.LatencyMicroseconds[index]) * time.Microsecond,
+			IsWrite:     content.IsWrite[index],
+			HasFailed:   content.HasFailed[index],
 		})
 	}
 	return samples, content.WrongAnswerCount, nil

@@ -25,8 +25,15 @@ type customerOptions struct {
 }
 
 func (options *customerOptions) addFlags(command *cobra.Command) *cobra.Command {
-	command.Flags().StringVar(&options.logPath, "log", "", `write log from "fleet preload"; one command at a time may use it`)
-	command.Flags().StringSliceVar(&options.endpoints, "endpoint", nil, "URL of a gateway; if repeated, each request goes to the one with the fewest outstanding")
+	command.Flags().StringVar(
+		&options.logPath, "log", "", `write log from "fleet preload"; one command at a time may use it`,
+	)
+	command.Flags().StringSliceVar(
+		&options.endpoints,
+		"endpoint",
+		nil,
+		"URL of a gateway; if repeated, each request goes to the one with the fewest outstanding",
+	)
 	return requireFlags(command, "log", "endpoint")
 }
 
@@ -42,7 +49,8 @@ func (options *customerOptions) useObjects(use func(*workload.Objects, workload.
 		return fmt.Errorf("%s: %w", options.logPath, err)
 	}
 	if objects.CountKeys() == 0 || len(options.endpoints) == 0 {
-		return fmt.Errorf("%s has %d keys and --endpoint has %d values, expected at least 1 of each", options.logPath, objects.CountKeys(), len(options.endpoints))
+		return fmt.Errorf("%s has %d keys and --endpoint has %d values, expected at least 1 of each",
+			options.logPath, objects.CountKeys(), len(options.endpoints))
 	}
 	var stores []workload.Store
 	for _, endpoint := range options.endpoints {
@@ -75,7 +83,8 @@ func newTrafficCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if min(options.WriteRate, options.ReadRate) < 0 {
-				return fmt.Errorf("--uploads is %v and --downloads is %v, expected no negative rate", options.WriteRate, options.ReadRate)
+				return fmt.Errorf("--uploads is %v and --downloads is %v, expected no negative rate",
+					options.WriteRate, options.ReadRate)
 			}
 			return options.useObjects(func(objects *workload.Objects, store workload.Store) error {
 				return runTraffic(command, objects, store, options)
@@ -83,24 +92,41 @@ func newTrafficCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.Float64Var(&options.WriteRate, "uploads", 100, "S3 writes per second: 45% new keys, 45% overwrites, 10% deletes")
+	flags.Float64Var(
+		&options.WriteRate, "uploads", 100, "S3 writes per second: 45% new keys, 45% overwrites, 10% deletes",
+	)
 	flags.Float64Var(&options.ReadRate, "downloads", 300, "S3 reads per second")
-	flags.DurationVar(&options.duration, "duration", 10*time.Minute, "time after which the traffic ends; SIGINT or SIGTERM ends it earlier")
-	flags.StringVar(&options.samplesPath, "samples", "", `file that receives every request's latency, for "fleet merge"`)
+	flags.DurationVar(
+		&options.duration,
+		"duration",
+		10*time.Minute,
+		"time after which the traffic ends; SIGINT or SIGTERM ends it earlier",
+	)
+	flags.StringVar(
+		&options.samplesPath, "samples", "", `file that receives every request's latency, for "fleet merge"`,
+	)
 	return options.addFlags(command)
 }
 
 func runTraffic(command *cobra.Command, objects *workload.Objects, store workload.Store, options trafficOptions) error {
 	// A signal ends the arrivals, and must not fail the requests in progress.
-	traffic := workload.StartTraffic(context.WithoutCancel(command.Context()), objects, []workload.Store{store}, options.TrafficOptions)
+	traffic := workload.StartTraffic(
+		context.WithoutCancel(command.Context()), objects, []workload.Store{store}, options.TrafficOptions,
+	)
 	ctx, cancel := context.WithTimeout(command.Context(), options.duration)
 	defer cancel()
 	reportProgress(ctx, command, traffic)
 	traffic.Stop()
 
 	samples := traffic.GetSamples()
-	result := trafficResult{RequestCount: len(samples), FailureCount: samples.CountFailures(), WrongAnswerCount: traffic.WrongAnswerCount.Load()}
-	result.AcknowledgedWriteCount = len(samples.Select(func(sample measure.Sample) bool { return sample.IsWrite && !sample.HasFailed }))
+	result := trafficResult{
+		RequestCount:     len(samples),
+		FailureCount:     samples.CountFailures(),
+		WrongAnswerCount: traffic.WrongAnswerCount.Load(),
+	}
+	result.AcknowledgedWriteCount = len(
+		samples.Select(func(sample measure.Sample) bool { return sample.IsWrite && !sample.HasFailed }),
+	)
 	if firstError := traffic.FirstError.Load(); firstError != nil {
 		command.PrintErrln("First failed request:", *firstError)
 	}
@@ -126,8 +152,16 @@ func reportProgress(ctx context.Context, command *cobra.Command, traffic *worklo
 			recent := traffic.GetSamples()[reportedCount:]
 			reportedCount += len(recent)
 			reads, writes := recent.SelectOperation(false), recent.SelectOperation(true)
-			command.PrintErrf("%s %d requests, %d failed, p50/p99 read %.0f/%.0f ms, write %.0f/%.0f ms\n", now.Format(time.TimeOnly), len(recent), recent.CountFailures(),
-				reads.GetQuantileMilliseconds(0.5), reads.GetQuantileMilliseconds(0.99), writes.GetQuantileMilliseconds(0.5), writes.GetQuantileMilliseconds(0.99))
+			command.PrintErrf(
+				"%s %d requests, %d failed, p50/p99 read %.0f/%.0f ms, write %.0f/%.0f ms\n",
+				now.Format(time.TimeOnly),
+				len(recent),
+				recent.CountFailures(),
+				reads.GetQuantileMilliseconds(0.5),
+				reads.GetQuantileMilliseconds(0.99),
+				writes.GetQuantileMilliseconds(0.5),
+				writes.GetQuantileMilliseconds(0.99),
+			)
 		}
 	}
 }

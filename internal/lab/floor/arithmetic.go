@@ -41,7 +41,9 @@ type sample struct {
 
 // measureArithmetic returns the CPU milliseconds of each step of one operation. The steps
 // run on concurrency cores at once, because cores share execution units and caches.
-func measureArithmetic(ctx context.Context, operation Operation, segmentSize, concurrency int) (map[string]float64, error) {
+func measureArithmetic(
+	ctx context.Context, operation Operation, segmentSize, concurrency int,
+) (map[string]float64, error) {
 	input := sample{key: segment.NewKey(), plaintext: make([]byte, min(segmentSize, maxSampleSize))}
 	var err error
 	if input.Encoded, err = segment.Encode(input.key, ids.SegmentID{}, input.plaintext); err != nil {
@@ -70,7 +72,11 @@ func measureArithmetic(ctx context.Context, operation Operation, segmentSize, co
 }
 
 func measureStep(concurrency int, step func() error) (float64, error) {
-	loop := measure.ClosedLoop{Concurrency: min(concurrency, runtime.GOMAXPROCS(0)), Duration: stepDuration, MaxOperationCount: math.MaxInt64 / 2}
+	loop := measure.ClosedLoop{
+		Concurrency:       min(concurrency, runtime.GOMAXPROCS(0)),
+		Duration:          stepDuration,
+		MaxOperationCount: math.MaxInt64 / 2,
+	}
 	// The first call of each goroutine allocates its buffers.
 	err := workload.ForEachIndex(2*loop.Concurrency, loop.Concurrency, func(int) error { return step() })
 	var before, after unix.Timespec
@@ -94,7 +100,12 @@ func (input sample) verifyAtNodes(pieceCount, batchSize int) (err error) {
 	batch := make([]merkle.Verification, batchSize)
 	for range pieceCount / batchSize {
 		for index := range batch {
-			batch[index] = merkle.Verification{Root: input.Root, Geometry: input.Layout.Geometry, Data: piece.Data, Path: piece.Path}
+			batch[index] = merkle.Verification{
+				Root:     input.Root,
+				Geometry: input.Layout.Geometry,
+				Data:     piece.Data,
+				Path:     piece.Path,
+			}
 			crc32.Checksum(piece.Data, checksumTable)
 		}
 		merkle.VerifyPieces(batch)
@@ -105,7 +116,12 @@ func (input sample) verifyAtNodes(pieceCount, batchSize int) (err error) {
 
 func (input sample) verifySources() (err error) {
 	for _, piece := range input.Pieces[:ids.RequiredPieces] {
-		err = errors.Join(err, merkle.VerifyRange(input.Root, input.Layout.Geometry, piece.Number, input.Layout.GetFullRange(), piece.Data, piece.Path))
+		err = errors.Join(
+			err,
+			merkle.VerifyRange(
+				input.Root, input.Layout.Geometry, piece.Number, input.Layout.GetFullRange(), piece.Data, piece.Path,
+			),
+		)
 	}
 	return err
 }
@@ -118,7 +134,9 @@ func (input sample) decodeDataPieces() error {
 	}
 	output := bufferpool.Get(len(input.plaintext))
 	defer output.Release()
-	_, err := segment.Decode(output.Bytes[:0], input.key, ids.SegmentID{}, input.Layout, input.Layout.GetFullRange(), &ranges)
+	_, err := segment.Decode(
+		output.Bytes[:0], input.key, ids.SegmentID{}, input.Layout, input.Layout.GetFullRange(), &ranges,
+	)
 	return err
 }
 

@@ -78,7 +78,9 @@ func startNode(ctx context.Context, commandLine []string) (*connection, error) {
 	started := &connection{process: process, socket: bufferedSocket{Conn: clientEnd}, batches: make(chan []call, 1)}
 	started.stream = tls.Client(&started.socket, disableRecordSizing(pki.NewNodeDialTLS(ids.NodeID(publicKey))))
 	if err := started.stream.HandshakeContext(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("TLS handshake with process %d: %w", process.Process.Pid, err), started.stopNode())
+		return nil, errors.Join(
+			fmt.Errorf("TLS handshake with process %d: %w", process.Process.Pid, err), started.stopNode(),
+		)
 	}
 	started.socket.writer = bufio.NewWriterSize(clientEnd, chunkSize)
 	started.plaintext = bufio.NewWriterSize(started.stream, 16<<10)

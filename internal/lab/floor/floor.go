@@ -92,7 +92,9 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 	if result.LoopResult, err = measurePieces(ctx, options, layout.PieceLength+merkle.PathSize); err != nil {
 		return result, err
 	}
-	result.ArithmeticMilliseconds, err = measureArithmetic(ctx, options.Operation, options.SegmentSize, options.Concurrency)
+	result.ArithmeticMilliseconds, err = measureArithmetic(
+		ctx, options.Operation, options.SegmentSize, options.Concurrency,
+	)
 	for _, milliseconds := range result.ArithmeticMilliseconds {
 		result.CPUMillisecondsPerOperation += milliseconds
 	}
@@ -109,7 +111,12 @@ func measurePieces(ctx context.Context, options Options, pieceSize int) (result 
 	if options.Operation == Repair {
 		batchSize = max(1, repairCallBytes/pieceSize)
 	}
-	nodes := &nodeSet{connections: make([]*connection, options.NodeCount), payload: make([]byte, ids.TotalPieces*batchSize*pieceSize), pieceSize: pieceSize, writerCount: 1}
+	nodes := &nodeSet{
+		connections: make([]*connection, options.NodeCount),
+		payload:     make([]byte, ids.TotalPieces*batchSize*pieceSize),
+		pieceSize:   pieceSize,
+		writerCount: 1,
+	}
 	defer func() { err = errors.Join(err, nodes.stopNodes(), os.RemoveAll(directory)) }()
 	_, _ = rand.Read(nodes.payload) // crypto/rand.Read never returns an error.
 	if batchSize*pieceSize > maxOverwriteSize {
@@ -128,7 +135,8 @@ func measurePieces(ctx context.Context, options Options, pieceSize int) (result 
 	if err == nil && options.Operation != Upload {
 		err = workload.ForEachIndex(options.PreloadCount, options.Concurrency, func(int) error { return operation() })
 		operation = func() error {
-			if err := nodes.callNodes(ids.RequiredPieces, false, batchSize); err != nil || options.Operation == Download {
+			if err := nodes.callNodes(ids.RequiredPieces, false, batchSize); err != nil ||
+				options.Operation == Download {
 				return err
 			}
 			return nodes.callNodes(repairedPieceCount, true, batchSize)
@@ -171,7 +179,9 @@ func (nodes *nodeSet) callNodes(nodeCount int, isPut bool, pieceCount int) (err 
 // ListProcesses implements measure.ProcessLister.
 func (nodes *nodeSet) ListProcesses(...devcluster.Role) (processes []devcluster.Process, _ error) {
 	for _, node := range nodes.connections {
-		processes = append(processes, devcluster.Process{Name: "floor node", Role: devcluster.RoleNode, PID: node.process.Process.Pid})
+		processes = append(
+			processes, devcluster.Process{Name: "floor node", Role: devcluster.RoleNode, PID: node.process.Process.Pid},
+		)
 	}
 	return processes, nil
 }

@@ -45,17 +45,31 @@ func (request request) appendHeader(header []byte) []byte {
 	if request.isPut {
 		kind = 1
 	}
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(header, kind), uint32(request.pieceCount)), uint32(request.pieceSize))
+	return binary.BigEndian.AppendUint32(
+		binary.BigEndian.AppendUint32(append(header, kind), uint32(request.pieceCount)), uint32(request.pieceSize),
+	)
 }
 
 func parseRequest(header []byte) request {
-	return request{isPut: header[0] == 1, pieceCount: int(binary.BigEndian.Uint32(header[1:])), pieceSize: int(binary.BigEndian.Uint32(header[5:]))}
+	return request{
+		isPut:      header[0] == 1,
+		pieceCount: int(binary.BigEndian.Uint32(header[1:])),
+		pieceSize:  int(binary.BigEndian.Uint32(header[5:])),
+	}
 }
 
 // invokeSyscall blocks without notifying the Go scheduler, as a single-threaded C server would.
 func invokeSyscall(syscallNumber, descriptor uintptr, data []byte, offset int64) (int, error) {
 	for {
-		count, _, errno := syscall.RawSyscall6(syscallNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(offset), 0, 0)
+		count, _, errno := syscall.RawSyscall6(
+			syscallNumber,
+			descriptor,
+			uintptr(unsafe.Pointer(unsafe.SliceData(data))),
+			uintptr(len(data)),
+			uintptr(offset),
+			0,
+			0,
+		)
 		if errno == 0 {
 			return int(count), nil
 		} else if errno != syscall.EINTR {

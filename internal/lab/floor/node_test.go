@@ -27,7 +27,12 @@ func startTestNodes(t *testing.T, pieceSize int) (nodes *nodeSet, logPath string
 	logPath = filepath.Join(t.TempDir(), "log")
 	node, err := startNode(t.Context(), []string{os.Args[0], nodeArgument, logPath})
 	testcheck.RequireNoError(t, err)
-	nodes = &nodeSet{connections: []*connection{node}, payload: make([]byte, 4*pieceSize), pieceSize: pieceSize, writerCount: 1}
+	nodes = &nodeSet{
+		connections: []*connection{node},
+		payload:     make([]byte, 4*pieceSize),
+		pieceSize:   pieceSize,
+		writerCount: 1,
+	}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(nodes.payload)
 	nodes.readers.Go(node.readAnswers)
 	return nodes, logPath

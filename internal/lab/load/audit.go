@@ -42,7 +42,12 @@ func (audits *stripeAudits) auditRandomStripe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stripe := challenge.Stripe{Segment: view.GetID(), Root: view.GetRoot(), Geometry: layout.Geometry, Index: rand.IntN(layout.GetStripeCount())}
+	stripe := challenge.Stripe{
+		Segment:  view.GetID(),
+		Root:     view.GetRoot(),
+		Geometry: layout.Geometry,
+		Index:    rand.IntN(layout.GetStripeCount()),
+	}
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		if slot := view.GetSlot(number); !slot.IsEmpty() {
 			stripe.Holders = append(stripe.Holders, challenge.Holder{Alias: slot.Alias, Number: number})
@@ -51,7 +56,8 @@ func (audits *stripeAudits) auditRandomStripe(ctx context.Context) error {
 	result := audits.auditor.AuditStripe(ctx, &stripe, audits.bed.Fleet.GetControlTime())
 	for index, outcome := range result.Outcomes {
 		if outcome != reputation.OutcomePassed {
-			return fmt.Errorf("audit of piece %d of segment %s ended with %v, expected a pass", stripe.Holders[index].Number, stripe.Segment, outcome)
+			return fmt.Errorf("audit of piece %d of segment %s ended with %v, expected a pass",
+				stripe.Holders[index].Number, stripe.Segment, outcome)
 		}
 	}
 	return nil

@@ -46,7 +46,9 @@ func NewCommand() *cobra.Command {
 	command.Flags().StringVar(&interfaceName, "interface", "client", "client (the Go API) or s3")
 	command.Flags().DurationVar(&options.WarmUp, "warm-up", 0,
 		"unmeasured time in which the client dials the nodes and learns their speeds")
-	command.Flags().BoolVar(&options.MeasuresFloor, "floor", false, "then measure the floor of the same workload, and report the ratios")
+	command.Flags().BoolVar(
+		&options.MeasuresFloor, "floor", false, "then measure the floor of the same workload, and report the ratios",
+	)
 	return command
 }
 
@@ -67,7 +69,9 @@ func NewFloorCommand() *cobra.Command {
 	}
 	addWorkloadFlags(command, &options, "upload, download or repair")
 	command.Flags().IntVar(&options.NodeCount, "nodes", defaultNodeCount, "number of node processes")
-	command.Flags().StringVar(&options.ParentDirectory, "dir", "", "parent of the nodes' directory (default: the temporary directory)")
+	command.Flags().StringVar(
+		&options.ParentDirectory, "dir", "", "parent of the nodes' directory (default: the temporary directory)",
+	)
 	command.Flags().Bool("json", false, "print the result as JSON")
 	command.AddCommand(&cobra.Command{
 		Use: floorNodeCommand + " LOG", Hidden: true, Args: cobra.ExactArgs(1),

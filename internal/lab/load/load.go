@@ -93,7 +93,11 @@ func (options Options) newLoop() (measure.ClosedLoop, error) {
 	if options.ObjectSize.GetMeanBytes() < 1 || options.Duration <= 0 || options.Concurrency < 0 {
 		return measure.ClosedLoop{}, errors.New("--size, --duration and --concurrency must be positive")
 	}
-	loop := measure.ClosedLoop{Concurrency: cmp.Or(options.Concurrency, options.getSaturatingConcurrency()), Duration: options.Duration, MaxOperationCount: 1 << 62}
+	loop := measure.ClosedLoop{
+		Concurrency:       cmp.Or(options.Concurrency, options.getSaturatingConcurrency()),
+		Duration:          options.Duration,
+		MaxOperationCount: 1 << 62,
+	}
 	if options.Operation != Download && options.Operation != Audit {
 		loop.MaxOperationCount = max(1, int64(options.MaxUploadBytes)/int64(options.ObjectSize.GetMeanBytes()))
 	}
@@ -106,7 +110,8 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 		return result, fmt.Errorf("--operation is %q, expected upload, download or audit", options.Operation)
 	}
 	if options.MeasuresFloor && (options.Operation == Audit || options.ObjectSize > ids.MaxSegmentSize) {
-		return result, fmt.Errorf("--floor with %s of %d bytes, expected an upload or a download of at most %d", options.Operation, options.ObjectSize, ids.MaxSegmentSize)
+		return result, fmt.Errorf("--floor with %s of %d bytes, expected an upload or a download of at most %d",
+			options.Operation, options.ObjectSize, ids.MaxSegmentSize)
 	}
 	loop, err := options.newLoop()
 	if err != nil {

@@ -45,7 +45,11 @@ func (result *LoopResult) SetCPUPerGiB(objectSize int) {
 // MeasureOperation warms operation up and then measures it. Each call of operation counts
 // as batchSize operations.
 func (loop ClosedLoop) MeasureOperation(meter *CPUMeter, batchSize int, operation func() error) (LoopResult, error) {
-	warmUp := ClosedLoop{Concurrency: loop.Concurrency, Duration: warmUpDuration, MaxOperationCount: loop.MaxOperationCount / warmUpDivisor}
+	warmUp := ClosedLoop{
+		Concurrency:       loop.Concurrency,
+		Duration:          warmUpDuration,
+		MaxOperationCount: loop.MaxOperationCount / warmUpDivisor,
+	}
 	if _, err := warmUp.RepeatOperation(batchSize, operation); err != nil {
 		return LoopResult{}, err
 	}
@@ -63,7 +67,9 @@ func (loop ClosedLoop) MeasureOperation(meter *CPUMeter, batchSize int, operatio
 		Operations: count, Concurrency: loop.Concurrency, OperationsPerSecond: float64(count) / elapsed.Seconds(),
 		P50Milliseconds: samples.GetQuantileMilliseconds(0.5), P99Milliseconds: samples.GetQuantileMilliseconds(0.99),
 	}
-	result.CPUMillisecondsPerOperation, result.CPUMillisecondsByRole = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(count)
+	result.CPUMillisecondsPerOperation, result.CPUMillisecondsByRole = cpuAfter.Subtract(
+		cpuBefore, 1,
+	).DivideMilliseconds(count)
 	return result, errors.Join(err, cpuError)
 }
 

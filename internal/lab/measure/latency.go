@@ -26,7 +26,12 @@ type Recorder struct {
 
 // Record adds a request that ends now.
 func (recorder *Recorder) Record(scheduledAt time.Time, isWrite bool, err error) {
-	sample := Sample{ScheduledAt: scheduledAt, Latency: time.Since(scheduledAt), IsWrite: isWrite, HasFailed: err != nil}
+	sample := Sample{
+		ScheduledAt: scheduledAt,
+		Latency:     time.Since(scheduledAt),
+		IsWrite:     isWrite,
+		HasFailed:   err != nil,
+	}
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	recorder.samples = append(recorder.samples, sample)
@@ -73,7 +78,9 @@ func (samples Samples) GetQuantileMilliseconds(quantile float64) float64 {
 
 // GetWorstQuantileMilliseconds returns the highest quantile among the intervals of
 // length window that begin at whole seconds after start and end by end.
-func (samples Samples) GetWorstQuantileMilliseconds(quantile float64, start, end time.Time, window time.Duration) float64 {
+func (samples Samples) GetWorstQuantileMilliseconds(
+	quantile float64, start, end time.Time, window time.Duration,
+) float64 {
 	worst := samples.SelectInterval(start, start.Add(window)).GetQuantileMilliseconds(quantile)
 	for from := start.Add(time.Second); !from.Add(window).After(end); from = from.Add(time.Second) {
 		worst = max(worst, samples.SelectInterval(from, from.Add(window)).GetQuantileMilliseconds(quantile))

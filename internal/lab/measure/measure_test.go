@@ -77,7 +77,8 @@ func TestClosedLoopEndsAtItsFirstLimit(t *testing.T) {
 		loop := ClosedLoop{Concurrency: 4, Duration: time.Hour, MaxOperationCount: 1000}
 		samples, err := loop.RepeatOperation(1, func() error { return failure })
 		if !errors.Is(err, failure) || len(samples) > 0 {
-			t.Errorf("failing operations gave %d samples and error %v, expected none and %v", len(samples), err, failure)
+			t.Errorf("failing operations gave %d samples and error %v, expected none and %v",
+				len(samples), err, failure)
 		}
 	})
 }

@@ -76,12 +76,16 @@ func (client *Client) Delete(ctx context.Context, bucket, key string) error {
 }
 
 func (client *Client) sendRequest(ctx context.Context, method, path string, body []byte, output io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, method, client.endpoint+"/"+httpbinding.EscapePath(path, false), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(
+		ctx, method, client.endpoint+"/"+httpbinding.EscapePath(path, false), bytes.NewReader(body),
+	)
 	if err != nil {
 		return err
 	}
 	request.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
-	err = client.signer.SignHTTP(ctx, client.credentials, request, unsignedPayload, "s3", config.DefaultRegion, time.Now())
+	err = client.signer.SignHTTP(
+		ctx, client.credentials, request, unsignedPayload, "s3", config.DefaultRegion, time.Now(),
+	)
 	if err != nil {
 		return err
 	}
@@ -91,7 +95,9 @@ func (client *Client) sendRequest(ctx context.Context, method, path string, body
 	}
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
-		detail, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize)) // The status alone is enough to report.
+		detail, _ := io.ReadAll(
+			io.LimitReader(response.Body, maxErrorBodySize),
+		) // The status alone is enough to report.
 		if strings.Contains(string(detail), "<Code>NoSuchKey</Code>") {
 			return fmt.Errorf("%s %s: %w", method, path, ErrNoSuchKey)
 		}

@@ -39,9 +39,19 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.NodeCount, "nodes", 20_000, "number of nodes")
 	flags.IntVar(&options.SegmentCount, "segments", 90_000_000, "number of segments")
 	flags.IntVar(&options.DayCount, "days", 365, "measured days, after as many of warm-up; a region is lost midway")
-	flags.IntVar(&options.SampleCount, "sample", 100_000, "number of segments that have a slot list; they represent all segments")
+	flags.IntVar(
+		&options.SampleCount,
+		"sample",
+		100_000,
+		"number of segments that have a slot list; they represent all segments",
+	)
 	flags.IntVar(&options.TrialCount, "trials", 1000, "trials per row of the detection table")
-	flags.IntVar(&options.WorkerCount, "parallel", runtime.GOMAXPROCS(0), "number of experiments that run at once; it does not change the result")
+	flags.IntVar(
+		&options.WorkerCount,
+		"parallel",
+		runtime.GOMAXPROCS(0),
+		"number of experiments that run at once; it does not change the result",
+	)
 	flags.Var(&options.BandwidthLimit, "bandwidth-limit", "repair.bandwidth_limit in bytes per second (0 is unlimited)")
 	flags.StringToStringVar(&options.Settings, "set", nil, "KEY=VALUE of a cluster setting (repeatable)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of all randomness")

@@ -43,7 +43,8 @@ func newPlot(title, horizontalLabel string) *plot.Plot {
 }
 
 func newDetectionPlot(rows []DetectionRow) (*plot.Plot, error) {
-	figure := newPlot("Time to suspension, 99th percentile (simulated)", "Time since the pieces were dropped (trials end at 4 days; naive ones at 1 year)")
+	figure := newPlot("Time to suspension, 99th percentile (simulated)",
+		"Time since the pieces were dropped (trials end at 4 days; naive ones at 1 year)")
 	var labels []string
 	var targets plotter.XYs
 	var measured, naive [len(nodeNames)]plotter.XYs
@@ -54,7 +55,9 @@ func newDetectionPlot(rows []DetectionRow) (*plot.Plot, error) {
 			labels = append(labels, fmt.Sprintf("%d%% %s, %s", row.DroppedPercent, row.Selection, row.Response))
 		}
 		position := float64(len(labels)-1) + 0.2*float64(1-nodeIndex)
-		measured[nodeIndex] = append(measured[nodeIndex], plotter.XY{X: max(1, row.SecondsToSuspension.P99), Y: position})
+		measured[nodeIndex] = append(
+			measured[nodeIndex], plotter.XY{X: max(1, row.SecondsToSuspension.P99), Y: position},
+		)
 		if row.NaiveSeconds != nil {
 			naive[nodeIndex] = append(naive[nodeIndex], plotter.XY{X: max(1, row.NaiveSeconds.P99), Y: position})
 		}
@@ -70,9 +73,19 @@ func newDetectionPlot(rows []DetectionRow) (*plot.Plot, error) {
 	}
 	err := addSeries("target", targets, draw.GlyphStyle{Color: color.Black, Radius: 7, Shape: draw.PlusGlyph{}})
 	for index, name := range nodeNames {
-		err = errors.Join(err,
-			addSeries(name+" node", measured[index], draw.GlyphStyle{Color: seriesColors[index], Radius: 3.5, Shape: draw.CircleGlyph{}}),
-			addSeries(name+" node, naive sampling", naive[index], draw.GlyphStyle{Color: seriesColors[index], Radius: 3.5, Shape: draw.RingGlyph{}}))
+		err = errors.Join(
+			err,
+			addSeries(
+				name+" node",
+				measured[index],
+				draw.GlyphStyle{Color: seriesColors[index], Radius: 3.5, Shape: draw.CircleGlyph{}},
+			),
+			addSeries(
+				name+" node, naive sampling",
+				naive[index],
+				draw.GlyphStyle{Color: seriesColors[index], Radius: 3.5, Shape: draw.RingGlyph{}},
+			),
+		)
 	}
 	figure.NominalY(labels...)
 	var ticks plot.ConstantTicks
@@ -97,7 +110,9 @@ func newDetectionPlot(rows []DetectionRow) (*plot.Plot, error) {
 
 // newStormPlot draws the lowest health and low quantiles of health over time.
 func newStormPlot(storm durability.Storm) (*plot.Plot, error) {
-	figure := newPlot(fmt.Sprintf("Segment health after the loss of %d nodes (simulated)", storm.LostNodes), "Hours since the loss")
+	figure := newPlot(
+		fmt.Sprintf("Segment health after the loss of %d nodes (simulated)", storm.LostNodes), "Hours since the loss",
+	)
 	figure.Y.Label.Text = "Healthy pieces"
 	for index, series := range []struct {
 		name     string
@@ -105,7 +120,10 @@ func newStormPlot(storm durability.Storm) (*plot.Plot, error) {
 	}{{"median", 0.5}, {"10th percentile", 0.1}, {"lowest in the sample", 0}} {
 		points := make(plotter.XYs, len(storm.Timeline))
 		for pointIndex, point := range storm.Timeline {
-			points[pointIndex] = plotter.XY{X: point.Seconds / time.Hour.Seconds(), Y: float64(point.Histogram.GetQuantile(series.fraction))}
+			points[pointIndex] = plotter.XY{
+				X: point.Seconds / time.Hour.Seconds(),
+				Y: float64(point.Histogram.GetQuantile(series.fraction)),
+			}
 		}
 		line, err := plotter.NewLine(points)
 		if err != nil {
@@ -116,7 +134,15 @@ func newStormPlot(storm durability.Storm) (*plot.Plot, error) {
 		figure.Legend.Add(series.name, line)
 	}
 	figure.Y.Tick.Marker = plot.ConstantTicks{
-		{Value: 29, Label: "29 required"}, {Value: 35, Label: "35 floor"}, {Value: 41, Label: "41"}, {Value: 52, Label: "52"}, {Value: 65, Label: "65"}, {Value: 80, Label: "80"},
+		{
+			Value: 29,
+			Label: "29 required",
+		},
+		{Value: 35, Label: "35 floor"},
+		{Value: 41, Label: "41"},
+		{Value: 52, Label: "52"},
+		{Value: 65, Label: "65"},
+		{Value: 80, Label: "80"},
 	}
 	figure.Y.Min = min(figure.Y.Min, 27)
 	figure.Y.Max = 80

@@ -58,15 +58,41 @@ func (result *Result) writeDetectionTables(text *strings.Builder) {
 		if row.NaiveSeconds != nil {
 			naive = formatTrialSeconds(row.NaiveSeconds.P99, detection.NaiveTrialLimit)
 		}
-		fmt.Fprintf(text, "%d%% %s\t%s\t%s\t%d\t%s\t%s\t%s\t%t\t%s\n", row.DroppedPercent, row.Selection, row.Response, row.Node, row.PieceCount,
-			formatTrialSeconds(row.PaidSeconds.P99, detection.TrialLimit), formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
-			formatSeconds(row.TargetSeconds), row.MeetsTarget, naive)
+		fmt.Fprintf(
+			text,
+			"%d%% %s\t%s\t%s\t%d\t%s\t%s\t%s\t%t\t%s\n",
+			row.DroppedPercent,
+			row.Selection,
+			row.Response,
+			row.Node,
+			row.PieceCount,
+			formatTrialSeconds(row.PaidSeconds.P99, detection.TrialLimit),
+			formatTrialSeconds(row.SecondsToSuspension.P99, detection.TrialLimit),
+			formatSeconds(row.TargetSeconds),
+			row.MeetsTarget,
+			naive,
+		)
 	}
 	traffic := result.Traffic
 	honest := result.Honest
-	fmt.Fprintf(text, "\nAudit traffic with %d cheaters (%d suspended in %s): mean %s/s, peak %s/s\n", traffic.Cheaters, traffic.CheatersSuspended,
-		formatSeconds(traffic.Seconds), formatBytes(traffic.MeanBytesPerSecond), formatBytes(traffic.PeakBytesPerSecond))
-	fmt.Fprintf(text, "Honest nodes: %.0f node-years, %d outages, %d failed challenges, highest score %.1f, %d suspended, %d disqualified\n",
-		honest.NodeYears, honest.Outages, honest.FailedChallenges, honest.MaxScore, honest.Suspensions, honest.Disqualifications)
+	fmt.Fprintf(
+		text,
+		"\nAudit traffic with %d cheaters (%d suspended in %s): mean %s/s, peak %s/s\n",
+		traffic.Cheaters,
+		traffic.CheatersSuspended,
+		formatSeconds(traffic.Seconds),
+		formatBytes(traffic.MeanBytesPerSecond),
+		formatBytes(traffic.PeakBytesPerSecond),
+	)
+	fmt.Fprintf(
+		text,
+		"Honest nodes: %.0f node-years, %d outages, %d failed challenges, highest score %.1f, %d suspended, %d disqualified\n",
+		honest.NodeYears,
+		honest.Outages,
+		honest.FailedChallenges,
+		honest.MaxScore,
+		honest.Suspensions,
+		honest.Disqualifications,
+	)
 	result.writeServiceTable(text)
 }

@@ -68,7 +68,8 @@ type DurabilityRow struct {
 // disqualified an honest node.
 func (result *Result) Check() error {
 	if lostCount := result.Durability[0].SampledSegmentsLost; lostCount+result.Honest.Disqualifications > 0 {
-		return fmt.Errorf("%d sampled segments lost and %d honest nodes disqualified, expected 0 of each", lostCount, result.Honest.Disqualifications)
+		return fmt.Errorf("%d sampled segments lost and %d honest nodes disqualified, expected 0 of each",
+			lostCount, result.Honest.Disqualifications)
 	}
 	return nil
 }
@@ -94,7 +95,9 @@ func (options *Options) validate() error {
 
 // Run executes every experiment. The result depends on Seed, and not on WorkerCount.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	overrides := map[string]string{settings.RepairBandwidthLimit.GetName(): strconv.FormatInt(int64(options.BandwidthLimit), 10)}
+	overrides := map[string]string{
+		settings.RepairBandwidthLimit.GetName(): strconv.FormatInt(int64(options.BandwidthLimit), 10),
+	}
 	maps.Copy(overrides, options.Settings)
 	values, err := settings.Values{}.WithOverrides(overrides)
 	if err != nil {
@@ -134,7 +137,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	for index := range honestBatches {
 		startTask(func(random *rand.Rand) {
 			for range min(honestBatchSize, options.NodeCount-index*honestBatchSize) {
-				honestBatches[index].Add(model.SimulateHonestNode(options.getDuration(), population.BitRotFraction, random))
+				honestBatches[index].Add(
+					model.SimulateHonestNode(options.getDuration(), population.BitRotFraction, random),
+				)
 			}
 		})
 	}

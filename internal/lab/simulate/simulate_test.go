@@ -15,7 +15,18 @@ func runCommand(t *testing.T, arguments ...string) (string, error) {
 	command := NewCommand()
 	command.SetOut(&output)
 	command.SilenceUsage, command.SilenceErrors = true, true
-	command.SetArgs(append([]string{"--nodes=400", "--segments=1800000", "--days=20", "--sample=2000", "--trials=2", "--bandwidth-limit=100MB"}, arguments...))
+	command.SetArgs(
+		append(
+			[]string{
+				"--nodes=400",
+				"--segments=1800000",
+				"--days=20",
+				"--sample=2000",
+				"--trials=2",
+				"--bandwidth-limit=100MB",
+			},
+			arguments...),
+	)
 	err := command.ExecuteContext(t.Context())
 	return output.String(), err
 }

@@ -27,15 +27,22 @@ var nodeNames = [...]string{"large", "average", "new"}
 
 func listDetectionRows(options Options) (rows []DetectionRow) {
 	totalCount := int64(options.SegmentCount) * ids.TotalPieces
-	pieceCounts := [len(nodeNames)]int64{totalCount / 1000, totalCount / int64(options.NodeCount), detection.NewNodePieceCount}
+	pieceCounts := [len(nodeNames)]int64{
+		totalCount / 1000,
+		totalCount / int64(options.NodeCount),
+		detection.NewNodePieceCount,
+	}
 	addRows := func(percent int64, selection detection.Selection, response detection.Response) {
 		for index, name := range nodeNames {
-			rows = append(rows, DetectionRow{Node: name, TargetSeconds: detectionTargets[percent].Seconds(), Cheater: detection.Cheater{
-				PieceCount:     max(pieceCounts[index], detection.NewNodePieceCount),
-				DroppedPercent: percent,
-				Selection:      selection,
-				Response:       response,
-			}})
+			rows = append(
+				rows,
+				DetectionRow{Node: name, TargetSeconds: detectionTargets[percent].Seconds(), Cheater: detection.Cheater{
+					PieceCount:     max(pieceCounts[index], detection.NewNodePieceCount),
+					DroppedPercent: percent,
+					Selection:      selection,
+					Response:       response,
+				}},
+			)
 		}
 	}
 	for _, response := range []detection.Response{detection.RespondNotFound, detection.RespondStall, detection.RespondOffline} {

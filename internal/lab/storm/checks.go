@@ -35,7 +35,12 @@ func (storm *run) startCheaters(ctx context.Context) error {
 		if err := storm.Kill(node.Name); err != nil {
 			return err
 		}
-		damage := faultynode.Damage{Action: faultynode.Drop, Fraction: dropFraction, Selection: faultynode.SelectRandom, Seed: storm.options.Seed}
+		damage := faultynode.Damage{
+			Action:    faultynode.Drop,
+			Fraction:  dropFraction,
+			Selection: faultynode.SelectRandom,
+			Seed:      storm.options.Seed,
+		}
 		if _, err := faultynode.ApplyDamage(ctx, node.DataDirectory, damage); err != nil {
 			return err
 		}
@@ -48,7 +53,9 @@ func (storm *run) startCheaters(ctx context.Context) error {
 
 // CheckNodes waits for the verdicts on the cheaters and for the repair that follows
 // them, and counts the other nodes that have a failed audit or a verdict.
-func (result *NodeFigures) CheckNodes(ctx context.Context, session *testbed.Session, cheaterIDs NodeIDSet, verdictTimeout, repairTimeout time.Duration) error {
+func (result *NodeFigures) CheckNodes(
+	ctx context.Context, session *testbed.Session, cheaterIDs NodeIDSet, verdictTimeout, repairTimeout time.Duration,
+) error {
 	errCheaterActive := errors.New("a cheater has no verdict")
 	verdictContext, cancel := context.WithTimeout(ctx, verdictTimeout)
 	defer cancel()
@@ -82,15 +89,19 @@ func (result *NodeFigures) CheckNodes(ctx context.Context, session *testbed.Sess
 	return poll.WaitUntil(repairContext, time.Second, func() error {
 		view, _ := session.Fleet.GetView()
 		current, err := observe(repairContext, session, true)
-		if err == nil && (current.belowThreshold > current.unrecoverable || current.fleetEpoch < view.Nodes.GetEpoch()) {
-			err = fmt.Errorf("%d segments are below the threshold at fleet epoch %d", current.belowThreshold, current.fleetEpoch)
+		if err == nil &&
+			(current.belowThreshold > current.unrecoverable || current.fleetEpoch < view.Nodes.GetEpoch()) {
+			err = fmt.Errorf("%d segments are below the threshold at fleet epoch %d",
+				current.belowThreshold, current.fleetEpoch)
 		}
 		return err
 	})
 }
 
 func (storm *run) checkNodes(ctx context.Context) error {
-	return storm.result.CheckNodes(ctx, storm.Session, newNodeIDSet(storm.cheaters), DefaultVerdictTimeout, storm.options.RepairTimeout)
+	return storm.result.CheckNodes(
+		ctx, storm.Session, newNodeIDSet(storm.cheaters), DefaultVerdictTimeout, storm.options.RepairTimeout,
+	)
 }
 
 // checkData runs while the lost nodes are still frozen.

@@ -33,19 +33,34 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&options.SegmentCount, "segments", 100_000, "number of preloaded objects, one segment each")
 	flags.Var(&options.ObjectSize, "size", "size of every object, or \"mixed\" for a mean of 33 MB")
 	flags.Var(&options.Health, "health", "range of the preloaded segments' health")
-	flags.Float64Var(&options.WriteRate, "uploads", 100, "S3 writes per second: 45% new keys, 45% overwrites, 10% deletes")
+	flags.Float64Var(
+		&options.WriteRate, "uploads", 100, "S3 writes per second: 45% new keys, 45% overwrites, 10% deletes",
+	)
 	flags.Float64Var(&options.ReadRate, "downloads", 300, "S3 reads per second")
 	flags.Var(&options.BandwidthLimit, "bandwidth-limit", "repair.bandwidth_limit in bytes per second (0 is unlimited)")
 	flags.DurationVar(&options.CalmDuration, "calm", 15*time.Second, "duration of the traffic before the loss")
-	flags.DurationVar(&options.RepairTimeout, "timeout", 30*time.Minute, "time after which an unfinished repair is an error")
-	flags.BoolVar(&options.KillsLeader, "kill-leader", false, "kill the control leader when a third of the segments are repaired")
-	flags.Float64Var(&options.SecondLossFraction, "second-loss", 0, "fraction of the nodes to freeze when a third of the segments are repaired")
+	flags.DurationVar(
+		&options.RepairTimeout, "timeout", 30*time.Minute, "time after which an unfinished repair is an error",
+	)
+	flags.BoolVar(
+		&options.KillsLeader, "kill-leader", false, "kill the control leader when a third of the segments are repaired",
+	)
+	flags.Float64Var(
+		&options.SecondLossFraction,
+		"second-loss",
+		0,
+		"fraction of the nodes to freeze when a third of the segments are repaired",
+	)
 	flags.Lookup("second-loss").NoOptDefVal = "0.05"
 	flags.IntVar(&options.CheaterCount, "cheaters", 0, "number of nodes that drop half of their pieces before the loss")
 	flags.Lookup("cheaters").NoOptDefVal = "4"
 	flags.BoolVar(&options.WipesCheaters, "wipe", false,
 		"the cheaters drop every piece, and repair is paused until the loss is detected")
-	flags.Var(&options.TrafficSize, "traffic-size", "give the traffic its own objects of this size (default: the preloaded ones)")
+	flags.Var(
+		&options.TrafficSize,
+		"traffic-size",
+		"give the traffic its own objects of this size (default: the preloaded ones)",
+	)
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the traffic and of the preloaded health")
 	return command
 }

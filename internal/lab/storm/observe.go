@@ -73,7 +73,10 @@ func (storm *run) readMeanPiecesAtAck(ctx context.Context) error {
 func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt time.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storm.options.RepairTimeout)
 	defer cancel()
-	loss := Loss{FirstNodes: newNodeIDSet(storm.lostNodes), AllNodes: newNodeIDSet(slices.Concat(storm.lostNodes, storm.secondLoss))}
+	loss := Loss{
+		FirstNodes: newNodeIDSet(storm.lostNodes),
+		AllNodes:   newNodeIDSet(slices.Concat(storm.lostNodes, storm.secondLoss)),
+	}
 	if storm.options.WipesCheaters {
 		loss.WipedNodes = newNodeIDSet(storm.cheaters)
 	}
@@ -89,7 +92,8 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 		return frozenAt, err
 	}
 	trafficBefore := storm.Links.SumTraffic()
-	storm.Logf("Freezing the %d nodes of %s: %d segments fall below the threshold", len(storm.lostNodes), lostRegion, observer.Figures.InjuredSegments)
+	storm.Logf("Freezing the %d nodes of %s: %d segments fall below the threshold",
+		len(storm.lostNodes), lostRegion, observer.Figures.InjuredSegments)
 	cpuBefore, err := storm.CPU.Read()
 	frozenAt = time.Now()
 	if err = errors.Join(err, storm.Pause(listNames(storm.lostNodes)...)); err != nil {
@@ -105,18 +109,26 @@ func (storm *run) observeLoss(ctx context.Context, calm calmPeriod) (frozenAt ti
 	}
 	traffic := storm.Links.SumTraffic()
 	linkBytes := traffic.ToNodeBytes + traffic.FromNodeBytes - trafficBefore.ToNodeBytes - trafficBefore.FromNodeBytes
-	repairCPU := cpuAfter.Subtract(cpuBefore, 1).Subtract(calm.cpu, time.Since(frozenAt).Seconds()/calm.end.Sub(calm.start).Seconds())
+	repairCPU := cpuAfter.Subtract(cpuBefore, 1).Subtract(
+		calm.cpu, time.Since(frozenAt).Seconds()/calm.end.Sub(calm.start).Seconds(),
+	)
 
 	result := &storm.result
 	result.RepairFigures = observer.Figures
 	result.DetectionSeconds = detectedAt.Sub(frozenAt).Seconds()
-	result.CPUMillisecondsPerSegment, result.CPUMillisecondsByRole = repairCPU.DivideMilliseconds(result.InjuredSegments)
-	result.GrossCPUMillisecondsPerSegment, _ = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(result.InjuredSegments)
+	result.CPUMillisecondsPerSegment, result.CPUMillisecondsByRole = repairCPU.DivideMilliseconds(
+		result.InjuredSegments,
+	)
+	result.GrossCPUMillisecondsPerSegment, _ = cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(
+		result.InjuredSegments,
+	)
 	work, err := storm.measureWork(ctx, recordsBefore)
 	if err != nil {
 		return frozenAt, err
 	}
-	return frozenAt, storm.setEfficiency(work, cpuAfter[devcluster.RoleWorker]-cpuBefore[devcluster.RoleWorker], linkBytes)
+	return frozenAt, storm.setEfficiency(
+		work, cpuAfter[devcluster.RoleWorker]-cpuBefore[devcluster.RoleWorker], linkBytes,
+	)
 }
 
 func (storm *run) injectSecondFault(ctx context.Context) error {

@@ -56,7 +56,11 @@ func NewRepairObserver(ctx context.Context, session *testbed.Session, loss Loss)
 }
 
 func observe(ctx context.Context, session *testbed.Session, isFresh bool) (observation, error) {
-	reports, err := checker.FetchReports(ctx, session.Router, &repairpb.GetShardReportRequest{Fresh: isFresh, MaxAgeMs: uint32(maxScanAge.Milliseconds())})
+	reports, err := checker.FetchReports(
+		ctx,
+		session.Router,
+		&repairpb.GetShardReportRequest{Fresh: isFresh, MaxAgeMs: uint32(maxScanAge.Milliseconds())},
+	)
 	if err != nil {
 		return observation{}, err
 	}
@@ -81,7 +85,9 @@ func (observer *RepairObserver) countInjuries(ctx context.Context) error {
 			observer.Figures.UnrecoverableSegments++
 		} else if health := counts.Health; health < assessor.Threshold {
 			observer.Figures.InjuredSegments++
-			observer.Figures.MinimumBytes += uint64(ids.RequiredPieces+ids.TotalPieces-health) * uint64(segment.GetPieceSize())
+			observer.Figures.MinimumBytes += uint64(ids.RequiredPieces+ids.TotalPieces-health) * uint64(
+				segment.GetPieceSize(),
+			)
 		}
 	})
 }
@@ -112,7 +118,9 @@ func (observer *RepairObserver) FollowRepair(ctx context.Context) (detectedAt ti
 	figures.BytesMoved = line.getLast().transferBytes - observer.first.transferBytes
 	figures.PeakBytesPerSecond = line.getPeakBytesPerSecond(Window)
 	if figures.MinimumBytes > 0 {
-		figures.TimeOverMinimum = figures.SecondsToSafe * float64(settings.RepairBandwidthLimit.Get(view.Settings)) / float64(figures.MinimumBytes)
+		figures.TimeOverMinimum = figures.SecondsToSafe * float64(
+			settings.RepairBandwidthLimit.Get(view.Settings),
+		) / float64(figures.MinimumBytes)
 	}
 	observer.session.Logf("Safe %.1f s after detection", figures.SecondsToSafe)
 	return detectedAt, nil
@@ -153,7 +161,8 @@ func (observer *RepairObserver) recordTimeline(ctx context.Context) (timeline, e
 			return line, err
 		}
 		repairedCount := int(current.repaired - line[0].repaired)
-		if hasSecondFault && (3*repairedCount >= observer.Figures.InjuredSegments || (repairedCount > 0 && current.queued == 0)) {
+		if hasSecondFault &&
+			(3*repairedCount >= observer.Figures.InjuredSegments || (repairedCount > 0 && current.queued == 0)) {
 			hasSecondFault = false
 			if err := observer.loss.InjectSecondFault(ctx); err != nil {
 				return line, err

@@ -87,7 +87,11 @@ func SummarizeTraffic(samples measure.Samples, calmStart, calmEnd, stormStart, s
 
 func summarizeLatency(samples measure.Samples, isWrite bool) Quantiles {
 	samples = samples.SelectOperation(isWrite)
-	return Quantiles{samples.GetQuantileMilliseconds(0.5), samples.GetQuantileMilliseconds(0.99), samples.GetQuantileMilliseconds(0.999)}
+	return Quantiles{
+		samples.GetQuantileMilliseconds(0.5),
+		samples.GetQuantileMilliseconds(0.99),
+		samples.GetQuantileMilliseconds(0.999),
+	}
 }
 
 // Quantiles summarizes request latencies.
@@ -100,8 +104,14 @@ type Quantiles struct {
 // Check returns an error if the run does not count.
 func (result Result) Check() error {
 	if result.LostObjects+result.WrongObjects+result.HonestNodesPenalised+result.VerifiedBelowThreshold+result.CheatersMissed > 0 {
-		return fmt.Errorf("%d objects lost, %d wrong, %d honest nodes penalised, %d segments verified below the threshold and %d cheaters missed, expected 0 of each",
-			result.LostObjects, result.WrongObjects, result.HonestNodesPenalised, result.VerifiedBelowThreshold, result.CheatersMissed)
+		return fmt.Errorf(
+			"%d objects lost, %d wrong, %d honest nodes penalised, %d segments verified below the threshold and %d cheaters missed, expected 0 of each",
+			result.LostObjects,
+			result.WrongObjects,
+			result.HonestNodesPenalised,
+			result.VerifiedBelowThreshold,
+			result.CheatersMissed,
+		)
 	}
 	return nil
 }

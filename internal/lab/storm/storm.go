@@ -72,13 +72,19 @@ type run struct {
 // Run executes the benchmark. The caller must still call Result.Check.
 func Run(ctx context.Context, options Options) (Result, error) {
 	if options.SegmentCount < 1 || options.ObjectSize.GetMeanBytes() < 1 || options.ObjectSize > ids.MaxSegmentSize ||
-		min(options.WriteRate, options.ReadRate, options.SecondLossFraction, float64(options.CheaterCount)) < 0 || options.CalmDuration <= 0 {
-		return Result{}, fmt.Errorf("expected at least 1 segment of 1 to %d bytes, a positive --calm, and no negative rate or count", ids.MaxSegmentSize)
+		min(
+			options.WriteRate, options.ReadRate, options.SecondLossFraction, float64(options.CheaterCount),
+		) < 0 || options.CalmDuration <= 0 {
+		return Result{}, fmt.Errorf(
+			"expected at least 1 segment of 1 to %d bytes, a positive --calm, and no negative rate or count",
+			ids.MaxSegmentSize,
+		)
 	}
 	lostCount := int(lostRegionFraction * float64(options.NodeCount))
 	secondLossEnd := lostCount + int(options.SecondLossFraction*float64(options.NodeCount))
 	if remainingCount := options.NodeCount - secondLossEnd - options.CheaterCount; remainingCount < ids.TotalPieces {
-		return Result{}, fmt.Errorf("%d honest nodes would remain, expected at least %d: raise --nodes", remainingCount, ids.TotalPieces)
+		return Result{}, fmt.Errorf("%d honest nodes would remain, expected at least %d: raise --nodes",
+			remainingCount, ids.TotalPieces)
 	}
 	options.GetRegionIndex = func(nodeIndex int) int {
 		if nodeIndex < lostCount {
@@ -130,7 +136,8 @@ func (storm *run) getConcurrency() int {
 func (storm *run) preload(ctx context.Context) error {
 	defer storm.BypassLinks()()
 	options := storm.options
-	storm.Logf("Preloading %d segments with health %d to %d", options.SegmentCount, options.Health.Min, options.Health.Max)
+	storm.Logf("Preloading %d segments with health %d to %d",
+		options.SegmentCount, options.Health.Min, options.Health.Max)
 	var doneCount atomic.Int64
 	return workload.ForEachIndex(options.SegmentCount, storm.getConcurrency(), func(int) error {
 		index := storm.objects.AddKey()

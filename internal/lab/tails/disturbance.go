@@ -53,7 +53,10 @@ func startSlowNodes(bed *testbed.Testbed) (disturbance, error) {
 	for index := 0; index < len(nodes) && err == nil; index += slowNodeInterval {
 		node := nodes[index]
 		names = append(names, node.Name)
-		err = errors.Join(bed.Terminate(node.Name), bed.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", "slow"))
+		err = errors.Join(
+			bed.Terminate(node.Name),
+			bed.StartWith(node.Name, "nimbara-lab", "node", "--data-dir", node.DataDirectory, "--behavior", "slow"),
+		)
 	}
 	time.Sleep(restartDuration)
 	return disturbance{skipStep, func() error {

@@ -77,7 +77,12 @@ func NewCommand() *cobra.Command {
 	flags.Var(&options.ObjectSize, "size", "size of every object")
 	flags.Float64Var(&options.WriteRate, "uploads", 100, "writes a second")
 	flags.Float64Var(&options.ReadRate, "downloads", 300, "reads a second")
-	flags.DurationVar(&options.Duration, "duration", 4*time.Second, "duration of each scenario; a frozen region is detected after 5 s")
+	flags.DurationVar(
+		&options.Duration,
+		"duration",
+		4*time.Second,
+		"duration of each scenario; a frozen region is detected after 5 s",
+	)
 	return command
 }
 
@@ -105,7 +110,9 @@ func Run(ctx context.Context, options Options) (map[string]Result, error) {
 	return results, err
 }
 
-func runScenario(ctx context.Context, bed *testbed.Testbed, options Options, name, bucket string) (result Result, err error) {
+func runScenario(
+	ctx context.Context, bed *testbed.Testbed, options Options, name, bucket string,
+) (result Result, err error) {
 	// A new client has no latency estimates from the previous scenario.
 	cluster, err := bed.NewClient()
 	if err != nil {
@@ -144,15 +151,19 @@ func runScenario(ctx context.Context, bed *testbed.Testbed, options Options, nam
 	samples := traffic.GetSamples().SelectInterval(startedAt, endedAt)
 	cpuMilliseconds, _ := cpuAfter.Subtract(cpuBefore, 1).DivideMilliseconds(1)
 	return Result{
-		Writes:          summarizeLatencies(samples.SelectOperation(true)),
-		Reads:           summarizeLatencies(samples.SelectOperation(false)),
-		ErrorCount:      samples.CountFailures(),
-		MeanPiecesAtAck: float64(store.pieceCount.Load()-piecesBefore) / float64(max(store.putCount.Load()-putsBefore, 1)),
-		CPUCores:        cpuMilliseconds / measure.ToMilliseconds(endedAt.Sub(startedAt)),
+		Writes:     summarizeLatencies(samples.SelectOperation(true)),
+		Reads:      summarizeLatencies(samples.SelectOperation(false)),
+		ErrorCount: samples.CountFailures(),
+		MeanPiecesAtAck: float64(store.pieceCount.Load()-piecesBefore) / float64(
+			max(store.putCount.Load()-putsBefore, 1),
+		),
+		CPUCores: cpuMilliseconds / measure.ToMilliseconds(endedAt.Sub(startedAt)),
 	}, nil
 }
 
-func preloadObjects(ctx context.Context, cluster *client.Client, bucket string, size int, hasOneKey bool) (*workload.Objects, error) {
+func preloadObjects(
+	ctx context.Context, cluster *client.Client, bucket string, size int, hasOneKey bool,
+) (*workload.Objects, error) {
 	objects, err := workload.NewObjects(bucket, size)
 	if err != nil {
 		return nil, err
@@ -170,7 +181,12 @@ func preloadObjects(ctx context.Context, cluster *client.Client, bucket string, 
 }
 
 func summarizeLatencies(samples measure.Samples) Latencies {
-	return Latencies{len(samples), samples.GetQuantileMilliseconds(0.5), samples.GetQuantileMilliseconds(0.99), samples.GetQuantileMilliseconds(0.999)}
+	return Latencies{
+		len(samples),
+		samples.GetQuantileMilliseconds(0.5),
+		samples.GetQuantileMilliseconds(0.99),
+		samples.GetQuantileMilliseconds(0.999),
+	}
 }
 
 // countingStore sums the pieces that uploads have when they are acknowledged.
@@ -180,7 +196,9 @@ type countingStore struct {
 }
 
 func (store *countingStore) Put(ctx context.Context, bucket, key string, content []byte) error {
-	result, err := store.Client.Put(ctx, bucket, key, bytes.NewReader(content), int64(len(content)), client.PutOptions{})
+	result, err := store.Client.Put(
+		ctx, bucket, key, bytes.NewReader(content), int64(len(content)), client.PutOptions{},
+	)
 	if err == nil {
 		store.putCount.Add(1)
 		store.pieceCount.Add(int64(result.PieceCount))

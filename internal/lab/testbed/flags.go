@@ -22,18 +22,26 @@ func AddFlags(command *cobra.Command, options *Options) {
 	flags.IntVar(&options.CoordinatorCount, "coordinators", options.CoordinatorCount, "number of coordinators")
 	flags.IntVar(&options.WorkerCount, "workers", options.WorkerCount, "number of workers")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
-	flags.StringVar(&options.ParentDirectory, "dir", "", "parent of the cluster's directory (default: the temporary directory)")
+	flags.StringVar(
+		&options.ParentDirectory, "dir", "", "parent of the cluster's directory (default: the temporary directory)",
+	)
 	flags.BoolVar(&options.KeepDirectory, "keep", false, "keep the cluster's data and logs")
-	flags.StringToStringVar(&options.Settings, "set", map[string]string{}, "KEY=VALUE of a cluster setting (repeatable)")
+	flags.StringToStringVar(
+		&options.Settings, "set", map[string]string{}, "KEY=VALUE of a cluster setting (repeatable)",
+	)
 	flags.Var(&options.Links.Profile, "links", "emulate each node's link: internet, slow, random or unlimited")
 	flags.Uint64Var(&options.Links.Seed, "links-seed", 1, "seed of --links random")
 	flags.UintVar(&options.Links.ClientMegabitsPerSecond, "client-link", 0,
 		"Mbit/s of one link that all connections to nodes share (0 is unlimited)")
-	flags.Func("binaries", "`directory` of the nimbara and nimbara-node of another build", func(directory string) error {
-		options.BinaryDirectory = directory
-		options.NegotiatesVersion = true
-		return nil
-	})
+	flags.Func(
+		"binaries",
+		"`directory` of the nimbara and nimbara-node of another build",
+		func(directory string) error {
+			options.BinaryDirectory = directory
+			options.NegotiatesVersion = true
+			return nil
+		},
+	)
 	flags.Bool("json", false, "print the result as JSON")
 	options.Progress = command.ErrOrStderr()
 }

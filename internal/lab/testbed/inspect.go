@@ -27,5 +27,7 @@ func (session *Session) VisitSegments(ctx context.Context, visit func(record.Vie
 func (session *Session) VerifyPieces(ctx context.Context, scope verify.Scope) (verify.Report, error) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	defer pool.Close()
-	return verify.VerifySegments(ctx, verify.Config{Cluster: session.Fleet, Pool: pool}, verify.NewClusterSource(session.Router, scope))
+	return verify.VerifySegments(
+		ctx, verify.Config{Cluster: session.Fleet, Pool: pool}, verify.NewClusterSource(session.Router, scope),
+	)
 }

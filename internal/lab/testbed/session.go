@@ -37,7 +37,9 @@ func RunSession(ctx context.Context, configPath string, progress io.Writer, use 
 
 // Logf reports progress.
 func (session *Session) Logf(format string, arguments ...any) {
-	_, _ = fmt.Fprintf(session.progress, "[%5.1fs] %s\n", time.Since(session.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
+	_, _ = fmt.Fprintf(
+		session.progress, "[%5.1fs] %s\n", time.Since(session.startedAt).Seconds(), fmt.Sprintf(format, arguments...),
+	)
 }
 
 // watchFleet keeps session.Fleet current while use runs.

@@ -54,8 +54,15 @@ func Run(ctx context.Context, options Options, use func(*Testbed) error) (err er
 		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	}
 	bed := &Testbed{Session: newSession(options.Progress)}
-	bed.Logf("Starting %d nodes in %d regions, %d coordinators, %d worker(s) and %d gateway(s) in %s",
-		options.NodeCount, options.RegionCount, options.CoordinatorCount, options.WorkerCount, options.GatewayCount, directory)
+	bed.Logf(
+		"Starting %d nodes in %d regions, %d coordinators, %d worker(s) and %d gateway(s) in %s",
+		options.NodeCount,
+		options.RegionCount,
+		options.CoordinatorCount,
+		options.WorkerCount,
+		options.GatewayCount,
+		directory,
+	)
 	clusterOptions := devcluster.Options{
 		Directory: filepath.Join(directory, "cluster"),
 		Launch:    options.Launch,

@@ -87,7 +87,9 @@ func (objects *Objects) replayEvent(line string) error {
 	switch {
 	case event == acknowledgementEvent && version == state.startedVersion && version > state.acknowledgedVersion:
 		state.acknowledgedVersion = version
-		state.failedVersions = slices.Delete(state.failedVersions, len(state.failedVersions)-1, len(state.failedVersions))
+		state.failedVersions = slices.Delete(
+			state.failedVersions, len(state.failedVersions)-1, len(state.failedVersions),
+		)
 	case (event == putEvent || event == deleteEvent) && version == state.startedVersion+1:
 		state.startedVersion = version
 		state.failedVersions = append(state.failedVersions, version)

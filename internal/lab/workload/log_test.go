@@ -23,7 +23,11 @@ func TestReplayedLogAcceptsOnlyAcknowledgedAndUncertainVersions(t *testing.T) {
 		t.Fatal(err)
 	}
 	store, index := &versionedStore{}, written.AddKey()
-	err = errors.Join(written.Put(t.Context(), store, index), written.Put(t.Context(), store, index), written.Delete(t.Context(), store, index))
+	err = errors.Join(
+		written.Put(t.Context(), store, index),
+		written.Put(t.Context(), store, index),
+		written.Delete(t.Context(), store, index),
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +48,16 @@ func TestReplayedLogAcceptsOnlyAcknowledgedAndUncertainVersions(t *testing.T) {
 	}
 }
 
-var invalidEvents = []string{"ack 0 0", "ack 0 1", "put 0 2", "put -1 1", "put 99999999 1", "get 0 1", "put 0", "put 0 1\nack 0 1\nack 0 1"}
+var invalidEvents = []string{
+	"ack 0 0",
+	"ack 0 1",
+	"put 0 2",
+	"put -1 1",
+	"put 99999999 1",
+	"get 0 1",
+	"put 0",
+	"put 0 1\nack 0 1\nack 0 1",
+}
 
 func TestReplayLogRejectsInvalidEvents(t *testing.T) {
 	for _, events := range invalidEvents {

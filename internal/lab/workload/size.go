@@ -35,7 +35,9 @@ func (size *ObjectSize) GetBytes(keyIndex int) int {
 	// Multiples of the golden ratio are evenly spread, so a few dozen objects have the mean.
 	_, quantile := math.Modf(float64(keyIndex+1) * math.Phi)
 	if quantile < smallObjectFraction {
-		return int(minSmallObjectBytes * math.Pow(maxSmallObjectBytes/minSmallObjectBytes, quantile/smallObjectFraction))
+		return int(
+			minSmallObjectBytes * math.Pow(maxSmallObjectBytes/minSmallObjectBytes, quantile/smallObjectFraction),
+		)
 	}
 	fraction := min(1, (quantile-smallObjectFraction)/mediumObjectFraction)
 	return maxSmallObjectBytes + int(fraction*(ids.MaxSegmentSize-maxSmallObjectBytes))

@@ -13,7 +13,9 @@ import (
 
 // simulateLeases requests leases of leaseSize back to back, with a new Allocator every
 // termLength, and returns the times of the leases.
-func simulateLeases(limit, leaseSize int64, termLength, duration time.Duration, random *rand.Rand) (times []time.Duration) {
+func simulateLeases(
+	limit, leaseSize int64, termLength, duration time.Duration, random *rand.Rand,
+) (times []time.Duration) {
 	origin := time.Unix(1_000_000, 0)
 	allocator, termEnd := NewAllocator(origin), termLength
 	for now := time.Duration(0); now < duration; {
@@ -50,7 +52,9 @@ func TestLimitHoldsInEveryWindow(t *testing.T) {
 		if rapid.Bool().Draw(t, "hasLargePieces") {
 			leaseSize, termLength = rapid.Int64Range(leaseSize, 10*limit).Draw(t, "pieceSize"), time.Hour
 		}
-		times := simulateLeases(limit, leaseSize, termLength, time.Minute, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+		times := simulateLeases(
+			limit, leaseSize, termLength, time.Minute, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+		)
 		if peak := getPeakCount(times) * leaseSize; peak == 0 || peak > 10*limit {
 			t.Fatalf("peak is %d bytes in 10 s, expected 1 to %d", peak, 10*limit)
 		}
@@ -119,7 +123,8 @@ func TestPacerAdmitsOnlyUnderValidLeases(t *testing.T) {
 			time.Sleep(time.Second)
 			leased, admitted := leasedBytes.Load(), admittedBytes.Load()
 			if leased != expectedLeased || admitted != expectedAdmitted {
-				t.Fatalf("%d bytes are leased and %d admitted, expected %d and %d", leased, admitted, expectedLeased, expectedAdmitted)
+				t.Fatalf("%d bytes are leased and %d admitted, expected %d and %d",
+					leased, admitted, expectedLeased, expectedAdmitted)
 			}
 		}
 		startTransfer := func(ctx context.Context) {

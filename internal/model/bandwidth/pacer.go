@@ -119,7 +119,9 @@ func (pacer *Pacer) admitWaiters(ctx context.Context, selected []*waiter, expiry
 		pacer.mutex.Unlock()
 		close(waiter.admitted)
 		if bytesPerSecond != 0 {
-			admissionTime = admissionTime.Add(time.Duration(float64(waiter.byteCount) / bytesPerSecond * float64(time.Second)))
+			admissionTime = admissionTime.Add(
+				time.Duration(float64(waiter.byteCount) / bytesPerSecond * float64(time.Second)),
+			)
 		}
 	}
 }

@@ -52,7 +52,8 @@ func (connection *Connection) CheckRole(role pki.Role) error {
 	}
 	identity, err := pki.GetRoleIdentity(connection.Certificate.Leaf)
 	if err == nil && identity.Role != role {
-		err = fmt.Errorf("certificate_file %s has role %q, expected %q", connection.CertificateFile, identity.Role, role)
+		err = fmt.Errorf("certificate_file %s has role %q, expected %q",
+			connection.CertificateFile, identity.Role, role)
 	}
 	return err
 }
@@ -87,7 +88,10 @@ func (connection *Connection) loadFiles(directory string) (err error) {
 	// A coordinator would refuse such a certificate in the TLS handshake, without giving the cause.
 	_, err = pki.IdentifyClient(authority, tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}})
 	if err != nil {
-		return fmt.Errorf("certificate_file %s is expired or belongs to another cluster (\"nimbara cluster renew\" issues a new one): %w", connection.CertificateFile, err)
+		return fmt.Errorf(
+			"certificate_file %s is expired or belongs to another cluster (\"nimbara cluster renew\" issues a new one): %w",
+			connection.CertificateFile, err,
+		)
 	}
 	connection.Certificate = &certificate
 	return nil

@@ -29,7 +29,10 @@ type Client struct {
 func LoadClient() (*Client, error) {
 	path := os.Getenv(ClientVariable)
 	if path == "" {
-		return nil, fmt.Errorf("%s is not set, expected the path of a client configuration file (for a local cluster: source DIR/env)", ClientVariable)
+		return nil, fmt.Errorf(
+			"%s is not set, expected the path of a client configuration file (for a local cluster: source DIR/env)",
+			ClientVariable,
+		)
 	}
 	client, err := LoadClientFile(path)
 	if err != nil {
@@ -103,7 +106,8 @@ func LoadCoordinator(path string) (*Coordinator, error) {
 		}
 		key, err := hex.AppendDecode(nil, bytes.TrimSpace(content))
 		if err != nil || len(key) != len(coordinator.MasterKey) {
-			return fmt.Errorf("master_key_file %s is damaged, expected 64 hexadecimal digits", coordinator.MasterKeyFile)
+			return fmt.Errorf("master_key_file %s is damaged, expected 64 hexadecimal digits",
+				coordinator.MasterKeyFile)
 		}
 		coordinator.MasterKey = [32]byte(key)
 		return nil

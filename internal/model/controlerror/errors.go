@@ -12,15 +12,21 @@ import (
 var (
 	// ErrBucketNotFound also reports a bucket ID that has been deleted. The caller
 	// should then resolve the name again.
-	ErrBucketNotFound     = rpcerror.Define(codes.NotFound, "BUCKET_NOT_FOUND", "bucket not found")
-	ErrBucketExists       = rpcerror.Define(codes.AlreadyExists, "BUCKET_EXISTS", "the bucket name belongs to another account")
-	ErrBucketAlreadyOwned = rpcerror.Define(codes.AlreadyExists, "BUCKET_ALREADY_OWNED", "the account already owns the bucket")
-	ErrBucketNotEmpty     = rpcerror.Define(codes.FailedPrecondition, "BUCKET_NOT_EMPTY", "the bucket is not empty")
-	ErrInvalidBucketName  = rpcerror.Define(codes.InvalidArgument, "INVALID_BUCKET_NAME", "invalid bucket name")
-	ErrTooManyBuckets     = rpcerror.Define(codes.ResourceExhausted, "TOO_MANY_BUCKETS", "the account has too many buckets")
-	ErrAccountSuspended   = rpcerror.Define(codes.PermissionDenied, "ACCOUNT_SUSPENDED", "the account is suspended")
-	ErrQuotaExceeded      = rpcerror.Define(codes.ResourceExhausted, "QUOTA_EXCEEDED", "storage quota exceeded")
-	ErrRateLimited        = rpcerror.Define(codes.ResourceExhausted, "RATE_LIMITED", "request rate limit exceeded")
+	ErrBucketNotFound = rpcerror.Define(codes.NotFound, "BUCKET_NOT_FOUND", "bucket not found")
+	ErrBucketExists   = rpcerror.Define(
+		codes.AlreadyExists, "BUCKET_EXISTS", "the bucket name belongs to another account",
+	)
+	ErrBucketAlreadyOwned = rpcerror.Define(
+		codes.AlreadyExists, "BUCKET_ALREADY_OWNED", "the account already owns the bucket",
+	)
+	ErrBucketNotEmpty    = rpcerror.Define(codes.FailedPrecondition, "BUCKET_NOT_EMPTY", "the bucket is not empty")
+	ErrInvalidBucketName = rpcerror.Define(codes.InvalidArgument, "INVALID_BUCKET_NAME", "invalid bucket name")
+	ErrTooManyBuckets    = rpcerror.Define(
+		codes.ResourceExhausted, "TOO_MANY_BUCKETS", "the account has too many buckets",
+	)
+	ErrAccountSuspended = rpcerror.Define(codes.PermissionDenied, "ACCOUNT_SUSPENDED", "the account is suspended")
+	ErrQuotaExceeded    = rpcerror.Define(codes.ResourceExhausted, "QUOTA_EXCEEDED", "storage quota exceeded")
+	ErrRateLimited      = rpcerror.Define(codes.ResourceExhausted, "RATE_LIMITED", "request rate limit exceeded")
 	// ErrAccessLocked is not retried by the router, because only the operator can end it.
 	ErrAccessLocked = rpcerror.Define(codes.Unavailable, "ACCESS_LOCKED",
 		`access is locked after a restore or an override, until the operator runs "nimbara admin access unlock"`)

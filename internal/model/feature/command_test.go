@@ -19,7 +19,9 @@ func newSeal(seal *shardpb.SetSeal) *shardpb.Command {
 
 func TestCommandNeedsTheVersionOfItsNewestField(t *testing.T) {
 	withUnknownField := &shardpb.SetSeal{BucketId: 1}
-	withUnknownField.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
+	withUnknownField.ProtoReflect().SetUnknown(
+		protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1),
+	)
 	const never = Latest + 1
 	for name, test := range map[string]struct {
 		command      *shardpb.Command
@@ -33,7 +35,8 @@ func TestCommandNeedsTheVersionOfItsNewestField(t *testing.T) {
 		for version := Version1; version <= Latest; version++ {
 			err := CheckCommand(test.command, version)
 			if errors.Is(err, ErrUnsupported) != (version < test.firstVersion) {
-				t.Errorf("%s: CheckCommand returned %v at version %d, expected support from %d", name, err, version, test.firstVersion)
+				t.Errorf("%s: CheckCommand returned %v at version %d, expected support from %d",
+					name, err, version, test.firstVersion)
 			}
 		}
 		encoded, err := proto.Marshal(test.command)
@@ -45,7 +48,9 @@ func TestCommandNeedsTheVersionOfItsNewestField(t *testing.T) {
 }
 
 func TestVersion1EntryIsDecodedAsItsReleaseWould(t *testing.T) {
-	encoded, err := proto.Marshal(&shardpb.Command{Command: &shardpb.Command_RemoveBucket{RemoveBucket: &shardpb.RemoveBucket{BucketId: 1}}})
+	encoded, err := proto.Marshal(
+		&shardpb.Command{Command: &shardpb.Command_RemoveBucket{RemoveBucket: &shardpb.RemoveBucket{BucketId: 1}}},
+	)
 	testcheck.RequireNoError(t, err)
 	decoded := &shardpb.Command{}
 	testcheck.RequireNoError(t, DecodeCommand(encoded, decoded, Version1))

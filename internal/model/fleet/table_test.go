@@ -18,7 +18,11 @@ func TestTablesKeepTheirContentAfterLaterChanges(t *testing.T) {
 		model := maps.Clone(models[epoch-1])
 		changes := make([]Node, random.IntN(4))
 		for index := range changes {
-			changes[index] = Node{Alias: ids.NodeAlias(1 + random.IntN(aliasLimit-1)), Facts: Facts(random.Uint32()), ChangedAt: epoch}
+			changes[index] = Node{
+				Alias:     ids.NodeAlias(1 + random.IntN(aliasLimit-1)),
+				Facts:     Facts(random.Uint32()),
+				ChangedAt: epoch,
+			}
 			model[changes[index].Alias] = changes[index]
 		}
 		tables, models = append(tables, tables[epoch-1].WithChanges(epoch, changes)), append(models, model)
@@ -30,7 +34,8 @@ func TestTablesKeepTheirContentAfterLaterChanges(t *testing.T) {
 			expected, exists := models[epoch][alias]
 			actual := table.GetNode(alias)
 			if exists != (actual != nil) || exists && (*actual != expected || int(alias) >= table.GetAliasLimit()) {
-				t.Fatalf("epoch %d with alias limit %d: node %d is %+v, expected %+v", epoch, table.GetAliasLimit(), alias, actual, expected)
+				t.Fatalf("epoch %d with alias limit %d: node %d is %+v, expected %+v",
+					epoch, table.GetAliasLimit(), alias, actual, expected)
 			}
 			if expected.ChangedAt > since {
 				expectedChanges = append(expectedChanges, expected)

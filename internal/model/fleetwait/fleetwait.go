@@ -18,7 +18,8 @@ func WaitForEpoch(ctx context.Context, source fleet.Source, epoch fleet.Epoch) (
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return fleet.View{}, fmt.Errorf("wait for fleet epoch %d at epoch %d: %w", epoch, view.Nodes.GetEpoch(), ctx.Err())
+			return fleet.View{}, fmt.Errorf("wait for fleet epoch %d at epoch %d: %w",
+				epoch, view.Nodes.GetEpoch(), ctx.Err())
 		}
 	}
 }

@@ -50,13 +50,19 @@ var (
 	// ErrInvalidPart is returned when a listed part is missing or has another ETag or checksum.
 	ErrInvalidPart = rpcerror.Define(codes.InvalidArgument, "INVALID_PART", "invalid part")
 	// ErrInvalidPartOrder is returned when listed part numbers do not ascend.
-	ErrInvalidPartOrder = rpcerror.Define(codes.InvalidArgument, "INVALID_PART_ORDER", "parts are not in ascending order")
+	ErrInvalidPartOrder = rpcerror.Define(
+		codes.InvalidArgument, "INVALID_PART_ORDER", "parts are not in ascending order",
+	)
 	// ErrPartTooSmall is returned when a part other than the last is below objectlimit.MinPartSize.
 	ErrPartTooSmall = rpcerror.Define(codes.InvalidArgument, "PART_TOO_SMALL", "part is too small")
 	// ErrPartNumberOutOfRange is returned when a read names a part that the object lacks.
-	ErrPartNumberOutOfRange = rpcerror.Define(codes.OutOfRange, "PART_NUMBER_OUT_OF_RANGE", "part number is out of range")
+	ErrPartNumberOutOfRange = rpcerror.Define(
+		codes.OutOfRange, "PART_NUMBER_OUT_OF_RANGE", "part number is out of range",
+	)
 	// ErrSizeMismatch is returned when the parts do not add up to the expected size.
-	ErrSizeMismatch = rpcerror.Define(codes.InvalidArgument, "OBJECT_SIZE_MISMATCH", "object size differs from the expected size")
+	ErrSizeMismatch = rpcerror.Define(
+		codes.InvalidArgument, "OBJECT_SIZE_MISMATCH", "object size differs from the expected size",
+	)
 
 	// ErrObjectTooLarge is returned above a size or segment count limit of objectlimit.
 	ErrObjectTooLarge = rpcerror.Define(codes.InvalidArgument, "OBJECT_TOO_LARGE", "object is too large")

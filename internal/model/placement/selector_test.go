@@ -19,7 +19,11 @@ import (
 func newView(nodeCount, regionCount int, modifyNode func(index int, node *fleet.Node)) fleet.View {
 	nodes := make([]fleet.Node, nodeCount)
 	for index := range nodes {
-		nodes[index] = fleet.Node{Alias: ids.NodeAlias(index + 1), Region: fleet.RegionID(index % regionCount), Subnet: fleet.SubnetID(index)}
+		nodes[index] = fleet.Node{
+			Alias:  ids.NodeAlias(index + 1),
+			Region: fleet.RegionID(index % regionCount),
+			Subnet: fleet.SubnetID(index),
+		}
 		if modifyNode != nil {
 			modifyNode(index, &nodes[index])
 		}
@@ -48,17 +52,25 @@ func TestSelectionIsValidAndMaximal(t *testing.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		nodeCount, regionCount, subnetCount := 1+random.IntN(400), 1+random.IntN(9), 1+random.IntN(600)
 		view := newView(nodeCount, regionCount, func(_ int, node *fleet.Node) {
-			node.Subnet, node.Region = fleet.SubnetID(random.IntN(subnetCount)), fleet.RegionID(random.IntN(1+random.IntN(regionCount)))
+			node.Subnet, node.Region = fleet.SubnetID(random.IntN(subnetCount)), fleet.RegionID(
+				random.IntN(1+random.IntN(regionCount)),
+			)
 			node.Facts = fleet.Facts(1 << random.IntN(32))
 		})
-		view.Settings, _ = view.Settings.WithOverrides(map[string]string{settings.PlacementDistinctSubnets.GetName(): fmt.Sprint(random.IntN(2) == 0)})
+		view.Settings, _ = view.Settings.WithOverrides(
+			map[string]string{settings.PlacementDistinctSubnets.GetName(): fmt.Sprint(random.IntN(2) == 0)},
+		)
 		drawAliases := func(limit int) (aliases []ids.NodeAlias) {
 			for _, index := range random.Perm(nodeCount + 1)[:random.IntN(min(limit, nodeCount))] {
 				aliases = append(aliases, ids.NodeAlias(index))
 			}
 			return aliases
 		}
-		request := Request{Count: random.IntN(ids.TotalPieces + 1), Holders: drawAliases(ids.TotalPieces), Excluded: drawAliases(200)}
+		request := Request{
+			Count:    random.IntN(ids.TotalPieces + 1),
+			Holders:  drawAliases(ids.TotalPieces),
+			Excluded: drawAliases(200),
+		}
 		selector := NewSelector(view).NewRotatingSubset(random.IntN(2*nodeCount), random.Uint64(), 0)
 		if random.IntN(2) == 0 {
 			selector = NewSelector(view).NewRandomSubset(random.IntN(2*nodeCount), random.Uint64())
@@ -80,7 +92,8 @@ func TestSelectionIsValidAndMaximal(t *testing.T) {
 			t.Fatalf("selected %d nodes, expected at most %d", len(selected), request.Count)
 		}
 		for _, node := range selected {
-			if !node.Facts.IsSelectable() || !hasRoom(rules, listed, healthy, node) || occupancy.CheckRoom(node) != nil {
+			if !node.Facts.IsSelectable() || !hasRoom(rules, listed, healthy, node) ||
+				occupancy.CheckRoom(node) != nil {
 				t.Fatalf("selected node %+v violates %+v", node, rules)
 			}
 			occupancy.AddHolder(node)
@@ -104,7 +117,8 @@ func TestSmallFleetsUseEveryNode(t *testing.T) {
 			view := newView(nodeCount, regionCount, func(_ int, node *fleet.Node) { node.Facts = fleet.Unvetted })
 			selected := NewSelector(view).SelectNodes(Request{Count: ids.TotalPieces}, newRandom())
 			if expected := min(nodeCount, ids.TotalPieces); len(selected) != expected {
-				t.Errorf("%d nodes in %d regions gave %d nodes, expected %d", nodeCount, regionCount, len(selected), expected)
+				t.Errorf("%d nodes in %d regions gave %d nodes, expected %d",
+					nodeCount, regionCount, len(selected), expected)
 			}
 		}
 	}
@@ -147,7 +161,9 @@ func TestUnvettedShare(t *testing.T) {
 				node.Facts = fleet.Unvetted
 			}
 		})
-		if share := measureShare(NewSelector(view), test.requestCount, ids.NodeAlias(test.unvettedCount)); math.Abs(share/test.expected-1) > 0.1 {
+		if share := measureShare(NewSelector(view), test.requestCount, ids.NodeAlias(test.unvettedCount)); math.Abs(
+			share/test.expected-1,
+		) > 0.1 {
 			t.Errorf("%+v: unvetted share is %.4f", test, share)
 		}
 	}
@@ -187,7 +203,9 @@ func TestRotatingSubsetChangesSlowly(t *testing.T) {
 			t.Fatalf("node %d is outside a subset that has room", node.Alias)
 		}
 	}
-	added := slices.DeleteFunc(selector.NewRotatingSubset(2000, 7, 1.01).nodes, func(node *fleet.Node) bool { return members[node] })
+	added := slices.DeleteFunc(
+		selector.NewRotatingSubset(2000, 7, 1.01).nodes, func(node *fleet.Node) bool { return members[node] },
+	)
 	if len(added) < 500 || len(added) > 700 {
 		t.Fatalf("0.06 revolutions exchanged %d of 10,000 nodes, expected about 600", len(added))
 	}

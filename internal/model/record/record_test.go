@@ -23,7 +23,11 @@ func newRandomSegment(random *rand.Rand) *record.Segment {
 	for number := range segment.Slots {
 		if random.IntN(10) > 0 {
 			alias := ids.NodeAlias(1 + random.IntN(nodeCount))
-			segment.Slots[number] = record.Slot{Alias: alias, Generation: record.Generation(random.IntN(int(record.MaxGeneration) + 1)), Lost: random.IntN(10) == 0}
+			segment.Slots[number] = record.Slot{
+				Alias:      alias,
+				Generation: record.Generation(random.IntN(int(record.MaxGeneration) + 1)),
+				Lost:       random.IntN(10) == 0,
+			}
 		}
 	}
 	segment.Slots[ids.TotalPieces-1] = record.Slot{Alias: record.MaxAlias, Generation: record.MaxGeneration}

@@ -92,7 +92,12 @@ func TestDeadlineCountsOnlyAttributableOnlineTime(t *testing.T) {
 	retryFor := func(duration time.Duration, isOnline, isAttributable bool) {
 		for end := node.now.Add(duration); node.now < end; {
 			node.now = node.now.Add(policy.GetRetryInterval(isOnline))
-			attempt := Attempt{Outcome: OutcomeUnanswered, Time: node.now, NodeOnline: isOnline, Attributable: isAttributable}
+			attempt := Attempt{
+				Outcome:      OutcomeUnanswered,
+				Time:         node.now,
+				NodeOnline:   isOnline,
+				Attributable: isAttributable,
+			}
 			attempt.Outcome = node.ClassifyRetry(policy, id, attempt)
 			node.RecordRepeat(policy, id, attempt)
 		}

@@ -35,7 +35,8 @@ var (
 		Help: "Pay for holding 10^12 bytes of pieces for 30 days.",
 	}, ParsePrice)
 	NodePayPerTBServed = define(Definition{
-		Name: "accounting.node_pay_per_tb_served", Default: "2.00",
+		Name:    "accounting.node_pay_per_tb_served",
+		Default: "2.00",
 		Help: "Pay for serving 10^12 bytes to customers or to repair. Above the download price, an owner profits from " +
 			"downloading.",
 	}, ParsePrice)
@@ -79,7 +80,9 @@ func parseCurrency(text string) (string, error) {
 func ParsePrice(text string) (uint64, error) {
 	match := pricePattern.FindStringSubmatch(text)
 	if match == nil {
-		return 0, errors.New("invalid price, expected a form such as 1.50, with at most 12 digits before the point and 6 after it")
+		return 0, errors.New(
+			"invalid price, expected a form such as 1.50, with at most 12 digits before the point and 6 after it",
+		)
 	}
 	return strconv.ParseUint(match[1]+match[2]+strings.Repeat("0", priceFractionDigits-len(match[2])), 10, 64)
 }

@@ -44,8 +44,10 @@ var (
 		Help: "A pending challenge fails after the node has been online this long without answering it.",
 	}, time.Second)
 	ReputationDisqualifyDelay = defineDuration(Definition{
-		Name: "reputation.disqualify_delay", Default: "24h", Development: "10s",
-		Help: "Time from suspension until the node is asked again for its failed pieces, and disqualified unless that clears it.",
+		Name:        "reputation.disqualify_delay",
+		Default:     "24h",
+		Development: "10s",
+		Help:        "Time from suspension until the node is asked again for its failed pieces, and disqualified unless that clears it.",
 	}, 0)
 	ReputationVettingPasses = defineInt(Definition{
 		Name: "reputation.vetting_passes", Default: "1000", Development: "3",

@@ -17,12 +17,14 @@ var (
 		Help: "A node keeps and serves a trashed piece for at least this long.",
 	}, 0)
 	GCCPUBudget = defineFloat(Definition{
-		Name: "gc.cpu_budget", Default: "0.05",
-		Help: "Average number of coordinator cores for building and sending filters. Cycles that cost more run less often than gc.interval.",
+		Name:    "gc.cpu_budget",
+		Default: "0.05",
+		Help:    "Average number of coordinator cores for building and sending filters. Cycles that cost more run less often than gc.interval.",
 	}, 0.001, 1024)
 	GCMemoryBudget = define(Definition{
-		Name: "gc.memory_budget", Default: "256MiB",
-		Help: "Bytes of filters that a coordinator builds at once. A shard that needs more is scanned once per range of nodes.",
+		Name:    "gc.memory_budget",
+		Default: "256MiB",
+		Help:    "Bytes of filters that a coordinator builds at once. A shard that needs more is scanned once per range of nodes.",
 	}, restrictRange(ParseBytes, 1<<10, 1<<40))
 	GCFalsePositiveRate = defineFloat(Definition{
 		Name: "gc.false_positive_rate", Default: "0.03",

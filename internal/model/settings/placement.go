@@ -5,8 +5,9 @@ import "github.com/nimbara/nimbara/internal/model/ids"
 // Settings of node selection.
 var (
 	PlacementRegionCap = defineInt(Definition{
-		Name: "placement.region_cap", Default: "14",
-		Help: "Most healthy pieces of a segment in one region. With too few usable regions it relaxes to an even split.",
+		Name:    "placement.region_cap",
+		Default: "14",
+		Help:    "Most healthy pieces of a segment in one region. With too few usable regions it relaxes to an even split.",
 	}, 1, ids.TotalPieces)
 	PlacementOwnerCap = defineInt(Definition{
 		Name: "placement.owner_cap", Default: "6",

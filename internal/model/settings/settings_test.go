@@ -7,7 +7,9 @@ import (
 
 func TestWithOverridesParsesAndKeepsReceiver(t *testing.T) {
 	var defaults Values
-	values, err := defaults.WithOverrides(map[string]string{"repair.bandwidth_limit": "50MB", "repair.offline_grace": "2d"})
+	values, err := defaults.WithOverrides(
+		map[string]string{"repair.bandwidth_limit": "50MB", "repair.offline_grace": "2d"},
+	)
 	if err != nil {
 		t.Fatal(err)
 	}

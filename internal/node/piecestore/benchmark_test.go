@@ -78,9 +78,13 @@ func BenchmarkLargeStore(b *testing.B) {
 
 	startedAt := time.Now()
 	for round := range 2 * shardCount {
-		filter := Filter{Shard: ids.ShardID(round % shardCount), Time: clustertime.Time(1 + round), Contains: func(id ids.PieceID) bool {
-			return id.Number%2 == 0
-		}}
+		filter := Filter{
+			Shard: ids.ShardID(round % shardCount),
+			Time:  clustertime.Time(1 + round),
+			Contains: func(id ids.PieceID) bool {
+				return id.Number%2 == 0
+			},
+		}
 		_, err := store.ApplyFilter(filter)
 		testcheck.RequireNoError(b, err)
 	}

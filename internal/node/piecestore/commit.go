@@ -152,7 +152,8 @@ func (store *Store) admitGroup(group []*commitRequest) (admitted, superseded []*
 					continue
 				}
 			case size+recordSize > freeBytes:
-				record.err = fmt.Errorf("%w: record has %d bytes, %d are free", ErrFull, recordSize, max(freeBytes-size, 0))
+				record.err = fmt.Errorf("%w: record has %d bytes, %d are free",
+					ErrFull, recordSize, max(freeBytes-size, 0))
 			default:
 				record.err = store.mergeWithStored(&record.header, latest[id])
 			}
@@ -202,7 +203,9 @@ func (store *Store) mergeWithStored(next, previous *header) error {
 // publishRecords adds synced records to the index. The caller holds mutex.
 func (store *Store) publishRecords(records []*pendingRecord) {
 	for _, record := range records {
-		value := newEntry(record.header.ID, record.location, record.header.getRecordSize(), record.header.CommitDeadline)
+		value := newEntry(
+			record.header.ID, record.location, record.header.getRecordSize(), record.header.CommitDeadline,
+		)
 		if record.source != nil {
 			// Compaction holds maintenanceMutex, so the entry is still present.
 			value.trashEpoch = store.findEntry(record.header.ID).trashEpoch

@@ -243,7 +243,9 @@ func (store *Store) removeLog(log *logFile) error {
 	liveBytes := log.liveBytes
 	store.mutex.RUnlock()
 	if liveBytes != 0 {
-		panic(fmt.Sprintf("log %s has %d live bytes after compaction, expected 0", log.getFileName(logSuffix), liveBytes))
+		panic(
+			fmt.Sprintf("log %s has %d live bytes after compaction, expected 0", log.getFileName(logSuffix), liveBytes),
+		)
 	}
 	store.files.markRemoved(log)
 	// The index file is first, because recovery takes one without a log for a lost log.

@@ -47,7 +47,9 @@ func (store *Store) replaceFile(name string, content []byte, recordedSize *int64
 
 // readDerivedFile returns the content of the file name, which has size bytes. The
 // content consists of a header that starts with magic, and rows of rowSize bytes.
-func (store *Store) readDerivedFile(name string, size int64, magic string, fileHeaderSize, rowSize int) ([]byte, error) {
+func (store *Store) readDerivedFile(
+	name string, size int64, magic string, fileHeaderSize, rowSize int,
+) ([]byte, error) {
 	end := int(size) - checksumSize
 	if end < fileHeaderSize || (end-fileHeaderSize)%rowSize != 0 {
 		return nil, fmt.Errorf("read %s: %w: size is %d bytes", name, ErrCorrupt, size)
@@ -61,7 +63,8 @@ func (store *Store) readDerivedFile(name string, size int64, magic string, fileH
 	if _, err := handle.ReadAt(content, 0); err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
-	if string(content[:len(magic)]) != magic || binary.LittleEndian.Uint32(content[end:]) != computeFileChecksum(name, content[:end]) {
+	if string(content[:len(magic)]) != magic ||
+		binary.LittleEndian.Uint32(content[end:]) != computeFileChecksum(name, content[:end]) {
 		return nil, fmt.Errorf("read %s: %w", name, ErrCorrupt)
 	}
 	return content[:end], nil

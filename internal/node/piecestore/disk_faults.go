@@ -125,5 +125,7 @@ func (store *Store) writeProbeFile(size int) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeThenSync(handle, zeroBytes[:size], 0), handle.Close(), store.directory.Remove(probeFileName))
+	return errors.Join(
+		writeThenSync(handle, zeroBytes[:size], 0), handle.Close(), store.directory.Remove(probeFileName),
+	)
 }

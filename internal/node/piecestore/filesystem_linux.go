@@ -23,7 +23,15 @@ func (f osFile) TryReadAt(buffer []byte, offset int64) bool {
 	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
 	vector.SetLen(len(buffer))
 	// A 64-bit kernel ignores the high half of the offset.
-	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, f.Fd(), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	count, _, errno := syscall.RawSyscall6(
+		unix.SYS_PREADV2,
+		f.Fd(),
+		uintptr(unsafe.Pointer(&vector)),
+		1,
+		uintptr(offset),
+		uintptr(offset>>32),
+		unix.RWF_NOWAIT,
+	)
 	return errno == 0 && int(count) == len(buffer)
 }
 

@@ -27,7 +27,12 @@ type entry struct {
 }
 
 func newEntry(id ids.PieceID, at location, recordSize int, commitDeadline clustertime.Time) entry {
-	return entry{segment: id.Segment, commitDeadline: commitDeadline, location: at, sizeAndNumber: uint32(recordSize)<<8 | uint32(id.Number)}
+	return entry{
+		segment:        id.Segment,
+		commitDeadline: commitDeadline,
+		location:       at,
+		sizeAndNumber:  uint32(recordSize)<<8 | uint32(id.Number),
+	}
 }
 
 func (e *entry) getID() ids.PieceID {

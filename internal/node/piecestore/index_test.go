@@ -17,14 +17,16 @@ func TestIndexMatchesMap(t *testing.T) {
 		actual := index.findEntry(id)
 		value, isPresent := expected[id]
 		if (actual != nil) != isPresent || (isPresent && *actual != value) || index.count != len(expected) {
-			t.Fatalf("step %d: index has %v and %d entries, expected %v and %d", step, actual, index.count, value, len(expected))
+			t.Fatalf("step %d: index has %v and %d entries, expected %v and %d",
+				step, actual, index.count, value, len(expected))
 		}
 		// Phases of growth and of removal exercise both directions of resizing.
 		if isGrowing := step/20_000%2 == 0; isGrowing && random.IntN(4) > 0 {
 			expected[id] = newEntry(id, location{offset: uint32(step)}, random.IntN(maxRecordSize), testDeadline)
 			previous, replaced := index.setEntry(expected[id])
 			if replaced != isPresent || (replaced && previous != value) {
-				t.Fatalf("step %d: setEntry returned %v, %t, expected %v, %t", step, previous, replaced, value, isPresent)
+				t.Fatalf("step %d: setEntry returned %v, %t, expected %v, %t",
+					step, previous, replaced, value, isPresent)
 			}
 		} else if isPresent {
 			delete(expected, id)

@@ -40,7 +40,12 @@ type memoryFile struct {
 }
 
 func newMemoryDirectory() *memoryDirectory {
-	return &memoryDirectory{files: map[string]*memoryFile{}, syncedFiles: map[string]*memoryFile{}, capacity: 1 << 40, reportedFreeBytes: 1 << 40}
+	return &memoryDirectory{
+		files:             map[string]*memoryFile{},
+		syncedFiles:       map[string]*memoryFile{},
+		capacity:          1 << 40,
+		reportedFreeBytes: 1 << 40,
+	}
 }
 
 // cloneAfterPowerLoss keeps the synced state and a random subset of the unsynced

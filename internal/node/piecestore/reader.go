@@ -92,7 +92,13 @@ func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Rea
 		return nil, errRecordMoved
 	}
 	reader := readers.Get().(*Reader)
-	*reader = Reader{files: &store.files, log: log, handle: handle, offset: int64(stored.location.offset), prefix: reader.prefix[:0]}
+	*reader = Reader{
+		files:  &store.files,
+		log:    log,
+		handle: handle,
+		offset: int64(stored.location.offset),
+		prefix: reader.prefix[:0],
+	}
 	if mayBlock {
 		err = reader.extendPrefix(prefixSize)
 	} else if reader.prefix = slices.Grow(reader.prefix, prefixSize)[:prefixSize]; !handle.TryReadAt(reader.prefix, reader.offset) {
@@ -101,7 +107,8 @@ func (store *Store) openRecord(stored *entry, log *logFile, mayBlock bool) (*Rea
 	if err == nil {
 		var valid bool
 		reader.header, valid = parseHeader(reader.prefix, log.salt, reader.offset)
-		if !valid || reader.header.ID != stored.getID() || int64(reader.header.getRecordSize()) != stored.getRecordSize() {
+		if !valid || reader.header.ID != stored.getID() ||
+			int64(reader.header.getRecordSize()) != stored.getRecordSize() {
 			err = reader.wrapError(ErrCorrupt)
 		}
 	}
@@ -166,7 +173,8 @@ func (reader *Reader) ReadHashes() (path, leafHashes []byte, err error) {
 // ReadData fills buffer with the piece's data from offset on.
 func (reader *Reader) ReadData(buffer []byte, offset int) error {
 	if offset < 0 || offset+len(buffer) > reader.header.dataSize {
-		return fmt.Errorf("read %d bytes at offset %d of piece %s: size is %d", len(buffer), offset, reader.header.ID, reader.header.dataSize)
+		return fmt.Errorf("read %d bytes at offset %d of piece %s: size is %d",
+			len(buffer), offset, reader.header.ID, reader.header.dataSize)
 	}
 	start := reader.getDataOffset() + offset
 	if start+len(buffer) <= len(reader.prefix) {
@@ -209,5 +217,10 @@ func (store *Store) ReadPiece(id ids.PieceID) (Piece, error) {
 	}
 	pathEnd := reader.header.pathSize
 	dataStart := len(body) - reader.header.dataSize
-	return Piece{Metadata: reader.header.Metadata, Path: body[:pathEnd], LeafHashes: body[pathEnd:dataStart], Data: body[dataStart:]}, nil
+	return Piece{
+		Metadata:   reader.header.Metadata,
+		Path:       body[:pathEnd],
+		LeafHashes: body[pathEnd:dataStart],
+		Data:       body[dataStart:],
+	}, nil
 }

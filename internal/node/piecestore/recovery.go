@@ -171,7 +171,8 @@ func isTemporaryFile(name string) bool {
 		return false
 	}
 	_, isTrashFile := parseTrashFileName(target)
-	return isTrashFile || parseLogName(target, indexSuffix) != nil || target == ManifestFileName || name == probeFileName
+	return isTrashFile || parseLogName(target, indexSuffix) != nil || target == ManifestFileName ||
+		name == probeFileName
 }
 
 // checkMissingLogs leaves the pieces of a few missing logs to the scrub's report. If most

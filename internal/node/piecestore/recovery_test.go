@@ -55,7 +55,8 @@ func (model *crashModel) checkStore(t *testing.T, store *Store) {
 		// An unacknowledged rewrite may have raised the deadline.
 		actual, err := store.ReadPiece(expected.ID)
 		if err != nil || !bytes.Equal(actual.Data, expected.Data) || actual.CommitDeadline < expected.CommitDeadline {
-			t.Fatalf("acknowledged piece %s has other bytes, deadline %d or error %v; expected deadline %d", expected.ID, actual.CommitDeadline, err, expected.CommitDeadline)
+			t.Fatalf("acknowledged piece %s has other bytes, deadline %d or error %v; expected deadline %d",
+				expected.ID, actual.CommitDeadline, err, expected.CommitDeadline)
 		}
 	}
 }
@@ -250,8 +251,15 @@ func FuzzRecovery(f *testing.F) {
 		root := newMemoryDirectory()
 		writer := openTestStore(t, root, largeAllocation)
 		root.files[log.getFileName(logSuffix)] = &memoryFile{directory: root, content: bytes.Clone(logContent)}
-		testcheck.RequireNoError(t, writer.writeDerivedFile(log.getFileName(indexSuffix), append([]byte(indexMagic), indexContent...), new(int64)))
-		testcheck.RequireNoError(t, writer.writeDerivedFile(getTrashFileName(0), append([]byte(trashMagic), trashContent...), new(int64)))
+		testcheck.RequireNoError(
+			t,
+			writer.writeDerivedFile(
+				log.getFileName(indexSuffix), append([]byte(indexMagic), indexContent...), new(int64),
+			),
+		)
+		testcheck.RequireNoError(
+			t, writer.writeDerivedFile(getTrashFileName(0), append([]byte(trashMagic), trashContent...), new(int64)),
+		)
 
 		store, added := openTestStore(t, root, largeAllocation), newPiece(2, 10)
 		for _, summary := range store.ListPieces() {

@@ -23,7 +23,9 @@ type ScrubPosition struct {
 // zero value after the last log, and the bytes read. Damaged pieces are queued for
 // TakeDamagedPieces and stay in the store, because their other shares are usable.
 // Before each piece, Scrub calls pace with its size and holds no lock.
-func (store *Store) Scrub(ctx context.Context, position ScrubPosition, byteLimit int64, pace func(byteCount int64)) (next ScrubPosition, byteCount int64, err error) {
+func (store *Store) Scrub(
+	ctx context.Context, position ScrubPosition, byteLimit int64, pace func(byteCount int64),
+) (next ScrubPosition, byteCount int64, err error) {
 	logs := store.listLogs(func(log *logFile) bool { return uint32(log.number) >= position.Log })
 	if len(logs) == 0 {
 		return ScrubPosition{}, 0, nil

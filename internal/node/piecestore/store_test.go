@@ -85,7 +85,8 @@ func requireStored(t testing.TB, store *Store, pieces ...Piece) {
 	for _, expected := range pieces {
 		actual, err := store.ReadPiece(expected.ID)
 		if err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("ReadPiece(%s) returned %+v and error %v, expected %+v and the stored bytes", expected.ID, actual.Metadata, err, expected.Metadata)
+			t.Fatalf("ReadPiece(%s) returned %+v and error %v, expected %+v and the stored bytes",
+				expected.ID, actual.Metadata, err, expected.Metadata)
 		}
 	}
 }
@@ -125,7 +126,13 @@ func TestPiecesSurviveReopeningOnDisk(t *testing.T) {
 	path := t.TempDir()
 	store, err := Open(path, Options{Allocation: 16 << 20})
 	testcheck.RequireNoError(t, err)
-	pieces := []Piece{newPiece(1, 0), newPiece(2, 1), newPiece(3, 2<<20), newPiece(4, maxGatheredPartSize), newPiece(5, 1024)}
+	pieces := []Piece{
+		newPiece(1, 0),
+		newPiece(2, 1),
+		newPiece(3, 2<<20),
+		newPiece(4, maxGatheredPartSize),
+		newPiece(5, 1024),
+	}
 	putEachPiece(t, store, pieces...)
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	expectedUsage := store.GetUsage()
@@ -172,7 +179,8 @@ func TestRepeatedPutKeepsRootAndLaterDeadline(t *testing.T) {
 		}
 		for index, expected := range []error{nil, ErrConflict, nil, nil} {
 			if !errors.Is(results[index], expected) {
-				t.Fatalf("put %d in batches of %d returned %v, expected %v", index, batchLength, results[index], expected)
+				t.Fatalf("put %d in batches of %d returned %v, expected %v",
+					index, batchLength, results[index], expected)
 			}
 		}
 		requireStored(t, store, later)
@@ -266,7 +274,8 @@ func TestRangeReadReadsOnlyTheRange(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	share := make([]byte, 4096)
 	testcheck.RequireNoError(t, reader.ReadData(share, 1<<20))
-	if !bytes.Equal(path, piece.Path) || !bytes.Equal(leafHashes, piece.LeafHashes) || !bytes.Equal(share, piece.Data[1<<20:][:4096]) {
+	if !bytes.Equal(path, piece.Path) || !bytes.Equal(leafHashes, piece.LeafHashes) ||
+		!bytes.Equal(share, piece.Data[1<<20:][:4096]) {
 		t.Fatal("the hashes or the share differ from the stored piece")
 	}
 	if maxSize := prefixMargin*2 + len(leafHashes) + len(share); root.readByteCount > maxSize || readCount != 2 {
@@ -284,7 +293,8 @@ func TestDescriptorCountIsBounded(t *testing.T) {
 	putEachPiece(t, store, pieces...)
 	requireStored(t, store, pieces...)
 	if logCount := len(listFileNames(root, logSuffix)); logCount != len(pieces) || root.openCount > maxCachedFiles {
-		t.Fatalf("%d of %d logs are open, expected at most %d of %d", root.openCount, logCount, maxCachedFiles, len(pieces))
+		t.Fatalf("%d of %d logs are open, expected at most %d of %d",
+			root.openCount, logCount, maxCachedFiles, len(pieces))
 	}
 	testcheck.RequireNoError(t, store.Close())
 	if root.openCount != 0 {
@@ -353,7 +363,8 @@ func TestScrubFindsDamagedPiecesInSteps(t *testing.T) {
 	expected := []ids.PieceID{pieces[3].ID, pieces[50].ID, pieces[99].ID}
 	actual := store.TakeDamagedPieces()
 	if !slices.Equal(actual, expected) || totalBytes != store.GetUsage().PieceBytes {
-		t.Fatalf("scrub read %d bytes and found %v, expected %d bytes and %v", totalBytes, actual, store.GetUsage().PieceBytes, expected)
+		t.Fatalf("scrub read %d bytes and found %v, expected %d bytes and %v",
+			totalBytes, actual, store.GetUsage().PieceBytes, expected)
 	}
 	putEachPiece(t, store, pieces[3], pieces[99])
 	requireStored(t, store, pieces[3], pieces[99])

@@ -108,14 +108,20 @@ func TestFullStoreCompactsWithinItsAllocation(t *testing.T) {
 	}
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	if usage := store.GetUsage(); usage.PieceBytes < smallAllocation*9/10 || usage.DiskBytes != root.getUsedBytes() {
-		t.Fatalf("full store has usage %+v and %d bytes of files, expected equal sizes and 90%% of the allocation in pieces", usage, root.getUsedBytes())
+		t.Fatalf(
+			"full store has usage %+v and %d bytes of files, expected equal sizes and 90%% of the allocation in pieces",
+			usage, root.getUsedBytes(),
+		)
 	}
 	requireFilterResult(t, store, newFilter(200, kept...), FilterResult{TrashedCount: len(deleted)})
 	requireFilterResult(t, store, newFilter(5000, kept...), FilterResult{PurgedCount: len(deleted)})
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
 	usage := store.GetUsage()
 	if root.getUsedBytes() > smallAllocation*55/100 || usage.DiskBytes != root.getUsedBytes() {
-		t.Fatalf("compacted store has usage %+v and %d bytes of files, expected equal sizes of about half the allocation", usage, root.getUsedBytes())
+		t.Fatalf(
+			"compacted store has usage %+v and %d bytes of files, expected equal sizes of about half the allocation",
+			usage, root.getUsedBytes(),
+		)
 	}
 	store = restartAfterPowerLoss(t, store)
 	requireStored(t, store, kept...)
@@ -157,7 +163,10 @@ func TestCompactionCopyNeverSupersedesLaterPut(t *testing.T) {
 		staleCopy, err := store.readForCopy(&stored, log)
 		testcheck.RequireNoError(t, err)
 		piece.CommitDeadline++
-		records := []pendingRecord{{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}}, staleCopy}
+		records := []pendingRecord{
+			{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}},
+			staleCopy,
+		}
 		if !isInSameGroup {
 			putEachPiece(t, store, piece)
 			records = records[1:]
@@ -183,7 +192,10 @@ func TestCompactionCopyFailsWithThePutThatSupersedesIt(t *testing.T) {
 		}
 		return nil
 	}
-	records := []pendingRecord{{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}}, copied}
+	records := []pendingRecord{
+		{header: newHeader(&piece), body: [3][]byte{piece.Path, piece.LeafHashes, piece.Data}},
+		copied,
+	}
 	store.commitRecords(records)
 	if putErr, copyErr := records[0].err, records[1].err; !errors.Is(putErr, ErrFull) || !errors.Is(copyErr, ErrFull) {
 		t.Fatalf("the put returned %v and the copy %v, expected %v for both", putErr, copyErr, ErrFull)

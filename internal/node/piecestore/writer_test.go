@@ -18,7 +18,8 @@ func TestPreallocationIsSmallBetweenLargeAppends(t *testing.T) {
 	}
 	for _, dataSize := range []int{1000, 1 << 20, 1000} {
 		if zeroCount := putAndCountZeros(dataSize); zeroCount == 0 || zeroCount > minInterleavedPreallocation+pageSize {
-			t.Fatalf("%d zeros follow an append of %d bytes, expected about %d", zeroCount, dataSize, minInterleavedPreallocation)
+			t.Fatalf("%d zeros follow an append of %d bytes, expected about %d",
+				zeroCount, dataSize, minInterleavedPreallocation)
 		}
 	}
 	var maxZeroCount int64

@@ -78,7 +78,8 @@ func (config Config) Validate() error {
 			return fmt.Errorf("status_address: %w", err)
 		}
 		if !isLoopbackHost(host) {
-			return fmt.Errorf("status_address %q is not a loopback address, expected a form such as 127.0.0.1:7778", config.StatusAddress)
+			return fmt.Errorf("status_address %q is not a loopback address, expected a form such as 127.0.0.1:7778",
+				config.StatusAddress)
 		}
 	}
 	if _, err := config.parseSendLimit(); err != nil {
@@ -113,7 +114,8 @@ func (config Config) parseAllocation() (int64, error) {
 		return 0, fmt.Errorf("allocation: %w", err)
 	}
 	if allocation < minAllocation {
-		return 0, fmt.Errorf("allocation %q is %d bytes, expected at least %dMiB", config.Allocation, allocation, minAllocation>>20)
+		return 0, fmt.Errorf("allocation %q is %d bytes, expected at least %dMiB",
+			config.Allocation, allocation, minAllocation>>20)
 	}
 	return allocation, nil
 }

@@ -13,7 +13,11 @@ import (
 )
 
 func TestInitRefusesInvalidConfigAndCreatesNothing(t *testing.T) {
-	valid := storagenode.Config{JoinToken: nodetest.NewNetwork(t, 1).Token, Address: "node.example.test:7777", Allocation: "1TB"}
+	valid := storagenode.Config{
+		JoinToken:  nodetest.NewNetwork(t, 1).Token,
+		Address:    "node.example.test:7777",
+		Allocation: "1TB",
+	}
 	for expected, change := range map[string]func(*storagenode.Config){
 		"join_token":        func(config *storagenode.Config) { config.JoinToken = config.JoinToken[:100] },
 		"is not HOST:PORT":  func(config *storagenode.Config) { config.Address = "node.example.test" },

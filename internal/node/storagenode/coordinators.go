@@ -86,7 +86,11 @@ func (m *member) listCoordinators(current *session) []string {
 }
 
 func (m *member) newDialOptions() []grpc.DialOption {
-	options := append(router.NewDialOptions(m.clientTLS), grpc.WithReadBufferSize(connectionBufferSize), grpc.WithWriteBufferSize(connectionBufferSize))
+	options := append(
+		router.NewDialOptions(m.clientTLS),
+		grpc.WithReadBufferSize(connectionBufferSize),
+		grpc.WithWriteBufferSize(connectionBufferSize),
+	)
 	return append(options, m.incarnations.NewDialOptions()...)
 }
 
@@ -106,7 +110,12 @@ type coordinatorClient struct {
 
 // callAny runs call on one coordinator after another, each with timeout, until one
 // succeeds or refuses it. Otherwise it returns the last error.
-func (client *coordinatorClient) callAny(ctx context.Context, current *session, timeout time.Duration, call func(context.Context, nodepb.NodeServiceClient) error) (err error) {
+func (client *coordinatorClient) callAny(
+	ctx context.Context,
+	current *session,
+	timeout time.Duration,
+	call func(context.Context, nodepb.NodeServiceClient) error,
+) (err error) {
 	attemptCall := func() (isFinal bool) {
 		callContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -157,7 +166,12 @@ func (client *coordinatorClient) closeConnection() {
 }
 
 // callOnce is callAny on a temporary connection.
-func (m *member) callOnce(ctx context.Context, current *session, timeout time.Duration, call func(context.Context, nodepb.NodeServiceClient) error) error {
+func (m *member) callOnce(
+	ctx context.Context,
+	current *session,
+	timeout time.Duration,
+	call func(context.Context, nodepb.NodeServiceClient) error,
+) error {
 	client := coordinatorClient{member: m}
 	defer client.closeConnection()
 	return client.callAny(ctx, current, timeout, call)

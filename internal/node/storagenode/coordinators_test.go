@@ -21,9 +21,17 @@ func TestExpiredConnectionsSpreadOverAllCoordinators(t *testing.T) {
 			used := map[string]bool{}
 			for range 64 {
 				// The call sends nothing, so no connection is dialed.
-				testcheck.RequireNoError(t, client.callAny(t.Context(), current, time.Second, func(context.Context, nodepb.NodeServiceClient) error {
-					return nil
-				}))
+				testcheck.RequireNoError(
+					t,
+					client.callAny(
+						t.Context(),
+						current,
+						time.Second,
+						func(context.Context, nodepb.NodeServiceClient) error {
+							return nil
+						},
+					),
+				)
 				used[client.address] = true
 				time.Sleep(interval)
 			}
@@ -43,16 +51,32 @@ func TestExpiredConnectionCostsAtMostOneTimeout(t *testing.T) {
 		const timeout, reachableAddress = time.Second, "127.0.0.1:1"
 		client := coordinatorClient{member: &member{clientTLS: &tls.Config{MinVersion: tls.VersionTLS13}}}
 		defer client.closeConnection()
-		current := &session{CoordinatorAddresses: []string{reachableAddress, "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}}
+		current := &session{
+			CoordinatorAddresses: []string{
+				reachableAddress,
+				"127.0.0.1:2",
+				"127.0.0.1:3",
+				"127.0.0.1:4",
+				"127.0.0.1:5",
+			},
+		}
 		for round := range 64 {
 			startedAt := time.Now()
 			// The call sends nothing, so no connection is dialed.
-			testcheck.RequireNoError(t, client.callAny(t.Context(), current, timeout, func(ctx context.Context, _ nodepb.NodeServiceClient) error {
-				if client.address != reachableAddress {
-					<-ctx.Done()
-				}
-				return ctx.Err()
-			}))
+			testcheck.RequireNoError(
+				t,
+				client.callAny(
+					t.Context(),
+					current,
+					timeout,
+					func(ctx context.Context, _ nodepb.NodeServiceClient) error {
+						if client.address != reachableAddress {
+							<-ctx.Done()
+						}
+						return ctx.Err()
+					},
+				),
+			)
 			if elapsed := time.Since(startedAt); round > 0 && elapsed > timeout {
 				t.Fatalf("call %d took %s, expected at most %s", round, elapsed, timeout)
 			}

@@ -82,7 +82,9 @@ func (n *node) fetchFilters(ctx context.Context, address string) error {
 	for shard, filterTime := range n.store.GetFilterTimes() {
 		request.AppliedShardTimes[uint32(shard)] = int64(filterTime)
 	}
-	stream, err := nodepb.NewFilterServiceClient(connection).FetchFilters(ctx, request, grpc.MaxCallRecvMsgSize(maxFilterMessageSize))
+	stream, err := nodepb.NewFilterServiceClient(connection).FetchFilters(
+		ctx, request, grpc.MaxCallRecvMsgSize(maxFilterMessageSize),
+	)
 	for err == nil {
 		var message *nodepb.Filter
 		if message, err = stream.Recv(); err == nil {
@@ -106,7 +108,8 @@ func (n *node) applyFilter(message *nodepb.Filter) error {
 		return fmt.Errorf("filter of shard %d: %w", message.GetShard(), err)
 	}
 	if message.GetShard() > math.MaxUint16 || message.GetTrashRetentionNanos() < 0 {
-		return fmt.Errorf("filter has shard %d and retention %d ns, expected a 16-bit shard and no negative retention", message.GetShard(), message.GetTrashRetentionNanos())
+		return fmt.Errorf("filter has shard %d and retention %d ns, expected a 16-bit shard and no negative retention",
+			message.GetShard(), message.GetTrashRetentionNanos())
 	}
 	result, err := n.store.ApplyFilter(piecestore.Filter{
 		Shard:     ids.ShardID(message.GetShard()),

@@ -33,7 +33,9 @@ type handler struct {
 	hasServed atomic.Bool
 }
 
-func (h *handler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
+func (h *handler) Get(
+	ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output,
+) piecerpc.Status {
 	if status := h.getSession().checkOrder(&item.Order, order.ActionGet); status != piecerpc.StatusOK {
 		return status
 	}

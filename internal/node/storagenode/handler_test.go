@@ -125,7 +125,8 @@ func TestFullNodeRefusesPutsAndServesReads(t *testing.T) {
 			break
 		}
 		if status != piecerpc.StatusOK || serial*len(put.Data) > 16<<20 {
-			t.Fatalf("put %d of %d bytes has status %q, expected %q within 16 MiB", serial, len(put.Data), status, piecerpc.StatusFull)
+			t.Fatalf("put %d of %d bytes has status %q, expected %q within 16 MiB",
+				serial, len(put.Data), status, piecerpc.StatusFull)
 		}
 	}
 	testcheck.RequireNoError(t, node.VerifyStripes(t, template, merkle.StripeRange{}))

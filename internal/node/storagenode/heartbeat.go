@@ -107,28 +107,34 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		PayoutAddress: n.config.PayoutAddress, Contact: n.config.Contact,
 	}
 	// One interval and two unresponsive coordinators stay within the offline timeout.
-	return loop.client.callAny(ctx, current, current.OfflineTimeout/4, func(ctx context.Context, service nodepb.NodeServiceClient) error {
-		reply, err := service.Heartbeat(ctx, request)
-		if err != nil {
-			return err
-		}
-		next, err := current.applyReply(reply)
-		if err != nil {
-			return err
-		}
-		next.Incarnation = n.incarnations.GetHighest()
-		n.session.Store(next)
-		n.counter.recordReply(reply)
-		if next.filterGeneration != current.filterGeneration || next.filterPollInterval != current.filterPollInterval {
-			signalChannel(n.filtersChanged)
-		}
-		loop.addressError = reply.GetAddressError()
-		if state := fleet.Facts(reply.GetFacts()).Summarize(); state != loop.state {
-			loop.state = state
-			n.logger.Info("network state", "state", state)
-		}
-		return nil
-	})
+	return loop.client.callAny(
+		ctx,
+		current,
+		current.OfflineTimeout/4,
+		func(ctx context.Context, service nodepb.NodeServiceClient) error {
+			reply, err := service.Heartbeat(ctx, request)
+			if err != nil {
+				return err
+			}
+			next, err := current.applyReply(reply)
+			if err != nil {
+				return err
+			}
+			next.Incarnation = n.incarnations.GetHighest()
+			n.session.Store(next)
+			n.counter.recordReply(reply)
+			if next.filterGeneration != current.filterGeneration ||
+				next.filterPollInterval != current.filterPollInterval {
+				signalChannel(n.filtersChanged)
+			}
+			loop.addressError = reply.GetAddressError()
+			if state := fleet.Facts(reply.GetFacts()).Summarize(); state != loop.state {
+				loop.state = state
+				n.logger.Info("network state", "state", state)
+			}
+			return nil
+		},
+	)
 }
 
 func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
@@ -136,15 +142,25 @@ func (loop *heartbeatLoop) joinNetwork(ctx context.Context) error {
 	if err := n.checkMayJoin(); err != nil {
 		return err
 	}
-	request := &nodepb.JoinRequest{TokenSecret: n.token.Secret, Address: n.config.Address, FreeBytes: uint64(n.store.GetUsage().FreeBytes), Version: n.options.Version}
+	request := &nodepb.JoinRequest{
+		TokenSecret: n.token.Secret,
+		Address:     n.config.Address,
+		FreeBytes:   uint64(n.store.GetUsage().FreeBytes),
+		Version:     n.options.Version,
+	}
 	request.HasPieces = n.store.GetUsage().PieceCount > 0
-	err := loop.client.callAny(ctx, n.session.Load(), joinTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
-		reply, err := service.Join(ctx, request)
-		if err == nil {
-			n.logger.Info("joined the network", "region", reply.GetRegion())
-		}
-		return err
-	})
+	err := loop.client.callAny(
+		ctx,
+		n.session.Load(),
+		joinTimeout,
+		func(ctx context.Context, service nodepb.NodeServiceClient) error {
+			reply, err := service.Join(ctx, request)
+			if err == nil {
+				n.logger.Info("joined the network", "region", reply.GetRegion())
+			}
+			return err
+		},
+	)
 	if err != nil {
 		return fmt.Errorf("join with address %s: %w", n.config.Address, err)
 	}
@@ -162,7 +178,8 @@ func (loop *heartbeatLoop) publishResult(err error) {
 	case err != nil:
 		problem = err.Error()
 		// A refusal is logged at once, also after a warning about a transient error.
-		if time.Since(loop.loggedAt) >= problemLogInterval || (isRefusal(err) && problem != *n.heartbeatProblem.Load()) {
+		if time.Since(loop.loggedAt) >= problemLogInterval ||
+			(isRefusal(err) && problem != *n.heartbeatProblem.Load()) {
 			loop.loggedAt = time.Now()
 			loop.hasWarned = true
 			n.logger.Warn("heartbeat not accepted", "error", err)

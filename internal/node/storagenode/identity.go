@@ -35,7 +35,8 @@ func Init(dataDirectory string, config Config) (ids.NodeID, error) {
 	}
 	identityPath := filepath.Join(dataDirectory, identityFileName)
 	if _, err := os.Lstat(identityPath); err == nil {
-		return ids.NodeID{}, fmt.Errorf("%w: %s exists; use \"nimbara-node configure\" to change its settings", ErrAlreadyInitialized, identityPath)
+		return ids.NodeID{}, fmt.Errorf("%w: %s exists; use \"nimbara-node configure\" to change its settings",
+			ErrAlreadyInitialized, identityPath)
 	}
 	if err := os.MkdirAll(GetPieceDirectory(dataDirectory), 0o700); err != nil {
 		return ids.NodeID{}, fmt.Errorf("create data directory: %w", err)

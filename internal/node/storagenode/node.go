@@ -79,7 +79,13 @@ func Run(ctx context.Context, dataDirectory string, options Options) (err error)
 	n.session.Store(saved)
 	n.counter = newStoreCounter(n)
 	n.heartbeatProblem.Store(new("no coordinator has answered yet"))
-	n.handler = &handler{nodeID: n.id, store: n.store, session: &n.session, logger: n.logger, storeErrorLog: rate.Sometimes{Interval: storeErrorLogInterval}}
+	n.handler = &handler{
+		nodeID:        n.id,
+		store:         n.store,
+		session:       &n.session,
+		logger:        n.logger,
+		storeErrorLog: rate.Sometimes{Interval: storeErrorLogInterval},
+	}
 	return n.serveRequests(ctx)
 }
 
@@ -90,7 +96,9 @@ func (n *node) serveRequests(ctx context.Context) error {
 	}
 	// The listener precedes the first heartbeat, because coordinators dial back.
 	// The piece server closes idle connections itself, so it needs no TCP keep-alive.
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.WithoutCancel(ctx), "tcp", n.config.getListenAddress())
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(
+		context.WithoutCancel(ctx), "tcp", n.config.getListenAddress(),
+	)
 	if err != nil {
 		return fmt.Errorf("listen for piece requests: %w", err)
 	}
@@ -103,7 +111,17 @@ func (n *node) serveRequests(ctx context.Context) error {
 		}
 		group.Go(func() error { return n.serveStatusPage(ctx, statusListener) })
 	}
-	n.logger.Info("node started", "node_id", n.id, "address", n.config.Address, "listen_address", listener.Addr(), "piece_count", n.store.GetUsage().PieceCount)
+	n.logger.Info(
+		"node started",
+		"node_id",
+		n.id,
+		"address",
+		n.config.Address,
+		"listen_address",
+		listener.Addr(),
+		"piece_count",
+		n.store.GetUsage().PieceCount,
+	)
 
 	var pieceHandler piecerpc.Handler = n.handler
 	if n.options.WrapHandler != nil {
@@ -119,7 +137,12 @@ func (n *node) serveRequests(ctx context.Context) error {
 	recorder := newStateRecorder(n)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return n.runHeartbeats(ctx) })
-	loops := []func(context.Context){n.store.RunMaintenance, n.runFilterFetches, recorder.runUpdates, n.counter.runSaves}
+	loops := []func(context.Context){
+		n.store.RunMaintenance,
+		n.runFilterFetches,
+		recorder.runUpdates,
+		n.counter.runSaves,
+	}
 	if n.options.ScrubInterval >= 0 {
 		loops = append(loops, n.runScrub)
 	}

@@ -27,7 +27,9 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func waitForOwnerStatus(t *testing.T, node *nodetest.Node, description string, isSatisfied func(storagenode.Status) bool) {
+func waitForOwnerStatus(
+	t *testing.T, node *nodetest.Node, description string, isSatisfied func(storagenode.Status) bool,
+) {
 	t.Helper()
 	testcheck.WaitUntil(t, description, func() bool {
 		actual, err := storagenode.GetStatus(t.Context(), node.DataDirectory)
@@ -47,7 +49,9 @@ func TestRestartedNodeServesWithoutCoordinators(t *testing.T) {
 	testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
 	stop()
 
-	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "session.json"), []byte(`{"order_k`), 0o600))
+	testcheck.RequireNoError(
+		t, os.WriteFile(filepath.Join(node.DataDirectory, "session.json"), []byte(`{"order_k`), 0o600),
+	)
 	node.Start(t, storagenode.Options{})
 	requireGetStatus(t, node, node.NewGet(put), piecerpc.StatusUnavailable)
 	requireGetStatus(t, node, node.NewGet(node.NewPut(t, 1)), piecerpc.StatusUnavailable)
@@ -132,7 +136,10 @@ func TestFiltersFromAnyCoordinatorTrashAndThenPurge(t *testing.T) {
 		node.Network.AccessState(func(state *nodetest.State) {
 			// A filter without bits is malformed; it must not be read as an empty set.
 			malformed := &nodepb.Filter{ShardTime: shardTime + 1, HashCount: 1}
-			state.Filters = map[*nodetest.Coordinator][]*nodepb.Filter{node.Network.Coordinators[0]: {malformed}, node.Network.Coordinators[2]: {message}}
+			state.Filters = map[*nodetest.Coordinator][]*nodepb.Filter{
+				node.Network.Coordinators[0]: {malformed},
+				node.Network.Coordinators[2]: {message},
+			}
 			state.FilterGeneration++
 		})
 	}
@@ -179,7 +186,10 @@ func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {
 	t.Parallel()
 	node := nodetest.NewNetwork(t, 1).InitNode(t)
 	node.Network.AccessState(func(state *nodetest.State) {
-		state.Status = &nodepb.GetStatusResponse{State: "exiting", Exit: &nodepb.ExitProgress{Blocker: "<b>no eligible node</b>"}}
+		state.Status = &nodepb.GetStatusResponse{
+			State: "exiting",
+			Exit:  &nodepb.ExitProgress{Blocker: "<b>no eligible node</b>"},
+		}
 	})
 	config, err := storagenode.LoadConfig(node.DataDirectory)
 	testcheck.RequireNoError(t, err)
@@ -191,7 +201,9 @@ func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {
 		{"/status.json", "localhost", `"state":"exiting"`},
 		{"/", "example.test", "the Host header is not localhost"},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+config.StatusAddress+testCase.path, nil)
+		request, err := http.NewRequestWithContext(
+			t.Context(), http.MethodGet, "http://"+config.StatusAddress+testCase.path, nil,
+		)
 		testcheck.RequireNoError(t, err)
 		request.Host, request.Close = testCase.host, true
 		response, err := new(http.Transport).RoundTrip(request)
@@ -199,7 +211,8 @@ func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {
 		body, err := io.ReadAll(response.Body)
 		testcheck.RequireNoError(t, errors.Join(err, response.Body.Close()))
 		if !strings.Contains(string(body), testCase.expected) {
-			t.Errorf("GET %s with host %s returned %q, expected it to contain %q", testCase.path, testCase.host, body, testCase.expected)
+			t.Errorf("GET %s with host %s returned %q, expected it to contain %q",
+				testCase.path, testCase.host, body, testCase.expected)
 		}
 	}
 }

@@ -15,7 +15,9 @@ var (
 	pieceSlices        bufferpool.SlicePool[piecestore.Piece]
 )
 
-func (h *handler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
+func (h *handler) Put(
+	ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult,
+) {
 	h.gate.enterRequest(ctx, priority)
 	defer h.gate.leaveRequest(priority)
 	for start, end := 0, 0; start < len(items); start = end {
@@ -83,7 +85,9 @@ func (h *handler) newPutResult(item *piecerpc.PutItem, orderError error) piecerp
 
 // appendVerifiedPieces appends the items to store, and replaces the results of those
 // that do not match their root. Only the data of an authorized item is hashed.
-func appendVerifiedPieces(pieces []piecestore.Piece, items []piecerpc.PutItem, results []piecerpc.PutResult) []piecestore.Piece {
+func appendVerifiedPieces(
+	pieces []piecestore.Piece, items []piecerpc.PutItem, results []piecerpc.PutResult,
+) []piecestore.Piece {
 	storage := verificationSlices.Get(len(items))
 	defer storage.Release()
 	verifications := storage.Items[:0]
@@ -106,8 +110,15 @@ func appendVerifiedPieces(pieces []piecestore.Piece, items []piecerpc.PutItem, r
 			results[index] = piecerpc.PutResult{Status: piecerpc.StatusInvalidPiece}
 			continue
 		}
-		metadata := piecestore.Metadata{ID: item.Order.Piece, Root: item.Root, ShareSize: item.ShareSize, CommitDeadline: item.Order.CommitDeadline}
-		pieces = append(pieces, piecestore.Piece{Metadata: metadata, Path: item.Path, LeafHashes: verified.Leaves, Data: item.Data})
+		metadata := piecestore.Metadata{
+			ID:             item.Order.Piece,
+			Root:           item.Root,
+			ShareSize:      item.ShareSize,
+			CommitDeadline: item.Order.CommitDeadline,
+		}
+		pieces = append(
+			pieces, piecestore.Piece{Metadata: metadata, Path: item.Path, LeafHashes: verified.Leaves, Data: item.Data},
+		)
 	}
 	return pieces
 }

@@ -117,12 +117,18 @@ func (reporter *damageReporter) reportStep(ctx context.Context) {
 		}
 	}
 	if len(request.PieceIds) > 0 {
-		err := n.callOnce(ctx, n.session.Load(), reportTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
-			_, err := service.ReportDamagedPieces(ctx, request)
-			return err
-		})
+		err := n.callOnce(
+			ctx,
+			n.session.Load(),
+			reportTimeout,
+			func(ctx context.Context, service nodepb.NodeServiceClient) error {
+				_, err := service.ReportDamagedPieces(ctx, request)
+				return err
+			},
+		)
 		if err != nil {
-			n.logger.Warn("cannot report damaged pieces; retrying", "piece_count", len(reporter.unreported), "error", err)
+			n.logger.Warn("cannot report damaged pieces; retrying",
+				"piece_count", len(reporter.unreported), "error", err)
 			reporter.retrySteps = min(max(2*reporter.retrySteps, 1), maxReportRetrySteps)
 			reporter.remainingSteps = reporter.retrySteps
 			return

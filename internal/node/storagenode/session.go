@@ -81,9 +81,12 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 	}
 	for _, key := range reply.GetOrderKeys() {
 		if len(key.GetKey()) != len(order.Key{}) || key.GetVersion() > math.MaxUint16 {
-			return nil, fmt.Errorf("order key version %d has %d bytes, expected a 16-bit version and %d bytes", key.GetVersion(), len(key.GetKey()), len(order.Key{}))
+			return nil, fmt.Errorf("order key version %d has %d bytes, expected a 16-bit version and %d bytes",
+				key.GetVersion(), len(key.GetKey()), len(order.Key{}))
 		}
-		next.OrderKeys = append(next.OrderKeys, orderKey{Version: uint16(key.GetVersion()), Key: order.Key(key.GetKey())})
+		next.OrderKeys = append(
+			next.OrderKeys, orderKey{Version: uint16(key.GetVersion()), Key: order.Key(key.GetKey())},
+		)
 	}
 	if len(next.OrderKeys) == 0 {
 		return nil, errors.New("heartbeat reply has no order key")

@@ -126,7 +126,13 @@ func checkWritable(directory string) error {
 }
 
 func (m *member) buildStatus(ctx context.Context, current *session, local snapshot, isRunning bool) Status {
-	result := Status{NodeID: m.id, Running: isRunning, Address: m.config.Address, SpaceUpdatedAt: local.UpdatedAt, HeartbeatProblem: local.HeartbeatProblem}
+	result := Status{
+		NodeID:           m.id,
+		Running:          isRunning,
+		Address:          m.config.Address,
+		SpaceUpdatedAt:   local.UpdatedAt,
+		HeartbeatProblem: local.HeartbeatProblem,
+	}
 	result.DiskProblem = local.DiskProblem
 	result.AllocationBytes, _ = m.config.parseAllocation() // loadMember has validated it.
 	if !local.UpdatedAt.IsZero() {

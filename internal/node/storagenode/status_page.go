@@ -77,7 +77,12 @@ func requireLoopbackHost(next http.Handler) http.Handler {
 func writeStatusPage(writer io.Writer, status Status) {
 	fmt.Fprint(writer, statusPageHeader)
 	for _, row := range status.listRows() {
-		fmt.Fprintf(writer, "<tr><th scope=\"row\">%s</th><td>%s</td></tr>\n", html.EscapeString(row.label), html.EscapeString(row.value))
+		fmt.Fprintf(
+			writer,
+			"<tr><th scope=\"row\">%s</th><td>%s</td></tr>\n",
+			html.EscapeString(row.label),
+			html.EscapeString(row.value),
+		)
 	}
 	fmt.Fprint(writer, statusPageFooter)
 }

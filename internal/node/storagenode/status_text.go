@@ -47,8 +47,15 @@ func (status Status) listRows() statusRows {
 	}
 	rows.addRow("Allocation", "%s", formatBytes(status.AllocationBytes))
 	if space := status.Space; space != nil {
-		rows.addRow("Disk", "%s used, %s free (at %s)", formatBytes(space.DiskBytes), formatBytes(space.FreeBytes), status.SpaceUpdatedAt.Format(time.RFC3339))
-		rows.addRow("Stored", "%s in %d pieces", formatBytes(space.PieceBytes-space.TrashBytes), space.PieceCount-space.TrashCount)
+		rows.addRow(
+			"Disk",
+			"%s used, %s free (at %s)",
+			formatBytes(space.DiskBytes),
+			formatBytes(space.FreeBytes),
+			status.SpaceUpdatedAt.Format(time.RFC3339),
+		)
+		rows.addRow("Stored",
+			"%s in %d pieces", formatBytes(space.PieceBytes-space.TrashBytes), space.PieceCount-space.TrashCount)
 		rows.addRow("Trash", "%s in %d pieces", formatBytes(space.TrashBytes), space.TrashCount)
 	}
 	if status.NetworkStatus == nil {
@@ -70,10 +77,16 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 	if network.Vetted {
 		rows.addRow("Vetting", "complete")
 	} else {
-		rows.addRow("Vetting", "%d of %d audits passed, at least %s remaining",
-			network.AuditsPassed, network.VettingRequiredPasses, time.Duration(network.VettingRemainingSeconds)*time.Second)
+		rows.addRow(
+			"Vetting",
+			"%d of %d audits passed, at least %s remaining",
+			network.AuditsPassed,
+			network.VettingRequiredPasses,
+			time.Duration(network.VettingRemainingSeconds)*time.Second,
+		)
 	}
-	rows.addRow("Audits", "%d passed, %d failed, %d pending", network.AuditsPassed, network.AuditsFailed, len(network.OwedAudits))
+	rows.addRow("Audits",
+		"%d passed, %d failed, %d pending", network.AuditsPassed, network.AuditsFailed, len(network.OwedAudits))
 	for _, record := range network.OwedAudits {
 		rows.addRow("Pending audit", "%s", record)
 	}
@@ -104,7 +117,8 @@ func (earnings Earnings) addRows(rows *statusRows) {
 	rows.addRow("Held pay", "%s, released by a finished exit and forfeited by disqualification",
 		earnings.formatAmount(earnings.HeldMicrounits))
 	if earnings.BalanceMicrounits != 0 {
-		rows.addRow("Balance", "%s, carried forward to the next payout", earnings.formatAmount(earnings.BalanceMicrounits))
+		rows.addRow("Balance",
+			"%s, carried forward to the next payout", earnings.formatAmount(earnings.BalanceMicrounits))
 	}
 	if earnings.PayoutAddress == "" {
 		rows.addRow("Payout to", `no address; set one with "nimbara-node configure --payout-address"`)
@@ -118,5 +132,6 @@ func (earnings Earnings) formatAmount(microunits int64) string {
 }
 
 func (record AuditRecord) String() string {
-	return fmt.Sprintf("%s piece %s/%d stripe %d: %s", record.Time.Format(time.RFC3339), record.SegmentID, record.PieceNumber, record.StripeIndex, record.Cause)
+	return fmt.Sprintf("%s piece %s/%d stripe %d: %s",
+		record.Time.Format(time.RFC3339), record.SegmentID, record.PieceNumber, record.StripeIndex, record.Cause)
 }

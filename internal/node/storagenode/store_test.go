@@ -30,7 +30,10 @@ func waitForBinding(t *testing.T, node *nodetest.Node) {
 // and once with only the files that releases without manifests wrote.
 func runWithStoppedNodes(t *testing.T, check func(*testing.T, *nodetest.Node, piecerpc.PutItem)) {
 	t.Parallel()
-	removedFiles := map[string][]string{"with manifest": nil, "without manifest": {"cluster.id", "pieces/store.manifest"}}
+	removedFiles := map[string][]string{
+		"with manifest":    nil,
+		"without manifest": {"cluster.id", "pieces/store.manifest"},
+	}
 	for name, paths := range removedFiles {
 		t.Run(name, func(t *testing.T) {
 			node, stop := startJoinedNode(t, 1)

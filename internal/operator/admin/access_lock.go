@@ -73,7 +73,10 @@ func (client *Client) waitForKeyDistribution(ctx context.Context, lock *pb.Acces
 
 func (status *Status) addAccessLockAlert(lock *pb.AccessLock) {
 	if lock != nil {
-		status.addAlertWithSeverity(SeverityCritical, "access_locked",
-			`customers, gateways and workers are refused: repeat the lost revocations, and run "nimbara admin access unlock"`)
+		status.addAlertWithSeverity(
+			SeverityCritical,
+			"access_locked",
+			`customers, gateways and workers are refused: repeat the lost revocations, and run "nimbara admin access unlock"`,
+		)
 	}
 }

@@ -78,11 +78,17 @@ type Key struct {
 
 func convertAccount(record *controlpb.Account) Account {
 	return Account{
-		ID: record.GetId(), Name: record.GetName(), Suspended: record.GetSuspended(),
-		AccountLimits: AccountLimits{QuotaBytes: record.GetQuotaBytes(), RequestsPerSecond: record.GetRequestsPerSecond()},
-		UsedBytes:     record.GetUsedBytes(), TrashBytes: record.GetTrashBytes(),
-		CreatedAt: convertTime(record.GetCreatedAt()),
-		Deleting:  record.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETING,
+		ID:        record.GetId(),
+		Name:      record.GetName(),
+		Suspended: record.GetSuspended(),
+		AccountLimits: AccountLimits{
+			QuotaBytes:        record.GetQuotaBytes(),
+			RequestsPerSecond: record.GetRequestsPerSecond(),
+		},
+		UsedBytes:  record.GetUsedBytes(),
+		TrashBytes: record.GetTrashBytes(),
+		CreatedAt:  convertTime(record.GetCreatedAt()),
+		Deleting:   record.GetPhase() == controlpb.AccountPhase_ACCOUNT_PHASE_DELETING,
 	}
 }
 
@@ -104,22 +110,32 @@ func convertKey(record *controlpb.AccessKey, controlTime int64) Key {
 
 // CreateAccount fails with controlerror.ErrAlreadyExists if name is in use.
 func (client *Client) CreateAccount(ctx context.Context, name string, limits AccountLimits) (Account, error) {
-	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateAccount{
-		CreateAccount: &controlpb.CreateAccount{Name: name, QuotaBytes: limits.QuotaBytes, RequestsPerSecond: limits.RequestsPerSecond},
-	}})
+	response, err := client.executeCommand(
+		ctx,
+		&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateAccount{
+			CreateAccount: &controlpb.CreateAccount{
+				Name:              name,
+				QuotaBytes:        limits.QuotaBytes,
+				RequestsPerSecond: limits.RequestsPerSecond,
+			},
+		}},
+	)
 	return convertAccount(response.GetAccount()), err
 }
 
 // UpdateAccount suspends or resumes the account name, or changes its limits.
 func (client *Client) UpdateAccount(ctx context.Context, name string, changes AccountChanges) (Account, error) {
-	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_UpdateAccount{
-		UpdateAccount: &controlpb.UpdateAccount{
-			Name:              name,
-			Suspended:         changes.Suspended,
-			QuotaBytes:        changes.QuotaBytes,
-			RequestsPerSecond: changes.RequestsPerSecond,
-		},
-	}})
+	response, err := client.executeCommand(
+		ctx,
+		&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_UpdateAccount{
+			UpdateAccount: &controlpb.UpdateAccount{
+				Name:              name,
+				Suspended:         changes.Suspended,
+				QuotaBytes:        changes.QuotaBytes,
+				RequestsPerSecond: changes.RequestsPerSecond,
+			},
+		}},
+	)
 	return convertAccount(response.GetAccount()), err
 }
 
@@ -129,7 +145,9 @@ const deletionPollInterval = 250 * time.Millisecond
 // StartAccountDeletion revokes the keys of the account name, and makes the coordinators delete it.
 // Without purge it refuses an account that has a bucket. It may be repeated.
 func (client *Client) StartAccountDeletion(ctx context.Context, name string, purge bool) error {
-	deletion := &controlpb.OperatorCommand_DeleteAccount{DeleteAccount: &controlpb.DeleteAccount{Name: name, Purge: purge}}
+	deletion := &controlpb.OperatorCommand_DeleteAccount{
+		DeleteAccount: &controlpb.DeleteAccount{Name: name, Purge: purge},
+	}
 	_, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: deletion})
 	return err
 }
@@ -153,7 +171,9 @@ func (client *Client) WaitForAccountDeletion(ctx context.Context, name string) e
 
 // ListAccounts returns every account in order of creation.
 func (client *Client) ListAccounts(ctx context.Context) ([]Account, error) {
-	response, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListAccounts, &adminpb.ListAccountsRequest{})
+	response, err := callControl(
+		ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListAccounts, &adminpb.ListAccountsRequest{},
+	)
 	accounts := make([]Account, len(response.GetAccounts()))
 	for index, record := range response.GetAccounts() {
 		accounts[index] = convertAccount(record)
@@ -163,7 +183,9 @@ func (client *Client) ListAccounts(ctx context.Context) ([]Account, error) {
 
 // GetAccount returns the account name, without secrets.
 func (client *Client) GetAccount(ctx context.Context, name string) (AccountDetails, error) {
-	response, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetAccount, &adminpb.GetAccountRequest{Name: name})
+	response, err := callControl(
+		ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetAccount, &adminpb.GetAccountRequest{Name: name},
+	)
 	details := AccountDetails{Account: convertAccount(response.GetAccount()), Keys: []Key{}, Buckets: []string{}}
 	for _, record := range response.GetKeys() {
 		details.Keys = append(details.Keys, convertKey(record, response.ControlTime))
@@ -180,7 +202,12 @@ func generateAccessKey() string { return "NB" + rand.Text()[:18] }
 // CreateKey returns a new key of the account, with its secret.
 func (client *Client) CreateKey(ctx context.Context, accountName string, scope KeyScope) (Key, error) {
 	return client.issueKey(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateKey{
-		CreateKey: &controlpb.CreateKey{Id: generateAccessKey(), AccountName: accountName, ReadOnly: scope.ReadOnly, BucketNames: scope.Buckets},
+		CreateKey: &controlpb.CreateKey{
+			Id:          generateAccessKey(),
+			AccountName: accountName,
+			ReadOnly:    scope.ReadOnly,
+			BucketNames: scope.Buckets,
+		},
 	}})
 }
 

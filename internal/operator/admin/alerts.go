@@ -114,7 +114,9 @@ func (status *Status) addOutageAlerts(members []Member) {
 		if len(regions) >= min(2, len(activeCounts)) {
 			severity = SeverityCritical
 		}
-		status.addAlertWithSeverity(severity, "region_offline", "most nodes are offline in %s", strings.Join(regions, ", "))
+		status.addAlertWithSeverity(
+			severity, "region_offline", "most nodes are offline in %s", strings.Join(regions, ", "),
+		)
 	}
 	if maintenanceCount > 0 {
 		status.addAlertWithSeverity(SeverityInfo, "maintenance", "%d nodes are in maintenance for up to %s more",

@@ -111,8 +111,12 @@ func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, objectLimi
 		report.Objects = append(report.Objects, object)
 	}
 	slices.SortFunc(report.Objects, func(left, right ObjectRisk) int {
-		return cmp.Or(cmp.Compare(left.MinRetrievable, right.MinRetrievable), cmp.Compare(left.MinHealth, right.MinHealth),
-			cmp.Compare(left.Bucket, right.Bucket), cmp.Compare(left.Key, right.Key))
+		return cmp.Or(
+			cmp.Compare(left.MinRetrievable, right.MinRetrievable),
+			cmp.Compare(left.MinHealth, right.MinHealth),
+			cmp.Compare(left.Bucket, right.Bucket),
+			cmp.Compare(left.Key, right.Key),
+		)
 	})
 	report.Objects = report.Objects[:min(len(report.Objects), objectLimit)]
 }

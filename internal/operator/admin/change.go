@@ -78,7 +78,8 @@ func (snapshot *Fleet) PlanSuspension(members []Member) *Change {
 	suspendedCount := len(change.Members) + len(listActiveWith(snapshot.Members, fleet.Suspended))
 	limit := max(1, snapshot.countActiveNodes()*massSuspensionPercent/100)
 	if len(change.Members) > 0 && suspendedCount > limit {
-		change.addHazard("%d nodes would be suspended in all, which is over %d%%", suspendedCount, massSuspensionPercent)
+		change.addHazard("%d nodes would be suspended in all, which is over %d%%",
+			suspendedCount, massSuspensionPercent)
 	}
 	return change
 }

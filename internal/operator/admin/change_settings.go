@@ -22,7 +22,8 @@ func (snapshot *Fleet) PlanSettings(overrides map[string]string) (*Change, error
 		return nil, err
 	}
 	expiresSoon := func(deadline settings.Setting[time.Duration], elapsed time.Duration) bool {
-		return deadline.Get(values) < deadline.Get(snapshot.view.Settings) && deadline.Get(values)-elapsed < reactionTime
+		return deadline.Get(values) < deadline.Get(snapshot.view.Settings) &&
+			deadline.Get(values)-elapsed < reactionTime
 	}
 	members := FilterMembers(listActiveWithout(snapshot.Members, 0), func(member Member) bool {
 		outageDuration := max(snapshot.controlTime.Sub(member.offlineSince), 0)
@@ -36,7 +37,8 @@ func (snapshot *Fleet) PlanSettings(overrides map[string]string) (*Change, error
 		change.addHazard("restoring the setting does not undo a disqualification")
 	}
 	if expiresSoon(settings.NodeOfflineDisqualifyAfter, 0) {
-		change.addHazard("every outage of %s would disqualify its nodes", settings.NodeOfflineDisqualifyAfter.Get(values))
+		change.addHazard("every outage of %s would disqualify its nodes",
+			settings.NodeOfflineDisqualifyAfter.Get(values))
 	}
 	change.addVersionHazard(settings.NodeMinimumVersion.Get(values))
 	return change, nil

@@ -32,15 +32,21 @@ type Client struct {
 func New(coordinators *router.Router) *Client { return &Client{router: coordinators} }
 
 // callControl calls a method of the service that newStub creates, at the control leader.
-func callControl[Stub, Request, Response any](ctx context.Context, client *Client, newStub func(grpc.ClientConnInterface) Stub,
-	method func(Stub, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+func callControl[Stub, Request, Response any](
+	ctx context.Context,
+	client *Client,
+	newStub func(grpc.ClientConnInterface) Stub,
+	method func(Stub, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
 	defer cancel()
 	return router.CallMethod(ctx, client.router, ids.ControlGroup, newStub, method, request)
 }
 
-func (client *Client) executeCommand(ctx context.Context, command *controlpb.OperatorCommand) (*adminpb.ExecuteCommandResponse, error) {
+func (client *Client) executeCommand(
+	ctx context.Context, command *controlpb.OperatorCommand,
+) (*adminpb.ExecuteCommandResponse, error) {
 	request := &adminpb.ExecuteCommandRequest{RequestId: generateBytes(16), Command: command}
 	return callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ExecuteCommand, request)
 }
@@ -77,7 +83,9 @@ func (client *Client) SetSettings(ctx context.Context, overrides map[string]stri
 
 // ListSettings returns every setting, ordered by name.
 func (client *Client) ListSettings(ctx context.Context) ([]Setting, error) {
-	response, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetSettings, &adminpb.GetSettingsRequest{})
+	response, err := callControl(
+		ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.GetSettings, &adminpb.GetSettingsRequest{},
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +95,9 @@ func (client *Client) ListSettings(ctx context.Context) ([]Setting, error) {
 		if !isOverridden {
 			value = definition.Default
 		}
-		list = append(list, Setting{Name: definition.Name, Value: value, Default: definition.Default, Help: definition.Help})
+		list = append(
+			list, Setting{Name: definition.Name, Value: value, Default: definition.Default, Help: definition.Help},
+		)
 	}
 	return list, nil
 }

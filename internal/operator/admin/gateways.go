@@ -33,5 +33,7 @@ func (status *Status) addGatewayAlerts(list *controlpb.GatewayList) {
 	if len(list.Gateways) == 0 {
 		severity = SeverityWarning
 	}
-	status.addAlertWithSeverity(severity, "no_gateway", "no gateway reports that it can serve, so S3 may be unavailable")
+	status.addAlertWithSeverity(
+		severity, "no_gateway", "no gateway reports that it can serve, so S3 may be unavailable",
+	)
 }

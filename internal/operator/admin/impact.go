@@ -199,7 +199,9 @@ func scanShards[Request any, Page interface{ GetNextCursor() []byte }](ctx conte
 	return client.visitShards(ctx, concurrentShardCount, func(ctx context.Context, shard ids.ShardID) error {
 		var cursor []byte
 		for {
-			page, err := verify.CallInspection(ctx, client.router, shard.Group(), method, newRequest(uint32(shard), cursor))
+			page, err := verify.CallInspection(
+				ctx, client.router, shard.Group(), method, newRequest(uint32(shard), cursor),
+			)
 			if err != nil {
 				return fmt.Errorf("scan shard %d: %w", shard, err)
 			}

@@ -50,12 +50,15 @@ func (client *Client) CreateJoinToken(ctx context.Context, options JoinTokenOpti
 	if _, err := jointoken.Parse(token.Encode()); err != nil {
 		return JoinToken{}, err
 	}
-	response, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{
-		CreateJoinToken: &controlpb.CreateJoinToken{
-			Digest: control.DigestJoinSecret(token.Secret), Region: options.Region, Owner: options.Owner,
-			MaxUses: options.MaxUses, Lifetime: int64(options.Lifetime),
-		},
-	}})
+	response, err := client.executeCommand(
+		ctx,
+		&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{
+			CreateJoinToken: &controlpb.CreateJoinToken{
+				Digest: control.DigestJoinSecret(token.Secret), Region: options.Region, Owner: options.Owner,
+				MaxUses: options.MaxUses, Lifetime: int64(options.Lifetime),
+			},
+		}},
+	)
 	if err != nil {
 		return JoinToken{}, err
 	}
@@ -73,7 +76,9 @@ func convertJoinToken(record *controlpb.JoinToken) JoinToken {
 
 // ListJoinTokens returns the tokens that have not been revoked, without their secrets.
 func (client *Client) ListJoinTokens(ctx context.Context) ([]JoinToken, error) {
-	response, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListJoinTokens, &adminpb.ListJoinTokensRequest{})
+	response, err := callControl(
+		ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListJoinTokens, &adminpb.ListJoinTokensRequest{},
+	)
 	tokens := make([]JoinToken, len(response.GetTokens()))
 	for index, record := range response.GetTokens() {
 		tokens[index] = convertJoinToken(record)
@@ -83,9 +88,12 @@ func (client *Client) ListJoinTokens(ctx context.Context) ([]JoinToken, error) {
 
 // RevokeJoinToken stops further joins with the token id. Nodes that have joined remain.
 func (client *Client) RevokeJoinToken(ctx context.Context, id string) error {
-	_, err := client.executeCommand(ctx, &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RevokeJoinToken{
-		RevokeJoinToken: &controlpb.RevokeJoinToken{Digest: id},
-	}})
+	_, err := client.executeCommand(
+		ctx,
+		&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RevokeJoinToken{
+			RevokeJoinToken: &controlpb.RevokeJoinToken{Digest: id},
+		}},
+	)
 	return err
 }
 
@@ -106,7 +114,9 @@ func (client *Client) SetRegionRule(ctx context.Context, rule RegionRule) error 
 
 // ListRegionRules returns the CIDR map.
 func (client *Client) ListRegionRules(ctx context.Context) ([]RegionRule, error) {
-	response, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListRegionRules, &adminpb.ListRegionRulesRequest{})
+	response, err := callControl(
+		ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListRegionRules, &adminpb.ListRegionRulesRequest{},
+	)
 	rules := make([]RegionRule, len(response.GetRules()))
 	for index, record := range response.GetRules() {
 		rules[index] = RegionRule{CIDR: record.Cidr, Region: record.Region}

@@ -127,16 +127,28 @@ func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 		)
 	}
 	for _, failure := range record.Failures {
-		report.Failures = append(report.Failures,
-			AuditFailure{newChallengedShare(failure.Challenge, failure.Time.ToUTC()), failure.Cause.String(), failure.Cleared})
+		report.Failures = append(
+			report.Failures,
+			AuditFailure{
+				newChallengedShare(failure.Challenge, failure.Time.ToUTC()),
+				failure.Cause.String(),
+				failure.Cleared,
+			},
+		)
 	}
 	return report, err
 }
 
 // GetNodeAudit returns the audit record of the node whose ID starts with idPrefix.
 func (client *Client) GetNodeAudit(ctx context.Context, idPrefix string) (NodeAudit, error) {
-	node, err := router.CallMethod(ctx, client.router, ids.ControlGroup,
-		auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.GetNodeAudit, &auditpb.GetNodeAuditRequest{Node: idPrefix})
+	node, err := router.CallMethod(
+		ctx,
+		client.router,
+		ids.ControlGroup,
+		auditpb.NewAuditAdminClient,
+		auditpb.AuditAdminClient.GetNodeAudit,
+		&auditpb.GetNodeAuditRequest{Node: idPrefix},
+	)
 	if err != nil {
 		return NodeAudit{}, err
 	}

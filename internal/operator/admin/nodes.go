@@ -156,7 +156,9 @@ func convertMembers(response *adminpb.ListNodesResponse) []Member {
 }
 
 // fetchReports accepts the last scan of each shard if maxAge is 0.
-func (client *Client) fetchReports(ctx context.Context, maxAge time.Duration, includeNodes bool) ([]*repairpb.ShardReport, error) {
+func (client *Client) fetchReports(
+	ctx context.Context, maxAge time.Duration, includeNodes bool,
+) ([]*repairpb.ShardReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxCallDuration)
 	defer cancel()
 	return checker.FetchReports(ctx, client.router, &repairpb.GetShardReportRequest{
@@ -175,7 +177,13 @@ func (client *Client) ListNodes(ctx context.Context) ([]Node, error) {
 	)
 	calls.Go(func() { reports, reportsErr = client.fetchReports(ctx, maxReportAge, true) })
 	calls.Go(func() {
-		audits, auditErr = callControl(ctx, client, auditpb.NewAuditAdminClient, auditpb.AuditAdminClient.ListNodeAudits, &auditpb.ListNodeAuditsRequest{})
+		audits, auditErr = callControl(
+			ctx,
+			client,
+			auditpb.NewAuditAdminClient,
+			auditpb.AuditAdminClient.ListNodeAudits,
+			&auditpb.ListNodeAuditsRequest{},
+		)
 	})
 	members, err := client.ListMembers(ctx)
 	calls.Wait()
@@ -193,7 +201,12 @@ func composeNodes(members []Member, reports []*repairpb.ShardReport, audits *aud
 	nodes := make([]Node, len(members))
 	for index, member := range members {
 		audit := auditsByAlias[member.Alias]
-		node := Node{Member: member, AuditsPassed: audit.GetPassed(), AuditsFailed: audit.GetFailed(), AuditsPending: audit.GetPending()}
+		node := Node{
+			Member:        member,
+			AuditsPassed:  audit.GetPassed(),
+			AuditsFailed:  audit.GetFailed(),
+			AuditsPending: audit.GetPending(),
+		}
 		node.LastAuditPassedAt = convertPassTime(clustertime.Time(audit.GetLastPassAt()))
 		for _, report := range reports {
 			usage := report.GetNodes()

@@ -36,7 +36,11 @@ func (client *Client) GetOverview(ctx context.Context) (Overview, error) {
 	if err != nil {
 		return Overview{}, err
 	}
-	overview := Overview{Status: composeStatus(sources), Members: convertMembers(sources.nodes), Settings: sources.settings}
+	overview := Overview{
+		Status:   composeStatus(sources),
+		Members:  convertMembers(sources.nodes),
+		Settings: sources.settings,
+	}
 	if overview.Segments == nil {
 		return overview, nil
 	}

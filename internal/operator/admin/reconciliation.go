@@ -27,8 +27,10 @@ func (status *Status) addReconciliationAlert(progress *restorepb.Progress, nodes
 		}
 	}
 	if nodeCount > 0 {
-		status.addAlert("reconciliation_pending",
+		status.addAlert(
+			"reconciliation_pending",
 			`%d online nodes may hold pieces that the metadata lost in a restore or an override: run "nimbara admin reconcile"`,
-			nodeCount)
+			nodeCount,
+		)
 	}
 }

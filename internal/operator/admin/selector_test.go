@@ -13,7 +13,13 @@ func TestSelectorIntersectsFieldsAndRefusesUnmatchedValues(t *testing.T) {
 	members := []Member{
 		{Alias: 1, NodeID: ids.NodeID{0xaa, 0, 0, 1}, Region: "north", ObservedIP: netip.MustParseAddr("203.0.113.1")},
 		{Alias: 2, NodeID: ids.NodeID{0xaa, 0, 0, 2}, Region: "north", Owner: "acme"},
-		{Alias: 3, NodeID: ids.NodeID{0xbb}, Region: "south", Owner: "acme", ObservedIP: netip.MustParseAddr("2001:db8::1")},
+		{
+			Alias:      3,
+			NodeID:     ids.NodeID{0xbb},
+			Region:     "south",
+			Owner:      "acme",
+			ObservedIP: netip.MustParseAddr("2001:db8::1"),
+		},
 	}
 	for _, test := range []struct {
 		selector Selector

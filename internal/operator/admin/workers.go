@@ -36,7 +36,8 @@ func (status *Status) addWorkers(reports []*repairpb.WorkerReport) {
 			Bottleneck:        report.Bottleneck.GetLabel(),
 		})
 		if report.WorkShare == 0 {
-			status.addAlert("worker_suspended", "worker %s takes no repair work, because %s", report.Name, report.Problem)
+			status.addAlert("worker_suspended",
+				"worker %s takes no repair work, because %s", report.Name, report.Problem)
 		}
 		if report.Bottleneck != repairpb.Bottleneck_BOTTLENECK_NONE {
 			workerCounts[report.Bottleneck]++

@@ -70,9 +70,14 @@ func Create(ctx context.Context, coordinators *router.Router, authorityPEM []byt
 	// The control group is last, so that it has every node, account and bucket that a shard names.
 	for index := shardCount; index >= 0; index-- {
 		group := ids.GroupID(index)
-		manifest.Dumps[group], err = router.Call(ctx, coordinators, group, func(ctx context.Context, connection grpc.ClientConnInterface) (replication.DumpInfo, error) {
-			return downloadDump(ctx, connection, group, getDumpPath(directory, group))
-		})
+		manifest.Dumps[group], err = router.Call(
+			ctx,
+			coordinators,
+			group,
+			func(ctx context.Context, connection grpc.ClientConnInterface) (replication.DumpInfo, error) {
+				return downloadDump(ctx, connection, group, getDumpPath(directory, group))
+			},
+		)
 		if err != nil {
 			return Manifest{}, fmt.Errorf("dump group %s: %w", group, err)
 		}
@@ -84,7 +89,9 @@ func Create(ctx context.Context, coordinators *router.Router, authorityPEM []byt
 	return manifest, atomicfile.Write(filepath.Join(directory, manifestFileName), append(content, '\n'))
 }
 
-func downloadDump(ctx context.Context, connection grpc.ClientConnInterface, group ids.GroupID, path string) (replication.DumpInfo, error) {
+func downloadDump(
+	ctx context.Context, connection grpc.ClientConnInterface, group ids.GroupID, path string,
+) (replication.DumpInfo, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return replication.DumpInfo{}, err
@@ -109,7 +116,8 @@ func Verify(directory string) (Manifest, error) {
 		return manifest, fmt.Errorf("%s is not a complete backup: %w", directory, err)
 	}
 	if manifest.FormatVersion != formatVersion || len(manifest.Dumps) < 2 {
-		return manifest, fmt.Errorf("backup %s has format %d and %d dumps, expected format %d and at least 2", directory, manifest.FormatVersion, len(manifest.Dumps), formatVersion)
+		return manifest, fmt.Errorf("backup %s has format %d and %d dumps, expected format %d and at least 2",
+			directory, manifest.FormatVersion, len(manifest.Dumps), formatVersion)
 	}
 	for index, expected := range manifest.Dumps {
 		path := getDumpPath(directory, ids.GroupID(index))

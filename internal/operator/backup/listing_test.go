@@ -73,7 +73,8 @@ func TestListingYieldsTheRecentPiecesOfKnownSegmentsAcrossPages(t *testing.T) {
 		}
 	}
 	if list.err != nil || list.pageCount != 3 || !slices.Equal(actual, expected) {
-		t.Errorf("%d pages had %d segments and error %v, expected 3 with %d", list.pageCount, len(actual), list.err, len(expected))
+		t.Errorf("%d pages had %d segments and error %v, expected 3 with %d",
+			list.pageCount, len(actual), list.err, len(expected))
 	}
 }
 
@@ -82,7 +83,12 @@ func TestOnlyAPieceUnderTheSegmentsRootIsAdopted(t *testing.T) {
 	put := node.NewPut(t, 100)
 	node.StorePieces(t, put)
 	for root, expectedCount := range map[ids.Hash]int{put.Root: 1, {1}: 0} {
-		segment := record.Segment{ShareSize: put.ShareSize, PlaintextSize: 100, PieceSize: uint32(len(put.Data)), Root: root}
+		segment := record.Segment{
+			ShareSize:     put.ShareSize,
+			PlaintextSize: 100,
+			PieceSize:     uint32(len(put.Data)),
+			Root:          root,
+		}
 		encoded, err := segment.Encode()
 		testcheck.RequireNoError(t, err)
 		stored, err := record.NewView(put.Order.Piece.Segment, encoded)
@@ -93,12 +99,18 @@ func TestOnlyAPieceUnderTheSegmentsRootIsAdopted(t *testing.T) {
 		}
 		view, _ := config.Cluster.GetView()
 		adoptedCount := -1
-		err = verifyOffers(t.Context(), config, source, func(_ context.Context, batch []segmentOffers, defects map[heldPiece]defect) error {
-			adoptedCount = len(batch[0].selectAdoptions(defects, view.Nodes))
-			return nil
-		})
+		err = verifyOffers(
+			t.Context(),
+			config,
+			source,
+			func(_ context.Context, batch []segmentOffers, defects map[heldPiece]defect) error {
+				adoptedCount = len(batch[0].selectAdoptions(defects, view.Nodes))
+				return nil
+			},
+		)
 		if err != nil || adoptedCount != expectedCount {
-			t.Errorf("%d pieces were adopted under root %s with error %v, expected %d", adoptedCount, root, err, expectedCount)
+			t.Errorf("%d pieces were adopted under root %s with error %v, expected %d",
+				adoptedCount, root, err, expectedCount)
 		}
 	}
 }

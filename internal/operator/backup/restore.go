@@ -59,7 +59,8 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		return nil, err
 	}
 	if digest := digestAuthority([]byte(authority.CertificatePEM)); digest != manifest.AuthorityDigest {
-		return nil, fmt.Errorf("backup %s is of the cluster with authority %.12s, but the secrets are those of %.12s", directory, manifest.AuthorityDigest, digest)
+		return nil, fmt.Errorf("backup %s is of the cluster with authority %.12s, but the secrets are those of %.12s",
+			directory, manifest.AuthorityDigest, digest)
 	}
 	if authority.StartTime, err = chooseStartTime(manifest, options.WallTime); err != nil {
 		return nil, err
@@ -70,7 +71,8 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 	}
 	authority.Incarnation = max(authority.Incarnation, summary.incarnation, options.PreviousIncarnation)
 	if max(authority.Incarnation, authority.Incarnation.GetNext(options.WallTime)) > control.MaxIncarnation {
-		return nil, fmt.Errorf("the incarnation after %d would exceed %d", authority.Incarnation, control.MaxIncarnation)
+		return nil, fmt.Errorf("the incarnation after %d would exceed %d",
+			authority.Incarnation, control.MaxIncarnation)
 	}
 	authority.Incarnation = authority.Incarnation.GetNext(options.WallTime)
 
@@ -130,7 +132,8 @@ func compareDumpTimes(left, right replication.DumpInfo) int {
 func chooseStartTime(manifest Manifest, now time.Time) (clustertime.Time, error) {
 	age := now.Sub(manifest.CreatedAt)
 	if age < 0 {
-		return 0, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first", now.UTC().Format(time.RFC3339), manifest.CreatedAt.Format(time.RFC3339))
+		return 0, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first",
+			now.UTC().Format(time.RFC3339), manifest.CreatedAt.Format(time.RFC3339))
 	}
 	return slices.MaxFunc(manifest.Dumps, compareDumpTimes).Time.Add(age + startTimeMargin), nil
 }

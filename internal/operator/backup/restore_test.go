@@ -30,10 +30,17 @@ import (
 // writeEmptyBackup returns the directory of a backup of a control group and one shard.
 func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt time.Time) string {
 	directory := t.TempDir()
-	manifest := Manifest{FormatVersion: formatVersion, CreatedAt: createdAt, AuthorityDigest: digestAuthority([]byte(authority.CertificatePEM))}
+	manifest := Manifest{
+		FormatVersion:   formatVersion,
+		CreatedAt:       createdAt,
+		AuthorityDigest: digestAuthority([]byte(authority.CertificatePEM)),
+	}
 	for group := range ids.GroupID(2) {
 		var dump bytes.Buffer
-		header := &replicationpb.SnapshotHeader{Group: uint32(group), State: &replicationpb.AppliedState{Time: int64(replicationtest.StartTime)}}
+		header := &replicationpb.SnapshotHeader{
+			Group: uint32(group),
+			State: &replicationpb.AppliedState{Time: int64(replicationtest.StartTime)},
+		}
 		testcheck.RequireNoError(t, storage.WriteDump(&dump, header, kv.NewMemory()))
 		testcheck.RequireNoError(t, os.WriteFile(getDumpPath(directory, group), dump.Bytes(), 0o600))
 		manifest.Dumps = append(manifest.Dumps, replication.DumpInfo{Group: group, Time: replicationtest.StartTime})
@@ -47,10 +54,13 @@ func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt
 func TestNewRestorerChecksTheBackup(t *testing.T) {
 	createdAt := time.Unix(1_900_000_000, 0)
 	authority := &clustersetup.Authority{CertificatePEM: "first"}
-	_, err := NewRestorer(writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)})
+	_, err := NewRestorer(
+		writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)},
+	)
 	advance := authority.StartTime.Sub(replicationtest.StartTime)
 	if err != nil || advance != time.Hour+startTimeMargin {
-		t.Fatalf("a backup of age 1h advanced the time by %s with error %v, expected its age and the margin", advance, err)
+		t.Fatalf("a backup of age 1h advanced the time by %s with error %v, expected its age and the margin",
+			advance, err)
 	}
 	for expected, damage := range map[string]func(directory string) error{
 		"not a complete backup": func(directory string) error {
@@ -69,7 +79,11 @@ func TestNewRestorerChecksTheBackup(t *testing.T) {
 			t.Errorf("NewRestorer returned %v, expected an error with %q", err, expected)
 		}
 	}
-	_, err = NewRestorer(writeEmptyBackup(t, authority, createdAt), &clustersetup.Authority{CertificatePEM: "second"}, RestoreOptions{WallTime: createdAt})
+	_, err = NewRestorer(
+		writeEmptyBackup(t, authority, createdAt),
+		&clustersetup.Authority{CertificatePEM: "second"},
+		RestoreOptions{WallTime: createdAt},
+	)
 	if err == nil {
 		t.Error("NewRestorer accepted the secrets of another cluster")
 	}
@@ -123,8 +137,12 @@ func TestRestoreVoidsOpenChallengesAndFreezesVerdicts(t *testing.T) {
 	audits := auditstate.Register(restored)
 	testcheck.RequireNoError(t, restored.Load(store))
 	after, _ := restored.GetView()
-	if !before.Nodes.GetFacts(1).HasAny(fleet.Contained) || after.Nodes.GetFacts(1).HasAny(fleet.Contained) || !audits.AllowsGarbageCollection(1) {
-		t.Errorf("the facts went from %b to %b with reputation %+v, expected the pending challenge and the issued challenge to be void", before.Nodes.GetFacts(1), after.Nodes.GetFacts(1), audits.GetReputation(1))
+	if !before.Nodes.GetFacts(1).HasAny(fleet.Contained) || after.Nodes.GetFacts(1).HasAny(fleet.Contained) ||
+		!audits.AllowsGarbageCollection(1) {
+		t.Errorf(
+			"the facts went from %b to %b with reputation %+v, expected the pending challenge and the issued challenge to be void",
+			before.Nodes.GetFacts(1), after.Nodes.GetFacts(1), audits.GetReputation(1),
+		)
 	}
 	if changes := after.Nodes.ListChanges(before.Nodes.GetEpoch() + 1<<31); len(changes) != 1 {
 		t.Errorf("a shard that is far ahead of the backup would receive %v, expected every node", changes)

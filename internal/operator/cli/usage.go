@@ -50,7 +50,8 @@ func checkSubcommand(command *cobra.Command, arguments []string) error {
 			}
 		}
 	}
-	return fmt.Errorf("unknown command %q for %q; try: %s", arguments[0], command.CommandPath(), strings.Join(names, ", "))
+	return fmt.Errorf("unknown command %q for %q; try: %s",
+		arguments[0], command.CommandPath(), strings.Join(names, ", "))
 }
 
 // appendUsage returns nil if err is nil.

@@ -17,7 +17,9 @@ func TestUsageErrorsNameTheExpectedUsage(t *testing.T) {
 		"completion bsh":        "try: bash",
 	} {
 		root, group := &cobra.Command{Use: "tool"}, &cobra.Command{Use: "key"}
-		group.AddCommand(&cobra.Command{Use: "create ACCOUNT", Args: cobra.ExactArgs(1), Run: func(*cobra.Command, []string) {}})
+		group.AddCommand(
+			&cobra.Command{Use: "create ACCOUNT", Args: cobra.ExactArgs(1), Run: func(*cobra.Command, []string) {}},
+		)
 		root.AddCommand(group)
 		root.SetOut(io.Discard)
 		root.SetErr(io.Discard)

@@ -69,12 +69,19 @@ func (authority *Authority) WriteBundle(directory string, bundle Bundle) error {
 	case pki.RoleWorker:
 		content = config.Worker{Service: service}
 	case pki.RoleGateway:
-		gateway := config.Gateway{Service: service, Listen: bundle.Listen, Region: config.DefaultRegion, Domain: bundle.Domain}
+		gateway := config.Gateway{
+			Service: service,
+			Listen:  bundle.Listen,
+			Region:  config.DefaultRegion,
+			Domain:  bundle.Domain,
+		}
 		if bundle.HTTPS != nil {
 			gateway.TLSCertificateFile = httpsChainFileName
 			gateway.TLSKeyFile = httpsKeyFileName
-			err = errors.Join(atomicfile.Write(filepath.Join(directory, httpsChainFileName), bundle.HTTPS.CertificatePEM),
-				atomicfile.Write(filepath.Join(directory, httpsKeyFileName), bundle.HTTPS.KeyPEM))
+			err = errors.Join(
+				atomicfile.Write(filepath.Join(directory, httpsChainFileName), bundle.HTTPS.CertificatePEM),
+				atomicfile.Write(filepath.Join(directory, httpsKeyFileName), bundle.HTTPS.KeyPEM),
+			)
 		}
 		content = gateway
 	case pki.RoleAdmin, pki.RoleViewer:

@@ -51,7 +51,11 @@ func requirePassword(password string, next http.Handler) http.Handler {
 		_, given, _ := request.BasicAuth()
 		if actual := sha256.Sum256([]byte(given)); subtle.ConstantTimeCompare(actual[:], expected[:]) != 1 {
 			response.Header().Set("WWW-Authenticate", `Basic realm="Nimbara", charset="UTF-8"`)
-			http.Error(response, "Enter any user name and the content of the dashboard's password file.", http.StatusUnauthorized)
+			http.Error(
+				response,
+				"Enter any user name and the content of the dashboard's password file.",
+				http.StatusUnauthorized,
+			)
 			return
 		}
 		next.ServeHTTP(response, request)

@@ -92,7 +92,9 @@ func (view *atRiskView) setReport(report admin.RiskReport) {
 		})
 	}
 	slices.SortStableFunc(report.Accounts, func(left, right admin.AccountRisk) int {
-		return cmp.Or(cmp.Compare(right.LostObjects, left.LostObjects), cmp.Compare(right.AtRiskObjects, left.AtRiskObjects))
+		return cmp.Or(
+			cmp.Compare(right.LostObjects, left.LostObjects), cmp.Compare(right.AtRiskObjects, left.AtRiskObjects),
+		)
 	})
 	view.OmittedAccountCount = max(len(report.Accounts)-maxListedAccounts, 0)
 	view.OmittedObjectCount = objectCount - len(report.Objects)

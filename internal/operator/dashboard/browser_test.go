@@ -29,8 +29,17 @@ func runBrowser(t *testing.T, address string, actions ...string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--enable-logging=stderr", "--window-size=1440,1000", "--user-data-dir=" + t.TempDir(), address,
+		"--headless",
+		"--disable-gpu",
+		"--disable-quic",
+		"--no-first-run",
+		"--disable-background-networking",
+		"--disable-component-update",
+		"--disable-sync",
+		"--enable-logging=stderr",
+		"--window-size=1440,1000",
+		"--user-data-dir=" + t.TempDir(),
+		address,
 	}
 	arguments = append(arguments, actions...)
 	if os.Geteuid() == 0 {

@@ -36,17 +36,31 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 	}
 	histogram := make([]uint64, ids.TotalPieces+1)
 	histogram[38], histogram[45], histogram[80] = 1, 999, 1_000_000
-	overview := admin.Overview{Settings: &values, ExitBacklogs: map[ids.NodeAlias]admin.ExitBacklog{1: {RemainingPieces: 4321}}, Status: admin.Status{
-		Segments: &admin.SegmentStatus{Total: 1_001_000, BelowThreshold: 1000, MinHealth: 38, HealthHistogram: histogram},
-		Repair: &admin.RepairStatus{
-			Queued: 1000, InjuredBytes: 3e9, BytesRead: repairBytes,
-			Waiting: []admin.WaitingSegments{{Reason: admin.WaitQueued, SegmentCount: 1000}},
+	overview := admin.Overview{
+		Settings:     &values,
+		ExitBacklogs: map[ids.NodeAlias]admin.ExitBacklog{1: {RemainingPieces: 4321}},
+		Status: admin.Status{
+			Segments: &admin.SegmentStatus{
+				Total:           1_001_000,
+				BelowThreshold:  1000,
+				MinHealth:       38,
+				HealthHistogram: histogram,
+			},
+			Repair: &admin.RepairStatus{
+				Queued: 1000, InjuredBytes: 3e9, BytesRead: repairBytes,
+				Waiting: []admin.WaitingSegments{{Reason: admin.WaitQueued, SegmentCount: 1000}},
+			},
+			Nodes:        map[fleet.State]int{},
+			Alerts:       []admin.Alert{{Name: "audit", Message: markupText}},
+			Coordinators: []router.Coordinator{{Name: markupText, Address: markupText, State: router.StateOnline}},
 		},
-		Nodes: map[fleet.State]int{}, Alerts: []admin.Alert{{Name: "audit", Message: markupText}},
-		Coordinators: []router.Coordinator{{Name: markupText, Address: markupText, State: router.StateOnline}},
-	}}
+	}
 	for index := range nodeCount {
-		member := admin.Member{Alias: ids.NodeAlias(index), Region: fmt.Sprintf("region-%d", index%8), Address: fmt.Sprintf("host-%d:7777", index)}
+		member := admin.Member{
+			Alias:   ids.NodeAlias(index),
+			Region:  fmt.Sprintf("region-%d", index%8),
+			Address: fmt.Sprintf("host-%d:7777", index),
+		}
 		binary.BigEndian.PutUint32(member.NodeID[:], uint32(index))
 		if index%8 == 0 {
 			member.Facts = fleet.Offline
@@ -61,19 +75,21 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 }
 
 func newEmptyDashboard(t testing.TB) *Dashboard {
-	dashboard, err := New(Config{Password: testPassword, GetNodeAudit: func(_ context.Context, node string) (admin.NodeAudit, error) {
-		if node != "000000" {
-			return admin.NodeAudit{}, fmt.Errorf("node %s: %w", node, controlerror.ErrNotFound)
-		}
-		return admin.NodeAudit{
-			State:    fleet.StateSuspended,
-			Address:  markupText,
-			Region:   markupText,
-			Verdict:  &admin.AuditVerdict{Reason: markupText},
-			Failures: []admin.AuditFailure{{Cause: "wrong share"}},
-			Owed:     []admin.PendingAudit{{OnlineSeconds: 700, Overdue: true}},
-		}, nil
-	}})
+	dashboard, err := New(
+		Config{Password: testPassword, GetNodeAudit: func(_ context.Context, node string) (admin.NodeAudit, error) {
+			if node != "000000" {
+				return admin.NodeAudit{}, fmt.Errorf("node %s: %w", node, controlerror.ErrNotFound)
+			}
+			return admin.NodeAudit{
+				State:    fleet.StateSuspended,
+				Address:  markupText,
+				Region:   markupText,
+				Verdict:  &admin.AuditVerdict{Reason: markupText},
+				Failures: []admin.AuditFailure{{Cause: "wrong share"}},
+				Owed:     []admin.PendingAudit{{OnlineSeconds: 700, Overdue: true}},
+			}, nil
+		}},
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -128,7 +144,8 @@ func TestEveryPathRequiresThePassword(t *testing.T) {
 		for _, password := range []string{"", testPassword[1:], testPassword + "0"} {
 			response := requestPage(dashboard, path, password)
 			if response.Code != http.StatusUnauthorized || strings.Contains(response.Body.String(), "region") {
-				t.Errorf("%s with password %q returned status %d, expected 401 without data", path, password, response.Code)
+				t.Errorf("%s with password %q returned status %d, expected 401 without data",
+					path, password, response.Code)
 			}
 		}
 	}
@@ -139,9 +156,30 @@ func TestEveryPathRequiresThePassword(t *testing.T) {
 
 func TestPagesShowTheStorm(t *testing.T) {
 	dashboard := newStormDashboard(t, 20_000)
-	checkPage(t, dashboard, "/", http.StatusOK, `class="value urgent">38<`, "Health 38: 1 segments", "40 MB/s", "cap 50 MB/s", "1 min 15 s", "20,000 nodes", ">2,500<", "4,321")
+	checkPage(
+		t,
+		dashboard,
+		"/",
+		http.StatusOK,
+		`class="value urgent">38<`,
+		"Health 38: 1 segments",
+		"40 MB/s",
+		"cap 50 MB/s",
+		"1 min 15 s",
+		"20,000 nodes",
+		">2,500<",
+		"4,321",
+	)
 	checkPage(t, dashboard, "/nodes", http.StatusOK, "20,000 match", "Page 1 of 200", "host-99:7777")
-	checkPage(t, dashboard, "/nodes?region=region-0&state=offline&page=999", http.StatusOK, "2,500 match", "Page 25 of 25", "host-19992:7777")
+	checkPage(
+		t,
+		dashboard,
+		"/nodes?region=region-0&state=offline&page=999",
+		http.StatusOK,
+		"2,500 match",
+		"Page 25 of 25",
+		"host-19992:7777",
+	)
 	checkPage(t, dashboard, "/nodes?search=00004E1F&page=x", http.StatusOK, ">1 match", "host-19999:7777")
 	checkPage(t, dashboard, "/nodes?search=%3Cscript%3Ex", http.StatusOK, ">0 match")
 	checkPage(t, dashboard, "/nodes/000000", http.StatusOK, "wrong share", "11 min 40 s (overdue)")
@@ -150,7 +188,15 @@ func TestPagesShowTheStorm(t *testing.T) {
 
 func TestMissingDataIsNotShownAsHealthy(t *testing.T) {
 	dashboard := newEmptyDashboard(t)
-	checkPage(t, dashboard, "/", http.StatusOK, "no coordinator has answered yet", "Segment health is unknown", "Node states are unknown")
+	checkPage(
+		t,
+		dashboard,
+		"/",
+		http.StatusOK,
+		"no coordinator has answered yet",
+		"Segment health is unknown",
+		"Node states are unknown",
+	)
 	dashboard = newStormDashboard(t, 16)
 	dashboard.recordPoll(admin.Overview{}, errors.New("connection refused"), time.Now())
 	checkPage(t, dashboard, "/", http.StatusOK, "outdated data: connection refused")
@@ -186,7 +232,10 @@ func TestAtRiskPagesShareOneScan(t *testing.T) {
 			return admin.RiskReport{
 				RiskTotals: totals,
 				Accounts:   []admin.AccountRisk{{Account: "acme", RiskTotals: totals}},
-				Objects:    []admin.ObjectRisk{{Bucket: "lost", Key: markupText, Lost: true}, {Bucket: "injured", Key: "key"}},
+				Objects: []admin.ObjectRisk{
+					{Bucket: "lost", Key: markupText, Lost: true},
+					{Bucket: "injured", Key: "key"},
+				},
 			}, nil
 		}
 		go dashboard.scanOnDemand(t.Context())
@@ -252,7 +301,8 @@ func TestPasswordFileIsCreatedOnceAndPrivate(t *testing.T) {
 		t.Fatal(err)
 	}
 	if first != second || info.Mode().Perm() != 0o600 {
-		t.Errorf("passwords are %q and %q and the mode is %s, expected equal passwords and 0600", first, second, info.Mode())
+		t.Errorf("passwords are %q and %q and the mode is %s, expected equal passwords and 0600",
+			first, second, info.Mode())
 	}
 	if _, err := LoadOrCreatePassword(path); err == nil {
 		t.Error("LoadOrCreatePassword accepted 5 characters")

@@ -132,7 +132,9 @@ func describeTimeToSafe(status admin.Status, samples history) (value, detail str
 	// The segments that repair can act on come first.
 	waiting := status.Repair.Waiting[0]
 	if !isBeingRepaired(waiting) {
-		return summarizeWaitReason(waiting.Reason), formatCount(waiting.SegmentCount) + " segments " + waiting.Description
+		return summarizeWaitReason(waiting.Reason), formatCount(
+			waiting.SegmentCount,
+		) + " segments " + waiting.Description
 	}
 	detail = formatBytes(status.Repair.InjuredBytes)
 	bytesPerSecond, basis := samples.predictRepairRate()

@@ -90,7 +90,10 @@ func newHealthView(overview admin.Overview, samples history, isOutdated bool) *h
 		return nil
 	}
 	values := *cmp.Or(overview.Settings, &settings.Values{})
-	limits := thresholds{Urgent: settings.RepairUrgentThreshold.Get(values), Repair: settings.RepairThreshold.Get(values)}
+	limits := thresholds{
+		Urgent: settings.RepairUrgentThreshold.Get(values),
+		Repair: settings.RepairThreshold.Get(values),
+	}
 	rate := unknownValue
 	if bytesPerSecond := samples.getRepairRate(len(samples) - 1); !math.IsNaN(bytesPerSecond) {
 		rate = formatRate(bytesPerSecond)
@@ -129,8 +132,11 @@ func newHealthView(overview admin.Overview, samples history, isOutdated bool) *h
 				Detail: "segments that cannot be read", Link: "/at-risk?lost",
 			},
 			{
-				Label: "Repair queue", Value: formatCount(repair.Queued),
-				Detail: formatCount(repair.Deferred) + " deferred, " + formatCount(repair.SegmentsRepaired) + " repaired",
+				Label: "Repair queue",
+				Value: formatCount(repair.Queued),
+				Detail: formatCount(repair.Deferred) + " deferred, " + formatCount(
+					repair.SegmentsRepaired,
+				) + " repaired",
 			},
 			{Label: "Repair rate", Value: rate, Detail: rateDetail},
 			timeToSafe,
@@ -216,7 +222,10 @@ func listExits(overview admin.Overview) []exitRow {
 	slices.SortStableFunc(rows, func(leftRow, rightRow exitRow) int {
 		left := overview.ExitBacklogs[leftRow.Alias]
 		right := overview.ExitBacklogs[rightRow.Alias]
-		return cmp.Or(cmp.Compare(right.BlockedPieces, left.BlockedPieces), cmp.Compare(right.RemainingPieces, left.RemainingPieces))
+		return cmp.Or(
+			cmp.Compare(right.BlockedPieces, left.BlockedPieces),
+			cmp.Compare(right.RemainingPieces, left.RemainingPieces),
+		)
 	})
 	return rows[:min(len(rows), maxExitRows)]
 }

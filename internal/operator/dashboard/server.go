@@ -26,10 +26,12 @@ func Listen(address string, certificate *tls.Certificate) (net.Listener, error) 
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
 	}
 	if certificate != nil {
-		return tls.Listen("tcp", resolved.String(), &tls.Config{Certificates: []tls.Certificate{*certificate}, MinVersion: tls.VersionTLS12})
+		return tls.Listen("tcp",
+			resolved.String(), &tls.Config{Certificates: []tls.Certificate{*certificate}, MinVersion: tls.VersionTLS12})
 	}
 	if !resolved.IP.IsLoopback() {
-		return nil, fmt.Errorf("listen address %q is not a loopback address, expected a TLS certificate and key for it", address)
+		return nil, fmt.Errorf("listen address %q is not a loopback address, expected a TLS certificate and key for it",
+			address)
 	}
 	return net.Listen("tcp", resolved.String())
 }

@@ -212,7 +212,8 @@ func (cluster *Cluster) updateProcesses(names []string, steps ...func(*Process) 
 	}
 	for _, name := range names {
 		if _, found := indexes[name]; !found {
-			return fmt.Errorf("unknown process %q: %s lists the names", name, filepath.Join(cluster.Directory, processesFileName))
+			return fmt.Errorf("unknown process %q: %s lists the names",
+				name, filepath.Join(cluster.Directory, processesFileName))
 		}
 	}
 	for _, step := range steps {

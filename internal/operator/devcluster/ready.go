@@ -51,22 +51,28 @@ func (cluster *Cluster) startAll(ctx context.Context, overrides map[string]strin
 	if err := cluster.startCoordinators(ctx, clients, overrides); err != nil {
 		return err
 	}
-	return cluster.startAndWait(ctx, []Role{RoleWorker, RoleGateway, RoleNode}, func(ctx context.Context, processes []Process) error {
-		members, err := clients.Admin.ListMembers(ctx)
-		if err != nil {
-			return err
-		}
-		isReady := map[string]bool{}
-		for _, member := range members {
-			isReady[member.NodeID.String()] = member.Facts.IsFinal() || (member.Heartbeat != nil && !member.Facts.HasAny(fleet.Offline))
-		}
-		for _, process := range processes {
-			if process.Role == RoleNode && !isReady[process.NodeID] {
-				return fmt.Errorf("%s has sent no heartbeat: %s", process.Name, cluster.ReadLogTail(process.Name, 1))
+	return cluster.startAndWait(
+		ctx,
+		[]Role{RoleWorker, RoleGateway, RoleNode},
+		func(ctx context.Context, processes []Process) error {
+			members, err := clients.Admin.ListMembers(ctx)
+			if err != nil {
+				return err
 			}
-		}
-		return nil
-	})
+			isReady := map[string]bool{}
+			for _, member := range members {
+				isReady[member.NodeID.String()] = member.Facts.IsFinal() ||
+					(member.Heartbeat != nil && !member.Facts.HasAny(fleet.Offline))
+			}
+			for _, process := range processes {
+				if process.Role == RoleNode && !isReady[process.NodeID] {
+					return fmt.Errorf("%s has sent no heartbeat: %s",
+						process.Name, cluster.ReadLogTail(process.Name, 1))
+				}
+			}
+			return nil
+		},
+	)
 }
 
 // RestartGateways kills and starts the gateways, and waits until they are ready. They have then dialed
@@ -84,7 +90,9 @@ func (cluster *Cluster) RestartGateways(ctx context.Context) error {
 
 // startAndWait starts the processes of roles, and waits until those with a metrics
 // address are ready and check, if any, passes. It fails as soon as a process exits.
-func (cluster *Cluster) startAndWait(ctx context.Context, roles []Role, check func(context.Context, []Process) error) error {
+func (cluster *Cluster) startAndWait(
+	ctx context.Context, roles []Role, check func(context.Context, []Process) error,
+) error {
 	names, err := cluster.ListNames(func(process Process) bool { return slices.Contains(roles, process.Role) })
 	if err != nil {
 		return err
@@ -105,7 +113,9 @@ func (cluster *Cluster) startAndWait(ctx context.Context, roles []Role, check fu
 		var unready error
 		for _, process := range processes {
 			if isRunning, err := cluster.IsRunning(process.Name); err == nil && !isRunning {
-				return poll.NewPermanentError(fmt.Errorf("%s exited:\n%s", process.Name, cluster.ReadLogTail(process.Name, logTailLineCount)))
+				return poll.NewPermanentError(
+					fmt.Errorf("%s exited:\n%s", process.Name, cluster.ReadLogTail(process.Name, logTailLineCount)),
+				)
 			}
 			if unready == nil && process.MetricsAddress != "" {
 				_, unready = process.FetchPage(attemptContext, "/ready")
@@ -132,7 +142,8 @@ func (process Process) FetchPage(ctx context.Context, path string) (string, erro
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s answered %s with %s: %s", process.Name, path, response.Status, strings.TrimSpace(string(body)))
+		err = fmt.Errorf("%s answered %s with %s: %s",
+			process.Name, path, response.Status, strings.TrimSpace(string(body)))
 	}
 	return string(body), err
 }

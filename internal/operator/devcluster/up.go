@@ -90,9 +90,12 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 
 func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 	shape := options.Shape
-	if shape.NodeCount < 0 || shape.WorkerCount < 0 || min(shape.RegionCount, shape.CoordinatorCount, shape.GatewayCount) < 1 {
-		return nil, fmt.Errorf("%d nodes, %d regions, %d coordinators, %d workers and %d gateways: expected no negative count, and at least 1 region, coordinator and gateway",
-			shape.NodeCount, shape.RegionCount, shape.CoordinatorCount, shape.WorkerCount, shape.GatewayCount)
+	if shape.NodeCount < 0 || shape.WorkerCount < 0 ||
+		min(shape.RegionCount, shape.CoordinatorCount, shape.GatewayCount) < 1 {
+		return nil, fmt.Errorf(
+			"%d nodes, %d regions, %d coordinators, %d workers and %d gateways: expected no negative count, and at least 1 region, coordinator and gateway",
+			shape.NodeCount, shape.RegionCount, shape.CoordinatorCount, shape.WorkerCount, shape.GatewayCount,
+		)
 	}
 	cluster, err := newHandle(options.Directory, options.Launch)
 	if err != nil {
@@ -164,10 +167,20 @@ func (cluster *Cluster) writeBundles(shape Shape) error {
 	if err := clustersetup.CreateEmptyDirectory(cluster.Directory); err != nil {
 		return err
 	}
-	err = errors.Join(authority.Save(cluster.Directory), os.Mkdir(filepath.Join(cluster.Directory, "logs"), 0o700),
-		authority.WriteBundle(filepath.Dir(cluster.GetClientConfigPath()), clustersetup.Bundle{Role: pki.RoleAdmin, Name: "admin"}))
+	err = errors.Join(
+		authority.Save(cluster.Directory),
+		os.Mkdir(filepath.Join(cluster.Directory, "logs"), 0o700),
+		authority.WriteBundle(
+			filepath.Dir(cluster.GetClientConfigPath()), clustersetup.Bundle{Role: pki.RoleAdmin, Name: "admin"},
+		),
+	)
 	for index, process := range processes {
-		bundle := clustersetup.Bundle{Role: pki.Role(process.Role), Name: process.Name, Listen: process.Address, MetricsListen: process.MetricsAddress}
+		bundle := clustersetup.Bundle{
+			Role:          pki.Role(process.Role),
+			Name:          process.Name,
+			Listen:        process.Address,
+			MetricsListen: process.MetricsAddress,
+		}
 		switch process.Role {
 		case RoleCoordinator:
 			bundle.NegotiatesVersion = shape.NegotiatesVersion
@@ -224,13 +237,19 @@ func (cluster *Cluster) initNodes(ctx context.Context, clients *Clients, options
 			continue
 		}
 		if tokens[process.Region] == "" {
-			token, err := clients.Admin.CreateJoinToken(ctx, admin.JoinTokenOptions{AuthorityPEM: clients.Config.AuthorityPEM, Region: process.Region})
+			token, err := clients.Admin.CreateJoinToken(
+				ctx, admin.JoinTokenOptions{AuthorityPEM: clients.Config.AuthorityPEM, Region: process.Region},
+			)
 			if err != nil {
 				return errors.Join(err, group.Wait())
 			}
 			tokens[process.Region] = token.Token
 		}
-		nodeConfig := storagenode.Config{JoinToken: tokens[process.Region], Address: process.Address, Allocation: nodeAllocation}
+		nodeConfig := storagenode.Config{
+			JoinToken:  tokens[process.Region],
+			Address:    process.Address,
+			Allocation: nodeAllocation,
+		}
 		if options.AddNodeProxy != nil {
 			nodeConfig.ListenAddress = process.Address
 			if nodeConfig.Address, err = options.AddNodeProxy(process.Address); err != nil {

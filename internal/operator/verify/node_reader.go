@@ -99,10 +99,13 @@ func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []
 
 // readWithRetries repeats the unread part of reads, and returns the last failure. It
 // reorders reads.
-func (run *verifier) readWithRetries(ctx context.Context, node *fleet.Node, reads []pieceRead, byteCount int64, attemptLimit int) error {
+func (run *verifier) readWithRetries(
+	ctx context.Context, node *fleet.Node, reads []pieceRead, byteCount int64, attemptLimit int,
+) error {
 	for attempt := 1; ; attempt++ {
 		err := run.readBatch(ctx, node, reads, byteCount)
-		if err == nil || attempt == attemptLimit || errors.Is(err, piecerpc.ErrLocal) || !run.getNode(node.Alias).Facts.IsReachable() {
+		if err == nil || attempt == attemptLimit || errors.Is(err, piecerpc.ErrLocal) ||
+			!run.getNode(node.Alias).Facts.IsReachable() {
 			return err
 		}
 		if err := poll.SleepFor(ctx, run.config.RetryDelay<<(attempt-1)); err != nil {

@@ -27,8 +27,12 @@ type Scope struct {
 
 // CallInspection calls a method of the Inspection service at the leader of group.
 // The router needs role admin.
-func CallInspection[Request, Response any](ctx context.Context, coordinators *router.Router, group ids.GroupID,
-	method func(shardpb.InspectionClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+func CallInspection[Request, Response any](
+	ctx context.Context,
+	coordinators *router.Router,
+	group ids.GroupID,
+	method func(shardpb.InspectionClient, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
@@ -38,7 +42,9 @@ func CallInspection[Request, Response any](ctx context.Context, coordinators *ro
 // ResolveBucket returns the ID of the bucket name. The router needs role admin.
 func ResolveBucket(ctx context.Context, coordinators *router.Router, name string) (ids.BucketID, error) {
 	request := &shardpb.ResolveBucketRequest{Name: name}
-	response, err := CallInspection(ctx, coordinators, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, request)
+	response, err := CallInspection(
+		ctx, coordinators, ids.ControlGroup, shardpb.InspectionClient.ResolveBucket, request,
+	)
 	return ids.BucketID(response.GetBucketId()), err
 }
 
@@ -77,15 +83,23 @@ func NewClusterSource(coordinators *router.Router, scope Scope) PageSource {
 }
 
 // ScanShard calls visit with each page of the records of shard that are in scope.
-func ScanShard(ctx context.Context, coordinators *router.Router, shard ids.ShardID, scope Scope, visit func([]record.View) error) error {
+func ScanShard(
+	ctx context.Context, coordinators *router.Router, shard ids.ShardID, scope Scope, visit func([]record.View) error,
+) error {
 	var cursor []byte
 	for {
-		response, err := CallInspection(ctx, coordinators, shard.Group(), shardpb.InspectionClient.ScanSegments, &shardpb.ScanSegmentsRequest{
-			Shard:          uint32(shard),
-			Cursor:         cursor,
-			BucketId:       uint64(scope.Bucket),
-			SampleFraction: cmp.Or(scope.SampleFraction, 1),
-		})
+		response, err := CallInspection(
+			ctx,
+			coordinators,
+			shard.Group(),
+			shardpb.InspectionClient.ScanSegments,
+			&shardpb.ScanSegmentsRequest{
+				Shard:          uint32(shard),
+				Cursor:         cursor,
+				BucketId:       uint64(scope.Bucket),
+				SampleFraction: cmp.Or(scope.SampleFraction, 1),
+			},
+		)
 		if err != nil {
 			return err
 		}

@@ -118,7 +118,11 @@ func VerifySegments(ctx context.Context, config Config, source PageSource) (Repo
 		memory:      semaphore.NewWeighted(memoryLimit),
 		nodes:       map[ids.NodeAlias]*nodeState{},
 		nodeReports: map[ids.NodeAlias]*NodeReport{},
-		report:      Report{MinVerifiedPieces: ids.TotalPieces, UnrecoverableSegments: []ids.SegmentID{}, Nodes: []NodeReport{}},
+		report: Report{
+			MinVerifiedPieces:     ids.TotalPieces,
+			UnrecoverableSegments: []ids.SegmentID{},
+			Nodes:                 []NodeReport{},
+		},
 	}
 	pages, pagesContext := errgroup.WithContext(ctx)
 	pages.SetLimit(concurrentPages)
@@ -142,7 +146,9 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 		for number := range ids.PieceNumber(ids.TotalPieces) {
 			if slot := page[index].GetSlot(number); !slot.IsEmpty() {
 				outcomes[index][number] = pieceUnread
-				readsByNode[slot.Alias] = append(readsByNode[slot.Alias], pieceRead{&page[index], number, &outcomes[index][number]})
+				readsByNode[slot.Alias] = append(
+					readsByNode[slot.Alias], pieceRead{&page[index], number, &outcomes[index][number]},
+				)
 			}
 		}
 	}

@@ -79,7 +79,12 @@ func newRecord(t testing.TB, config verify.Config, pieceCount int) record.View {
 	cluster := config.Cluster.(*testCluster)
 	encoded := cluster.encoded
 	id := ids.SegmentID{byte(pieceCount)}
-	stored := record.Segment{ShareSize: segment.ShareSize, PlaintextSize: 1, PieceSize: uint32(encoded.Layout.PieceLength), Root: encoded.Root}
+	stored := record.Segment{
+		ShareSize:     segment.ShareSize,
+		PlaintextSize: 1,
+		PieceSize:     uint32(encoded.Layout.PieceLength),
+		Root:          encoded.Root,
+	}
 	for number := range pieceCount {
 		stored.Slots[number].Alias = ids.NodeAlias(number + 1)
 		piece := encoded.Pieces[number]
@@ -114,14 +119,18 @@ func TestReportCountsOnlyVerifiedPieces(t *testing.T) {
 	missing := verify.DefectCounts{MissingPieces: segmentCount}
 	corrupt := verify.DefectCounts{CorruptPieces: segmentCount}
 	expected := verify.Report{
-		Segments:              segmentCount,
-		BelowThreshold:        3 * pageCount,
-		Unrecoverable:         pageCount,
-		MinVerifiedPieces:     28,
-		UnreachableNodes:      1,
-		Causes:                verify.Causes{AwaitingRepair: 2 * pageCount, Invalid: pageCount},
-		VerifiedPieces:        160 * pageCount,
-		DefectCounts:          verify.DefectCounts{MissingPieces: segmentCount, CorruptPieces: segmentCount, UnreadPieces: segmentCount},
+		Segments:          segmentCount,
+		BelowThreshold:    3 * pageCount,
+		Unrecoverable:     pageCount,
+		MinVerifiedPieces: 28,
+		UnreachableNodes:  1,
+		Causes:            verify.Causes{AwaitingRepair: 2 * pageCount, Invalid: pageCount},
+		VerifiedPieces:    160 * pageCount,
+		DefectCounts: verify.DefectCounts{
+			MissingPieces: segmentCount,
+			CorruptPieces: segmentCount,
+			UnreadPieces:  segmentCount,
+		},
 		Unexpected:            verify.DefectCounts{MissingPieces: segmentCount, CorruptPieces: segmentCount},
 		UnrecoverableSegments: slices.Repeat([]ids.SegmentID{page[3].GetID()}, pageCount),
 	}
@@ -149,12 +158,17 @@ func getHolder(config verify.Config, number ids.PieceNumber) *fleet.Node {
 func refuseDials(t *testing.T, config *verify.Config, refusalCount int64) {
 	var dialCount atomic.Int64
 	refusingAddress := getHolder(*config, refusedPiece).Address
-	config.Pool = piecerpc.NewPool(piecerpc.PoolConfig{DialFailureTTL: time.Nanosecond, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address == refusingAddress && dialCount.Add(1) <= refusalCount {
-			return nil, syscall.ECONNREFUSED
-		}
-		return (&net.Dialer{}).DialContext(ctx, network, address)
-	}})
+	config.Pool = piecerpc.NewPool(
+		piecerpc.PoolConfig{
+			DialFailureTTL: time.Nanosecond,
+			Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if address == refusingAddress && dialCount.Add(1) <= refusalCount {
+					return nil, syscall.ECONNREFUSED
+				}
+				return (&net.Dialer{}).DialContext(ctx, network, address)
+			},
+		},
+	)
 	t.Cleanup(config.Pool.Close)
 }
 
@@ -171,7 +185,8 @@ func TestOnlineNodeIsRetried(t *testing.T) {
 			config := startCluster(t)
 			source := newRepeatingSource([]record.View{newRecord(t, config, 52+faultyPieceCount)}, 1)
 			refuse(t, &config, maxAttempts-1)
-			if report, err := verify.VerifySegments(t.Context(), config, source); err != nil || report.BelowThreshold != 0 {
+			if report, err := verify.VerifySegments(t.Context(), config, source); err != nil ||
+				report.BelowThreshold != 0 {
 				t.Errorf("report is %+v with error %v, expected the last attempt to reach the threshold", report, err)
 			}
 			refuse(t, &config, maxAttempts)
@@ -180,7 +195,8 @@ func TestOnlineNodeIsRetried(t *testing.T) {
 			node := report.Nodes[2]
 			if report.Causes != (verify.Causes{Unread: 1}) || node.ID != getHolder(config, refusedPiece).ID ||
 				node.Unexpected.UnreadPieces != 1 || !strings.Contains(node.LastError, expectedError) {
-				t.Errorf("report is %+v, expected one segment below the threshold by the unread piece %d", report, refusedPiece)
+				t.Errorf("report is %+v, expected one segment below the threshold by the unread piece %d",
+					report, refusedPiece)
 			}
 		})
 	}
@@ -211,7 +227,8 @@ func BenchmarkVerify100000Segments(b *testing.B) {
 	for b.Loop() {
 		report, err := verify.VerifySegments(b.Context(), config, newRepeatingSource(page, 50))
 		if err != nil || report.MinVerifiedPieces != ids.TotalPieces-faultyPieceCount {
-			b.Fatalf("report is %+v with error %v, expected %d verified pieces per segment", report, err, ids.TotalPieces-faultyPieceCount)
+			b.Fatalf("report is %+v with error %v, expected %d verified pieces per segment",
+				report, err, ids.TotalPieces-faultyPieceCount)
 		}
 	}
 }

@@ -26,7 +26,9 @@ func hasMember(configuration *pb.Configuration, member string) bool {
 }
 
 func isNewerConfiguration(candidate, other *pb.Configuration) bool {
-	return cmp.Or(cmp.Compare(candidate.GetEpoch(), other.GetEpoch()), cmp.Compare(candidate.GetIndex(), other.GetIndex())) > 0
+	return cmp.Or(
+		cmp.Compare(candidate.GetEpoch(), other.GetEpoch()), cmp.Compare(candidate.GetIndex(), other.GetIndex()),
+	) > 0
 }
 
 func getQuorumSize(configuration *pb.Configuration) int {

@@ -71,7 +71,9 @@ func (g *group) recordResponse(message *raftpb.Message) {
 		g.awaitElection()
 	case kind == raftpb.MsgPreVoteResp:
 		// Competing with the candidate would split the vote.
-		g.election.remainingTicks = max(g.election.remainingTicks, campaignRetryTicks+g.node.random.IntN(electionJitterTicks))
+		g.election.remainingTicks = max(
+			g.election.remainingTicks, campaignRetryTicks+g.node.random.IntN(electionJitterTicks),
+		)
 	case kind == raftpb.MsgVote && g.election.campaignTerm != message.GetTerm():
 		g.election.campaignTerm = message.GetTerm()
 		g.awaitElection()

@@ -104,7 +104,9 @@ type ExecuteCommand func(state *pb.AppliedState, command []byte) (result any, er
 
 // ApplyEntries applies committed entries to previous, which it does not modify.
 // It fails if an entry enables a feature version above supportedVersion.
-func ApplyEntries(previous *pb.AppliedState, entries []*raftpb.Entry, supportedVersion uint32, execute ExecuteCommand) (ApplyResult, error) {
+func ApplyEntries(
+	previous *pb.AppliedState, entries []*raftpb.Entry, supportedVersion uint32, execute ExecuteCommand,
+) (ApplyResult, error) {
 	result := ApplyResult{
 		State: &pb.AppliedState{
 			Index: previous.Index, Term: previous.Term, Time: previous.Time, FeatureVersion: previous.FeatureVersion,
@@ -127,8 +129,10 @@ func ApplyEntries(previous *pb.AppliedState, entries []*raftpb.Entry, supportedV
 // CheckFeatureVersion returns an error if state needs a newer program.
 func CheckFeatureVersion(state *pb.AppliedState, supportedVersion uint32) error {
 	if state.GetFeatureVersion() > supportedVersion {
-		return fmt.Errorf("the cluster uses feature version %d and this program supports at most %d; install a newer release",
-			state.GetFeatureVersion(), supportedVersion)
+		return fmt.Errorf(
+			"the cluster uses feature version %d and this program supports at most %d; install a newer release",
+			state.GetFeatureVersion(), supportedVersion,
+		)
 	}
 	return nil
 }

@@ -82,7 +82,10 @@ func (g *group) admitPreVoteResponse(message *raftpb.Message) bool {
 	}
 	if s.role == successionCampaigning && message.GetReject() && message.GetTerm() == s.term {
 		s.role = successionYielded
-		g.sendSignal(g.findMember(message.GetFrom()), &pb.Signal{Kind: &pb.Signal_Nomination{Nomination: &pb.Nomination{Term: s.term}}})
+		g.sendSignal(
+			g.findMember(message.GetFrom()),
+			&pb.Signal{Kind: &pb.Signal_Nomination{Nomination: &pb.Nomination{Term: s.term}}},
+		)
 	}
 	return s.role != successionYielded
 }

@@ -189,7 +189,8 @@ func (g *group) findLeader() string {
 	if g.leaderID != raft.None {
 		return g.findMember(g.leaderID)
 	}
-	isTracking := g.raft != nil && g.recovery == nil && findReplica(g.announcement.report.GetConfiguration(), g.replicaID) != nil
+	isTracking := g.raft != nil && g.recovery == nil &&
+		findReplica(g.announcement.report.GetConfiguration(), g.replicaID) != nil
 	if isTracking && g.announcement.report.Term < g.term || g.node.tickCount-g.announcement.tick >= electionTicks {
 		return ""
 	}

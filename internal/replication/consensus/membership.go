@@ -41,7 +41,9 @@ func NewMembership(members []*pb.Member, groupCount, replicaCount int) *pb.Membe
 
 // NewInitialReplica returns the replica of group that the founding member name
 // starts with. Its State is nil if the member has none.
-func NewInitialReplica(membership *pb.Membership, group ids.GroupID, name string, clusterID uint64, start clustertime.Time) StoredReplica {
+func NewInitialReplica(
+	membership *pb.Membership, group ids.GroupID, name string, clusterID uint64, start clustertime.Time,
+) StoredReplica {
 	// The state starts at index 1, so that no log reaches back to an empty replica.
 	configuration := &pb.Configuration{Index: 1, Term: 1, NextReplicaId: uint64(len(membership.Members)) + 1}
 	var replicaID uint64
@@ -50,7 +52,9 @@ func NewInitialReplica(membership *pb.Membership, group ids.GroupID, name string
 		if !isVoter && group != ids.ControlGroup {
 			continue
 		}
-		configuration.Replicas = append(configuration.Replicas, &pb.Replica{Id: uint64(index) + 1, Member: member.Name, IsVoter: isVoter})
+		configuration.Replicas = append(
+			configuration.Replicas, &pb.Replica{Id: uint64(index) + 1, Member: member.Name, IsVoter: isVoter},
+		)
 		if member.Name == name {
 			replicaID = uint64(index) + 1
 		}
@@ -58,7 +62,14 @@ func NewInitialReplica(membership *pb.Membership, group ids.GroupID, name string
 	if replicaID == 0 {
 		return StoredReplica{}
 	}
-	state := &pb.AppliedState{Index: 1, Term: 1, Time: int64(start), FeatureVersion: 1, ClusterId: clusterID, Configuration: configuration}
+	state := &pb.AppliedState{
+		Index:          1,
+		Term:           1,
+		Time:           int64(start),
+		FeatureVersion: 1,
+		ClusterId:      clusterID,
+		Configuration:  configuration,
+	}
 	if group == ids.ControlGroup {
 		state.Membership = membership
 	}
@@ -76,7 +87,8 @@ func AddMember(name, address string) MembershipChange {
 			return setMember(membership, name, address)
 		}
 		if member.Address != address {
-			return fmt.Errorf("coordinator %q exists with address %s; use replace to change its address", name, member.Address)
+			return fmt.Errorf("coordinator %q exists with address %s; use replace to change its address",
+				name, member.Address)
 		}
 		member.IsLeaving = false
 		return nil
@@ -100,8 +112,10 @@ func RemoveMember(name string, allowFewerReplicas bool) MembershipChange {
 			return fmt.Errorf("coordinator %q is the last member", name)
 		}
 		if remainingCount < int(membership.ReplicaCount) && !allowFewerReplicas {
-			return fmt.Errorf("removing %q would leave %d coordinators for %d replicas; add or replace one, or allow fewer replicas",
-				name, remainingCount, membership.ReplicaCount)
+			return fmt.Errorf(
+				"removing %q would leave %d coordinators for %d replicas; add or replace one, or allow fewer replicas",
+				name, remainingCount, membership.ReplicaCount,
+			)
 		}
 		return nil
 	}
@@ -137,7 +151,8 @@ func ReplaceMember(oldName, newName, address string) MembershipChange {
 func SetReplicaCount(replicaCount int) MembershipChange {
 	return func(membership *pb.Membership) error {
 		if memberCount := len(listStayingMembers(membership)); replicaCount < 1 || replicaCount > memberCount {
-			return fmt.Errorf("replica count is %d, expected 1 to the number of coordinators, %d", replicaCount, memberCount)
+			return fmt.Errorf("replica count is %d, expected 1 to the number of coordinators, %d",
+				replicaCount, memberCount)
 		}
 		membership.ReplicaCount = uint32(replicaCount)
 		return nil
@@ -265,6 +280,8 @@ func (n *Node) dropDepartedMembers() {
 
 func (g *group) mayInvolve(member string) bool {
 	leader := g.findLeader()
-	isLeaderInformed := leader == g.node.name || g.node.getGossip(leader).GetMembershipVersion() == g.node.membership.Version
-	return !isLeaderInformed || hasMember(g.getKnownConfiguration(), member) || g.node.getReport(member, g.id).GetReplicaId() != 0
+	isLeaderInformed := leader == g.node.name ||
+		g.node.getGossip(leader).GetMembershipVersion() == g.node.membership.Version
+	return !isLeaderInformed || hasMember(g.getKnownConfiguration(), member) ||
+		g.node.getReport(member, g.id).GetReplicaId() != 0
 }

@@ -16,7 +16,12 @@ func TestAssignmentsStayCompleteAndEvenAcrossChanges(t *testing.T) {
 		membership := NewMembership([]*pb.Member{{Name: "0", Address: "0"}}, 2+random.IntN(30), 3)
 		for range 40 {
 			name, other := fmt.Sprint(random.IntN(9)), fmt.Sprint(random.IntN(9))
-			changes := []MembershipChange{AddMember(name, name), RemoveMember(name, false), ReplaceMember(name, other, other), SetReplicaCount(1 + random.IntN(5))}
+			changes := []MembershipChange{
+				AddMember(name, name),
+				RemoveMember(name, false),
+				ReplaceMember(name, other, other),
+				SetReplicaCount(1 + random.IntN(5)),
+			}
 			next, err := changeMembership(membership, changes[random.IntN(len(changes))])
 			if err == nil {
 				membership = next

@@ -52,7 +52,9 @@ func (o *override) excludes(member string) bool {
 // It must be called on every remaining member, and returns the affected groups.
 // isControlOnly leaves the shard groups unaffected. wallTime bounds the time of the
 // lost entries, since replicated time starts at a wall time and never advances faster.
-func (n *Node) Override(excluded []string, isControlOnly bool, wallTime clustertime.Time) (affected []ids.GroupID, err error) {
+func (n *Node) Override(
+	excluded []string, isControlOnly bool, wallTime clustertime.Time,
+) (affected []ids.GroupID, err error) {
 	for _, member := range excluded {
 		if n.IsReachable(member) {
 			return nil, fmt.Errorf("coordinator %q is reachable from %q; stop it before excluding it", member, n.name)
@@ -68,7 +70,10 @@ func (n *Node) Override(excluded []string, isControlOnly bool, wallTime clustert
 		g.recovery.override = &override{excluded: excluded, expiryTick: n.tickCount + overrideTicks}
 		g.recovery.replies = map[string]*pb.PollReply{}
 		if g.id != ids.ControlGroup { // Control time decides pay, and no write depends on it.
-			g.timeFloor = timeFloor{max(clustertime.Time(g.applied.Time), wallTime).Add(overrideTimeMargin), g.recovery.override.expiryTick}
+			g.timeFloor = timeFloor{
+				max(clustertime.Time(g.applied.Time), wallTime).Add(overrideTimeMargin),
+				g.recovery.override.expiryTick,
+			}
 		}
 		g.logger.Warn("operator override of recovery", "excluded_members", excluded)
 		affected = append(affected, g.id)
@@ -84,7 +89,9 @@ func (g *group) expireOverride() {
 
 // forceConfiguration commits the whole local log and a configuration of a new
 // epoch, if this replica has the best log. The others then rejoin under new IDs.
-func (g *group) forceConfiguration(configuration *pb.Configuration, replies map[string]*pb.PollReply, highestTerm uint64) {
+func (g *group) forceConfiguration(
+	configuration *pb.Configuration, replies map[string]*pb.PollReply, highestTerm uint64,
+) {
 	var best *pb.PollReply
 	for _, replica := range configuration.Replicas {
 		reply := replies[replica.Member]

@@ -13,7 +13,11 @@ func TestSimulationDetectsRemovalOfPassivity(t *testing.T) {
 	// Some lower seeds are slow, because they end in Raft's endless append and reject loop.
 	const firstSeed, seedLimit = 10, 1000
 	for seed := uint64(firstSeed); seed < seedLimit; seed++ {
-		config := simulation.Config{Seed: seed, Workload: simulation.ChecksumWorkload{}, AfterStart: consensus.RemovePassivity}
+		config := simulation.Config{
+			Seed:       seed,
+			Workload:   simulation.ChecksumWorkload{},
+			AfterStart: consensus.RemovePassivity,
+		}
 		_, err := simulation.Run(config)
 		if err == nil || !strings.Contains(err.Error(), "lost committed entry") {
 			continue

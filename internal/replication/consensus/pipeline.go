@@ -28,10 +28,12 @@ func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
 	g.pendingWrites = append(g.pendingWrites, pendingWrite{
 		last: last, startTick: g.node.tickCount, startElapsed: g.node.environment.GetElapsed(),
 	})
-	g.node.environment.WriteLog(LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
-		ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
-		Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex,
-	}})
+	g.node.environment.WriteLog(
+		LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
+			ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
+			Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex,
+		}},
+	)
 }
 
 func (g *group) finishLogWrite() {

@@ -86,7 +86,10 @@ func (g *group) planConfiguration() *pb.Configuration {
 		}
 		if gossip := g.node.getGossip(member.Name); gossip != nil {
 			next := proto.CloneOf(current)
-			next.Replicas = append(next.Replicas, &pb.Replica{Id: next.NextReplicaId, Member: member.Name, Incarnation: gossip.Incarnation})
+			next.Replicas = append(
+				next.Replicas,
+				&pb.Replica{Id: next.NextReplicaId, Member: member.Name, Incarnation: gossip.Incarnation},
+			)
 			next.NextReplicaId++
 			return next
 		}

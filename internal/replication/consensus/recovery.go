@@ -79,7 +79,8 @@ func (g *group) checkCaughtUp() {
 	}
 	isGrantApplied := r.phase == phaseGranted && g.applied.Index >= r.grantIndex
 	// An entry of the current term proves that a leader has brought the log up to date.
-	isLeaderFollowed := r.phase == phasePolled && g.leaderID != raft.None && g.applied.Term == g.term && g.maySupport(g.synced)
+	isLeaderFollowed := r.phase == phasePolled && g.leaderID != raft.None && g.applied.Term == g.term &&
+		g.maySupport(g.synced)
 	if isGrantApplied || isLeaderFollowed {
 		g.recovery = nil
 		g.logger.Info("replica recovered", "applied_index", g.applied.Index)
@@ -202,7 +203,8 @@ func (g *group) completePoll(configuration *pb.Configuration, replies map[string
 	r.phase = phasePolled
 	r.bestLog = bestLog
 	// The replica with the best log may not know yet that it was promoted.
-	isCommitBehind := g.commitIndex < configuration.Index && g.log.contains(position{configuration.Term, configuration.Index})
+	isCommitBehind := g.commitIndex < configuration.Index &&
+		g.log.contains(position{configuration.Term, configuration.Index})
 	if g.raft != nil && !isCommitBehind {
 		return
 	}

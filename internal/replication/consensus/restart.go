@@ -64,7 +64,8 @@ func (g *group) receiveGrant(grant *pb.Grant) {
 		r.grantIndex = grant.Index
 		g.startRaft(grant.Term)
 	} else if grant.Term > r.lostEntriesTerm {
-		g.logger.Warn("the log lacks acknowledged entries; rejoining under a new replica ID", "last_index", last.index, "acknowledged_index", grant.MatchIndex)
+		g.logger.Warn("the log lacks acknowledged entries; rejoining under a new replica ID",
+			"last_index", last.index, "acknowledged_index", grant.MatchIndex)
 		r.lostEntriesTerm = grant.Term
 		g.node.isGossipDue = true
 	}

@@ -94,7 +94,9 @@ func (n *Node) ReceiveSnapshot(member string, header *pb.SnapshotHeader, rows an
 		})
 		return false
 	}
-	g.startInstallation(&installation{header: header, member: member}, &Install{ReplicaID: replica.Id, State: state, Rows: rows})
+	g.startInstallation(
+		&installation{header: header, member: member}, &Install{ReplicaID: replica.Id, State: state, Rows: rows},
+	)
 	return true
 }
 

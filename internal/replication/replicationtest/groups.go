@@ -126,8 +126,15 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	defer g.applyMutex.Unlock()
 	g.index++
 	transaction := g.openView()
-	result, err := g.stateMachine.Apply(transaction.Memory,
-		replication.Entry{Index: g.index, Time: transaction.now, FeatureVersion: feature.Latest, Command: bytes.Clone(command)})
+	result, err := g.stateMachine.Apply(
+		transaction.Memory,
+		replication.Entry{
+			Index:          g.index,
+			Time:           transaction.now,
+			FeatureVersion: feature.Latest,
+			Command:        bytes.Clone(command),
+		},
+	)
 	if err != nil {
 		panic(fmt.Sprintf("apply entry %d of group %s: %v", g.index, g.id, err))
 	}

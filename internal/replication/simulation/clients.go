@@ -53,7 +53,9 @@ func (p *process) propose(group ids.GroupID, onSuccess func()) {
 	s, history := p.simulation, p.simulation.histories[group]
 	serial := uint64(len(history.commands))
 	history.commands = append(history.commands, commandProposed)
-	command := s.config.Workload.GenerateCommand(s.random, group, history.current.rows, clustertime.Time(history.current.state.Time))
+	command := s.config.Workload.GenerateCommand(
+		s.random, group, history.current.rows, clustertime.Time(history.current.state.Time),
+	)
 	proposal := consensus.NewProposal(append(binary.BigEndian.AppendUint64(nil, serial), command...))
 	p.run(func() {
 		p.node.Propose(group, proposal, func(result any, err error) {
@@ -83,7 +85,8 @@ func (p *process) read(group ids.GroupID, onSuccess func()) {
 				return
 			}
 			if index := p.stores[group].state.GetIndex(); index < requiredIndex {
-				failf("stale read of group %s on %s: index is %d, expected at least %d", group, p.member.name, index, requiredIndex)
+				failf("stale read of group %s on %s: index is %d, expected at least %d",
+					group, p.member.name, index, requiredIndex)
 			}
 			s.report["reads"]++
 			onSuccess()

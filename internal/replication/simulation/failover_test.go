@@ -100,7 +100,8 @@ func TestGroupsOfAKilledLeaderSpreadOverItsFollowers(t *testing.T) {
 		for _, orphan := range orphans {
 			successor := s.listLeaders(orphan.group)[0]
 			if inheritedCounts[successor]++; inheritedCounts[successor] > len(orphans)*3/4 {
-				failf("one member inherited %d of %d groups, expected at most three quarters", inheritedCounts[successor], len(orphans))
+				failf("one member inherited %d of %d groups, expected at most three quarters",
+					inheritedCounts[successor], len(orphans))
 			}
 		}
 	})

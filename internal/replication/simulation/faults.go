@@ -165,7 +165,8 @@ func (s *simulation) clearDamage() {
 				if replica.Member == member.name && !member.hasRecovered(h.group, replica) {
 					return true
 				}
-				if replica.IsVoter && s.findMember(replica.Member).disk.logs[h.group].header.GetCommitIndex() >= configuration.Index {
+				if replica.IsVoter &&
+					s.findMember(replica.Member).disk.logs[h.group].header.GetCommitIndex() >= configuration.Index {
 					voterCount++
 				}
 			}
@@ -208,7 +209,11 @@ func (s *simulation) injectMembershipChange(target *member, _ time.Duration) boo
 	if len(s.members) < maxMemberCount && s.random.IntN(3) != 0 {
 		added := s.addMember()
 		added.start()
-		change = choose(s.random, consensus.AddMember(added.name, added.name), consensus.ReplaceMember(target.name, added.name, added.name))
+		change = choose(
+			s.random,
+			consensus.AddMember(added.name, added.name),
+			consensus.ReplaceMember(target.name, added.name, added.name),
+		)
 	} else if s.random.IntN(2) == 0 {
 		change = consensus.AddMember(target.name, target.name)
 	}

@@ -350,6 +350,7 @@ func TestSurvivorThatIsSlowAfterAFailoverKeepsItsGroupsAtFirst(t *testing.T) {
 		if survivor.countLedGroups() == 0 {
 			failf("%s leads no group %s after the failover", survivor.name, adaptationTimeout)
 		}
-		s.waitUntil("the survivor is demoted", 2*adaptationTimeout, func() bool { return survivor.countLedGroups() == 0 })
+		s.waitUntil("the survivor is demoted",
+			2*adaptationTimeout, func() bool { return survivor.countLedGroups() == 0 })
 	})
 }

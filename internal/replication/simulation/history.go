@@ -21,16 +21,23 @@ import (
 const serialSize = 8
 
 // applyEntries returns the serial number as the result of each command.
-func applyEntries(stateMachine replication.StateMachine, rows *kv.Memory, state *pb.AppliedState, entries []*raftpb.Entry) consensus.ApplyResult {
-	result, err := consensus.ApplyEntries(state, entries, feature.Latest, func(state *pb.AppliedState, command []byte) (any, error) {
-		_, err := stateMachine.Apply(rows, replication.Entry{
-			Index:          state.Index,
-			Time:           clustertime.Time(state.Time),
-			FeatureVersion: state.FeatureVersion,
-			Command:        command[serialSize:],
-		})
-		return binary.BigEndian.Uint64(command), err
-	})
+func applyEntries(
+	stateMachine replication.StateMachine, rows *kv.Memory, state *pb.AppliedState, entries []*raftpb.Entry,
+) consensus.ApplyResult {
+	result, err := consensus.ApplyEntries(
+		state,
+		entries,
+		feature.Latest,
+		func(state *pb.AppliedState, command []byte) (any, error) {
+			_, err := stateMachine.Apply(rows, replication.Entry{
+				Index:          state.Index,
+				Time:           clustertime.Time(state.Time),
+				FeatureVersion: state.FeatureVersion,
+				Command:        command[serialSize:],
+			})
+			return binary.BigEndian.Uint64(command), err
+		},
+	)
 	if err != nil {
 		failf("%w", err)
 	}
@@ -102,7 +109,8 @@ func (h *history) appendEntry(entry *raftpb.Entry, clock clustertime.Time) {
 	h.entries[entry.GetIndex()] = entry
 	h.stores[entry.GetIndex()] = h.current.clone()
 	if now := result.State.Time; now < previousTime || now > int64(clock) {
-		failf("time of group %s is %d at entry %d, expected %d to %d", h.group, now, entry.GetIndex(), previousTime, clock)
+		failf("time of group %s is %d at entry %d, expected %d to %d",
+			h.group, now, entry.GetIndex(), previousTime, clock)
 	}
 	for _, outcome := range result.Outcomes {
 		if serial, isCommand := outcome.Result.(uint64); isCommand {
@@ -127,12 +135,14 @@ func (h *history) checkStore(name string, actual store) {
 		failf("state of group %s on %s is %v, expected %v", h.group, name, actual.state, expected.state)
 	}
 	if actual.rows.GetRowCount() != expected.rows.GetRowCount() {
-		failf("group %s on %s has %d rows at index %d, expected %d", h.group, name, actual.rows.GetRowCount(), index, expected.rows.GetRowCount())
+		failf("group %s on %s has %d rows at index %d, expected %d",
+			h.group, name, actual.rows.GetRowCount(), index, expected.rows.GetRowCount())
 	}
 	err := kv.ScanPrefix(expected.rows, nil, func(key, expectedValue []byte) error {
 		value, found, err := actual.rows.Get(key)
 		if !found || !bytes.Equal(value, expectedValue) {
-			failf("row %x of group %s on %s is %x at index %d, expected %x", key, h.group, name, value, index, expectedValue)
+			failf("row %x of group %s on %s is %x at index %d, expected %x",
+				key, h.group, name, value, index, expectedValue)
 		}
 		return err
 	})

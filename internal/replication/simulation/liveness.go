@@ -67,7 +67,9 @@ func (s *simulation) isSettled() bool {
 }
 
 // waitUntilServed waits until a request to the leader of group succeeds.
-func (s *simulation) waitUntilServed(group ids.GroupID, timeout time.Duration, request func(*process, ids.GroupID, func())) {
+func (s *simulation) waitUntilServed(
+	group ids.GroupID, timeout time.Duration, request func(*process, ids.GroupID, func()),
+) {
 	isServed := false
 	s.waitUntil(fmt.Sprintf("group %s serves a request", group), timeout, func() bool {
 		if isServed {
@@ -96,7 +98,8 @@ func (s *simulation) checkLiveness() {
 func (s *simulation) hasConverged(history *history, final *pb.AppliedState) bool {
 	for _, replica := range history.current.state.Configuration.Replicas {
 		process := s.findMember(replica.Member).process
-		if process == nil || process.stores[history.group].state.GetIndex() < final.Index || !process.views[history.group].IsCurrent {
+		if process == nil || process.stores[history.group].state.GetIndex() < final.Index ||
+			!process.views[history.group].IsCurrent {
 			return false
 		}
 		history.checkStore(replica.Member, process.stores[history.group])

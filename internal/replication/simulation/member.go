@@ -74,7 +74,12 @@ func (d disk) loadReplicas() []consensus.StoredReplica {
 	replicas := make([]consensus.StoredReplica, len(d.stores))
 	for group, log := range d.logs {
 		stored := d.stores[group]
-		replica := consensus.StoredReplica{ReplicaID: stored.replicaID, State: stored.state, Tombstone: stored.tombstone, Header: log.header}
+		replica := consensus.StoredReplica{
+			ReplicaID: stored.replicaID,
+			State:     stored.state,
+			Tombstone: stored.tombstone,
+			Header:    log.header,
+		}
 		for index := log.header.GetBaseIndex() + 1; index <= log.header.GetLastIndex(); index++ {
 			if log.entries[index] == nil {
 				failf("the stored log of group %d lacks entry %d", group, index)
@@ -103,7 +108,11 @@ type member struct {
 }
 
 func (s *simulation) addMember() *member {
-	added := &member{simulation: s, name: fmt.Sprintf("member-%d", len(s.members)), disk: newDisk(s.parameters.groupCount)}
+	added := &member{
+		simulation: s,
+		name:       fmt.Sprintf("member-%d", len(s.members)),
+		disk:       newDisk(s.parameters.groupCount),
+	}
 	added.sendStalledUntil = map[*member]time.Duration{}
 	s.members = append(s.members, added)
 	return added

@@ -102,7 +102,8 @@ func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
 		}
 		s.schedule(delay, func() {
 			receiver := target.process
-			isDelivered := receiver != nil && source.replicaID == header.FromReplicaId && s.isDelivered(link{p.member, target})
+			isDelivered := receiver != nil && source.replicaID == header.FromReplicaId &&
+				s.isDelivered(link{p.member, target})
 			if isDelivered {
 				receiver.run(func() { receiver.node.ReceiveSnapshot(p.member.name, header, source.rows) })
 			}

@@ -110,7 +110,9 @@ func (p *process) GetElapsed() time.Duration { return p.simulation.now - p.start
 func (p *process) Publish(group ids.GroupID, view consensus.View) {
 	if view.LeaderTerm != 0 && view.LeaderTerm != p.views[group].LeaderTerm {
 		p.simulation.report["leader_terms"]++
-		p.simulation.histories[group].recordLeader(p.stores[group].state.Configuration.Epoch, view.LeaderTerm, p.member.name)
+		p.simulation.histories[group].recordLeader(
+			p.stores[group].state.Configuration.Epoch, view.LeaderTerm, p.member.name,
+		)
 	}
 	p.views[group] = view
 }
@@ -175,7 +177,12 @@ func (p *process) executeTask(task consensus.ApplyTask) (result consensus.ApplyR
 		} else if s.report["snapshots_installed"]++; install.ReplicaID != current.replicaID {
 			s.report["replicas_created"]++
 		}
-		*current = store{replicaID: install.ReplicaID, state: install.State, tombstone: install.Tombstone, rows: rows}.clone()
+		*current = store{
+			replicaID: install.ReplicaID,
+			state:     install.State,
+			tombstone: install.Tombstone,
+			rows:      rows,
+		}.clone()
 		p.flushStores()
 		p.loadStateMachine(task.Group)
 		return result

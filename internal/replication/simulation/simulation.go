@@ -91,12 +91,17 @@ func newSimulation(config Config) *simulation {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	s := &simulation{config: config, random: random, logger: slog.New(slog.DiscardHandler), report: Report{}}
 	if config.Trace != nil {
-		s.logger = slog.New(slog.NewTextHandler(config.Trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-			if attribute.Key == slog.TimeKey {
-				return slog.Duration(slog.TimeKey, s.now.Round(time.Millisecond))
-			}
-			return attribute
-		}}))
+		s.logger = slog.New(
+			slog.NewTextHandler(
+				config.Trace,
+				&slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+					if attribute.Key == slog.TimeKey {
+						return slog.Duration(slog.TimeKey, s.now.Round(time.Millisecond))
+					}
+					return attribute
+				}},
+			),
+		)
 	}
 	s.parameters = parameters{
 		replicaCount: choose(random, 3, 3, 5), groupCount: choose(random, 2, 3),

@@ -35,7 +35,8 @@ func runSeeds(t *testing.T, defaultCount uint64, run func(Config) (Report, error
 			}
 			report, err := run(config)
 			if err != nil {
-				t.Errorf("%v\nreplay: -run %s -simulation.seed=%d -simulation.count=1 -simulation.trace", err, t.Name(), config.Seed)
+				t.Errorf("%v\nreplay: -run %s -simulation.seed=%d -simulation.count=1 -simulation.trace",
+					err, t.Name(), config.Seed)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -61,7 +62,16 @@ func expectCoverage(t *testing.T, total Report, names ...string) {
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
 	total := runSeeds(t, 60, Run)
-	expectCoverage(t, total, "writes_acknowledged", "writes_unknown", "reads", "snapshots_installed", "replicas_created", "replicas_deleted")
+	expectCoverage(
+		t,
+		total,
+		"writes_acknowledged",
+		"writes_unknown",
+		"reads",
+		"snapshots_installed",
+		"replicas_created",
+		"replicas_deleted",
+	)
 	for _, fault := range faults {
 		expectCoverage(t, total, "fault_"+fault.name)
 	}

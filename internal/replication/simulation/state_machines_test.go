@@ -89,7 +89,9 @@ func (w *productionWorkload) NewStateMachine(group ids.GroupID) replication.Stat
 	return countingMachine{state, group, w.coverage}
 }
 
-func (w *productionWorkload) GenerateCommand(random *rand.Rand, group ids.GroupID, store kv.Reader, now clustertime.Time) []byte {
+func (w *productionWorkload) GenerateCommand(
+	random *rand.Rand, group ids.GroupID, store kv.Reader, now clustertime.Time,
+) []byte {
 	w.random, w.now = random, now
 	if group != ids.ControlGroup {
 		return w.generateShardCommand(store)
@@ -168,9 +170,19 @@ func (w *productionWorkload) generateSlotChanges(store kv.Reader) []byte {
 		chooseSlot := func() metadata.SlotRef {
 			return metadata.NewSlotRef(segment, ids.PieceNumber(w.random.IntN(ids.TotalPieces)))
 		}
-		change := metadata.SegmentChange{Segment: segment.ID, Deadline: w.now.Add(time.Second), MarkLost: []metadata.SlotRef{chooseSlot()}}
+		change := metadata.SegmentChange{
+			Segment:  segment.ID,
+			Deadline: w.now.Add(time.Second),
+			MarkLost: []metadata.SlotRef{chooseSlot()},
+		}
 		for range 8 {
-			change.Replacements = append(change.Replacements, metadata.Replacement{SlotRef: chooseSlot(), NewHolder: ids.NodeAlias(1 + w.random.IntN(shardNodeCount))})
+			change.Replacements = append(
+				change.Replacements,
+				metadata.Replacement{
+					SlotRef:   chooseSlot(),
+					NewHolder: ids.NodeAlias(1 + w.random.IntN(shardNodeCount)),
+				},
+			)
 		}
 		batch.Segments = append(batch.Segments, change)
 	}
@@ -207,7 +219,10 @@ func (w *productionWorkload) fillMessage(message protoreflect.Message) {
 			key := w.generateValue(field.MapKey(), field.MapKey().Default())
 			entries.Set(key.MapKey(), w.generateValue(field.MapValue(), entries.NewValue()))
 		case field.IsMap():
-			message.Mutable(field).Map().Set(protoreflect.ValueOfString("repair.threshold").MapKey(), protoreflect.ValueOfString(choose(w.random, "50", "55")))
+			message.Mutable(field).Map().Set(
+				protoreflect.ValueOfString("repair.threshold").MapKey(),
+				protoreflect.ValueOfString(choose(w.random, "50", "55")),
+			)
 		case field.IsList():
 			list := message.Mutable(field).List()
 			for range listLength {
@@ -219,7 +234,9 @@ func (w *productionWorkload) fillMessage(message protoreflect.Message) {
 	}
 }
 
-func (w *productionWorkload) generateValue(field protoreflect.FieldDescriptor, empty protoreflect.Value) protoreflect.Value {
+func (w *productionWorkload) generateValue(
+	field protoreflect.FieldDescriptor, empty protoreflect.Value,
+) protoreflect.Value {
 	small := choose(w.random, 0, 1, 1, 1, 2, 3)
 	switch field.Kind() {
 	case protoreflect.MessageKind:
@@ -294,8 +311,20 @@ func TestProductionStateMachinesAgreeUnderFaults(t *testing.T) {
 		}
 		return report, err
 	})
-	expectCoverage(t, total, "snapshots_installed", "accepted_commit_object", "accepted_delete_objects", "accepted_commit_part",
-		"accepted_change_segments", "accepted_sweep", "accepted_join_node", "accepted_create_bucket", "accepted_update_liveness", "accepted_issue_round")
+	expectCoverage(
+		t,
+		total,
+		"snapshots_installed",
+		"accepted_commit_object",
+		"accepted_delete_objects",
+		"accepted_commit_part",
+		"accepted_change_segments",
+		"accepted_sweep",
+		"accepted_join_node",
+		"accepted_create_bucket",
+		"accepted_update_liveness",
+		"accepted_issue_round",
+	)
 }
 
 func (*capturingGroup) GetFeatureVersion() uint32 { return feature.Latest }

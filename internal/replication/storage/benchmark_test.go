@@ -88,7 +88,9 @@ func BenchmarkState(b *testing.B) {
 			testcheck.RequireNoError(b, err)
 			rows, err := state.Stage(b.Context(), dump)
 			testcheck.RequireNoError(b, err)
-			testcheck.RequireNoError(b, state.Install(Replacement{Group: 1, ReplicaID: 1, State: view.Record.State, Rows: rows}))
+			testcheck.RequireNoError(
+				b, state.Install(Replacement{Group: 1, ReplicaID: 1, State: view.Record.State, Rows: rows}),
+			)
 		})
 	})
 }

@@ -129,7 +129,8 @@ func (r *DumpReader) readRecord() (tag byte, err error) {
 	keySize := int64(binary.BigEndian.Uint32(r.record[1:]))
 	valueSize := int64(binary.BigEndian.Uint32(r.record[5:]))
 	if keySize+valueSize > maxRecordSize {
-		return 0, fmt.Errorf("%w: a record has %d bytes, the limit is %d", ErrCorruptDump, keySize+valueSize, maxRecordSize)
+		return 0, fmt.Errorf("%w: a record has %d bytes, the limit is %d",
+			ErrCorruptDump, keySize+valueSize, maxRecordSize)
 	}
 	if err := r.readBytes(int(keySize + valueSize)); err != nil {
 		return 0, err

@@ -60,7 +60,12 @@ type Transaction struct {
 func (s *GroupStore) Begin() *Transaction {
 	batch := s.database.NewIndexedBatch()
 	record := s.GetRecord()
-	return &Transaction{rowReader: s.state.newRowReader(batch, record.Generation), store: s, record: record, batch: batch}
+	return &Transaction{
+		rowReader: s.state.newRowReader(batch, record.Generation),
+		store:     s,
+		record:    record,
+		batch:     batch,
+	}
 }
 
 // GetState returns the applied state at the start of the transaction.

@@ -127,7 +127,10 @@ func (l *Log) Load(group ids.GroupID) (*pb.LogHeader, []*raftpb.Entry, error) {
 		return nil, nil, err
 	}
 	if header.LastIndex < header.BaseIndex {
-		return nil, nil, fmt.Errorf("log of group %s is corrupt: its last index is %d, expected at least the base index %d", group, header.LastIndex, header.BaseIndex)
+		return nil, nil, fmt.Errorf(
+			"log of group %s is corrupt: its last index is %d, expected at least the base index %d",
+			group, header.LastIndex, header.BaseIndex,
+		)
 	}
 	iterator, err := l.database.NewIter(&pebble.IterOptions{
 		LowerBound: appendEntryKey(nil, group, header.BaseIndex+1),
@@ -150,7 +153,8 @@ func (l *Log) Load(group ids.GroupID) (*pb.LogHeader, []*raftpb.Entry, error) {
 		return nil, nil, fmt.Errorf("read log of group %s: %w", group, err)
 	}
 	if expected := header.LastIndex - header.BaseIndex; uint64(len(entries)) != expected {
-		return nil, nil, fmt.Errorf("log of group %s is corrupt: it has %d entries, expected %d", group, len(entries), expected)
+		return nil, nil, fmt.Errorf("log of group %s is corrupt: it has %d entries, expected %d",
+			group, len(entries), expected)
 	}
 	return header, entries, nil
 }

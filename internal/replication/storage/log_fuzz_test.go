@@ -25,7 +25,9 @@ func FuzzLogLoad(f *testing.F) {
 	f.Fuzz(func(t *testing.T, baseIndex, lastIndex, entryIndex uint64, value []byte) {
 		batch, key := log.database.NewBatch(), appendEntryKey(nil, 1, entryIndex)
 		defer batch.Close()
-		testcheck.RequireNoError(t, setMessage(batch, encodeHeaderKey(1), &pb.LogHeader{BaseIndex: baseIndex, LastIndex: lastIndex}))
+		testcheck.RequireNoError(
+			t, setMessage(batch, encodeHeaderKey(1), &pb.LogHeader{BaseIndex: baseIndex, LastIndex: lastIndex}),
+		)
 		testcheck.RequireNoError(t, batch.Set(key, value, nil))
 		testcheck.RequireNoError(t, batch.Commit(pebble.NoSync))
 		defer func() { testcheck.RequireNoError(t, log.database.Delete(key, pebble.NoSync)) }()
@@ -34,8 +36,10 @@ func FuzzLogLoad(f *testing.F) {
 			return
 		}
 		if lastIndex < baseIndex || uint64(len(entries)) != lastIndex-baseIndex ||
-			len(entries) > 0 && (entries[0].GetIndex() != lastIndex || !bytes.Equal(entries[0].Data, value[entryValueHeaderSize:])) {
-			t.Fatalf("a log from %d to %d loaded as %v, expected an error or exactly those entries", baseIndex, lastIndex, entries)
+			len(entries) > 0 &&
+				(entries[0].GetIndex() != lastIndex || !bytes.Equal(entries[0].Data, value[entryValueHeaderSize:])) {
+			t.Fatalf("a log from %d to %d loaded as %v, expected an error or exactly those entries",
+				baseIndex, lastIndex, entries)
 		}
 	})
 }

@@ -46,7 +46,9 @@ func (r *StagedRows) ingestTable(ctx context.Context, dump *DumpReader) (hasRow 
 	}
 	// Incremental writeback keeps the final sync from stalling the log's syncs.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: options.BytesPerSync})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, r.state.database.TableFormat()))
+	writer := sstable.NewWriter(
+		objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, r.state.database.TableFormat()),
+	)
 	var key []byte
 	hasRow = true
 	for byteCount := 0; hasRow && err == nil && byteCount < tableSize; hasRow = dump.Next() {

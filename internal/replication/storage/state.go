@@ -54,7 +54,9 @@ type State struct {
 }
 
 // OpenState opens or creates the state database in directory.
-func OpenState(fileSystem vfs.FS, directory string, groupCount int, cacheSize int64, logger *slog.Logger) (*State, error) {
+func OpenState(
+	fileSystem vfs.FS, directory string, groupCount int, cacheSize int64, logger *slog.Logger,
+) (*State, error) {
 	failure := newFailureSignal(directory)
 	options := newOptions(fileSystem, failure, logger)
 	options.DisableWAL = true
@@ -102,7 +104,8 @@ func (s *State) load(groupCount int) error {
 			return err
 		}
 		if membership := record.State.GetMembership(); membership != nil && len(membership.Assignments) != groupCount {
-			return fmt.Errorf("the cluster has %d shards, but the configuration has %d", len(membership.Assignments)-1, groupCount-1)
+			return fmt.Errorf("the cluster has %d shards, but the configuration has %d",
+				len(membership.Assignments)-1, groupCount-1)
 		}
 		s.groups = append(s.groups, &GroupStore{database: s.database, state: s, group: group, record: record})
 		generations = append(generations, record.Generation)
@@ -127,7 +130,9 @@ func (s *State) load(groupCount int) error {
 // deleteGenerations writes a range tombstone only if the range has rows, because
 // each tombstone slows reads until it is compacted.
 func (s *State) deleteGenerations(first, end uint32) error {
-	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: encodePrefix(first), UpperBound: encodePrefix(end)})
+	iterator, err := s.database.NewIter(
+		&pebble.IterOptions{LowerBound: encodePrefix(first), UpperBound: encodePrefix(end)},
+	)
 	if err != nil {
 		return err
 	}
@@ -181,7 +186,11 @@ func (s *State) Install(replacements ...Replacement) error {
 	defer batch.Close()
 	records := make([]*pb.ReplicaRecord, len(replacements))
 	for index, replacement := range replacements {
-		record := &pb.ReplicaRecord{ReplicaId: replacement.ReplicaID, State: replacement.State, Tombstone: replacement.Tombstone}
+		record := &pb.ReplicaRecord{
+			ReplicaId: replacement.ReplicaID,
+			State:     replacement.State,
+			Tombstone: replacement.Tombstone,
+		}
 		if replacement.Rows != nil {
 			record.Generation = replacement.Rows.generation
 		} else if replacement.State != nil {

@@ -31,7 +31,9 @@ func openTestState(t testing.TB, fileSystem vfs.FS) *State {
 
 func createReplicas(t testing.TB, state *State) {
 	for group := range ids.GroupID(2) {
-		testcheck.RequireNoError(t, state.Install(Replacement{Group: group, ReplicaID: 1, State: &pb.AppliedState{Index: 1}}))
+		testcheck.RequireNoError(
+			t, state.Install(Replacement{Group: group, ReplicaID: 1, State: &pb.AppliedState{Index: 1}}),
+		)
 	}
 }
 
@@ -77,7 +79,9 @@ func stageDump(t testing.TB, state *State, encoded []byte) (*StagedRows, error) 
 func installDump(t testing.TB, state *State, keys ...string) {
 	rows, err := stageDump(t, state, encodeDump(t, keys...))
 	testcheck.RequireNoError(t, err)
-	testcheck.RequireNoError(t, state.Install(Replacement{Group: 0, ReplicaID: 2, State: &pb.AppliedState{Index: 9}, Rows: rows}))
+	testcheck.RequireNoError(
+		t, state.Install(Replacement{Group: 0, ReplicaID: 2, State: &pb.AppliedState{Index: 9}, Rows: rows}),
+	)
 }
 
 func simulatePowerLoss(fileSystem *vfs.MemFS) *vfs.MemFS {
@@ -130,7 +134,9 @@ func TestPowerLossRevertsRowsAndRecordToLastFlush(t *testing.T) {
 	records, err := state.Flush()
 	testcheck.RequireNoError(t, err)
 	commitRow(t, state.GetGroup(0), 3, "b", "unflushed")
-	expectView(t, openTestState(t, simulatePowerLoss(fileSystem)).GetGroup(0).OpenView(), records[0].State.Index, "a=flushed")
+	expectView(
+		t, openTestState(t, simulatePowerLoss(fileSystem)).GetGroup(0).OpenView(), records[0].State.Index, "a=flushed",
+	)
 }
 
 func TestInstallIsAtomicUnderPowerLoss(t *testing.T) {
@@ -190,7 +196,10 @@ func TestLogSurvivesPowerLossAfterEveryWrite(t *testing.T) {
 	defer log.Close()
 	newEntries := func(term uint64, indexes ...uint64) (entries []*raftpb.Entry) {
 		for _, index := range indexes {
-			entries = append(entries, &raftpb.Entry{Term: new(term), Index: new(index), Data: fmt.Appendf(nil, "%d/%d", term, index)})
+			entries = append(
+				entries,
+				&raftpb.Entry{Term: new(term), Index: new(index), Data: fmt.Appendf(nil, "%d/%d", term, index)},
+			)
 		}
 		return entries
 	}

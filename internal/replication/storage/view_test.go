@@ -31,7 +31,8 @@ func TestConcurrentViewsHaveEveryReturnedCommit(t *testing.T) {
 				value, _, err := view.Get([]byte("key"))
 				index := view.Record.State.GetIndex()
 				if err != nil || index < minIndex || string(value) != strconv.FormatUint(index, 10) {
-					t.Errorf("view has index %d, value %q and error %v, expected equal numbers of at least %d", index, value, err, minIndex)
+					t.Errorf("view has index %d, value %q and error %v, expected equal numbers of at least %d",
+						index, value, err, minIndex)
 				}
 				_ = view.Close()
 			}

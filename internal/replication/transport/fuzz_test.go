@@ -19,7 +19,9 @@ func FuzzBatchDecoder(f *testing.F) {
 		var decoder batchDecoder
 		fragments, messageCount := slices.Collect(slices.Chunk(encoded, int(fragmentSize)+1)), 0
 		for index, fragment := range fragments {
-			messages, err := decoder.decode(&pb.MessageBatch{Fragment: fragment, IsLastFragment: index == len(fragments)-1})
+			messages, err := decoder.decode(
+				&pb.MessageBatch{Fragment: fragment, IsLastFragment: index == len(fragments)-1},
+			)
 			if err != nil {
 				return
 			}
@@ -28,7 +30,8 @@ func FuzzBatchDecoder(f *testing.F) {
 		whole := &pb.MessageBatch{}
 		err := proto.Unmarshal(encoded, whole)
 		if err != nil || messageCount != len(whole.Envelopes) || decoder.byteCount != 0 {
-			t.Fatalf("decoded %d messages and retained %d bytes, expected %d messages and error %v", messageCount, decoder.byteCount, len(whole.Envelopes), err)
+			t.Fatalf("decoded %d messages and retained %d bytes, expected %d messages and error %v",
+				messageCount, decoder.byteCount, len(whole.Envelopes), err)
 		}
 	})
 }

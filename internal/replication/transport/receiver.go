@@ -135,7 +135,11 @@ func (d *batchDecoder) decode(batch *pb.MessageBatch) ([]consensus.Message, erro
 	envelopes := append(batch.Envelopes, reassembled...)
 	messages := make([]consensus.Message, len(envelopes))
 	for index, envelope := range envelopes {
-		messages[index] = consensus.Message{Group: ids.GroupID(envelope.Group), Epoch: envelope.Epoch, Signal: envelope.Signal}
+		messages[index] = consensus.Message{
+			Group:  ids.GroupID(envelope.Group),
+			Epoch:  envelope.Epoch,
+			Signal: envelope.Signal,
+		}
 		if envelope.Signal == nil {
 			messages[index].Raft = &raftpb.Message{}
 			if err := proto.Unmarshal(envelope.RaftMessage, messages[index].Raft); err != nil {

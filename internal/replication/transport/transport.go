@@ -120,7 +120,12 @@ func (t *Transport) Close() {
 }
 
 func (t *Transport) newHello(member string) *pb.Hello {
-	return &pb.Hello{From: t.config.Name, To: member, ClusterId: t.config.Handler.GetClusterID(), ShardCount: uint32(t.config.ShardCount)}
+	return &pb.Hello{
+		From:       t.config.Name,
+		To:         member,
+		ClusterId:  t.config.Handler.GetClusterID(),
+		ShardCount: uint32(t.config.ShardCount),
+	}
 }
 
 func (t *Transport) checkHello(hello *pb.Hello) error {
@@ -131,9 +136,11 @@ func (t *Transport) checkHello(hello *pb.Hello) error {
 	case hello.From == "" || hello.From == t.config.Name:
 		return fmt.Errorf("sender name %q is invalid", hello.From)
 	case int(hello.ShardCount) != t.config.ShardCount:
-		return fmt.Errorf("coordinator %q has %d shards, but %q has %d", hello.From, hello.ShardCount, hello.To, t.config.ShardCount)
+		return fmt.Errorf("coordinator %q has %d shards, but %q has %d",
+			hello.From, hello.ShardCount, hello.To, t.config.ShardCount)
 	case clusterID != 0 && hello.ClusterId != 0 && hello.ClusterId != clusterID:
-		return fmt.Errorf("coordinator %q belongs to cluster %x, but %q belongs to %x", hello.From, hello.ClusterId, hello.To, clusterID)
+		return fmt.Errorf("coordinator %q belongs to cluster %x, but %q belongs to %x",
+			hello.From, hello.ClusterId, hello.To, clusterID)
 	}
 	return nil
 }

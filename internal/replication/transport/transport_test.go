@@ -71,7 +71,11 @@ func newTestTransport(t *testing.T) (*Transport, recordingHandler) {
 }
 
 func openStream(t *testing.T, transport *Transport, hello *pb.Hello) testStream {
-	stream := testStream{batches: make(chan *pb.MessageBatch, 1), acknowledged: make(chan struct{}, 1), result: make(chan error, 1)}
+	stream := testStream{
+		batches:      make(chan *pb.MessageBatch, 1),
+		acknowledged: make(chan struct{}, 1),
+		result:       make(chan error, 1),
+	}
 	t.Cleanup(func() { close(stream.batches) })
 	stream.batches <- &pb.MessageBatch{Hello: hello}
 	go func() { stream.result <- transport.Exchange(stream) }()
@@ -137,7 +141,9 @@ func TestMessageOfSupersededStreamIsNotDelivered(t *testing.T) {
 func TestHeartbeatsOvertakeLargeAppendWhoseRepetitionsAreDropped(t *testing.T) {
 	newAppend := func(index uint64, size int) consensus.Message {
 		entry := &raftpb.Entry{Data: []byte(strings.Repeat("abc", size/3))}
-		return consensus.Message{Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(index), Entries: []*raftpb.Entry{entry}}}
+		return consensus.Message{
+			Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(index), Entries: []*raftpb.Entry{entry}},
+		}
 	}
 	large, small := newAppend(1, 10*maxBatchBytes), newAppend(2, 30)
 	queue := newOutbox()
@@ -150,7 +156,8 @@ func TestHeartbeatsOvertakeLargeAppendWhoseRepetitionsAreDropped(t *testing.T) {
 		queue.enqueue(consensus.Message{Raft: &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()}})
 		batch, err := queue.takeBatch(t.Context())
 		if err != nil || proto.Size(batch) > 2*maxBatchBytes {
-			t.Fatalf("takeBatch returned %d bytes and error %v, expected about %d bytes", proto.Size(batch), err, maxBatchBytes)
+			t.Fatalf("takeBatch returned %d bytes and error %v, expected about %d bytes",
+				proto.Size(batch), err, maxBatchBytes)
 		}
 		messages, err := decoder.decode(batch)
 		if err != nil || len(messages) == 0 || messages[0].Raft.GetType() != raftpb.MsgHeartbeat {
@@ -161,6 +168,7 @@ func TestHeartbeatsOvertakeLargeAppendWhoseRepetitionsAreDropped(t *testing.T) {
 		}
 	}
 	if !proto.Equal(appends[0], large.Raft) || !proto.Equal(appends[1], small.Raft) {
-		t.Errorf("received the appends at %d and %d, expected intact copies of those at 1 and 2", appends[0].GetIndex(), appends[1].GetIndex())
+		t.Errorf("received the appends at %d and %d, expected intact copies of those at 1 and 2",
+			appends[0].GetIndex(), appends[1].GetIndex())
 	}
 }

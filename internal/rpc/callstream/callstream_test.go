@@ -42,7 +42,9 @@ type echoService struct {
 	blocked chan context.Context
 }
 
-func (service *echoService) HeadObject(ctx context.Context, request *metadatapb.HeadObjectRequest) (*metadatapb.HeadObjectResponse, error) {
+func (service *echoService) HeadObject(
+	ctx context.Context, request *metadatapb.HeadObjectRequest,
+) (*metadatapb.HeadObjectResponse, error) {
 	switch request.Key {
 	case missingKey:
 		return nil, objecterror.ErrObjectNotFound
@@ -107,7 +109,8 @@ func (f *fixture) checkEcho(ctx context.Context, key, account string) error {
 		return err
 	}
 	if object := response.Object; object.Key != key || object.Etag != account {
-		return fmt.Errorf("reply has key %.20q and account %q, expected %.20q and %q", object.Key, object.Etag, key, account)
+		return fmt.Errorf("reply has key %.20q and account %q, expected %.20q and %q",
+			object.Key, object.Etag, key, account)
 	}
 	return nil
 }
@@ -181,7 +184,8 @@ func TestStalledConnectionFailsItsCallsAndIsReplaced(t *testing.T) {
 			startTime := time.Now()
 			err := f.checkEcho(ctx, "key", "account")
 			if elapsed := time.Since(startTime); status.Code(err) != codes.Unavailable || elapsed < expectedTimeout {
-				t.Fatalf("call returned %v after %s, expected code %s after %s", err, elapsed, codes.Unavailable, expectedTimeout)
+				t.Fatalf("call returned %v after %s, expected code %s after %s",
+					err, elapsed, codes.Unavailable, expectedTimeout)
 			}
 			testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
 		}

@@ -56,7 +56,9 @@ func (client *Client) NewStream(
 
 // Invoke implements grpc.ClientConnInterface. A call on the stream ignores options. If the
 // stream breaks or stalls, its calls fail with codes.Unavailable, and may have been executed.
-func (client *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+func (client *Client) Invoke(
+	ctx context.Context, method string, request, response any, options ...grpc.CallOption,
+) error {
 	if !strings.HasPrefix(method, client.methodPrefix) {
 		return client.getConnection().Invoke(ctx, method, request, response, options...)
 	}

@@ -86,7 +86,9 @@ func (client *SerialClient) interceptCall(ctx context.Context, method string, re
 	return invoke(ctx, method, request, response, connection, options...)
 }
 
-func (client *SerialClient) invokeSerially(ctx context.Context, request, response any, options []grpc.CallOption) error {
+func (client *SerialClient) invokeSerially(
+	ctx context.Context, request, response any, options []grpc.CallOption,
+) error {
 	ctx = metadata.AppendToOutgoingContext(ctx, "user-agent", feature.GetUserAgent())
 	call, err := newCall(ctx, client.method, request)
 	if err != nil {

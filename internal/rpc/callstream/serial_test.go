@@ -54,7 +54,9 @@ func TestSerialClientKeepsOneGRPCConnectionToAnOlderServer(t *testing.T) {
 	defer server.Stop()
 
 	options := []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(clientTLS))}
-	client, err := NewSerialClient(listener.Addr().String(), metadatapb.Metadata_HeadObject_FullMethodName, clientTLS, options)
+	client, err := NewSerialClient(
+		listener.Addr().String(), metadatapb.Metadata_HeadObject_FullMethodName, clientTLS, options,
+	)
 	testcheck.RequireNoError(t, err)
 	defer client.Close()
 	caller := &fixture{client: metadatapb.NewMetadataClient(client)}

@@ -36,7 +36,11 @@ type Server struct {
 
 // NewServer returns a server that passes each call of service through interceptor.
 func NewServer(service *grpc.ServiceDesc, implementation any, interceptor grpc.UnaryServerInterceptor) *Server {
-	server := &Server{implementation: implementation, interceptor: interceptor, handlers: map[string]grpc.MethodHandler{}}
+	server := &Server{
+		implementation: implementation,
+		interceptor:    interceptor,
+		handlers:       map[string]grpc.MethodHandler{},
+	}
 	for _, method := range service.Methods {
 		server.handlers["/"+service.ServiceName+"/"+method.MethodName] = method.Handler
 	}

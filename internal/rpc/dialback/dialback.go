@@ -30,7 +30,8 @@ var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 var (
 	// reservedPrefixes never hold a node: "this network", reserved and broadcast
 	// space, and the ranges that embed an IPv4 address in an IPv6 address.
-	reservedPrefixes = parsePrefixes("0.0.0.0/8", "240.0.0.0/4", "::/96", "64:ff9b::/96", "64:ff9b:1::/48", "2001::/32", "2002::/16")
+	reservedPrefixes = parsePrefixes("0.0.0.0/8",
+		"240.0.0.0/4", "::/96", "64:ff9b::/96", "64:ff9b:1::/48", "2001::/32", "2002::/16")
 	// internalPrefixes are private, although netip.Addr.IsPrivate omits them.
 	internalPrefixes = parsePrefixes("100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "fec0::/10")
 )
@@ -47,11 +48,13 @@ func parsePrefixes(texts ...string) (prefixes []netip.Prefix) {
 func CheckIP(address netip.Addr, allowPrivate bool) error {
 	address = address.Unmap()
 	containsAddress := func(prefix netip.Prefix) bool { return prefix.Contains(address) }
-	isRoutable := address.IsGlobalUnicast() && address.Zone() == "" && !slices.ContainsFunc(reservedPrefixes, containsAddress)
+	isRoutable := address.IsGlobalUnicast() && address.Zone() == "" &&
+		!slices.ContainsFunc(reservedPrefixes, containsAddress)
 	if !isRoutable && !address.IsLoopback() {
 		return fmt.Errorf("%s is not a routable unicast address: %w", address, ErrAddressRefused)
 	}
-	if !allowPrivate && (address.IsLoopback() || address.IsPrivate() || slices.ContainsFunc(internalPrefixes, containsAddress)) {
+	if !allowPrivate &&
+		(address.IsLoopback() || address.IsPrivate() || slices.ContainsFunc(internalPrefixes, containsAddress)) {
 		return fmt.Errorf("%s is private or loopback, and setting %s is false: %w",
 			address, settings.NodeAllowPrivateAddresses.GetName(), ErrAddressRefused)
 	}
@@ -105,7 +108,8 @@ func ListReachable(ctx context.Context, dial Func, view fleet.View, aliases []ui
 	for _, alias := range aliases {
 		dials.Go(func() {
 			node := view.Nodes.GetNode(ids.NodeAlias(alias))
-			if node != nil && dial(ctx, node.ID, node.Address, settings.NodeAllowPrivateAddresses.Get(view.Settings)) == nil {
+			if node != nil &&
+				dial(ctx, node.ID, node.Address, settings.NodeAllowPrivateAddresses.Get(view.Settings)) == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				reachable = append(reachable, alias)

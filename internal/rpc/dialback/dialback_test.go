@@ -48,7 +48,8 @@ func FuzzCheckSyntax(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, address string) {
 		isUnprintable := func(character rune) bool { return character <= ' ' || character > '~' }
-		if CheckSyntax(address) == nil && (len(address) > 262 || strings.ContainsFunc(address, isUnprintable) || address[0] == ':') {
+		if CheckSyntax(address) == nil &&
+			(len(address) > 262 || strings.ContainsFunc(address, isUnprintable) || address[0] == ':') {
 			t.Fatalf("CheckSyntax accepted %q", address)
 		}
 	})

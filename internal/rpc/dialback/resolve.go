@@ -50,7 +50,9 @@ func Resolve(ctx context.Context, resolver Resolver, address string) ([]string, 
 
 // SelectReachable dials candidates concurrently, and returns the first in their order
 // at which the key id answers.
-func SelectReachable(ctx context.Context, dial Func, id ids.NodeID, candidates []string, allowPrivate bool) (string, error) {
+func SelectReachable(
+	ctx context.Context, dial Func, id ids.NodeID, candidates []string, allowPrivate bool,
+) (string, error) {
 	if len(candidates) == 0 {
 		return "", fmt.Errorf("the host name has no IP address: %w", ErrAddressRefused)
 	}

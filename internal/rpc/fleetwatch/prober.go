@@ -15,7 +15,14 @@ import (
 func (watcher *Watcher) RunProbes(ctx context.Context) error {
 	report := &controlpb.ExchangeProbeRequest{}
 	return repeatCall(ctx, watcher.logger, "exchange probe results", func(callContext context.Context) error {
-		round, err := router.CallMethod(callContext, watcher.router, ids.ControlGroup, controlpb.NewProbesClient, controlpb.ProbesClient.ExchangeProbe, report)
+		round, err := router.CallMethod(
+			callContext,
+			watcher.router,
+			ids.ControlGroup,
+			controlpb.NewProbesClient,
+			controlpb.ProbesClient.ExchangeProbe,
+			report,
+		)
 		if err != nil || round.RoundId == 0 {
 			return err
 		}

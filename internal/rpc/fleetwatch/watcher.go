@@ -57,7 +57,12 @@ func New(ctx context.Context, coordinators *router.Router, logger *slog.Logger) 
 	if logger == nil {
 		logger = slog.Default()
 	}
-	watcher := &Watcher{router: coordinators, logger: logger, view: fleet.View{Nodes: &fleet.Table{}}, changed: make(chan struct{})}
+	watcher := &Watcher{
+		router:  coordinators,
+		logger:  logger,
+		view:    fleet.View{Nodes: &fleet.Table{}},
+		changed: make(chan struct{}),
+	}
 	if err := watcher.Refresh(ctx); err != nil {
 		return nil, err
 	}
@@ -126,9 +131,13 @@ func (watcher *Watcher) fetchChanges(ctx context.Context, maxWait time.Duration)
 	sinceEpoch := watcher.getBaseTable(incarnation).GetEpoch()
 	watcher.mutex.RUnlock()
 	request := &controlpb.WatchFleetRequest{SinceEpoch: uint64(sinceEpoch), MaxWait: int64(maxWait)}
-	response, err := router.CallAny(ctx, watcher.router, func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.WatchFleetResponse, error) {
-		return controlpb.NewFleetClient(connection).WatchFleet(ctx, request)
-	})
+	response, err := router.CallAny(
+		ctx,
+		watcher.router,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*controlpb.WatchFleetResponse, error) {
+			return controlpb.NewFleetClient(connection).WatchFleet(ctx, request)
+		},
+	)
 	if err != nil {
 		return fmt.Errorf("fetch the fleet after epoch %d: %w", request.SinceEpoch, err)
 	}

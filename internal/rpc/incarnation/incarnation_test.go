@@ -45,7 +45,9 @@ func TestRepliesOfASupersededIncarnationAreRefused(t *testing.T) {
 	go func() { _ = server.Serve(listener) }() // Serve ends with Stop.
 	defer server.Stop()
 	var tracker Tracker
-	options := append(tracker.NewDialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	options := append(
+		tracker.NewDialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+	)
 	connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), options...)
 	testcheck.RequireNoError(t, err)
 	defer connection.Close()

@@ -90,5 +90,6 @@ func (gate *Gate) waitForPermit(ctx context.Context, isRefusable bool) (*fairsha
 
 func (gate *Gate) refuseRequest() error {
 	gate.lastRefusal.Store(new(time.Now()))
-	return fmt.Errorf("%w: %d requests are executing and %d are waiting", ErrRefused, gate.limits.PermitCount, gate.waitingCount.Load())
+	return fmt.Errorf("%w: %d requests are executing and %d are waiting",
+		ErrRefused, gate.limits.PermitCount, gate.waitingCount.Load())
 }

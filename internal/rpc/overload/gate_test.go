@@ -23,7 +23,8 @@ func expectRefusal(t *testing.T, gate *Gate, expectedWait time.Duration) {
 	start := time.Now()
 	_, err := gate.AcquirePermit(t.Context(), true)
 	if !errors.Is(err, ErrRefused) || time.Since(start) != expectedWait {
-		t.Errorf("AcquirePermit returned %v after %s, expected %v after %s", err, time.Since(start), ErrRefused, expectedWait)
+		t.Errorf("AcquirePermit returned %v after %s, expected %v after %s",
+			err, time.Since(start), ErrRefused, expectedWait)
 	}
 }
 

@@ -14,7 +14,9 @@ func TestPageHasAllPiecesOfTheLowestSegments(t *testing.T) {
 	var pieces []ids.PieceID
 	for _, number := range expectedNumbers {
 		for index := PageLength + 5; index >= 0; index-- {
-			pieces = append(pieces, ids.PieceID{Segment: ids.SegmentID{2: byte(index >> 8), 3: byte(index)}, Number: number})
+			pieces = append(
+				pieces, ids.PieceID{Segment: ids.SegmentID{2: byte(index >> 8), 3: byte(index)}, Number: number},
+			)
 		}
 	}
 	entries, err := ParsePage(EncodePage(pieces), ids.SegmentID{})
@@ -25,7 +27,8 @@ func TestPageHasAllPiecesOfTheLowestSegments(t *testing.T) {
 	for index, entry := range entries {
 		expectedID := ids.SegmentID{2: byte(index >> 8), 3: byte(index)}
 		if entry.Segment != expectedID || !slices.Equal(entry.ListNumbers(), expectedNumbers) {
-			t.Fatalf("entry %d is %s %v, expected %s %v", index, entry.Segment, entry.ListNumbers(), expectedID, expectedNumbers)
+			t.Fatalf("entry %d is %s %v, expected %s %v",
+				index, entry.Segment, entry.ListNumbers(), expectedID, expectedNumbers)
 		}
 	}
 }

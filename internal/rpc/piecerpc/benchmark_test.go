@@ -60,12 +60,14 @@ func TestServeBenchmarkNode(t *testing.T) {
 	case "grpc":
 		piece := wrapperspb.Bytes(make([]byte, benchmarkPieceSize))
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(config)))
-		server.RegisterService(&grpc.ServiceDesc{ServiceName: "benchmark.Pieces", Methods: []grpc.MethodDesc{{
-			MethodName: "Get",
-			Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-				return piece, decode(&wrapperspb.BytesValue{})
+		server.RegisterService(&grpc.ServiceDesc{ServiceName: "benchmark.Pieces", Methods: []grpc.MethodDesc{
+			{
+				MethodName: "Get",
+				Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+					return piece, decode(&wrapperspb.BytesValue{})
+				},
 			},
-		}}}, nil)
+		}}, nil)
 		defer server.Stop()
 		go func() { _ = server.Serve(listener) }()
 	case "inline":
@@ -148,7 +150,9 @@ func newFramedFetch(b *testing.B, nodes []Node, itemCount int, pieceSize uint32)
 func newGRPCFetch(b *testing.B, nodes []Node) fetchFunc {
 	var connections []*grpc.ClientConn
 	for _, node := range nodes {
-		connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(credentials.NewTLS(pki.NewNodeDialTLS(node.ID))))
+		connection, err := grpc.NewClient(
+			node.Address, grpc.WithTransportCredentials(credentials.NewTLS(pki.NewNodeDialTLS(node.ID))),
+		)
 		testcheck.RequireNoError(b, err)
 		b.Cleanup(func() { _ = connection.Close() })
 		connections = append(connections, connection)
@@ -215,8 +219,12 @@ func BenchmarkGet(b *testing.B) {
 			workers.Wait()
 			b.StopTimer()
 			pieceCount := float64(b.N * benchmarkFanOut * variant.itemCount)
-			b.ReportMetric(float64((readCPUTime(b, os.Getpid())-clientStart).Microseconds())/pieceCount, "client-µs/piece")
-			b.ReportMetric(float64((readCPUTime(b, processIDs...)-nodeStart).Microseconds())/pieceCount, "node-µs/piece")
+			b.ReportMetric(
+				float64((readCPUTime(b, os.Getpid())-clientStart).Microseconds())/pieceCount, "client-µs/piece",
+			)
+			b.ReportMetric(
+				float64((readCPUTime(b, processIDs...)-nodeStart).Microseconds())/pieceCount, "node-µs/piece",
+			)
 			b.ReportMetric(pieceCount/b.Elapsed().Seconds(), "pieces/s")
 		})
 	}

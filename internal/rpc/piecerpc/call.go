@@ -93,7 +93,8 @@ func (call *Call) Release() {
 
 func (call *Call) encodeRequest() error {
 	itemCount := len(call.Gets) + len(call.Puts)
-	if itemCount == 0 || itemCount > MaxItems || (len(call.Gets) > 0 && len(call.Puts) > 0) || call.Priority > Background {
+	if itemCount == 0 || itemCount > MaxItems || (len(call.Gets) > 0 && len(call.Puts) > 0) ||
+		call.Priority > Background {
 		return fmt.Errorf("call has %d gets, %d puts and priority %d, expected 1 to %d items of one kind: %w",
 			len(call.Gets), len(call.Puts), call.Priority, MaxItems, ErrLocal)
 	}
@@ -136,8 +137,10 @@ func (call *Call) encodePuts() error {
 		item := &call.Puts[index]
 		size += putItemHeaderSize + len(item.Path) + item.getDataSize()
 		if len(item.Path) > MaxProofSize || size > MaxMessageSize {
-			return fmt.Errorf("put item %d has a path of %d bytes and ends at offset %d, expected at most %d and %d: %w",
-				index, len(item.Path), size, MaxProofSize, MaxMessageSize, ErrLocal)
+			return fmt.Errorf(
+				"put item %d has a path of %d bytes and ends at offset %d, expected at most %d and %d: %w",
+				index, len(item.Path), size, MaxProofSize, MaxMessageSize, ErrLocal,
+			)
 		}
 		headers = appendPutItemHeader(headers, item)
 		parts = append(parts, headers[len(headers)-putItemHeaderSize:], item.Path, item.Data)

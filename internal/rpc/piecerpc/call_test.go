@@ -32,8 +32,10 @@ func putAndGet(ctx context.Context, pool *Pool, node Node, priority Priority, it
 		return err
 	}
 	for index, result := range get.GetResults {
-		if result.Status != StatusOK || !bytes.Equal(result.Data, items[index].Data) || !bytes.Equal(result.Proof, items[index].Path) {
-			return fmt.Errorf("get result %d has status %q and %d bytes that differ from the put", index, result.Status, len(result.Data))
+		if result.Status != StatusOK || !bytes.Equal(result.Data, items[index].Data) ||
+			!bytes.Equal(result.Proof, items[index].Path) {
+			return fmt.Errorf("get result %d has status %q and %d bytes that differ from the put",
+				index, result.Status, len(result.Data))
 		}
 	}
 	return nil
@@ -79,7 +81,10 @@ func TestItemsHaveIndependentStatuses(t *testing.T) {
 	testcheck.RequireNoError(t, putAndGet(t.Context(), pool, node.Node, Foreground, item))
 	whole, limited := GetItem{Order: item.Order}, GetItem{Order: item.Order}
 	limited.Order.SizeLimit--
-	call := &Call{Node: node.Node, Gets: []GetItem{{}, whole, limited, whole, whole, {Order: item.Order, FirstStripe: 2, StripeCount: 3}}}
+	call := &Call{
+		Node: node.Node,
+		Gets: []GetItem{{}, whole, limited, whole, whole, {Order: item.Order, FirstStripe: 2, StripeCount: 3}},
+	}
 	testcheck.RequireNoError(t, pool.Do(t.Context(), call))
 
 	var actual []Status
@@ -125,7 +130,8 @@ func TestCancelStopsHandlerAndKeepsConnection(t *testing.T) {
 			}
 			testcheck.WaitUntil(t, "the handler returns", func() bool { return node.blockedCount.Load() == 0 })
 			if len(done) != 0 || pool.GetConnectionStatus(node.ID).State != Connected {
-				t.Errorf("%d further completions and connection state %d, expected 0 and %d", len(done), pool.GetConnectionStatus(node.ID).State, Connected)
+				t.Errorf("%d further completions and connection state %d, expected 0 and %d",
+					len(done), pool.GetConnectionStatus(node.ID).State, Connected)
 			}
 		})
 	}
@@ -196,7 +202,12 @@ func TestBackgroundMessagesYieldButKeepShare(t *testing.T) {
 	var sender sender
 	payload := [][]byte{make([]byte, maxFramePayload+1)}
 	for _, priority := range slices.Concat(slices.Repeat([]Priority{Background}, 3), slices.Repeat([]Priority{Foreground}, 6)) {
-		sender.enqueue(&outgoingMessage{header: frameHeader{kind: framePut, priority: priority, size: len(payload[0])}, parts: payload})
+		sender.enqueue(
+			&outgoingMessage{
+				header: frameHeader{kind: framePut, priority: priority, size: len(payload[0])},
+				parts:  payload,
+			},
+		)
 	}
 	var wire []byte
 	for sender.hasWork() {

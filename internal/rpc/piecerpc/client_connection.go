@@ -136,7 +136,9 @@ func (connection *clientConnection) getProgressTime() time.Time {
 func (connection *clientConnection) getActivity() (activeCount int, isWaiting bool, idleTime time.Duration) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	return connection.activeCount, len(connection.calls) > 0, getMonotonicTime() - time.Duration(connection.lastProgress.Load())
+	return connection.activeCount, len(connection.calls) > 0, getMonotonicTime() - time.Duration(
+		connection.lastProgress.Load(),
+	)
 }
 
 func (connection *clientConnection) dial(ctx context.Context, sessions tls.ClientSessionCache) {
@@ -221,7 +223,8 @@ func (connection *clientConnection) admitResponse(header frameHeader) (*buffer, 
 	case call == nil || header.kind == frameRefusal:
 		return nil, nil
 	case header.size > call.responseLimit:
-		return nil, fmt.Errorf("response has %d bytes, expected at most %d: %w", header.size, call.responseLimit, ErrProtocol)
+		return nil, fmt.Errorf("response has %d bytes, expected at most %d: %w",
+			header.size, call.responseLimit, ErrProtocol)
 	}
 	return newBuffer(header.size), nil
 }

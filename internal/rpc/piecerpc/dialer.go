@@ -30,7 +30,9 @@ type dialer struct {
 }
 
 // dial returns a connection whose handshake has pinned node.ID.
-func (dialer *dialer) dial(ctx context.Context, node Node, sessions tls.ClientSessionCache) (*socket, *tls.Conn, error) {
+func (dialer *dialer) dial(
+	ctx context.Context, node Node, sessions tls.ClientSessionCache,
+) (*socket, *tls.Conn, error) {
 	select {
 	case dialer.permits <- struct{}{}:
 	case <-ctx.Done():
@@ -69,7 +71,10 @@ func classifyDialError(err error) error {
 	case errors.As(err, &networkError) && networkError.Timeout():
 		return fmt.Errorf("%w: %w", ErrTimeout, err)
 	// ErrLocal voids an audit, so it excludes every error that depends on the node's address.
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.ENOBUFS), errors.Is(err, syscall.ENOMEM):
+	case errors.Is(err, syscall.EMFILE),
+		errors.Is(err, syscall.ENFILE),
+		errors.Is(err, syscall.ENOBUFS),
+		errors.Is(err, syscall.ENOMEM):
 		return fmt.Errorf("%w: %w", ErrLocal, err)
 	default:
 		return fmt.Errorf("%w: %w", ErrRefused, err)

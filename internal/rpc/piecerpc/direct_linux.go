@@ -48,7 +48,9 @@ type systemCall struct {
 func (call *systemCall) invoke(number, descriptor uintptr) {
 	for call.errno = syscall.EINTR; call.errno == syscall.EINTR; {
 		var result uintptr
-		result, _, call.errno = syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(call.data))), uintptr(len(call.data)))
+		result, _, call.errno = syscall.RawSyscall(
+			number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(call.data))), uintptr(len(call.data)),
+		)
 		call.byteCount = max(int(result), 0)
 	}
 }

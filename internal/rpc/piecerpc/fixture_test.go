@@ -92,7 +92,12 @@ func (handler *memoryHandler) Put(ctx context.Context, _ Priority, items []PutIt
 }
 
 func getExpectedReceipt(item PutItem) order.Receipt {
-	return order.Receipt{Piece: item.Order.Piece, Root: item.Root, Length: uint32(len(item.Data)), ShareSize: item.ShareSize}
+	return order.Receipt{
+		Piece:     item.Order.Piece,
+		Root:      item.Root,
+		Length:    uint32(len(item.Data)),
+		ShareSize: item.ShareSize,
+	}
 }
 
 func newPutItem(seed, size int) PutItem {
@@ -106,7 +111,10 @@ func newPutItem(seed, size int) PutItem {
 }
 
 func newBlockingGet(node Node, sizeLimit uint32) *Call {
-	return &Call{Node: node, Gets: []GetItem{{Order: order.Order{Piece: ids.PieceID{Number: blockingPiece}, SizeLimit: sizeLimit}}}}
+	return &Call{
+		Node: node,
+		Gets: []GetItem{{Order: order.Order{Piece: ids.PieceID{Number: blockingPiece}, SizeLimit: sizeLimit}}},
+	}
 }
 
 func newMissingGet(node Node) *Call { return &Call{Node: node, Gets: make([]GetItem, 1)} }
@@ -121,7 +129,10 @@ func listenAsNode(t testing.TB) (net.Listener, Node, *tls.Config) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	return listener, Node{ID: ids.NodeID(publicKey), Address: listener.Addr().String()}, pki.NewNodeServerTLS(certificate)
+	return listener, Node{
+		ID:      ids.NodeID(publicKey),
+		Address: listener.Addr().String(),
+	}, pki.NewNodeServerTLS(certificate)
 }
 
 type testNode struct {

@@ -51,10 +51,17 @@ func parseFrameHeader(encoded *[frameHeaderSize]byte) (frameHeader, error) {
 	priority := Priority(encoded[1])
 	size := binary.BigEndian.Uint32(encoded[6:])
 	hasPayload := kind == frameGet || kind == framePut || kind == frameResponse || kind == frameContinuation
-	if kind < frameGet || kind > frameAbort || priority > Background || size > MaxMessageSize || hasPayload != (size > 0) {
-		return frameHeader{}, fmt.Errorf("frame has kind %d, priority %d and size %d: %w", kind, priority, size, ErrProtocol)
+	if kind < frameGet || kind > frameAbort || priority > Background || size > MaxMessageSize ||
+		hasPayload != (size > 0) {
+		return frameHeader{}, fmt.Errorf("frame has kind %d, priority %d and size %d: %w",
+			kind, priority, size, ErrProtocol)
 	}
-	return frameHeader{kind: kind, priority: priority, callID: binary.BigEndian.Uint32(encoded[2:]), size: int(size)}, nil
+	return frameHeader{
+		kind:     kind,
+		priority: priority,
+		callID:   binary.BigEndian.Uint32(encoded[2:]),
+		size:     int(size),
+	}, nil
 }
 
 // configureTLS sets the options that both sides need on config, and returns it.

@@ -26,7 +26,11 @@ func readAllMessages(wire []byte) (messages []incomingMessage) {
 
 func FuzzReadMessage(f *testing.F) {
 	f.Add(appendGetFrame(frameHeader{kind: frameCancel, callID: 1}.append(nil), 2, GetItem{}))
-	f.Add(frameHeader{kind: frameAbort}.append(append(frameHeader{kind: framePut, size: 1 << 20}.append(nil), make([]byte, maxFramePayload)...)))
+	f.Add(
+		frameHeader{
+			kind: frameAbort,
+		}.append(append(frameHeader{kind: framePut, size: 1 << 20}.append(nil), make([]byte, maxFramePayload)...)),
+	)
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		consumedCount := 0
 		for _, message := range readAllMessages(wire) {

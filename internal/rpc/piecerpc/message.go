@@ -61,8 +61,10 @@ func parseGetResults(results []GetResult, message []byte, items []GetItem) ([]Ge
 		end := dataSize + proofSize
 		if !result.Status.isValid() || (result.Status != StatusOK && end != 0) || end > int64(len(message)) ||
 			dataSize > int64(items[index].Order.SizeLimit) || proofSize > MaxProofSize {
-			return nil, fmt.Errorf("get result %d has status %q, %d data bytes and %d proof bytes with %d bytes remaining: %w",
-				index, result.Status, dataSize, proofSize, len(message), ErrProtocol)
+			return nil, fmt.Errorf(
+				"get result %d has status %q, %d data bytes and %d proof bytes with %d bytes remaining: %w",
+				index, result.Status, dataSize, proofSize, len(message), ErrProtocol,
+			)
 		}
 		if result.Status == StatusOK {
 			result.Data = message[:dataSize:dataSize]
@@ -93,7 +95,9 @@ func countPutItems(message []byte) (count int) {
 }
 
 func getPutItemSizes(header []byte) (pathSize, dataSize int64) {
-	return int64(binary.BigEndian.Uint32(header[putItemHeaderSize-8:])), int64(binary.BigEndian.Uint32(header[putItemHeaderSize-4:]))
+	return int64(binary.BigEndian.Uint32(header[putItemHeaderSize-8:])), int64(
+		binary.BigEndian.Uint32(header[putItemHeaderSize-4:]),
+	)
 }
 
 // parsePutItems appends the items of message to the empty slice items. They alias message.

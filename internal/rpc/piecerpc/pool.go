@@ -105,8 +105,12 @@ func NewPool(config PoolConfig) *Pool {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	pool := &Pool{
-		config:    config,
-		dialer:    dialer{dialTCP: config.Dial, timeout: config.DialTimeout, permits: make(chan struct{}, config.MaxConcurrentDials)},
+		config: config,
+		dialer: dialer{
+			dialTCP: config.Dial,
+			timeout: config.DialTimeout,
+			permits: make(chan struct{}, config.MaxConcurrentDials),
+		},
 		stopped:   make(chan struct{}),
 		peers:     make(map[ids.NodeID]*peer),
 		retention: 1,

@@ -44,7 +44,11 @@ func TestPoolEvictsLeastRecentlyUsedIdleConnectionAndResumesSession(t *testing.T
 	for _, node := range []*testNode{first, second, first, third} {
 		testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(node.Node)))
 	}
-	actual := [...]ConnectionState{pool.GetConnectionStatus(first.ID).State, pool.GetConnectionStatus(second.ID).State, pool.GetConnectionStatus(third.ID).State}
+	actual := [...]ConnectionState{
+		pool.GetConnectionStatus(first.ID).State,
+		pool.GetConnectionStatus(second.ID).State,
+		pool.GetConnectionStatus(third.ID).State,
+	}
 	if actual != [...]ConnectionState{Connected, Disconnected, Connected} {
 		t.Fatalf("the connection states are %v, expected only the second node to be disconnected", actual)
 	}
@@ -97,13 +101,19 @@ func TestRefusedDialIsCachedPerAddress(t *testing.T) {
 	node := startNode(t, ServerConfig{})
 	const oldAddress = "old-address"
 	var refusedCount atomic.Int64
-	pool := newTestPool(t, PoolConfig{DialFailureTTL: time.Hour, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address == oldAddress {
-			refusedCount.Add(1)
-			return nil, syscall.ECONNREFUSED
-		}
-		return (&net.Dialer{}).DialContext(ctx, network, address)
-	}})
+	pool := newTestPool(
+		t,
+		PoolConfig{
+			DialFailureTTL: time.Hour,
+			Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if address == oldAddress {
+					refusedCount.Add(1)
+					return nil, syscall.ECONNREFUSED
+				}
+				return (&net.Dialer{}).DialContext(ctx, network, address)
+			},
+		},
+	)
 	for range 3 {
 		requireError(t, pool.Do(t.Context(), newMissingGet(Node{ID: node.ID, Address: oldAddress})), ErrRefused)
 	}
@@ -149,7 +159,9 @@ func TestSilentNodeTimesOut(t *testing.T) {
 	const timeout = 50 * time.Millisecond
 	t.Run("handshake", func(t *testing.T) {
 		_, node, _ := listenAsNode(t)
-		requireError(t, newTestPool(t, PoolConfig{DialTimeout: timeout}).Do(t.Context(), newMissingGet(node)), ErrTimeout)
+		requireError(
+			t, newTestPool(t, PoolConfig{DialTimeout: timeout}).Do(t.Context(), newMissingGet(node)), ErrTimeout,
+		)
 	})
 	t.Run("stall", func(t *testing.T) {
 		node, pool := startScriptedNode(t, func(*tls.Conn) {}), newTestPool(t, PoolConfig{StallTimeout: timeout})

@@ -86,7 +86,8 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 
 	if header.kind == frameContinuation || header.kind == frameAbort {
 		if !isInProgress || header.callID != receiver.incomplete.header.callID {
-			return message, false, fmt.Errorf("frame of kind %d for call %d continues no message: %w", header.kind, header.callID, ErrProtocol)
+			return message, false, fmt.Errorf("frame of kind %d for call %d continues no message: %w",
+				header.kind, header.callID, ErrProtocol)
 		}
 		if header.kind == frameContinuation {
 			return receiver.readFragment()
@@ -127,7 +128,9 @@ func (receiver *receiver) readFrame() (message incomingMessage, isComplete bool,
 }
 
 func (receiver *receiver) readFragment() (message incomingMessage, isComplete bool, err error) {
-	size := min(receiver.incomplete.header.size-receiver.receivedCount, maxFramePayload-receiver.receivedCount%maxFramePayload)
+	size := min(
+		receiver.incomplete.header.size-receiver.receivedCount, maxFramePayload-receiver.receivedCount%maxFramePayload,
+	)
 	if err := receiver.readPayload(receiver.incomplete.payload, receiver.receivedCount, size); err != nil {
 		return message, false, err
 	}

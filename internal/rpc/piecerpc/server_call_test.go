@@ -19,7 +19,8 @@ func TestResultsOfMixedSizesWasteLittleOfTheBudget(t *testing.T) {
 	for index := range itemCount {
 		call.laterItemCount = itemCount - index - 1
 		if _, _, status := call.Allocate(sizes[index%len(sizes)], 0); status != StatusOK {
-			t.Fatalf("result %d has status %q under a budget of %d bytes, expected %q", index, status, budgetSize, StatusOK)
+			t.Fatalf("result %d has status %q under a budget of %d bytes, expected %q",
+				index, status, budgetSize, StatusOK)
 		}
 		call.appendGetResult(StatusOK)
 	}

@@ -43,7 +43,9 @@ type serverConnection struct {
 	calls map[uint32]*serverCall
 }
 
-func newServerConnection(ctx context.Context, server *Server, accepted net.Conn, handlers *handlerPool) *serverConnection {
+func newServerConnection(
+	ctx context.Context, server *Server, accepted net.Conn, handlers *handlerPool,
+) *serverConnection {
 	connection := &serverConnection{
 		server:     server,
 		goroutines: handlers.goroutines,
@@ -88,7 +90,8 @@ func (connection *serverConnection) start() {
 
 func (connection *serverConnection) close(cause error) {
 	if errors.Is(cause, ErrProtocol) {
-		connection.server.config.Logger.Debug("closing piece connection", "peer", connection.socket.RemoteAddr(), "error", cause)
+		connection.server.config.Logger.Debug("closing piece connection",
+			"peer", connection.socket.RemoteAddr(), "error", cause)
 	}
 	connection.cancel()
 	_ = connection.socket.Close()
@@ -175,7 +178,8 @@ func (connection *serverConnection) addCall(callID uint32) error {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	if connection.calls[callID] != nil || len(connection.calls) >= MaxCallsPerConnection {
-		return fmt.Errorf("call %d is a duplicate or exceeds %d unanswered calls: %w", callID, MaxCallsPerConnection, ErrProtocol)
+		return fmt.Errorf("call %d is a duplicate or exceeds %d unanswered calls: %w",
+			callID, MaxCallsPerConnection, ErrProtocol)
 	}
 	connection.calls[callID] = &serverCall{connection: connection, id: callID}
 	return nil

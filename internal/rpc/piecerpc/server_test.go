@@ -35,7 +35,9 @@ func TestServerClosesConnectionOnMalformedRequest(t *testing.T) {
 	for callID := range MaxCallsPerConnection + 1 {
 		tooManyCalls = appendGetFrame(tooManyCalls, callID, blocking)
 	}
-	firstFragment := append(frameHeader{kind: framePut, callID: 1, size: 1 << 20}.append(nil), make([]byte, maxFramePayload)...)
+	firstFragment := append(
+		frameHeader{kind: framePut, callID: 1, size: 1 << 20}.append(nil),
+		make([]byte, maxFramePayload)...)
 	for name, wire := range map[string][]byte{
 		"oversized":               frameHeader{kind: framePut, size: MaxMessageSize + 1}.append(nil),
 		"response":                frameHeader{kind: frameRefusal}.append(nil),

@@ -27,7 +27,9 @@ func (pool *Pool) GetMaxRetained() int { return pool.config.MaxConnections * ret
 // those without a connection, in order, and does not wait for the handshakes.
 // reportProgress, if not nil, receives the number of nodes that it has passed. The
 // only error is that of ctx.
-func (pool *Pool) WarmConnections(ctx context.Context, nodes []Node, dialsPerSecond int, reportProgress func(nodeCount int)) error {
+func (pool *Pool) WarmConnections(
+	ctx context.Context, nodes []Node, dialsPerSecond int, reportProgress func(nodeCount int),
+) error {
 	nodes = nodes[:min(len(nodes), pool.GetMaxRetained())]
 	pool.retainNodes(nodes)
 	limiter := rate.NewLimiter(rate.Limit(dialsPerSecond), 1+int(float64(dialsPerSecond)*warmBurstPeriod.Seconds()))
@@ -73,5 +75,6 @@ func (pool *Pool) needsWarmDial(node Node) bool {
 	pool.mutex.RLock()
 	defer pool.mutex.RUnlock()
 	known := pool.peers[node.ID]
-	return known != nil && known.connection == nil && (known.lastDial == 0 || getMonotonicTime()-known.lastDial >= warmRedialInterval)
+	return known != nil && known.connection == nil &&
+		(known.lastDial == 0 || getMonotonicTime()-known.lastDial >= warmRedialInterval)
 }

@@ -114,6 +114,7 @@ func TestOnlyRetainedConnectionsOutlastTheIdleTimeout(t *testing.T) {
 	testcheck.RequireNoError(t, pool.Do(t.Context(), newMissingGet(retained.Node)))
 	state, resumedCount := pool.GetConnectionStatus(other.ID).State, retained.resumedCount.Load()
 	if state != Disconnected || resumedCount != 0 {
-		t.Errorf("the other node has state %d and the retained one was redialed %d times, expected %d and 0", state, resumedCount, Disconnected)
+		t.Errorf("the other node has state %d and the retained one was redialed %d times, expected %d and 0",
+			state, resumedCount, Disconnected)
 	}
 }

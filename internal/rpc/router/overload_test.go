@@ -19,13 +19,18 @@ func TestOverloadIsRetriedWithinTheBudget(t *testing.T) {
 	cluster.setState("a", "")
 	var attemptCount atomic.Int64
 	callWithRefusals := func(refusalCount int) error {
-		_, err := Call(t.Context(), router, ids.ControlGroup, func(context.Context, grpc.ClientConnInterface) (struct{}, error) {
-			attemptCount.Add(1)
-			if refusalCount--; refusalCount >= 0 {
-				return struct{}{}, rpcerror.ToStatus(ErrOverloaded)
-			}
-			return struct{}{}, nil
-		})
+		_, err := Call(
+			t.Context(),
+			router,
+			ids.ControlGroup,
+			func(context.Context, grpc.ClientConnInterface) (struct{}, error) {
+				attemptCount.Add(1)
+				if refusalCount--; refusalCount >= 0 {
+					return struct{}{}, rpcerror.ToStatus(ErrOverloaded)
+				}
+				return struct{}{}, nil
+			},
+		)
 		return err
 	}
 	testcheck.RequireNoError(t, callWithRefusals(2))

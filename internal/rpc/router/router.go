@@ -122,7 +122,9 @@ func New(config Config) (*Router, error) {
 		endpoints:       map[string]*endpoint{},
 		updated:         make(chan struct{}),
 	}
-	router.dialOptions = slices.Concat(NewDialOptions(config.TLS), router.incarnations.NewDialOptions(), config.DialOptions)
+	router.dialOptions = slices.Concat(
+		NewDialOptions(config.TLS), router.incarnations.NewDialOptions(), config.DialOptions,
+	)
 	router.ctx, router.cancel = context.WithCancel(context.Background())
 	for _, address := range config.Addresses {
 		if err := router.openEndpoint(address); err != nil {
@@ -141,7 +143,12 @@ func NewDialOptions(config *tls.Config) []grpc.DialOption {
 		grpc.WithNoProxy(),
 		grpc.WithUserAgent(feature.GetUserAgent()),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			Backoff: backoff.Config{
+				BaseDelay:  50 * time.Millisecond,
+				Multiplier: 1.6,
+				Jitter:     0.2,
+				MaxDelay:   time.Second,
+			},
 			MinConnectTimeout: 5 * time.Second,
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: KeepaliveInterval, Timeout: KeepaliveInterval}),

@@ -68,7 +68,9 @@ func (coordinator *fakeCoordinator) isRestored() bool {
 	return coordinator.cluster.restored == coordinator.name
 }
 
-func (coordinator *fakeCoordinator) GetTopology(ctx context.Context, _ *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
+func (coordinator *fakeCoordinator) GetTopology(
+	ctx context.Context, _ *clusterpb.GetTopologyRequest,
+) (*clusterpb.GetTopologyResponse, error) {
 	if coordinator.isRestored() {
 		time.Sleep(pollTimeout / 20)
 		leadership := &clusterpb.Leadership{Leader: coordinator.name}
@@ -90,7 +92,9 @@ func (coordinator *fakeCoordinator) GetTopology(ctx context.Context, _ *clusterp
 	}, nil
 }
 
-func (coordinator *fakeCoordinator) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+func (coordinator *fakeCoordinator) Check(
+	ctx context.Context, request *grpc_health_v1.HealthCheckRequest,
+) (*grpc_health_v1.HealthCheckResponse, error) {
 	switch leadership, isFrozen := coordinator.readState(); {
 	case coordinator.isRestored():
 		coordinator.cluster.restoredCallCount.Add(1)
@@ -141,9 +145,16 @@ func startFakeCluster(t *testing.T) (*fakeCluster, *Router) {
 func callLeader(ctx context.Context, router *Router, service string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := Call(ctx, router, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (*grpc_health_v1.HealthCheckResponse, error) {
-		return grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: service})
-	})
+	_, err := Call(
+		ctx,
+		router,
+		ids.ControlGroup,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*grpc_health_v1.HealthCheckResponse, error) {
+			return grpc_health_v1.NewHealthClient(connection).Check(
+				ctx, &grpc_health_v1.HealthCheckRequest{Service: service},
+			)
+		},
+	)
 	return err
 }
 

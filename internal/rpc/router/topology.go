@@ -74,7 +74,8 @@ func (router *Router) GetShardCount(ctx context.Context) (int, error) {
 		case <-router.ctx.Done():
 			return 0, ErrClosed
 		case <-ctx.Done():
-			return 0, fmt.Errorf("no coordinator answered (%v): %w: %w", pollError, rpcerror.ErrUnavailable, ctx.Err()) //nolint:errorlint // pollError may be nil.
+			return 0, fmt.Errorf("no coordinator answered (%v): %w: %w",
+				pollError, rpcerror.ErrUnavailable, ctx.Err()) //nolint:errorlint // pollError may be nil.
 		}
 	}
 }
@@ -92,7 +93,9 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 	answers = make([]*clusterpb.GetTopologyResponse, len(router.members))
 	for index, name := range slices.Sorted(maps.Keys(router.members)) {
 		address := router.members[name]
-		topology.Coordinators = append(topology.Coordinators, Coordinator{Name: name, Address: address, State: StateUnreachable})
+		topology.Coordinators = append(
+			topology.Coordinators, Coordinator{Name: name, Address: address, State: StateUnreachable},
+		)
 		if target, found := router.endpoints[address]; found {
 			polls.Go(func() { answers[index] = router.pollEndpoint(ctx, target) })
 		}
@@ -104,7 +107,8 @@ func (router *Router) GetTopology(ctx context.Context) (Topology, error) {
 	terms := make([]uint64, shardCount+1)
 	for _, answer := range answers {
 		for group, leadership := range answer.GetGroups() {
-			if group < len(terms) && leadership.GetLeader() == answer.GetName() && leadership.GetTerm() >= terms[group] {
+			if group < len(terms) && leadership.GetLeader() == answer.GetName() &&
+				leadership.GetTerm() >= terms[group] {
 				topology.Leaders[group] = leadership.GetLeader()
 				terms[group] = leadership.GetTerm()
 			}
@@ -137,7 +141,8 @@ func (router *Router) GetConnection(ctx context.Context, name string) (grpc.Clie
 	defer router.mutex.RUnlock()
 	target, found := router.endpoints[router.members[name]]
 	if !found {
-		return nil, fmt.Errorf("unknown coordinator %q, expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(router.members)), ", "))
+		return nil, fmt.Errorf("unknown coordinator %q, expected one of %s",
+			name, strings.Join(slices.Sorted(maps.Keys(router.members)), ", "))
 	}
 	return target.connection, nil
 }
@@ -187,7 +192,9 @@ func (router *Router) runRefreshLoop() {
 func (router *Router) pollEndpoint(ctx context.Context, target *endpoint) *clusterpb.GetTopologyResponse {
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	answer, err := clusterpb.NewTopologyClient(target.connection).GetTopology(pollContext, &clusterpb.GetTopologyRequest{})
+	answer, err := clusterpb.NewTopologyClient(target.connection).GetTopology(
+		pollContext, &clusterpb.GetTopologyRequest{},
+	)
 
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
@@ -282,7 +289,8 @@ func (router *Router) updateLeaders(source *endpoint, answer *clusterpb.GetTopol
 			continue
 		}
 		previous := router.leaders[group]
-		if previous == nil || leadership.GetTerm() >= previous.term || previous.endpoint == source || !previous.endpoint.isCurrent {
+		if previous == nil || leadership.GetTerm() >= previous.term || previous.endpoint == source ||
+			!previous.endpoint.isCurrent {
 			router.replaceRoute(&router.leaders[group], leader, leadership.GetTerm())
 		}
 	}

@@ -87,6 +87,13 @@ func (reporter *Reporter) sendPending(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	_, err := router.CallMethod(ctx, reporter.router, ids.ControlGroup, auditpb.NewAuditSuspectsClient, auditpb.AuditSuspectsClient.ReportSuspects, request)
+	_, err := router.CallMethod(
+		ctx,
+		reporter.router,
+		ids.ControlGroup,
+		auditpb.NewAuditSuspectsClient,
+		auditpb.AuditSuspectsClient.ReportSuspects,
+		request,
+	)
 	return err
 }

@@ -18,7 +18,8 @@ const (
 // is nearly always distant, and a substitute gains nothing if it needs a dial too (journal/transfer-tails.md).
 func (session *Session) dialSpareHolder(call *call, plan *plan) {
 	phase, since := call.getPhase()
-	if !session.config.IsCustomer || phase != phaseDialing || call.hasSpareDial || plan.now.Sub(since) < minSpareDialAge {
+	if !session.config.IsCustomer || phase != phaseDialing || call.hasSpareDial ||
+		plan.now.Sub(since) < minSpareDialAge {
 		return
 	}
 	call.hasSpareDial = true

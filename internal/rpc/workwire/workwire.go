@@ -85,7 +85,8 @@ func parseEntries[T any](entries []T, encoded []byte, entrySize int, parse func(
 	}
 	for ; len(encoded) > 0; encoded = encoded[entrySize:] {
 		if encoded[0] >= ids.TotalPieces {
-			return nil, fmt.Errorf("piece number is %d, expected less than %d: %w", encoded[0], ids.TotalPieces, ErrMalformed)
+			return nil, fmt.Errorf("piece number is %d, expected less than %d: %w",
+				encoded[0], ids.TotalPieces, ErrMalformed)
 		}
 		entries = append(entries, parse(encoded[:entrySize]))
 	}

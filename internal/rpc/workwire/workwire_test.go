@@ -8,7 +8,12 @@ import (
 )
 
 func TestReplacementRoundTrips(t *testing.T) {
-	expected := Replacement{Slot: Slot{Number: 79, Alias: 70_000, Generation: 300}, Target: 80_000, KeyVersion: 258, MAC: [16]byte{1, 15: 2}}
+	expected := Replacement{
+		Slot:       Slot{Number: 79, Alias: 70_000, Generation: 300},
+		Target:     80_000,
+		KeyVersion: 258,
+		MAC:        [16]byte{1, 15: 2},
+	}
 	parsed, err := ParseReplacements(nil, AppendReplacement(nil, expected))
 	if err != nil || len(parsed) != 1 || parsed[0] != expected {
 		t.Fatalf("ParseReplacements returned %+v and %v, expected %+v", parsed, err, expected)

@@ -63,12 +63,19 @@ func (worker *Worker) Run(ctx context.Context) error {
 		}
 		view, _ := worker.config.Fleet.GetView()
 		nextLease := time.After(min(maxLeaseInterval, settings.AuditEscalatedInterval.Get(view.Settings)))
-		lease, err := callLeader(ctx, worker.config.Router, &auditpb.LeaseRoundRequest{}, auditpb.AuditWorkClient.LeaseRound)
+		lease, err := callLeader(
+			ctx, worker.config.Router, &auditpb.LeaseRoundRequest{}, auditpb.AuditWorkClient.LeaseRound,
+		)
 		rounds.Go(func() {
 			defer func() { <-activeRounds }()
 			if err == nil && (len(lease.Tasks) > 0 || lease.RoundId != 0) {
 				// A canceled ctx also cancels the report, so a shutdown creates no pending challenges.
-				_, err = callLeader(ctx, worker.config.Router, worker.auditor.ExecuteRound(ctx, lease), auditpb.AuditWorkClient.ReportRound)
+				_, err = callLeader(
+					ctx,
+					worker.config.Router,
+					worker.auditor.ExecuteRound(ctx, lease),
+					auditpb.AuditWorkClient.ReportRound,
+				)
 			}
 			if err != nil && ctx.Err() == nil {
 				worker.config.Logger.Warn("audit round failed", "error", err)

@@ -31,7 +31,9 @@ type simulatedJob struct {
 
 // simulateBacklog leases whenever the backlog has room. It returns the rate and the longest
 // wait for the start of a job, both in the second half of simulatedDuration.
-func simulateBacklog(fleet simulatedFleet, class workClass, bandwidthLimit int64) (rate float64, maxWait time.Duration) {
+func simulateBacklog(
+	fleet simulatedFleet, class workClass, bandwidthLimit int64,
+) (rate float64, maxWait time.Duration) {
 	var backlog backlog
 	var jobs []simulatedJob
 	limits := backlogLimits{memoryBudget: 2 << 30, bandwidthLimit: bandwidthLimit, share: 1}

@@ -52,7 +52,8 @@ func TestBalancerShortensQueuesAndKeepsTheDrawnShares(t *testing.T) {
 		}
 		for node, count := range surplusCounts {
 			if limit := maxDeficitBytes / pieceSize; count < -limit || count > limit {
-				t.Errorf("node %d got %+d pieces over its draws, expected at most %d either way", node.Alias, count, limit)
+				t.Errorf("node %d got %+d pieces over its draws, expected at most %d either way",
+					node.Alias, count, limit)
 			}
 		}
 		return totalDelay
@@ -91,7 +92,11 @@ func countExchangedTargets(t *testing.T, view fleet.View, pieceCount int, firstC
 	}
 	for range pieceCount {
 		clear(balancer.surpluses) // The peers then have equal costs, and only their draw decides.
-		balanced := job{record: storedView, layout: layout, outputs: []output{{state: outputUnsent, target: overloadedNode}}}
+		balanced := job{
+			record:  storedView,
+			layout:  layout,
+			outputs: []output{{state: outputUnsent, target: overloadedNode}},
+		}
 		balanced.balanceTargets(balancer, policy)
 		if balanced.outputs[0].target.Alias >= firstCountedAlias {
 			count++

@@ -38,29 +38,84 @@ func NewCoordinator(coordinators *router.Router) Coordinator { return routedCoor
 
 type routedCoordinator struct{ router *router.Router }
 
-func (routed routedCoordinator) PlanBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*repairpb.PlanBatchResponse, error) {
-	return callLeader(ctx, routed.router, ids.ControlGroup, planTimeout, repairpb.NewScheduleServiceClient, repairpb.ScheduleServiceClient.PlanBatch, request)
+func (routed routedCoordinator) PlanBatch(
+	ctx context.Context, request *repairpb.PlanBatchRequest,
+) (*repairpb.PlanBatchResponse, error) {
+	return callLeader(
+		ctx,
+		routed.router,
+		ids.ControlGroup,
+		planTimeout,
+		repairpb.NewScheduleServiceClient,
+		repairpb.ScheduleServiceClient.PlanBatch,
+		request,
+	)
 }
 
-func (routed routedCoordinator) LeaseBytes(ctx context.Context, request *repairpb.LeaseBytesRequest) (*repairpb.LeaseBytesResponse, error) {
-	return callLeader(ctx, routed.router, ids.ControlGroup, 6*bandwidth.Window, repairpb.NewScheduleServiceClient, repairpb.ScheduleServiceClient.LeaseBytes, request)
+func (routed routedCoordinator) LeaseBytes(
+	ctx context.Context, request *repairpb.LeaseBytesRequest,
+) (*repairpb.LeaseBytesResponse, error) {
+	return callLeader(
+		ctx,
+		routed.router,
+		ids.ControlGroup,
+		6*bandwidth.Window,
+		repairpb.NewScheduleServiceClient,
+		repairpb.ScheduleServiceClient.LeaseBytes,
+		request,
+	)
 }
 
-func (routed routedCoordinator) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest) (*repairpb.LeaseSegmentsResponse, error) {
-	return callLeader(ctx, routed.router, ids.ShardID(request.Shard).Group(), leaseTimeout, repairpb.NewWorkServiceClient, repairpb.WorkServiceClient.LeaseSegments, request)
+func (routed routedCoordinator) LeaseSegments(
+	ctx context.Context, request *repairpb.LeaseSegmentsRequest,
+) (*repairpb.LeaseSegmentsResponse, error) {
+	return callLeader(
+		ctx,
+		routed.router,
+		ids.ShardID(request.Shard).Group(),
+		leaseTimeout,
+		repairpb.NewWorkServiceClient,
+		repairpb.WorkServiceClient.LeaseSegments,
+		request,
+	)
 }
 
-func (routed routedCoordinator) RenewLeases(ctx context.Context, request *repairpb.RenewLeasesRequest) (*repairpb.RenewLeasesResponse, error) {
-	return callLeader(ctx, routed.router, ids.ShardID(request.Shard).Group(), ranking.LeaseDuration/3, repairpb.NewWorkServiceClient, repairpb.WorkServiceClient.RenewLeases, request)
+func (routed routedCoordinator) RenewLeases(
+	ctx context.Context, request *repairpb.RenewLeasesRequest,
+) (*repairpb.RenewLeasesResponse, error) {
+	return callLeader(
+		ctx,
+		routed.router,
+		ids.ShardID(request.Shard).Group(),
+		ranking.LeaseDuration/3,
+		repairpb.NewWorkServiceClient,
+		repairpb.WorkServiceClient.RenewLeases,
+		request,
+	)
 }
 
-func (routed routedCoordinator) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest) (*repairpb.CommitResultsResponse, error) {
-	return callLeader(ctx, routed.router, ids.ShardID(request.Shard).Group(), commitTimeout, repairpb.NewWorkServiceClient, repairpb.WorkServiceClient.CommitResults, request)
+func (routed routedCoordinator) CommitResults(
+	ctx context.Context, request *repairpb.CommitResultsRequest,
+) (*repairpb.CommitResultsResponse, error) {
+	return callLeader(
+		ctx,
+		routed.router,
+		ids.ShardID(request.Shard).Group(),
+		commitTimeout,
+		repairpb.NewWorkServiceClient,
+		repairpb.WorkServiceClient.CommitResults,
+		request,
+	)
 }
 
-func callLeader[Client, Request, Response any](ctx context.Context, coordinators *router.Router, group ids.GroupID, timeout time.Duration,
+func callLeader[Client, Request, Response any](
+	ctx context.Context,
+	coordinators *router.Router,
+	group ids.GroupID,
+	timeout time.Duration,
 	newClient func(grpc.ClientConnInterface) Client,
-	method func(Client, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+	method func(Client, context.Context, Request, ...grpc.CallOption) (Response, error),
+	request Request,
 ) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -112,7 +112,8 @@ func newJob(lease *lease, stored record.View, assessor *ranking.Assessor) *job {
 	job := &job{lease: lease, record: stored, plan: assessor.PlanJob(stored), phase: phaseRebuilding}
 	job.class = classifyWork(&job.plan.Assessment)
 	layout, err := segment.NewLayout(int(stored.GetPlaintextSize()))
-	if err != nil || layout.PieceLength != int(stored.GetPieceSize()) || layout.ShareSize != int(stored.GetShareSize()) {
+	if err != nil || layout.PieceLength != int(stored.GetPieceSize()) ||
+		layout.ShareSize != int(stored.GetShareSize()) {
 		// Reading with a wrong geometry would blame every holder.
 		return job
 	}

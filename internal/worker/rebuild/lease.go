@@ -43,7 +43,11 @@ type lease struct {
 }
 
 func (lease *lease) getTraffic() *repairpb.Traffic {
-	return &repairpb.Traffic{LeaseId: lease.id, BytesRead: lease.bytesRead.Load(), BytesWritten: lease.bytesWritten.Load()}
+	return &repairpb.Traffic{
+		LeaseId:      lease.id,
+		BytesRead:    lease.bytesRead.Load(),
+		BytesWritten: lease.bytesWritten.Load(),
+	}
 }
 
 // renewLeases runs until ctx is canceled. A shard without a leader delays no other.

@@ -242,7 +242,9 @@ func (update *update) acceptScrubReports(command *auditpb.AcceptScrubReports) (i
 	if issuedCount > 0 && record.Score == 0 && len(record.Pending) == 0 {
 		return 0, fmt.Errorf("node %d has %d issued challenges: %w", alias, issuedCount, rpcerror.ErrUnavailable)
 	}
-	return update.editReputation(alias).AcceptScrubReports(command.ReportCount, command.PieceCount, update.change.Time), nil
+	return update.editReputation(alias).AcceptScrubReports(
+		command.ReportCount, command.PieceCount, update.change.Time,
+	), nil
 }
 
 func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error {

@@ -57,8 +57,8 @@ func TestIssueRoundEnforcesTheLimitOfOpenChallenges(t *testing.T) {
 	_, unknownCount := state.GetNode(testAlias + 1)
 	rounds := state.ListRounds()
 	if issuedCount != reputation.MaxOpenChallenges || unknownCount != 0 || len(rounds) != 2 {
-		t.Fatalf("%d and %d challenges in rounds %v, expected %d and 0 in two rounds", issuedCount, unknownCount, rounds,
-			reputation.MaxOpenChallenges)
+		t.Fatalf("%d and %d challenges in rounds %v, expected %d and 0 in two rounds",
+			issuedCount, unknownCount, rounds, reputation.MaxOpenChallenges)
 	}
 }
 

@@ -179,7 +179,10 @@ func (state *State) AllowsGarbageCollection(alias ids.NodeAlias) bool {
 func (state *State) GetServiceCheckpoint() *auditpb.ServiceCheckpoint {
 	state.mutex.RLock()
 	defer state.mutex.RUnlock()
-	return &auditpb.ServiceCheckpoint{Nodes: slices.Collect(maps.Values(state.serviceScores)), Witnesses: state.witnesses}
+	return &auditpb.ServiceCheckpoint{
+		Nodes:     slices.Collect(maps.Values(state.serviceScores)),
+		Witnesses: state.witnesses,
+	}
 }
 
 // GetRound returns the issued round id, or nil once it is closed.

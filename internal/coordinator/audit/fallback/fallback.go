@@ -131,7 +131,8 @@ func (server server) AttemptTasks(
 ) (*auditpb.AttemptTasksResponse, error) {
 	for index, task := range request.Tasks {
 		if err := task.Stripe.Validate(); err != nil || len(task.Stripe.Aliases) != 1 || !task.IsRepeat {
-			return nil, fmt.Errorf("task %d is not a valid repeat for one holder: %w", index, rpcerror.ErrInvalidArgument)
+			return nil, fmt.Errorf("task %d is not a valid repeat for one holder: %w",
+				index, rpcerror.ErrInvalidArgument)
 		}
 	}
 	report := server.auditor.ExecuteRound(ctx,

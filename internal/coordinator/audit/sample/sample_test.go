@@ -63,8 +63,8 @@ func TestDrawsFollowTheWeighting(t *testing.T) {
 					chiSquared += (count - expected) * (count - expected) / expected
 				}
 				if chiSquared > chiSquaredLimit {
-					t.Errorf("weighting %d: counts are %v, chi-squared %.1f, expected at most %.1f", weighting, observed[weighting],
-						chiSquared, chiSquaredLimit)
+					t.Errorf("weighting %d: counts are %v, chi-squared %.1f, expected at most %.1f",
+						weighting, observed[weighting], chiSquared, chiSquaredLimit)
 				}
 			}
 		})

@@ -121,8 +121,8 @@ func TestBitRotDoesNotSuspend(t *testing.T) {
 		for seed := range uint64(50) {
 			node := newModelNode(seed, pieceCount, rottedCount, reputation.OutcomeInvalidProof)
 			if elapsed := node.measureTimeUntil(fleet.Suspended, duration); elapsed < duration {
-				t.Errorf("seed %d: a node with %d of %d pieces rotted was suspended after %s", seed, rottedCount, pieceCount,
-					elapsed)
+				t.Errorf("seed %d: a node with %d of %d pieces rotted was suspended after %s",
+					seed, rottedCount, pieceCount, elapsed)
 			}
 		}
 	}

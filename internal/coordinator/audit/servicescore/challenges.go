@@ -111,7 +111,9 @@ func (tracker *Tracker) listCandidates(
 		state := tracker.getNode(node)
 		score := &state.scores[witness.Role]
 		if score.routineChallengeAt == 0 {
-			score.routineChallengeAt = now.Add(time.Duration(tracker.random.Float64() * float64(policy.ChallengeInterval)))
+			score.routineChallengeAt = now.Add(
+				time.Duration(tracker.random.Float64() * float64(policy.ChallengeInterval)),
+			)
 		}
 		if !state.isChallengeDue(witness.Role, now) {
 			continue

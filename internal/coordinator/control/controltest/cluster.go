@@ -74,7 +74,11 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	cluster := &Cluster{t: t, Authority: Must(pki.NewAuthority(time.Now())), MasterKey: [32]byte{1}}
 	cluster.Leader.State, cluster.Follower.State = control.NewState(), control.NewState()
-	cluster.log = &delayedLog{State: cluster.Leader.State, follower: cluster.Follower.State, followerStore: kv.NewMemory()}
+	cluster.log = &delayedLog{
+		State:         cluster.Leader.State,
+		follower:      cluster.Follower.State,
+		followerStore: kv.NewMemory(),
+	}
 	cluster.Group = replicationtest.NewGroup(ids.ControlGroup, cluster.log)
 	if err := cluster.Follower.State.Load(cluster.log.followerStore); err != nil {
 		t.Fatal(err)
@@ -87,7 +91,9 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	return cluster
 }
 
-func (cluster *Cluster) startCoordinator(name string, coordinator *Coordinator, listener net.Listener, group replication.Group, options Options) {
+func (cluster *Cluster) startCoordinator(
+	name string, coordinator *Coordinator, listener net.Listener, group replication.Group, options Options,
+) {
 	coordinator.Server = controlapi.New(controlapi.Config{
 		State:     coordinator.State,
 		Groups:    singleGroup{group},
@@ -99,7 +105,11 @@ func (cluster *Cluster) startCoordinator(name string, coordinator *Coordinator, 
 		Resolver:  options.Resolver,
 	})
 	coordinator.Server.NodeHooks = options.NodeHooks
-	credentials := Must(peerauth.NewServerCredentials(cluster.Authority.CertificatePEM, *cluster.issueCertificate(pki.RoleCoordinator, name)))
+	credentials := Must(
+		peerauth.NewServerCredentials(
+			cluster.Authority.CertificatePEM, *cluster.issueCertificate(pki.RoleCoordinator, name),
+		),
+	)
 	server := grpc.NewServer(grpc.Creds(credentials), grpc.UnaryInterceptor(convertErrors))
 	coordinator.Server.Register(server)
 	clusterpb.RegisterTopologyServer(server, topologyService{cluster: cluster, name: name})

@@ -62,11 +62,17 @@ type topologyService struct {
 	name    string
 }
 
-func (service topologyService) GetTopology(context.Context, *clusterpb.GetTopologyRequest) (*clusterpb.GetTopologyResponse, error) {
+func (service topologyService) GetTopology(
+	context.Context, *clusterpb.GetTopologyRequest,
+) (*clusterpb.GetTopologyResponse, error) {
 	return &clusterpb.GetTopologyResponse{
 		Name: service.name, Current: true,
 		Members: []*clusterpb.Member{
-			{Name: "follower", Address: service.cluster.Follower.Address}, {Name: "leader", Address: service.cluster.Leader.Address},
+			{
+				Name:    "follower",
+				Address: service.cluster.Follower.Address,
+			},
+			{Name: "leader", Address: service.cluster.Leader.Address},
 		},
 		Groups: slices.Repeat([]*clusterpb.Leadership{{Leader: "leader", Term: 1}}, ShardCount+1),
 	}, nil

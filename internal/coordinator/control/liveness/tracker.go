@@ -104,7 +104,9 @@ func (tracker *Tracker) IsMassTimeoutContradicted() bool { return tracker.isCont
 
 // RecordHeartbeat records a heartbeat of a node in the fleet. If two processes run the
 // node's identity, it returns the instance ID of the one that appeared later.
-func (tracker *Tracker) RecordHeartbeat(heartbeat Heartbeat, values settings.Values, now time.Duration) (duplicate uint64, isDuplicated bool) {
+func (tracker *Tracker) RecordHeartbeat(
+	heartbeat Heartbeat, values settings.Values, now time.Duration,
+) (duplicate uint64, isDuplicated bool) {
 	node := tracker.getNode(heartbeat.Alias, now)
 	if now-node.switchedAt > settings.NodeOfflineTimeout.Get(values) {
 		node.reversals = 0
@@ -139,7 +141,9 @@ func (tracker *Tracker) RecordHeartbeat(heartbeat Heartbeat, values settings.Val
 // A node is suspect after half of the timeout. While over a third of the online nodes
 // are suspect, only a probe lets them become offline. The probe therefore runs during
 // the second half of the timeout and does not delay the detection of a real outage.
-func (tracker *Tracker) Evaluate(view fleet.View, now time.Duration, random *rand.Rand) (update *controlpb.UpdateLiveness, probeSample []uint32) {
+func (tracker *Tracker) Evaluate(
+	view fleet.View, now time.Duration, random *rand.Rand,
+) (update *controlpb.UpdateLiveness, probeSample []uint32) {
 	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
 	minimumFreeBytes := settings.NodeMinimumFreeSpace.Get(view.Settings)
 	if now-tracker.evaluatedAt > timeout/3 {

@@ -40,7 +40,10 @@ func newSimulation(nodeCount int) *simulation {
 	for index := range nodes {
 		nodes[index].Alias = ids.NodeAlias(index + 1)
 	}
-	return &simulation{view: fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes)}, random: rand.New(rand.NewPCG(1, 2))}
+	return &simulation{
+		view:   fleet.View{Nodes: new(fleet.Table).WithChanges(1, nodes)},
+		random: rand.New(rand.NewPCG(1, 2)),
+	}
 }
 
 func (s *simulation) updateFacts(aliases []uint32, add, remove fleet.Facts) {
@@ -58,7 +61,9 @@ func (s *simulation) advanceTime(duration time.Duration) {
 		s.now += tick
 		for node := range s.view.Nodes.AllNodes() {
 			if node.Alias > s.lastSilent && (s.now+time.Duration(node.Alias)*tick)%interval == 0 {
-				s.tracker.RecordHeartbeat(Heartbeat{Alias: node.Alias, InstanceID: 1, FreeBytes: freeBytes}, s.view.Settings, s.now)
+				s.tracker.RecordHeartbeat(
+					Heartbeat{Alias: node.Alias, InstanceID: 1, FreeBytes: freeBytes}, s.view.Settings, s.now,
+				)
 			}
 		}
 		if s.sample != nil && s.now-s.sampledAt >= probeTime {
@@ -143,10 +148,13 @@ func TestDuplicateInstanceDetection(t *testing.T) {
 		var duplicate uint64
 		var isDuplicated bool
 		for index, instance := range instances {
-			duplicate, isDuplicated = tracker.RecordHeartbeat(Heartbeat{Alias: 1, InstanceID: uint64(instance)}, settings.Values{}, time.Duration(index)*time.Second)
+			duplicate, isDuplicated = tracker.RecordHeartbeat(
+				Heartbeat{Alias: 1, InstanceID: uint64(instance)}, settings.Values{}, time.Duration(index)*time.Second,
+			)
 		}
 		if isDuplicated != expected || (expected && duplicate != 'b') {
-			t.Errorf("instances %s gave duplicate %c, %t; expected %t", instances, rune(duplicate), isDuplicated, expected)
+			t.Errorf("instances %s gave duplicate %c, %t; expected %t",
+				instances, rune(duplicate), isDuplicated, expected)
 		}
 		_, isDuplicated = tracker.RecordHeartbeat(Heartbeat{Alias: 1, InstanceID: 'b'}, settings.Values{}, 2*timeout)
 		if isDuplicated {
@@ -182,7 +190,8 @@ func TestDisqualificationWaitsForTheCircuitBreaker(t *testing.T) {
 		update := &controlpb.UpdateLiveness{}
 		monitor.AddTransitions(update, s.view, getRecord, clustertime.Time(now))
 		if len(update.BeyondGrace) != beyondGraceCount || len(update.Disqualified) != disqualifiedCount {
-			t.Fatalf("update at %s is %v, expected %d beyond the grace and %d disqualified", now, update, beyondGraceCount, disqualifiedCount)
+			t.Fatalf("update at %s is %v, expected %d beyond the grace and %d disqualified",
+				now, update, beyondGraceCount, disqualifiedCount)
 		}
 		s.updateFacts(update.BeyondGrace, fleet.OfflineBeyondGrace, 0)
 	}
@@ -200,7 +209,11 @@ func BenchmarkTracker(b *testing.B) {
 		s := newSimulation(nodeCount)
 		b.Run(fmt.Sprintf("heartbeat/nodes=%d", nodeCount), func(b *testing.B) {
 			for b.Loop() {
-				s.tracker.RecordHeartbeat(Heartbeat{Alias: ids.NodeAlias(1 + s.random.IntN(nodeCount)), FreeBytes: freeBytes}, s.view.Settings, 0)
+				s.tracker.RecordHeartbeat(
+					Heartbeat{Alias: ids.NodeAlias(1 + s.random.IntN(nodeCount)), FreeBytes: freeBytes},
+					s.view.Settings,
+					0,
+				)
 			}
 		})
 		b.Run(fmt.Sprintf("evaluate/nodes=%d", nodeCount), func(b *testing.B) {

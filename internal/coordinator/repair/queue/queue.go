@@ -95,7 +95,8 @@ func (queue *Queue) CompleteScan() {
 	defer queue.mutex.Unlock()
 	for index := range queue.arena.entries {
 		entry := &queue.arena.entries[index]
-		if (entry.state == stateWaiting || entry.state == stateDeferred) && entry.scanGeneration != queue.scanGeneration {
+		if (entry.state == stateWaiting || entry.state == stateDeferred) &&
+			entry.scanGeneration != queue.scanGeneration {
 			queue.unlinkEntry(entryIndex(index))
 			queue.deleteEntry(entryIndex(index))
 		}

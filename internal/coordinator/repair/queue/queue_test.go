@@ -16,8 +16,11 @@ import (
 
 var (
 	origin     = time.Unix(1_000_000, 0)
-	allRepairs = Limit{MaxRank: ranking.RankSalvage - 1, Load: ranking.Load{SegmentCount: math.MaxInt64, ByteCount: math.MaxInt64}}
-	allMoves   = Limit{MaxRank: ranking.RankMove, Load: allRepairs.Load}
+	allRepairs = Limit{
+		MaxRank: ranking.RankSalvage - 1,
+		Load:    ranking.Load{SegmentCount: math.MaxInt64, ByteCount: math.MaxInt64},
+	}
+	allMoves = Limit{MaxRank: ranking.RankMove, Load: allRepairs.Load}
 )
 
 func newItem(index int, rank ranking.Rank) Item {

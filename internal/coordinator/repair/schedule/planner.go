@@ -134,7 +134,9 @@ func (planner *Planner) takeRecoverable(limit ranking.Load, bounds RankBounds) (
 	}
 }
 
-func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Load) (assignments []Assignment, byteCount int64) {
+func (planner *Planner) takeRanks(
+	lowest, highest ranking.Rank, limit ranking.Load,
+) (assignments []Assignment, byteCount int64) {
 	perShard := make([]Assignment, len(planner.shards))
 	remaining := limit
 	// A rank is entered only if all lower ranks are exhausted.
@@ -144,7 +146,10 @@ func (planner *Planner) takeRanks(lowest, highest ranking.Rank, limit ranking.Lo
 		for offset := range planner.shards {
 			shard := (planner.firstShard + offset) % len(planner.shards)
 			waiting := &planner.shards[shard].waiting[rank]
-			quantum := ranking.Load{SegmentCount: min(remaining.SegmentCount, SegmentsPerQuantum), ByteCount: remaining.ByteCount}
+			quantum := ranking.Load{
+				SegmentCount: min(remaining.SegmentCount, SegmentsPerQuantum),
+				ByteCount:    remaining.ByteCount,
+			}
 			taken := takeLoad(waiting, quantum, remaining == limit)
 			isExhausted = isExhausted && waiting.SegmentCount == 0
 			if taken.SegmentCount == 0 {

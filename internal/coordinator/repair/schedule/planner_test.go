@@ -32,7 +32,10 @@ func TestPlannerServesLowestRankFirstAcrossShards(t *testing.T) {
 			}
 			planner.SetHistogram(ids.ShardID(shard), model[shard], origin)
 		}
-		limit := ranking.Load{SegmentCount: rapid.Int64Range(1, 20).Draw(t, "maxSegments"), ByteCount: rapid.Int64Range(0, 20_000).Draw(t, "maxBytes")}
+		limit := ranking.Load{
+			SegmentCount: rapid.Int64Range(1, 20).Draw(t, "maxSegments"),
+			ByteCount:    rapid.Int64Range(0, 20_000).Draw(t, "maxBytes"),
+		}
 		for remainingCount > 0 {
 			plannedCount, highestRank := int64(0), ranking.Rank(0)
 			for _, assignment := range planner.PlanBatch(limit, defaultBounds, origin) {
@@ -102,11 +105,14 @@ func TestBatchIsDividedAmongShardsOfEqualRank(t *testing.T) {
 	for shard := range ids.ShardID(shardCount) {
 		planner.SetHistogram(shard, waiting, origin)
 	}
-	assignments := planner.PlanBatch(ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerQuantum, ByteCount: 1e6}, defaultBounds, origin)
+	assignments := planner.PlanBatch(
+		ranking.Load{SegmentCount: 2 * shardCount * SegmentsPerQuantum, ByteCount: 1e6}, defaultBounds, origin,
+	)
 	if len(assignments) != shardCount || slices.ContainsFunc(assignments, func(next Assignment) bool {
 		return next.Load.SegmentCount != 2*SegmentsPerQuantum
 	}) {
-		t.Fatalf("assignments are %v, expected %d segments from each of %d shards", assignments, 2*SegmentsPerQuantum, shardCount)
+		t.Fatalf("assignments are %v, expected %d segments from each of %d shards",
+			assignments, 2*SegmentsPerQuantum, shardCount)
 	}
 }
 

@@ -95,19 +95,31 @@ func (service *Service) getTerm() (*term, error) {
 }
 
 // ReportQueue implements repairpb.ScheduleServiceServer.
-func (service *Service) ReportQueue(_ context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
+func (service *Service) ReportQueue(
+	_ context.Context, request *repairpb.ReportQueueRequest,
+) (*repairpb.ReportQueueResponse, error) {
 	term, err := service.getTerm()
 	if err != nil {
 		return nil, err
 	}
 	if shardCount := service.groups.GetShardCount(); int(request.Shard) >= shardCount ||
 		len(request.SegmentCounts) != ranking.RankCount || len(request.ByteCounts) != ranking.RankCount {
-		return nil, fmt.Errorf("report has shard %d and %d and %d ranks, expected a shard below %d and %d ranks: %w",
-			request.Shard, len(request.SegmentCounts), len(request.ByteCounts), shardCount, ranking.RankCount, rpcerror.ErrInvalidArgument)
+		return nil, fmt.Errorf(
+			"report has shard %d and %d and %d ranks, expected a shard below %d and %d ranks: %w",
+			request.Shard,
+			len(request.SegmentCounts),
+			len(request.ByteCounts),
+			shardCount,
+			ranking.RankCount,
+			rpcerror.ErrInvalidArgument,
+		)
 	}
 	var waiting ranking.Histogram
 	for rank := range waiting {
-		waiting[rank] = ranking.Load{SegmentCount: clampCount(request.SegmentCounts[rank]), ByteCount: clampCount(request.ByteCounts[rank])}
+		waiting[rank] = ranking.Load{
+			SegmentCount: clampCount(request.SegmentCounts[rank]),
+			ByteCount:    clampCount(request.ByteCounts[rank]),
+		}
 	}
 	term.mutex.Lock()
 	defer term.mutex.Unlock()
@@ -121,7 +133,9 @@ func (service *Service) ReportQueue(_ context.Context, request *repairpb.ReportQ
 func clampCount(count uint64) int64 { return int64(min(count, math.MaxInt64>>10)) }
 
 // PlanBatch implements repairpb.ScheduleServiceServer.
-func (service *Service) PlanBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*repairpb.PlanBatchResponse, error) {
+func (service *Service) PlanBatch(
+	ctx context.Context, request *repairpb.PlanBatchRequest,
+) (*repairpb.PlanBatchResponse, error) {
 	term, err := service.getTerm()
 	if err != nil {
 		return nil, err
@@ -185,7 +199,9 @@ func getRequestBounds(ctx context.Context, request *repairpb.PlanBatchRequest, v
 }
 
 // LeaseBytes implements repairpb.ScheduleServiceServer.
-func (service *Service) LeaseBytes(ctx context.Context, request *repairpb.LeaseBytesRequest) (*repairpb.LeaseBytesResponse, error) {
+func (service *Service) LeaseBytes(
+	ctx context.Context, request *repairpb.LeaseBytesRequest,
+) (*repairpb.LeaseBytesResponse, error) {
 	receivedAt := time.Now()
 	term, err := service.getTerm()
 	if err != nil {

@@ -31,7 +31,8 @@ func TestWorkerIsComparedOnlyWithRunningPeersThatTakeWork(t *testing.T) {
 		}, now)
 		testcheck.RequireNoError(t, err)
 		if best.ReachableFraction != step.expected {
-			t.Errorf("%s: the best fraction is %g, expected %g", step.description, best.ReachableFraction, step.expected)
+			t.Errorf("%s: the best fraction is %g, expected %g",
+				step.description, best.ReachableFraction, step.expected)
 		}
 	}
 }

@@ -40,7 +40,11 @@ func NewDumper(data Dataset, settings map[string]string) *Dumper {
 
 // OpenDump is replication.RestoreConfig.OpenDump. The rows are generated as they are read.
 func (dumper *Dumper) OpenDump(group ids.GroupID) (io.ReadCloser, error) {
-	state := &replicationpb.AppliedState{Index: 1, FeatureVersion: feature.Latest, Membership: &replicationpb.Membership{}}
+	state := &replicationpb.AppliedState{
+		Index:          1,
+		FeatureVersion: feature.Latest,
+		Membership:     &replicationpb.Membership{},
+	}
 	for range dumper.data.ShardCount + 1 {
 		state.Membership.Assignments = append(state.Membership.Assignments, &replicationpb.Assignment{})
 	}
@@ -55,7 +59,9 @@ func (dumper *Dumper) OpenDump(group ids.GroupID) (io.ReadCloser, error) {
 	}
 	reader, writer := io.Pipe()
 	go func() {
-		writer.CloseWithError(storage.WriteDump(writer, &replicationpb.SnapshotHeader{Group: uint32(group), State: state}, store))
+		writer.CloseWithError(
+			storage.WriteDump(writer, &replicationpb.SnapshotHeader{Group: uint32(group), State: state}, store),
+		)
 	}()
 	return reader, nil
 }
@@ -66,20 +72,45 @@ func (dumper *Dumper) buildControlStore() (kv.Reader, error) {
 	addOperatorCommand := func(command *controlpb.OperatorCommand) {
 		commands = append(commands, &controlpb.Command{Operation: &controlpb.Command_Operator{Operator: command}})
 	}
-	addOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_SetSettings{SetSettings: &controlpb.SetSettings{Overrides: dumper.settings}}})
+	addOperatorCommand(
+		&controlpb.OperatorCommand{
+			Operation: &controlpb.OperatorCommand_SetSettings{
+				SetSettings: &controlpb.SetSettings{Overrides: dumper.settings},
+			},
+		},
+	)
 	for region := range RegionCount {
-		addOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{
-			Digest: control.DigestJoinSecret(dumper.data.GetJoinSecret(region)),
-			Region: fmt.Sprintf("region-%d", region),
-		}}})
+		addOperatorCommand(
+			&controlpb.OperatorCommand{
+				Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: &controlpb.CreateJoinToken{
+					Digest: control.DigestJoinSecret(dumper.data.GetJoinSecret(region)),
+					Region: fmt.Sprintf("region-%d", region),
+				}},
+			},
+		)
 	}
 	for id := uint64(1); id <= uint64(dumper.data.AccountCount); id++ {
 		name := fmt.Sprintf("customer-%d", id)
-		addOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateAccount{CreateAccount: &controlpb.CreateAccount{Name: name}}})
-		addOperatorCommand(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateKey{CreateKey: &controlpb.CreateKey{
-			Id: GetAccessKey(ids.BucketID(id)), AccountName: name,
-		}}})
-		commands = append(commands, &controlpb.Command{Operation: &controlpb.Command_CreateBucket{CreateBucket: &controlpb.CreateBucket{AccountId: id, Name: name}}})
+		addOperatorCommand(
+			&controlpb.OperatorCommand{
+				Operation: &controlpb.OperatorCommand_CreateAccount{
+					CreateAccount: &controlpb.CreateAccount{Name: name},
+				},
+			},
+		)
+		addOperatorCommand(
+			&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateKey{CreateKey: &controlpb.CreateKey{
+				Id: GetAccessKey(ids.BucketID(id)), AccountName: name,
+			}}},
+		)
+		commands = append(
+			commands,
+			&controlpb.Command{
+				Operation: &controlpb.Command_CreateBucket{
+					CreateBucket: &controlpb.CreateBucket{AccountId: id, Name: name},
+				},
+			},
+		)
 	}
 	state, store := control.NewState(), kv.NewMemory()
 	if err := state.Load(store); err != nil {
@@ -90,7 +121,10 @@ func (dumper *Dumper) buildControlStore() (kv.Reader, error) {
 		if err != nil {
 			return nil, err
 		}
-		result, err := state.Apply(store, replication.Entry{Index: 1, Time: dumper.data.StartTime, FeatureVersion: feature.Latest, Command: encoded})
+		result, err := state.Apply(
+			store,
+			replication.Entry{Index: 1, Time: dumper.data.StartTime, FeatureVersion: feature.Latest, Command: encoded},
+		)
 		rejection, _ := result.(error)
 		if err = errors.Join(err, rejection); err != nil {
 			return nil, fmt.Errorf("apply %v: %w", command, err)

@@ -68,7 +68,12 @@ func (data Dataset) GetContent(shard ids.ShardID, objectIndex int) Content {
 func (content Content) GetETag() string { return hex.EncodeToString(content.Root[:16]) }
 
 func (data Dataset) newObject(content Content) *metadatapb.Object {
-	return &metadatapb.Object{Version: content.ID[:], Size: uint64(content.Size), Etag: content.GetETag(), ModifiedUnixNanos: int64(data.StartTime)}
+	return &metadatapb.Object{
+		Version:           content.ID[:],
+		Size:              uint64(content.Size),
+		Etag:              content.GetETag(),
+		ModifiedUnixNanos: int64(data.StartTime),
+	}
 }
 
 // selectHolders draws distinct nodes within the region cap, for random piece numbers.

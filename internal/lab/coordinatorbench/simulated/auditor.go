@@ -23,9 +23,14 @@ func AnswerChallenges(ctx context.Context, coordinators *router.Router) (challen
 	defer ticker.Stop()
 	for {
 		// The coordinator leases a round again if it is not reported.
-		reportedCount, err := router.Call(ctx, coordinators, ids.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (int, error) {
-			return answerRound(ctx, auditpb.NewAuditWorkClient(connection))
-		})
+		reportedCount, err := router.Call(
+			ctx,
+			coordinators,
+			ids.ControlGroup,
+			func(ctx context.Context, connection grpc.ClientConnInterface) (int, error) {
+				return answerRound(ctx, auditpb.NewAuditWorkClient(connection))
+			},
+		)
 		if err == nil {
 			challengeCount += reportedCount
 		}

@@ -61,18 +61,32 @@ func callShard[Request, Response any](ctx context.Context, customers *Customers,
 ) (Response, error) {
 	ctx = grpcmetadata.NewOutgoingContext(ctx, customers.credentials[object.Bucket-1])
 	group := ids.LocateShard(object.Bucket, object.Name, customers.data.ShardCount).Group()
-	return router.CallMethod(ctx, customers.routers[rand.IntN(len(customers.routers))], group, metadatapb.NewMetadataClient, method, request)
+	return router.CallMethod(
+		ctx, customers.routers[rand.IntN(len(customers.routers))], group, metadatapb.NewMetadataClient, method, request,
+	)
 }
 
 // Upload commits a new object with a random name in a random bucket.
 func (customers *Customers) Upload(ctx context.Context) (Object, error) {
-	object := Object{Bucket: ids.BucketID(1 + rand.IntN(customers.data.AccountCount)), Name: fmt.Sprintf("new/%016x.tar", rand.Uint64())}
+	object := Object{
+		Bucket: ids.BucketID(1 + rand.IntN(customers.data.AccountCount)),
+		Name:   fmt.Sprintf("new/%016x.tar", rand.Uint64()),
+	}
 	object.Size = 1 + rand.Uint32N(ids.MaxSegmentSize)
 	for offset := 0; offset < len(object.Root); offset += 8 {
 		binary.BigEndian.PutUint64(object.Root[offset:], rand.Uint64())
 	}
-	begun, err := callShard(ctx, customers, &object,
-		&metadatapb.BeginSegmentRequest{BucketId: uint64(object.Bucket), Key: object.Name, MaxSize: object.Size}, metadatapb.MetadataClient.BeginSegment)
+	begun, err := callShard(
+		ctx,
+		customers,
+		&object,
+		&metadatapb.BeginSegmentRequest{
+			BucketId: uint64(object.Bucket),
+			Key:      object.Name,
+			MaxSize:  object.Size,
+		},
+		metadatapb.MetadataClient.BeginSegment,
+	)
 	if err != nil {
 		return object, fmt.Errorf("begin segment: %w", err)
 	}
@@ -85,8 +99,17 @@ func (customers *Customers) Upload(ctx context.Context) (Object, error) {
 		return object, err
 	}
 	_, err = callShard(ctx, customers, &object, &metadatapb.CommitObjectRequest{
-		BucketId: uint64(object.Bucket), Key: object.Name, Etag: object.GetETag(),
-		Content: &metadatapb.Content{Segment: &metadatapb.UploadedSegment{Ticket: begun.Ticket, Size: object.Size, Root: object.Root[:], Receipts: receipts}},
+		BucketId: uint64(object.Bucket),
+		Key:      object.Name,
+		Etag:     object.GetETag(),
+		Content: &metadatapb.Content{
+			Segment: &metadatapb.UploadedSegment{
+				Ticket:   begun.Ticket,
+				Size:     object.Size,
+				Root:     object.Root[:],
+				Receipts: receipts,
+			},
+		},
 	}, metadatapb.MetadataClient.CommitObject)
 	if err != nil {
 		return object, fmt.Errorf("commit object: %w", err)
@@ -94,12 +117,19 @@ func (customers *Customers) Upload(ctx context.Context) (Object, error) {
 	return object, nil
 }
 
-func (customers *Customers) signReceipts(ctx context.Context, orders *metadatapb.Orders, content dataset.Content) (*metadatapb.Receipts, error) {
+func (customers *Customers) signReceipts(
+	ctx context.Context, orders *metadatapb.Orders, content dataset.Content,
+) (*metadatapb.Receipts, error) {
 	layout, err := segment.NewLayout(int(content.Size))
 	if err != nil {
 		return nil, err
 	}
-	receipts := &metadatapb.Receipts{PieceNumbers: orders.PieceNumbers, Aliases: orders.Aliases, KeyVersions: orders.KeyVersions, Macs: make([]byte, 0, len(orders.Macs))}
+	receipts := &metadatapb.Receipts{
+		PieceNumbers: orders.PieceNumbers,
+		Aliases:      orders.Aliases,
+		KeyVersions:  orders.KeyVersions,
+		Macs:         make([]byte, 0, len(orders.Macs)),
+	}
 	view, _ := customers.fleet.GetView()
 	for index, alias := range orders.Aliases {
 		node := view.Nodes.GetNode(ids.NodeAlias(alias))
@@ -130,7 +160,8 @@ func (customers *Customers) signReceipts(ctx context.Context, orders *metadatapb
 // checkRandomOrder verifies one order as its node would.
 func (customers *Customers) checkRandomOrder(orders *metadatapb.Orders, action order.Action, id ids.SegmentID) error {
 	if count := len(orders.GetAliases()); count < ids.MinimumCommitPieces {
-		return fmt.Errorf("segment %s has %d orders, expected at least %d: %w", id, count, ids.MinimumCommitPieces, ErrWrongAnswer)
+		return fmt.Errorf("segment %s has %d orders, expected at least %d: %w",
+			id, count, ids.MinimumCommitPieces, ErrWrongAnswer)
 	}
 	index := rand.IntN(len(orders.Aliases))
 	view, _ := customers.fleet.GetView()
@@ -175,14 +206,24 @@ func (customers *Customers) DrawLoadedObject(isZipf bool) (object Object) {
 
 // Download reads the metadata of expected and verifies it.
 func (customers *Customers) Download(ctx context.Context, expected Object) error {
-	response, err := callShard(ctx, customers, &expected,
-		&metadatapb.GetObjectRequest{BucketId: uint64(expected.Bucket), Key: expected.Name}, metadatapb.MetadataClient.GetObject)
+	response, err := callShard(
+		ctx,
+		customers,
+		&expected,
+		&metadatapb.GetObjectRequest{
+			BucketId: uint64(expected.Bucket),
+			Key:      expected.Name,
+		},
+		metadatapb.MetadataClient.GetObject,
+	)
 	if err != nil {
 		return fmt.Errorf("get object: %w", err)
 	}
 	actual := response.GetSegment()
-	if !bytes.Equal(actual.GetSegmentId(), expected.ID[:]) || !bytes.Equal(actual.GetRoot(), expected.Root[:]) || !bytes.Equal(actual.GetSegmentKey(), expected.Key[:]) ||
-		actual.GetSize() != expected.Size || response.GetObject().GetEtag() != expected.GetETag() {
+	if !bytes.Equal(actual.GetSegmentId(), expected.ID[:]) || !bytes.Equal(actual.GetRoot(), expected.Root[:]) ||
+		!bytes.Equal(actual.GetSegmentKey(), expected.Key[:]) ||
+		actual.GetSize() != expected.Size ||
+		response.GetObject().GetEtag() != expected.GetETag() {
 		return fmt.Errorf("object %q of bucket %d has segment %x, expected %s with its root, key, size and ETag: %w",
 			expected.Name, expected.Bucket, actual.GetSegmentId(), expected.ID, ErrWrongAnswer)
 	}

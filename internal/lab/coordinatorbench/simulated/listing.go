@@ -29,9 +29,18 @@ func (customers *Customers) ListRandomBucket(ctx context.Context) error {
 	var objectCount atomic.Int64
 	for shard := range ids.ShardID(customers.data.ShardCount) {
 		calls.Go(func() error {
-			response, err := router.CallMethod(ctx, coordinators, shard.Group(),
-				metadatapb.NewMetadataClient, metadatapb.MetadataClient.ListObjects,
-				&metadatapb.ListObjectsRequest{BucketId: uint64(bucket), Shard: uint32(shard), Prefix: dataset.KeyPrefix})
+			response, err := router.CallMethod(
+				ctx,
+				coordinators,
+				shard.Group(),
+				metadatapb.NewMetadataClient,
+				metadatapb.MetadataClient.ListObjects,
+				&metadatapb.ListObjectsRequest{
+					BucketId: uint64(bucket),
+					Shard:    uint32(shard),
+					Prefix:   dataset.KeyPrefix,
+				},
+			)
 			objectCount.Add(int64(len(response.GetObjects())))
 			return err
 		})

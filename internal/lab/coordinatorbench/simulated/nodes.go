@@ -75,7 +75,11 @@ type joinListener struct {
 // has its own identity and connection. A holder of loaded pieces joins only after the
 // nodes of all lower regions, in any process, so that it gets an alias of its region.
 func RunNodes(ctx context.Context, config NodesConfig) error {
-	host := &nodeHost{NodesConfig: config, listeners: make(chan *joinListener, listenerCount), fetchPermits: make(chan struct{}, maxFilterFetches)}
+	host := &nodeHost{
+		NodesConfig:  config,
+		listeners:    make(chan *joinListener, listenerCount),
+		fetchPermits: make(chan struct{}, maxFilterFetches),
+	}
 	defer host.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -92,7 +96,8 @@ func RunNodes(ctx context.Context, config NodesConfig) error {
 	joins.SetLimit(listenerCount)
 	for nodeIndex := config.First; nodeIndex < end; nodeIndex++ {
 		// The last node of the process tells the next process that all have joined.
-		startsRegion := nodeIndex <= config.Dataset.NodeCount && nodeIndex > 0 && config.Dataset.GetRegion(nodeIndex) != config.Dataset.GetRegion(nodeIndex-1)
+		startsRegion := nodeIndex <= config.Dataset.NodeCount && nodeIndex > 0 &&
+			config.Dataset.GetRegion(nodeIndex) != config.Dataset.GetRegion(nodeIndex-1)
 		if startsRegion || nodeIndex == config.Dataset.NodeCount || nodeIndex == end-1 {
 			if err := joins.Wait(); err != nil {
 				return err
@@ -170,13 +175,19 @@ func (host *nodeHost) newNode(nodeIndex int) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := append(router.NewDialOptions(clientTLS), grpc.WithReadBufferSize(connectionBufferSize), grpc.WithWriteBufferSize(connectionBufferSize))
+	options := append(
+		router.NewDialOptions(clientTLS),
+		grpc.WithReadBufferSize(connectionBufferSize),
+		grpc.WithWriteBufferSize(connectionBufferSize),
+	)
 	return &node{host: host, certificate: certificate, dialOptions: options, clientTLS: clientTLS}, nil
 }
 
 // callCoordinator uses the node's connection. After a failure, the next call connects
 // to a random coordinator.
-func (n *node) callCoordinator(ctx context.Context, call func(context.Context, nodepb.NodeServiceClient) error) (err error) {
+func (n *node) callCoordinator(
+	ctx context.Context, call func(context.Context, nodepb.NodeServiceClient) error,
+) (err error) {
 	if n.connection == nil {
 		address := n.host.Coordinators[rand.IntN(len(n.host.Coordinators))]
 		const serialMethod = nodepb.NodeService_Heartbeat_FullMethodName
@@ -212,7 +223,14 @@ func (host *nodeHost) startNode(ctx context.Context, nodeIndex int) error {
 	var joined *nodepb.JoinResponse
 	err = poll.WaitUntil(ctx, retryDelay, func() error {
 		return started.callCoordinator(ctx, func(ctx context.Context, service nodepb.NodeServiceClient) (err error) {
-			joined, err = service.Join(ctx, &nodepb.JoinRequest{TokenSecret: host.Dataset.GetJoinSecret(region), Address: listener.address, FreeBytes: freeBytes})
+			joined, err = service.Join(
+				ctx,
+				&nodepb.JoinRequest{
+					TokenSecret: host.Dataset.GetJoinSecret(region),
+					Address:     listener.address,
+					FreeBytes:   freeBytes,
+				},
+			)
 			return err
 		})
 	})
@@ -220,7 +238,8 @@ func (host *nodeHost) startNode(ctx context.Context, nodeIndex int) error {
 		return fmt.Errorf("join node %d: %w", nodeIndex, err)
 	}
 	if nodeIndex < host.Dataset.NodeCount && host.Dataset.GetRegion(int(joined.Alias)-1) != region {
-		return fmt.Errorf("node %d of region %d received alias %d, which the loaded records assign to another region", nodeIndex, region, joined.Alias)
+		return fmt.Errorf("node %d of region %d received alias %d, which the loaded records assign to another region",
+			nodeIndex, region, joined.Alias)
 	}
 	started.closeConnection() // Otherwise the node would briefly take two descriptors.
 	host.goroutines.Go(func() { started.sendHeartbeats(ctx, listener.address) })
@@ -263,7 +282,8 @@ func (n *node) fetchAllFilters(ctx context.Context) {
 		}
 	}
 	if host.fetchCount.Add(1)%int64(host.Count) == 0 {
-		host.Logger.Info("every node has fetched its filters", "filter_count", host.filterCount.Load(), "filter_bytes", host.filterByteSum.Load())
+		host.Logger.Info("every node has fetched its filters",
+			"filter_count", host.filterCount.Load(), "filter_bytes", host.filterByteSum.Load())
 	}
 }
 
@@ -273,7 +293,9 @@ func (n *node) fetchFilters(ctx context.Context, address string) error {
 		return err
 	}
 	defer connection.Close()
-	stream, err := nodepb.NewFilterServiceClient(connection).FetchFilters(ctx, &nodepb.FetchFiltersRequest{}, grpc.MaxCallRecvMsgSize(maxFilterSize))
+	stream, err := nodepb.NewFilterServiceClient(connection).FetchFilters(
+		ctx, &nodepb.FetchFiltersRequest{}, grpc.MaxCallRecvMsgSize(maxFilterSize),
+	)
 	for err == nil {
 		var filter *nodepb.Filter
 		if filter, err = stream.Recv(); err == nil {

@@ -133,7 +133,10 @@ func CheckOperations(operations []Operation, timeout time.Duration) (verdict Ver
 			}
 		}
 		verdict.CheckedCount++
-		byKey[operation.Key] = append(byKey[operation.Key], porcupine.Operation{Input: operation, Call: int64(operation.CalledAt), Return: int64(returnedAt)})
+		byKey[operation.Key] = append(
+			byKey[operation.Key],
+			porcupine.Operation{Input: operation, Call: int64(operation.CalledAt), Return: int64(returnedAt)},
+		)
 	}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		switch porcupine.CheckOperationsTimeout(model, byKey[key], timeout) {

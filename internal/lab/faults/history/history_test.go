@@ -33,7 +33,9 @@ func TestCheckOperationsSeparatesLegalFromIllegalHistories(t *testing.T) {
 		{"failed delete that is undone", []Operation{write(1), markFailed(remove), read(Absent), read(1)}, false},
 	} {
 		for index := range test.operations {
-			test.operations[index].CalledAt, test.operations[index].ReturnedAt = time.Duration(2*index), time.Duration(2*index+1)
+			test.operations[index].CalledAt, test.operations[index].ReturnedAt = time.Duration(2*index), time.Duration(
+				2*index+1,
+			)
 		}
 		verdict := CheckOperations(test.operations, time.Minute)
 		if (len(verdict.IllegalKeys) == 0) != test.isLegal || len(verdict.UndecidedKeys) > 0 {

@@ -36,7 +36,12 @@ func NewCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			process := &hostedProcess{directory: arguments[0], role: devcluster.Role(arguments[1]), name: arguments[2], network: newNetwork()}
+			process := &hostedProcess{
+				directory: arguments[0],
+				role:      devcluster.Role(arguments[1]),
+				name:      arguments[2],
+				network:   newNetwork(),
+			}
 			return process.run(command.Context())
 		},
 	}
@@ -107,7 +112,9 @@ func (process *hostedProcess) runComponent(ctx context.Context, cheat Cheat) err
 		if err != nil {
 			return err
 		}
-		return worker.RunWithPool(ctx, settings, piecerpc.PoolConfig{Dial: process.network.dialAddress}, cli.NewLogger())
+		return worker.RunWithPool(
+			ctx, settings, piecerpc.PoolConfig{Dial: process.network.dialAddress}, cli.NewLogger(),
+		)
 	default:
 		vfs.Default = pebbleFileSystem{FS: vfs.Default, disk: &process.disk}
 		root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}

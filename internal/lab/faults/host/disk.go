@@ -161,7 +161,9 @@ func (fileSystem pebbleFileSystem) Create(name string, category vfs.DiskWriteCat
 	return fileSystem.wrapFile(fileSystem.FS.Create(name, category))
 }
 
-func (fileSystem pebbleFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fileSystem pebbleFileSystem) ReuseForWrite(
+	oldName, newName string, category vfs.DiskWriteCategory,
+) (vfs.File, error) {
 	return fileSystem.wrapFile(fileSystem.FS.ReuseForWrite(oldName, newName, category))
 }
 

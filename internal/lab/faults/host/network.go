@@ -199,7 +199,9 @@ type proxyResolverBuilder struct{ network *network }
 
 func (proxyResolverBuilder) Scheme() string { return "passthrough" }
 
-func (builder proxyResolverBuilder) Build(target resolver.Target, connection resolver.ClientConn, options resolver.BuildOptions) (resolver.Resolver, error) {
+func (builder proxyResolverBuilder) Build(
+	target resolver.Target, connection resolver.ClientConn, options resolver.BuildOptions,
+) (resolver.Resolver, error) {
 	address, err := builder.network.getProxyAddress(target.Endpoint())
 	if err != nil {
 		return nil, err

@@ -46,7 +46,9 @@ func (process *hostedProcess) runNode(ctx context.Context, cheat Cheat) error {
 // droppingHandler lacks half of the pieces, whenever they were stored.
 type droppingHandler struct{ piecerpc.Handler }
 
-func (h droppingHandler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
+func (h droppingHandler) Get(
+	ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output,
+) piecerpc.Status {
 	if segment := item.Order.Piece.Segment; segment[len(segment)-1]%2 == 0 {
 		return piecerpc.StatusNotFound
 	}
@@ -79,7 +81,9 @@ func (h *tracingHandler) recordSyncedBytes(content []byte) {
 	}
 }
 
-func (h *tracingHandler) Put(ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult) {
+func (h *tracingHandler) Put(
+	ctx context.Context, priority piecerpc.Priority, items []piecerpc.PutItem, results []piecerpc.PutResult,
+) {
 	put := &activePut{items: items, isSynced: make([]bool, len(items))}
 	arrivedAt := trace.GetTime()
 	h.mutex.Lock()
@@ -108,7 +112,9 @@ func (h *tracingHandler) Put(ctx context.Context, priority piecerpc.Priority, it
 	h.appendEvents(events...)
 }
 
-func (h *tracingHandler) Get(ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output) piecerpc.Status {
+func (h *tracingHandler) Get(
+	ctx context.Context, priority piecerpc.Priority, item *piecerpc.GetItem, output piecerpc.Output,
+) piecerpc.Status {
 	measured := &measuringOutput{output: output}
 	arrivedAt := trace.GetTime()
 	status := h.handler.Get(ctx, priority, item, measured)

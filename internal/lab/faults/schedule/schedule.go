@@ -94,10 +94,12 @@ func (fault Fault) String() string {
 		}
 		return strings.Join(names, ",")
 	}
-	text := fmt.Sprintf("%s %s for %s", fault.Kind, describeNames(fault.Targets), fault.Duration.Round(100*time.Millisecond))
+	text := fmt.Sprintf("%s %s for %s",
+		fault.Kind, describeNames(fault.Targets), fault.Duration.Round(100*time.Millisecond))
 	switch fault.Kind {
 	case KindPartition, KindOneWay, KindStaleQuorum:
-		return fmt.Sprintf("%s (peers %s, inbound %t, resets %t)", text, describeNames(fault.Peers), fault.IsInbound, fault.Resets)
+		return fmt.Sprintf("%s (peers %s, inbound %t, resets %t)",
+			text, describeNames(fault.Peers), fault.IsInbound, fault.Resets)
 	case KindClockJump:
 		return fmt.Sprintf("%s (offset %s)", text, fault.ClockOffset)
 	default:
@@ -158,8 +160,25 @@ var kindsByRole = map[devcluster.Role][]Kind{
 		KindKill, KindKillAll, KindRestart, KindPause, KindPartition, KindOneWay, KindLoseReplies,
 		KindWipe, KindRollBack, KindStaleQuorum, KindFullDisk, KindClockJump,
 	},
-	devcluster.RoleWorker:  {KindKill, KindRestart, KindPause, KindPartition, KindOneWay, KindLoseReplies, KindClockJump},
-	devcluster.RoleGateway: {KindKill, KindRestart, KindPause, KindPartition, KindOneWay, KindLoseReplies, KindLoseReplies, KindClockJump},
+	devcluster.RoleWorker: {
+		KindKill,
+		KindRestart,
+		KindPause,
+		KindPartition,
+		KindOneWay,
+		KindLoseReplies,
+		KindClockJump,
+	},
+	devcluster.RoleGateway: {
+		KindKill,
+		KindRestart,
+		KindPause,
+		KindPartition,
+		KindOneWay,
+		KindLoseReplies,
+		KindLoseReplies,
+		KindClockJump,
+	},
 	devcluster.RoleNode: {
 		KindKill, KindKillAll, KindRestart, KindPause, KindPartition, KindOneWay, KindWipe, KindRollBack,
 		KindFullDisk, KindClockJump, KindReadOnlyDisk, KindUnreadableDisk, KindMissingMount,
@@ -188,7 +207,9 @@ type generator struct {
 // Generate returns the same schedule for the same options.
 func Generate(options Options) (schedule Schedule) {
 	g := &generator{Options: options, Rand: rand.New(rand.NewPCG(options.Seed, 0))}
-	g.coordinators, g.nodes = g.shuffleNames(devcluster.RoleCoordinator, g.Shape.CoordinatorCount), g.shuffleNames(devcluster.RoleNode, g.Shape.NodeCount)
+	g.coordinators, g.nodes = g.shuffleNames(devcluster.RoleCoordinator, g.Shape.CoordinatorCount), g.shuffleNames(
+		devcluster.RoleNode, g.Shape.NodeCount,
+	)
 	schedule.Cheaters = g.nodes[:CheaterCount]
 	g.damageableNodes = g.nodes[CheaterCount:MaxDamagedNodes]
 	schedule.Lanes = [][]Fault{
@@ -202,7 +223,15 @@ func Generate(options Options) (schedule Schedule) {
 	}
 	var exits []Fault
 	for _, name := range g.chooseNames(honestNodes, ExitCount) {
-		exits = append(exits, Fault{Kind: KindExit, Role: devcluster.RoleNode, Gap: g.chooseDuration(0, g.Duration/(ExitCount+1)), Targets: []string{name}})
+		exits = append(
+			exits,
+			Fault{
+				Kind:    KindExit,
+				Role:    devcluster.RoleNode,
+				Gap:     g.chooseDuration(0, g.Duration/(ExitCount+1)),
+				Targets: []string{name},
+			},
+		)
 	}
 	schedule.Lanes = append(schedule.Lanes, exits, g.generateMembershipLane())
 	schedule.Restore = g.generateRestore(honestNodes)

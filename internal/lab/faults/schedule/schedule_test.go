@@ -32,7 +32,8 @@ func TestSchedulesAreRepeatableAndStayWithinThePromises(t *testing.T) {
 						t.Errorf("seed %d: lanes %d and %d both target %s", seed, otherIndex, laneIndex, name)
 					}
 					lanes[name] = laneIndex
-					if fault.Role == devcluster.RoleCoordinator && slices.Contains([]Kind{KindWipe, KindRollBack, KindStaleQuorum}, fault.Kind) {
+					if fault.Role == devcluster.RoleCoordinator &&
+						slices.Contains([]Kind{KindWipe, KindRollBack, KindStaleQuorum}, fault.Kind) {
 						hasLostDisk[name] = true
 						if fault.TargetsLeader {
 							t.Errorf("seed %d: %s may move to any coordinator", seed, fault)
@@ -42,7 +43,8 @@ func TestSchedulesAreRepeatableAndStayWithinThePromises(t *testing.T) {
 			}
 		}
 		if len(hasLostDisk) == 0 || 2*len(hasLostDisk) >= options.Shape.CoordinatorCount {
-			t.Errorf("seed %d: coordinators %v lose disks, expected a minority of %d", seed, hasLostDisk, options.Shape.CoordinatorCount)
+			t.Errorf("seed %d: coordinators %v lose disks, expected a minority of %d",
+				seed, hasLostDisk, options.Shape.CoordinatorCount)
 		}
 	}
 }

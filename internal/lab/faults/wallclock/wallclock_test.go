@@ -19,7 +19,8 @@ func TestOffsetShiftsOnlyTheWallClock(t *testing.T) {
 		}
 		wall, monotonic := after.Round(0).Sub(before), after.Sub(before)
 		if (wall-offset).Abs() > tolerance || monotonic.Abs() > tolerance {
-			t.Errorf("the wall clock advanced by %s and the monotonic clock by %s, expected %s and 0", wall, monotonic, offset)
+			t.Errorf("the wall clock advanced by %s and the monotonic clock by %s, expected %s and 0",
+				wall, monotonic, offset)
 		}
 	}
 }

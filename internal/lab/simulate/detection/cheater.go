@@ -119,7 +119,11 @@ func (model *Model) MeasureDetection(cheater Cheater, trialCount int, random *ra
 		paidSeconds = append(paidSeconds, paid.Seconds())
 		challengeCounts = append(challengeCounts, float64(record.Passed+record.Failed))
 	}
-	return Detection{computeQuantiles(suspensionSeconds), computeQuantiles(paidSeconds), computeQuantiles(challengeCounts)}
+	return Detection{
+		computeQuantiles(suspensionSeconds),
+		computeQuantiles(paidSeconds),
+		computeQuantiles(challengeCounts),
+	}
 }
 
 // MeasureNaiveDetection returns the seconds to suspension when all of the budget goes

@@ -31,8 +31,8 @@ func TestSamplerDrawsByCountAndByBytes(t *testing.T) {
 	} {
 		weights := model.weights[test.weighting]
 		if ratio := weights[test.group] / weights[reference]; math.Abs(ratio/test.expected-1) > 0.15 {
-			t.Errorf("weighting %d draws a piece of group %d at %.3f times the reference, expected %.3f", test.weighting,
-				test.group, ratio, test.expected)
+			t.Errorf("weighting %d draws a piece of group %d at %.3f times the reference, expected %.3f",
+				test.weighting, test.group, ratio, test.expected)
 		}
 	}
 }
@@ -50,8 +50,8 @@ func TestEvasionEndsPayWithinTheTarget(t *testing.T) {
 	for _, response := range []Response{RespondNotFound, RespondStall, RespondOffline} {
 		result := model.MeasureDetection(Cheater{360_000, 10, SelectRandom, response}, 100, random)
 		if result.PaidSeconds.P99 > (3*time.Hour).Seconds() || result.SecondsToSuspension.P99 >= TrialLimit.Seconds() {
-			t.Errorf("response %s gives %+v, expected at most 3 hours of pay and a suspension within %s", response, result,
-				TrialLimit)
+			t.Errorf("response %s gives %+v, expected at most 3 hours of pay and a suspension within %s",
+				response, result, TrialLimit)
 		}
 	}
 }
@@ -78,7 +78,8 @@ func TestHonestModelDisqualifiesOnlyHeavyLoss(t *testing.T) {
 	// A node answers at least 1,500 challenges on each day that it is online.
 	minimumFailures := nodeCount * 365 * 1500 * population.Uptime * population.BitRotFraction
 	if light.Suspensions+light.Disqualifications > 0 || float64(light.FailedChallenges) < minimumFailures {
-		t.Errorf("0.01%% bit rot gives %+v, expected no verdict and at least %.0f failed challenges", light, minimumFailures)
+		t.Errorf("0.01%% bit rot gives %+v, expected no verdict and at least %.0f failed challenges",
+			light, minimumFailures)
 	}
 	if heavy.Disqualifications != nodeCount {
 		t.Errorf("2%% loss gives %+v, expected %d disqualifications", heavy, nodeCount)

@@ -70,7 +70,9 @@ func measureDrawWeights(random *rand.Rand, scanCount int) *drawWeights {
 			for sizeIndex, class := range population.SizeClasses {
 				group := sizeIndex*len(ageFractions) + ageIndex
 				for range int(math.Round(pieceCount * getGroupFraction(group))) {
-					set.AddSegment(ids.SegmentID{byte(group)}, uint32(class.SegmentBytes/ids.RequiredPieces), holders[:])
+					set.AddSegment(
+						ids.SegmentID{byte(group)}, uint32(class.SegmentBytes/ids.RequiredPieces), holders[:],
+					)
 				}
 			}
 		}

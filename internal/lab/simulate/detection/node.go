@@ -83,8 +83,14 @@ func newAuditor(random *rand.Rand, values settings.Values) *auditor {
 }
 
 func (audits *auditor) addNode(model *modelNode, pieceCount int64) {
-	audits.nodes = append(audits.nodes,
-		schedule.Node{Alias: ids.NodeAlias(len(audits.nodes)), Reputation: &reputation.Record{}, PieceCount: pieceCount})
+	audits.nodes = append(
+		audits.nodes,
+		schedule.Node{
+			Alias:      ids.NodeAlias(len(audits.nodes)),
+			Reputation: &reputation.Record{},
+			PieceCount: pieceCount,
+		},
+	)
 	audits.models = append(audits.models, model)
 }
 
@@ -117,7 +123,9 @@ func (audits *auditor) challengeNode(alias ids.NodeAlias, weighting schedule.Wei
 	if audits.models[alias].drawPiece(weighting) {
 		challenge.StripeIndex = missingStripeIndex
 	}
-	audits.nodes[alias].Reputation.RecordFirstAttempt(audits.policy, challenge, audits.makeAttempt(alias, &challenge, now))
+	audits.nodes[alias].Reputation.RecordFirstAttempt(
+		audits.policy, challenge, audits.makeAttempt(alias, &challenge, now),
+	)
 }
 
 func (audits *auditor) makeAttempt(

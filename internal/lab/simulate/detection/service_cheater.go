@@ -79,7 +79,9 @@ func (model *Model) runServiceTrial(cheater ServiceCheater, random *rand.Rand) t
 	if cheater.HasFailedRead {
 		gateway := servicescore.Witness{Role: servicescore.RoleGateway, Name: "first"}
 		failedRead := servicescore.NewSingleRead(rangeBytes, false)
-		nodes.tracker.RecordReads(nodes.policy, gateway, nodes.members.Nodes.GetNode(cheaterAlias), failedRead, nodes.now)
+		nodes.tracker.RecordReads(
+			nodes.policy, gateway, nodes.members.Nodes.GetNode(cheaterAlias), failedRead, nodes.now,
+		)
 	}
 	start := nodes.now
 	for nodes.now.Sub(start) < TrialLimit && !nodes.members.Nodes.GetFacts(cheaterAlias).HasAny(fleet.Unserving) {

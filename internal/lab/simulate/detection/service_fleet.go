@@ -87,7 +87,9 @@ func newServiceFleet(random *rand.Rand, values settings.Values, nodeCount int) *
 	}
 	for _, name := range []string{"first", "second"} {
 		for _, role := range []servicescore.Role{servicescore.RoleWorker, servicescore.RoleGateway} {
-			model.witnesses = append(model.witnesses, &modelWitness{Witness: servicescore.Witness{Role: role, Name: name}})
+			model.witnesses = append(
+				model.witnesses, &modelWitness{Witness: servicescore.Witness{Role: role, Name: name}},
+			)
 		}
 	}
 	return model

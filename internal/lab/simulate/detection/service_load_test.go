@@ -61,5 +61,7 @@ func TestUnservingNodesDoNotStarveOtherChallenges(t *testing.T) {
 
 	behaviors[lateCheater] = faultynode.BehaviorAuditOnly
 	nodes.runFor(11*time.Hour, 0)
-	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= slowCount || node.Alias == lateCheater })
+	nodes.requireUnserving(
+		t, func(node *fleet.Node) bool { return node.Alias <= slowCount || node.Alias == lateCheater },
+	)
 }

@@ -71,7 +71,8 @@ func TestCongestionOfTheClustersOwnLinkMakesNoNodeUnserving(t *testing.T) {
 		nodes := newTestServiceFleet()
 		nodes.runWithCongestion(random, 2*time.Hour, lostFraction)
 		if nodes.unservingCount > 0 {
-			t.Errorf("with %v of the reads lost, %d nodes became unserving, expected 0", lostFraction, nodes.unservingCount)
+			t.Errorf("with %v of the reads lost, %d nodes became unserving, expected 0",
+				lostFraction, nodes.unservingCount)
 		}
 	}
 }

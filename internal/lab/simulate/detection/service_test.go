@@ -119,8 +119,10 @@ func TestFaultOfAWitnessMakesNoNodeUnserving(t *testing.T) {
 					nodes.runFor(2*time.Hour, readsPerStep)
 					faults := nodes.tracker.ListWitnessFaults(nodes.policy)
 					if nodes.unservingCount > 0 || readsPerStep == 20 && len(faults) != test.expectedFaultCount {
-						t.Errorf("with %d reads per step, %d nodes became unserving and the faults are %v, expected 0 and %d",
-							readsPerStep, nodes.unservingCount, faults, test.expectedFaultCount)
+						t.Errorf(
+							"with %d reads per step, %d nodes became unserving and the faults are %v, expected 0 and %d",
+							readsPerStep, nodes.unservingCount, faults, test.expectedFaultCount,
+						)
 					}
 					nodes.deliver = deliverHonestly
 					nodes.runFor(5*time.Minute, readsPerStep)

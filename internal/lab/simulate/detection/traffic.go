@@ -43,7 +43,13 @@ func (model *Model) MeasureTraffic(duration time.Duration, random *rand.Rand) Tr
 		if index%cheaterDivisor == 0 {
 			response := []Response{RespondNotFound, RespondStall}[traffic.Cheaters%2]
 			node = model.newCheaterNode(
-				Cheater{PieceCount: pieceCount, DroppedPercent: 10, Selection: SelectRandom, Response: response}, random,
+				Cheater{
+					PieceCount:     pieceCount,
+					DroppedPercent: 10,
+					Selection:      SelectRandom,
+					Response:       response,
+				},
+				random,
 			)
 			traffic.Cheaters++
 		} else if random.Float64() > population.Uptime {

@@ -54,7 +54,8 @@ func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
 	}
 	storm := result.Storm
 	if result.MinSampledHealth < ids.MinimumCommitPieces || result.SampledSegmentsLost > 0 {
-		t.Errorf("lowest health is %d with %d segments lost, expected at least 35 and none", result.MinSampledHealth, result.SampledSegmentsLost)
+		t.Errorf("lowest health is %d with %d segments lost, expected at least 35 and none",
+			result.MinSampledHealth, result.SampledSegmentsLost)
 	}
 	// The slots of the offline region stay listed, so only the 28 empty ones are filled.
 	expectedBytes := storm.InjuredSegments * (ids.RequiredPieces + 28) * pieceBytes
@@ -65,7 +66,8 @@ func TestStormRespectsTheRegionCapAndTheBandwidthLimit(t *testing.T) {
 		t.Errorf("time to safe is %.3f times bytes over limit, expected 1 to 1.06", ratio)
 	}
 	if storm.SecondsToNotUrgent <= 0 || storm.SecondsToNotUrgent > storm.SecondsToSafe/4 {
-		t.Errorf("urgent segments took %g of %g s, expected them in the first quarter", storm.SecondsToNotUrgent, storm.SecondsToSafe)
+		t.Errorf("urgent segments took %g of %g s, expected them in the first quarter",
+			storm.SecondsToNotUrgent, storm.SecondsToSafe)
 	}
 }
 

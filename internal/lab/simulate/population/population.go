@@ -67,5 +67,7 @@ func DrawOutage(random *rand.Rand) (delay, duration time.Duration) {
 		meanDuration += kind.fraction * float64(kind.mean)
 	}
 	index := sample.DrawIndex(random, len(outageKinds), func(index int) float64 { return outageKinds[index].fraction })
-	return DrawExponential(random, time.Duration(meanDuration*Uptime/(1-Uptime))), DrawExponential(random, outageKinds[index].mean)
+	return DrawExponential(random, time.Duration(meanDuration*Uptime/(1-Uptime))), DrawExponential(
+		random, outageKinds[index].mean,
+	)
 }

@@ -49,7 +49,11 @@ type Storm struct {
 }
 
 func newStorm(histogram durability.Histogram, values settings.Values, bytesMoved float64) Storm {
-	storm := Storm{InjuredSegments: histogram.CountBelow(settings.RepairThreshold.Get(values)), BytesMoved: bytesMoved, histogram: histogram}
+	storm := Storm{
+		InjuredSegments: histogram.CountBelow(settings.RepairThreshold.Get(values)),
+		BytesMoved:      bytesMoved,
+		histogram:       histogram,
+	}
 	for index, fraction := range [...]float64{0.01, 0.1, 0.5, 0.9} {
 		storm.Health[index] = histogram.GetQuantile(fraction)
 	}
@@ -100,14 +104,18 @@ func runComparison(ctx context.Context, options testbed.Options) (Result, error)
 	defer cancel()
 	run := &comparison{lostCount: durability.EvenRegions.CountLargestRegion(options.NodeCount)}
 	if remainingCount := options.NodeCount - run.lostCount - cheaterCount; remainingCount < ids.TotalPieces {
-		return Result{}, fmt.Errorf("%d honest nodes would remain, expected at least %d: raise --nodes", remainingCount, ids.TotalPieces)
+		return Result{}, fmt.Errorf("%d honest nodes would remain, expected at least %d: raise --nodes",
+			remainingCount, ids.TotalPieces)
 	}
 	options.RegionCount = len(durability.EvenRegions)
 	options.GetRegionIndex = func(index int) int {
 		return int(durability.EvenRegions.GetRegion(index, options.NodeCount))
 	}
 	// Every node is vetted at once in the model, and repair waits for the histogram.
-	overrides := map[string]string{settings.RepairPaused.GetName(): "true", settings.PlacementUnvettedShare.GetName(): "1"}
+	overrides := map[string]string{
+		settings.RepairPaused.GetName():           "true",
+		settings.PlacementUnvettedShare.GetName(): "1",
+	}
 	overrides[settings.RepairBackgroundThreshold.GetName()] = "0"
 	maps.Copy(overrides, options.Settings)
 	options.Settings = overrides
@@ -136,7 +144,11 @@ func (run *comparison) uploadSegments(ctx context.Context) error {
 	}
 	return workload.ForEachIndex(segmentCount, uploadConcurrency, func(int) error {
 		index := objects.AddKey()
-		return objects.Put(ctx, workload.ClientStore{Client: run.Client, MaxPieces: drawHealth(rand.New(rand.NewPCG(1, uint64(index))))}, index)
+		return objects.Put(
+			ctx,
+			workload.ClientStore{Client: run.Client, MaxPieces: drawHealth(rand.New(rand.NewPCG(1, uint64(index))))},
+			index,
+		)
 	})
 }
 
@@ -225,7 +237,12 @@ func (run *comparison) compareDetection(ctx context.Context) error {
 		if err := run.Kill(process.Name); err != nil {
 			return err
 		}
-		damage := faultynode.Damage{Action: faultynode.Drop, Fraction: droppedPercent / 100.0, Selection: faultynode.SelectRandom, Seed: uint64(index)}
+		damage := faultynode.Damage{
+			Action:    faultynode.Drop,
+			Fraction:  droppedPercent / 100.0,
+			Selection: faultynode.SelectRandom,
+			Seed:      uint64(index),
+		}
 		_, damageError := faultynode.ApplyDamage(ctx, process.DataDirectory, damage)
 		nodes, err := run.Admin.ListNodes(ctx)
 		for _, node := range nodes {
@@ -240,19 +257,27 @@ func (run *comparison) compareDetection(ctx context.Context) error {
 	}
 	view, _ := run.Fleet.GetView()
 	random := rand.New(rand.NewPCG(1, 0))
-	run.result.SimulatedChallenges = detection.NewModel(view.Settings, len(run.nodes), segmentCount, random).MeasureDetection(detection.Cheater{
-		PieceCount:     totalPieceCount / cheaterCount,
-		DroppedPercent: droppedPercent,
-		Selection:      detection.SelectRandom,
-		Response:       detection.RespondNotFound,
-	}, modelTrialCount, random).Challenges
+	run.result.SimulatedChallenges = detection.NewModel(
+		view.Settings, len(run.nodes), segmentCount, random,
+	).MeasureDetection(
+		detection.Cheater{
+			PieceCount:     totalPieceCount / cheaterCount,
+			DroppedPercent: droppedPercent,
+			Selection:      detection.SelectRandom,
+			Response:       detection.RespondNotFound,
+		},
+		modelTrialCount,
+		random,
+	).Challenges
 	// A suspended node gets no new challenges, so the time of the poll does not matter.
 	return poll.WaitUntil(ctx, time.Second, func() error {
 		nodes, err := run.Admin.ListNodes(ctx)
 		for _, node := range nodes {
 			initialCount, found := initialCounts[node.NodeID.String()]
 			if found && node.Facts.HasAny(fleet.Suspended|fleet.Disqualified) {
-				run.result.RealChallenges = append(run.result.RealChallenges, node.AuditsPassed+node.AuditsFailed-initialCount)
+				run.result.RealChallenges = append(
+					run.result.RealChallenges, node.AuditsPassed+node.AuditsFailed-initialCount,
+				)
 				delete(initialCounts, node.NodeID.String())
 			}
 		}

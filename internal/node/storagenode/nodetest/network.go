@@ -148,7 +148,9 @@ func (c *Coordinator) Join(ctx context.Context, request *nodepb.JoinRequest) (_ 
 }
 
 // Heartbeat implements nodepb.NodeServiceServer.
-func (c *Coordinator) Heartbeat(ctx context.Context, request *nodepb.HeartbeatRequest) (reply *nodepb.HeartbeatResponse, err error) {
+func (c *Coordinator) Heartbeat(
+	ctx context.Context, request *nodepb.HeartbeatRequest,
+) (reply *nodepb.HeartbeatResponse, err error) {
 	if c.IsFrozen.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -190,7 +192,9 @@ func (c *Coordinator) GetStatus(context.Context, *nodepb.GetStatusRequest) (repl
 }
 
 // ReportDamagedPieces implements nodepb.NodeServiceServer.
-func (c *Coordinator) ReportDamagedPieces(_ context.Context, request *nodepb.ReportDamagedPiecesRequest) (_ *nodepb.ReportDamagedPiecesResponse, err error) {
+func (c *Coordinator) ReportDamagedPieces(
+	_ context.Context, request *nodepb.ReportDamagedPiecesRequest,
+) (_ *nodepb.ReportDamagedPiecesResponse, err error) {
 	c.network.AccessState(func(state *State) {
 		state.ReportCount++
 		if err = state.ReportError; err == nil {
@@ -201,7 +205,9 @@ func (c *Coordinator) ReportDamagedPieces(_ context.Context, request *nodepb.Rep
 }
 
 // FetchFilters implements nodepb.FilterServiceServer.
-func (c *Coordinator) FetchFilters(request *nodepb.FetchFiltersRequest, stream grpc.ServerStreamingServer[nodepb.Filter]) error {
+func (c *Coordinator) FetchFilters(
+	request *nodepb.FetchFiltersRequest, stream grpc.ServerStreamingServer[nodepb.Filter],
+) error {
 	var filters []*nodepb.Filter
 	c.network.AccessState(func(state *State) { filters = state.Filters[c] })
 	for _, filter := range filters {

@@ -50,7 +50,9 @@ func FindFreeAddress(t testing.TB) string {
 func (network *Network) InitNode(t testing.TB) *Node {
 	t.Helper()
 	dataDirectory := t.TempDir()
-	_, err := storagenode.Init(dataDirectory, storagenode.Config{JoinToken: network.Token, Address: FindFreeAddress(t), Allocation: "16MiB"})
+	_, err := storagenode.Init(
+		dataDirectory, storagenode.Config{JoinToken: network.Token, Address: FindFreeAddress(t), Allocation: "16MiB"},
+	)
 	testcheck.RequireNoError(t, err)
 	return network.LoadNode(t, dataDirectory)
 }
@@ -62,7 +64,12 @@ func (network *Network) LoadNode(t testing.TB, dataDirectory string) *Node {
 	testcheck.RequireNoError(t, err)
 	id, err := storagenode.LoadNodeID(dataDirectory)
 	testcheck.RequireNoError(t, err)
-	node := &Node{Node: piecerpc.Node{ID: id, Address: config.Address}, DataDirectory: dataDirectory, Network: network, pool: piecerpc.NewPool(piecerpc.PoolConfig{})}
+	node := &Node{
+		Node:          piecerpc.Node{ID: id, Address: config.Address},
+		DataDirectory: dataDirectory,
+		Network:       network,
+		pool:          piecerpc.NewPool(piecerpc.PoolConfig{}),
+	}
 	t.Cleanup(func() { node.pool.Close() })
 	return node
 }

@@ -34,7 +34,9 @@ type Invocation struct {
 
 // Bind adds --json and --timeout to command, and makes it print the result of action,
 // with writeText unless --json is set. writeText may use tab-separated columns.
-func Bind[Result any](command *cobra.Command, action func(context.Context, Invocation) (Result, error), writeText func(io.Writer, Result)) *cobra.Command {
+func Bind[Result any](
+	command *cobra.Command, action func(context.Context, Invocation) (Result, error), writeText func(io.Writer, Result),
+) *cobra.Command {
 	timeout := addTimeoutFlag(command)
 	return BindWithoutTimeout(command, func(ctx context.Context, invocation Invocation) (Result, error) {
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
@@ -48,7 +50,9 @@ func addTimeoutFlag(command *cobra.Command) *time.Duration {
 }
 
 // BindWithoutTimeout is Bind for an action that sets the deadlines of its own calls.
-func BindWithoutTimeout[Result any](command *cobra.Command, action func(context.Context, Invocation) (Result, error), writeText func(io.Writer, Result)) *cobra.Command {
+func BindWithoutTimeout[Result any](
+	command *cobra.Command, action func(context.Context, Invocation) (Result, error), writeText func(io.Writer, Result),
+) *cobra.Command {
 	asJSON := command.Flags().Bool("json", false, "print one JSON document")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		configuration, err := config.LoadAdmin()

@@ -31,8 +31,12 @@ func FormatImpact(action string, impact admin.Impact) []string {
 func FormatRepairImpact(repair *admin.RepairImpact) []string {
 	duration := "repair.bandwidth_limit is not set"
 	if repair.DurationSeconds != nil {
-		duration = fmt.Sprintf("%s at %s/s, of which %s for injured segments", admin.FormatSeconds(*repair.DurationSeconds),
-			humanize.Bytes(uint64(repair.BandwidthLimit)), admin.FormatSeconds(*repair.SecondsToSafe))
+		duration = fmt.Sprintf(
+			"%s at %s/s, of which %s for injured segments",
+			admin.FormatSeconds(*repair.DurationSeconds),
+			humanize.Bytes(uint64(repair.BandwidthLimit)),
+			admin.FormatSeconds(*repair.SecondsToSafe),
+		)
 	}
 	room := "enough"
 	if !repair.HasRoom {

@@ -22,13 +22,24 @@ func newAccountCommand() *cobra.Command {
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.Account, error) {
 			return run.Client.ListAccounts(ctx)
 		}, writeAccounts)
-	show := adminaction.Bind(&cobra.Command{Use: "show NAME", Short: "Show an account with its keys and buckets", Args: cobra.ExactArgs(1)},
+	show := adminaction.Bind(
+		&cobra.Command{Use: "show NAME", Short: "Show an account with its keys and buckets", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) (admin.AccountDetails, error) {
 			return run.Client.GetAccount(ctx, run.Arguments[0])
-		}, writeAccountDetails)
-	return cli.NewGroup("account", "Manage customer accounts", newAccountCreateCommand(), newAccountLimitCommand(), list, show,
+		},
+		writeAccountDetails,
+	)
+	return cli.NewGroup(
+		"account",
+		"Manage customer accounts",
+		newAccountCreateCommand(),
+		newAccountLimitCommand(),
+		list,
+		show,
 		newSuspensionCommand("suspend NAME", "Refuse every request of an account, and keep its data", true),
-		newSuspensionCommand("resume NAME", "End the suspension of an account", false), newAccountDeleteCommand())
+		newSuspensionCommand("resume NAME", "End the suspension of an account", false),
+		newAccountDeleteCommand(),
+	)
 }
 
 func newAccountDeleteCommand() *cobra.Command {
@@ -90,7 +101,11 @@ func newAccountCreateCommand() *cobra.Command {
 }
 
 func newAccountLimitCommand() *cobra.Command {
-	command := &cobra.Command{Use: "limit NAME", Short: "Change an account's quota or rate limit", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "limit NAME",
+		Short: "Change an account's quota or rate limit",
+		Args:  cobra.ExactArgs(1),
+	}
 	readLimits := addLimitFlags(command)
 	command.MarkFlagsOneRequired("quota", "rate")
 	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (admin.Account, error) {
@@ -136,7 +151,11 @@ func writeAccountDetails(output io.Writer, details admin.AccountDetails) {
 }
 
 func newKeyCommand() *cobra.Command {
-	create := &cobra.Command{Use: "create ACCOUNT", Short: "Create an access key and print its secret", Args: cobra.ExactArgs(1)}
+	create := &cobra.Command{
+		Use:   "create ACCOUNT",
+		Short: "Create an access key and print its secret",
+		Args:  cobra.ExactArgs(1),
+	}
 	var scope admin.KeyScope
 	create.Flags().BoolVar(&scope.ReadOnly, "read-only", false, "refuse writes and deletes")
 	create.Flags().StringArrayVar(&scope.Buckets, "bucket", nil, "allow only this bucket; may be repeated")
@@ -144,7 +163,11 @@ func newKeyCommand() *cobra.Command {
 		return run.Client.CreateKey(ctx, run.Arguments[0], scope)
 	}, writeNewKey)
 
-	rotate := &cobra.Command{Use: "rotate ACCESS_KEY", Short: "Create a key with the same scope, and let the old one expire", Args: cobra.ExactArgs(1)}
+	rotate := &cobra.Command{
+		Use:   "rotate ACCESS_KEY",
+		Short: "Create a key with the same scope, and let the old one expire",
+		Args:  cobra.ExactArgs(1),
+	}
 	grace := rotate.Flags().String("grace", "24h", "time for which the old key remains valid, such as 0s, 24h or 7d")
 	adminaction.Bind(rotate, func(ctx context.Context, run adminaction.Invocation) (admin.Key, error) {
 		duration, err := settings.ParseDuration(*grace)
@@ -154,17 +177,22 @@ func newKeyCommand() *cobra.Command {
 		return run.Client.RotateKey(ctx, run.Arguments[0], duration)
 	}, writeNewKey)
 
-	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
+	revoke := adminaction.BindConfirmation(
+		&cobra.Command{Use: "revoke ACCESS_KEY", Short: "Disable a key permanently", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) (string, error) {
 			return fmt.Sprintf("Revoked access key %s.", run.Arguments[0]), run.Client.RevokeKey(ctx, run.Arguments[0])
-		})
+		},
+	)
 	adminaction.SetDefaultTimeout(rotate, adminaction.RevocationTimeout)
 	adminaction.SetDefaultTimeout(revoke, adminaction.RevocationTimeout)
-	list := adminaction.Bind(&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
+	list := adminaction.Bind(
+		&cobra.Command{Use: "list ACCOUNT", Short: "List an account's keys", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.Key, error) {
 			details, err := run.Client.GetAccount(ctx, run.Arguments[0])
 			return details.Keys, err
-		}, writeKeys)
+		},
+		writeKeys,
+	)
 	return cli.NewGroup("key", "Manage access keys", create, rotate, revoke, list)
 }
 
@@ -177,6 +205,13 @@ func writeNewKey(output io.Writer, key admin.Key) {
 func writeKeys(output io.Writer, keys []admin.Key) {
 	cli.WriteRow(output, "ACCESS KEY", "STATE", "READ-ONLY", "BUCKETS", "EXPIRES")
 	for _, key := range keys {
-		cli.WriteRow(output, key.AccessKey, key.State, formatBool(key.ReadOnly), cmp.Or(strings.Join(key.Buckets, ","), "all"), formatExpiry(key.ExpiresAt))
+		cli.WriteRow(
+			output,
+			key.AccessKey,
+			key.State,
+			formatBool(key.ReadOnly),
+			cmp.Or(strings.Join(key.Buckets, ","), "all"),
+			formatExpiry(key.ExpiresAt),
+		)
 	}
 }

@@ -33,7 +33,9 @@ type fakeReports struct {
 	isShardFailing atomic.Bool
 }
 
-func (reports *fakeReports) GetShardReport(_ context.Context, request *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error) {
+func (reports *fakeReports) GetShardReport(
+	_ context.Context, request *repairpb.GetShardReportRequest,
+) (*repairpb.ShardReport, error) {
 	if request.Shard == 1 && reports.isShardFailing.Load() {
 		return nil, errors.New("scan failed")
 	}
@@ -52,8 +54,12 @@ func (*fakeReports) GetAuditStatus(context.Context, *auditpb.GetAuditStatusReque
 	return &auditpb.AuditStatus{Alerts: []string{"the circuit breaker is open"}}, nil
 }
 
-func (*fakeReports) ListNodeAudits(context.Context, *auditpb.ListNodeAuditsRequest) (*auditpb.ListNodeAuditsResponse, error) {
-	return &auditpb.ListNodeAuditsResponse{Nodes: []*auditpb.ListNodeAuditsResponse_Node{{Alias: 1, Passed: 7, Failed: 2, Pending: 1}}}, nil
+func (*fakeReports) ListNodeAudits(
+	context.Context, *auditpb.ListNodeAuditsRequest,
+) (*auditpb.ListNodeAuditsResponse, error) {
+	return &auditpb.ListNodeAuditsResponse{
+		Nodes: []*auditpb.ListNodeAuditsResponse_Node{{Alias: 1, Passed: 7, Failed: 2, Pending: 1}},
+	}, nil
 }
 
 func startCluster(t *testing.T) (*controltest.Cluster, *fakeReports) {
@@ -111,14 +117,33 @@ func expectOutput(t *testing.T, line string, fragments ...string) string {
 func TestStatusAndNodesSumAllShardsOrNone(t *testing.T) {
 	cluster, reports := startCluster(t)
 	token := controltest.Must(jointoken.Parse(expectOutput(t, "token create --region north")))
-	controltest.Must(control.ProposeCore(t.Context(), cluster.Group, &controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
-		NodeId:      make([]byte, 32),
-		TokenDigest: control.DigestJoinSecret(token.Secret),
-		Address:     cluster.Leader.Address,
-		ObservedIp:  "127.0.0.1",
-	}}}))
-	expectOutput(t, "status --json", `"total": 30`, `"below_threshold": 3`, `"unrecoverable": 0`, `"min_health": 50`, `"health_histogram"`,
-		`"online": 1`, `"exited": 0`, `"queued": 3`, `"segments_repaired": 6`, `"leads_control": true`, `"shards_led": 3`)
+	controltest.Must(
+		control.ProposeCore(
+			t.Context(),
+			cluster.Group,
+			&controlpb.Command{Operation: &controlpb.Command_JoinNode{JoinNode: &controlpb.JoinNode{
+				NodeId:      make([]byte, 32),
+				TokenDigest: control.DigestJoinSecret(token.Secret),
+				Address:     cluster.Leader.Address,
+				ObservedIp:  "127.0.0.1",
+			}}},
+		),
+	)
+	expectOutput(
+		t,
+		"status --json",
+		`"total": 30`,
+		`"below_threshold": 3`,
+		`"unrecoverable": 0`,
+		`"min_health": 50`,
+		`"health_histogram"`,
+		`"online": 1`,
+		`"exited": 0`,
+		`"queued": 3`,
+		`"segments_repaired": 6`,
+		`"leads_control": true`,
+		`"shards_led": 3`,
+	)
 	expectOutput(t, "status", "30 total", "1 online", "80 27 ####", "the circuit breaker is open", "uploads_refused")
 	expectOutput(t, "nodes --json", `"node_id": "0000`, `"state": "online"`, `"region": "north"`, `"vetted": false`,
 		`"piece_count": 30`, `"audits_passed": 7`, `"audits_failed": 2`, `"audits_pending": 1`)
@@ -127,7 +152,15 @@ func TestStatusAndNodesSumAllShardsOrNone(t *testing.T) {
 	expectOutput(t, "nodes --region south", `ERROR: --region "south" matches no node`)
 
 	reports.isShardFailing.Store(true)
-	expectOutput(t, "status --json", `"segments": null`, `"repair": null`, `"online": 1`, "scan failed", "ERROR: the status is incomplete")
+	expectOutput(
+		t,
+		"status --json",
+		`"segments": null`,
+		`"repair": null`,
+		`"online": 1`,
+		"scan failed",
+		"ERROR: the status is incomplete",
+	)
 	expectOutput(t, "nodes --json", "ERROR", "scan failed")
 }
 

@@ -30,7 +30,8 @@ func newTokenCommand() *cobra.Command {
 		return run.Client.CreateJoinToken(ctx, options)
 	}, func(output io.Writer, token admin.JoinToken) { cli.WriteRow(output, token.Token) })
 
-	list := adminaction.Bind(&cobra.Command{Use: "list", Short: "List the tokens, without their secrets", Args: cobra.NoArgs},
+	list := adminaction.Bind(
+		&cobra.Command{Use: "list", Short: "List the tokens, without their secrets", Args: cobra.NoArgs},
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.JoinToken, error) {
 			return run.Client.ListJoinTokens(ctx)
 		},
@@ -40,11 +41,16 @@ func newTokenCommand() *cobra.Command {
 				cli.WriteRow(output, token.ID, cmp.Or(token.Region, "(CIDR map)"), cmp.Or(token.Owner, "(none)"),
 					token.UseCount, formatLimit(token.MaxUses), formatExpiry(token.ExpiresAt))
 			}
-		})
-	revoke := adminaction.BindConfirmation(&cobra.Command{Use: "revoke ID", Short: "Stop further joins with a token", Args: cobra.ExactArgs(1)},
+		},
+	)
+	revoke := adminaction.BindConfirmation(
+		&cobra.Command{Use: "revoke ID", Short: "Stop further joins with a token", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, run adminaction.Invocation) (string, error) {
-			return fmt.Sprintf("Revoked join token %s.", run.Arguments[0]), run.Client.RevokeJoinToken(ctx, run.Arguments[0])
-		})
+			return fmt.Sprintf("Revoked join token %s.", run.Arguments[0]), run.Client.RevokeJoinToken(
+				ctx, run.Arguments[0],
+			)
+		},
+	)
 	return cli.NewGroup("token", "Manage the tokens with which storage nodes join", create, list, revoke)
 }
 
@@ -86,7 +92,8 @@ func newRegionCommand() *cobra.Command {
 	unset := adminaction.BindChange(&cobra.Command{
 		Use: "unset CIDR", Short: "Delete the rule of an address range", Args: cobra.ExactArgs(1),
 	}, planRegionRule)
-	list := adminaction.Bind(&cobra.Command{Use: "list", Short: "List the rules; the longest matching prefix applies", Args: cobra.NoArgs},
+	list := adminaction.Bind(
+		&cobra.Command{Use: "list", Short: "List the rules; the longest matching prefix applies", Args: cobra.NoArgs},
 		func(ctx context.Context, run adminaction.Invocation) ([]admin.RegionRule, error) {
 			return run.Client.ListRegionRules(ctx)
 		},
@@ -95,6 +102,7 @@ func newRegionCommand() *cobra.Command {
 			for _, rule := range rules {
 				cli.WriteRow(output, rule.CIDR, rule.Region)
 			}
-		})
+		},
+	)
 	return cli.NewGroup("region", "Manage the map from node addresses to regions", set, unset, list)
 }

@@ -16,7 +16,9 @@ import (
 
 func newSetCommand() *cobra.Command {
 	return adminaction.BindChange(&cobra.Command{
-		Use: "set KEY=VALUE...", Short: "Change live settings, all or none", Args: cobra.MinimumNArgs(1),
+		Use:     "set KEY=VALUE...",
+		Short:   "Change live settings, all or none",
+		Args:    cobra.MinimumNArgs(1),
 		Example: "  nimbara admin set repair.bandwidth_limit=50MB repair.paused=false",
 		ValidArgsFunction: func(*cobra.Command, []string, string) (names []cobra.Completion, _ cobra.ShellCompDirective) {
 			for _, definition := range settings.ListDefinitions() {

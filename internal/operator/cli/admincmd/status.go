@@ -62,8 +62,14 @@ func writeStatus(output io.Writer, status admin.Status) {
 		}
 	}
 	if summary := status.Repair; summary != nil {
-		repair = fmt.Sprintf("%d queued, %d deferred, %d repaired, %s read, %s written", summary.Queued, summary.Deferred,
-			summary.SegmentsRepaired, humanize.Bytes(summary.BytesRead), humanize.Bytes(summary.BytesWritten))
+		repair = fmt.Sprintf(
+			"%d queued, %d deferred, %d repaired, %s read, %s written",
+			summary.Queued,
+			summary.Deferred,
+			summary.SegmentsRepaired,
+			humanize.Bytes(summary.BytesRead),
+			humanize.Bytes(summary.BytesWritten),
+		)
 	}
 	cli.WriteRow(output, "Segments:", segments)
 	if summary := status.Segments; summary != nil {
@@ -85,7 +91,14 @@ func writeStatus(output io.Writer, status admin.Status) {
 	}
 	cli.WriteRow(output, "\nCOORDINATOR", "ADDRESS", "STATE", "LEADS CONTROL", "SHARDS LED")
 	for _, coordinator := range status.Coordinators {
-		cli.WriteRow(output, coordinator.Name, coordinator.Address, coordinator.State, formatBool(coordinator.LeadsControl), coordinator.ShardsLed)
+		cli.WriteRow(
+			output,
+			coordinator.Name,
+			coordinator.Address,
+			coordinator.State,
+			formatBool(coordinator.LeadsControl),
+			coordinator.ShardsLed,
+		)
 	}
 	if len(status.Alerts) > 0 {
 		cli.WriteRow(output, "\nALERT", "SEVERITY", "DETAILS")

@@ -28,8 +28,11 @@ func NewCommand() *cobra.Command {
 		for _, dump := range manifest.Dumps {
 			rowCount += dump.RowCount
 		}
-		cli.WriteRow(output, fmt.Sprintf("Wrote %d rows of %d groups. A restore also needs %s, which is not in the backup.",
-			rowCount, len(manifest.Dumps), clustersetup.AuthorityFileName))
+		cli.WriteRow(
+			output,
+			fmt.Sprintf("Wrote %d rows of %d groups. A restore also needs %s, which is not in the backup.",
+				rowCount, len(manifest.Dumps), clustersetup.AuthorityFileName),
+		)
 	})
 	adminaction.SetDefaultTimeout(command, 6*time.Hour)
 	return command

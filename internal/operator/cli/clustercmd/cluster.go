@@ -42,13 +42,23 @@ func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Create a cluster's secrets, configuration files and certificates"}
 	command.PersistentFlags().StringVar(&directory, "dir", "", "directory of the cluster's secrets and bundles")
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
-	command.AddCommand(newInitCommand(&directory), newJoinCommand(&directory), newRenewCommand(&directory), newRestoreCommand(&directory))
+	command.AddCommand(
+		newInitCommand(&directory),
+		newJoinCommand(&directory),
+		newRenewCommand(&directory),
+		newRestoreCommand(&directory),
+	)
 	return command
 }
 
 // newBundle listens on every interface at the port of a coordinator's advertised address.
 func newBundle(authority *clustersetup.Authority, role pki.Role, name string) clustersetup.Bundle {
-	bundle := clustersetup.Bundle{Role: role, Name: name, MetricsListen: defaultMetricsListen[role], Listen: defaultGatewayListen}
+	bundle := clustersetup.Bundle{
+		Role:          role,
+		Name:          name,
+		MetricsListen: defaultMetricsListen[role],
+		Listen:        defaultGatewayListen,
+	}
 	if _, port, err := net.SplitHostPort(authority.Members[name]); err == nil && role == pki.RoleCoordinator {
 		bundle.Listen = ":" + port
 	}
@@ -98,15 +108,27 @@ func newInitCommand(directory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			command.Printf("For admin commands: export NIMBARA_CONFIG=%s\nKeep an offline copy of %s: no object can be decrypted without it.\n",
-				filepath.Join(absoluteDirectory, clustersetup.ConfigFileName), filepath.Join(*directory, clustersetup.AuthorityFileName))
+			command.Printf(
+				"For admin commands: export NIMBARA_CONFIG=%s\nKeep an offline copy of %s: no object can be decrypted without it.\n",
+				filepath.Join(absoluteDirectory, clustersetup.ConfigFileName),
+				filepath.Join(*directory, clustersetup.AuthorityFileName),
+			)
 			return nil
 		},
 	}
-	command.Flags().StringSliceVar(&assignments, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5)")
+	command.Flags().StringSliceVar(
+		&assignments, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5)",
+	)
 	command.Flags().StringVar(&metricsListen, "metrics-listen", "", metricsListenHelp)
-	command.Flags().IntVar(&shardCount, "shards", replication.DefaultShardCount, "number of metadata shards, fixed for the life of the cluster")
-	command.Flags().IntVar(&replicaCount, "replicas", 0, "voters per group (default: 5, or 3 with fewer than 5 coordinators)")
+	command.Flags().IntVar(
+		&shardCount,
+		"shards",
+		replication.DefaultShardCount,
+		"number of metadata shards, fixed for the life of the cluster",
+	)
+	command.Flags().IntVar(
+		&replicaCount, "replicas", 0, "voters per group (default: 5, or 3 with fewer than 5 coordinators)",
+	)
 	cobra.CheckErr(command.MarkFlagRequired("coordinator"))
 	return command
 }
@@ -118,8 +140,12 @@ func addIdentityFlags(command *cobra.Command, role *pki.Role, name *string) {
 	for _, role := range pki.Roles {
 		roleNames = append(roleNames, string(role))
 	}
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("role"), command.MarkFlagRequired("name"),
-		command.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roleNames, cobra.ShellCompDirectiveNoFileComp))))
+	cobra.CheckErr(errors.Join(
+		command.MarkFlagRequired("role"),
+		command.MarkFlagRequired("name"),
+		command.RegisterFlagCompletionFunc("role",
+			cobra.FixedCompletions(roleNames, cobra.ShellCompDirectiveNoFileComp)),
+	))
 }
 
 func parseMembers(assignments []string) (map[string]string, error) {
@@ -154,7 +180,8 @@ func newRenewCommand(directory *string) *cobra.Command {
 				return err
 			}
 			if _, isMember := authority.Members[name]; role == pki.RoleCoordinator && !isMember {
-				return fmt.Errorf("--name is %q, expected one of the coordinators %v", name, slices.Sorted(maps.Keys(authority.Members)))
+				return fmt.Errorf("--name is %q, expected one of the coordinators %v",
+					name, slices.Sorted(maps.Keys(authority.Members)))
 			}
 			certificate, err := authority.IssueCertificate(role, name)
 			if err != nil {

@@ -41,22 +41,33 @@ func checkError(t *testing.T, action string, err error, expected string) {
 // createCluster writes the bundles admin, a, worker and gateway to "cluster" in a new working directory.
 func createCluster(t *testing.T) {
 	t.Chdir(t.TempDir())
-	requireNoError(t, runCluster("init --dir cluster --shards 1 --coordinator a=host-a:7100 --metrics-listen :9000"),
-		runCluster("join --dir cluster --role worker --name worker"), runCluster("join --dir cluster --role gateway --name gateway"))
+	requireNoError(
+		t,
+		runCluster("init --dir cluster --shards 1 --coordinator a=host-a:7100 --metrics-listen :9000"),
+		runCluster("join --dir cluster --role worker --name worker"),
+		runCluster("join --dir cluster --role gateway --name gateway"),
+	)
 }
 
 func TestBundlesLoadAndKeepSecretsPrivate(t *testing.T) {
 	createCluster(t)
-	requireNoError(t, runCluster("join --dir cluster --role gateway --name https --tls-certificate cluster/a/certificate.pem --tls-key cluster/a/certificate.pem"))
+	requireNoError(
+		t,
+		runCluster(
+			"join --dir cluster --role gateway --name https --tls-certificate cluster/a/certificate.pem --tls-key cluster/a/certificate.pem",
+		),
+	)
 	coordinator, coordinatorErr := config.LoadCoordinator("cluster/a/nimbara.toml")
 	plain, plainErr := config.LoadGateway("cluster/gateway/nimbara.toml")
 	secure, secureErr := config.LoadGateway("cluster/https/nimbara.toml")
 	requireNoError(t, coordinatorErr, plainErr, secureErr)
 	if coordinator.Name != "a" || coordinator.Listen != ":7100" || coordinator.MetricsListen != ":9000" {
-		t.Errorf("coordinator %q listens on %q and %q, expected a, :7100 and :9000", coordinator.Name, coordinator.Listen, coordinator.MetricsListen)
+		t.Errorf("coordinator %q listens on %q and %q, expected a, :7100 and :9000",
+			coordinator.Name, coordinator.Listen, coordinator.MetricsListen)
 	}
 	if plain.Listen != "127.0.0.1:7180" || secure.Listen != ":7180" || secure.TLSKeyFile == "" {
-		t.Errorf("the gateways listen on %q and %q, expected loopback without HTTPS and every interface with it", plain.Listen, secure.Listen)
+		t.Errorf("the gateways listen on %q and %q, expected loopback without HTTPS and every interface with it",
+			plain.Listen, secure.Listen)
 	}
 	requireNoError(t, filepath.Walk("cluster", func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().Perm()&0o077 != 0 {
@@ -123,7 +134,11 @@ func TestRenewalReplacesAnUnusableCertificate(t *testing.T) {
 		_, err = config.LoadWorker(configPath)
 		checkError(t, "LoadWorker", err, test.expected)
 	}
-	requireNoError(t, runCluster("renew --dir cluster --role worker --name worker"), os.Rename("cluster/worker.pem", certificatePath))
+	requireNoError(
+		t,
+		runCluster("renew --dir cluster --role worker --name worker"),
+		os.Rename("cluster/worker.pem", certificatePath),
+	)
 	_, err := config.LoadWorker(configPath)
 	requireNoError(t, err)
 }

@@ -44,7 +44,8 @@ func newJoinCommand(directory *string) *cobra.Command {
 			}
 			command.Printf("Move %s to its host.\n", bundleDirectory)
 			if options.role == pki.RoleCoordinator {
-				command.Printf("If it is not a member yet, start it and run: nimbara admin coordinator add %s %s\n", options.name, options.address)
+				command.Printf("If it is not a member yet, start it and run: nimbara admin coordinator add %s %s\n",
+					options.name, options.address)
 			}
 			return authority.Save(*directory)
 		},
@@ -53,9 +54,19 @@ func newJoinCommand(directory *string) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.address, "address", "", "HOST:PORT of a coordinator")
 	flags.StringVar(&options.metricsListen, "metrics-listen", "", metricsListenHelp)
-	flags.StringVar(&options.listen, "listen", "", "HOST:PORT of a gateway (default: "+defaultHTTPSListen+" with HTTPS, otherwise "+defaultGatewayListen+")")
+	flags.StringVar(
+		&options.listen,
+		"listen",
+		"",
+		"HOST:PORT of a gateway (default: "+defaultHTTPSListen+" with HTTPS, otherwise "+defaultGatewayListen+")",
+	)
 	flags.StringVar(&options.domain, "domain", "", "makes a gateway accept virtual-hosted requests to BUCKET.DOMAIN")
-	flags.StringVar(&options.certificateFile, "tls-certificate", "", "PEM certificate chain for a gateway's HTTPS, copied into the bundle")
+	flags.StringVar(
+		&options.certificateFile,
+		"tls-certificate",
+		"",
+		"PEM certificate chain for a gateway's HTTPS, copied into the bundle",
+	)
 	flags.StringVar(&options.keyFile, "tls-key", "", "PEM private key for a gateway's HTTPS, copied into the bundle")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
@@ -63,10 +74,14 @@ func newJoinCommand(directory *string) *cobra.Command {
 
 // planBundle checks the options, and records a coordinator in authority.
 func (options joinOptions) planBundle(authority *clustersetup.Authority) (clustersetup.Bundle, error) {
-	err := errors.Join(checkOptionalAddress("--listen", options.listen), checkOptionalAddress("--metrics-listen", options.metricsListen))
+	err := errors.Join(
+		checkOptionalAddress("--listen", options.listen),
+		checkOptionalAddress("--metrics-listen", options.metricsListen),
+	)
 	switch {
 	case options.role != pki.RoleGateway && cmp.Or(options.listen, options.domain, options.certificateFile) != "":
-		err = fmt.Errorf("--listen, --domain and --tls-certificate apply only to a gateway, and --role is %q", options.role)
+		err = fmt.Errorf("--listen, --domain and --tls-certificate apply only to a gateway, and --role is %q",
+			options.role)
 	case options.role == pki.RoleCoordinator:
 		if memberErr := authority.SetMember(options.name, options.address); memberErr != nil {
 			err = fmt.Errorf("--address: %w", memberErr)

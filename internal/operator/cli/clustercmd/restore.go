@@ -42,10 +42,22 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return options.restoreCluster(command, *directory) },
 	}
 	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
-	command.Flags().StringVar(&options.outputDirectory, "output", "", "empty or new directory for the secrets and the bundles; it replaces --dir in later commands")
-	command.Flags().StringToStringVar(&options.Members, "coordinator", nil, "NAME=HOST:PORT of a coordinator (repeat; default: those of the backup)")
+	command.Flags().StringVar(
+		&options.outputDirectory,
+		"output",
+		"",
+		"empty or new directory for the secrets and the bundles; it replaces --dir in later commands",
+	)
+	command.Flags().StringToStringVar(
+		&options.Members, "coordinator", nil, "NAME=HOST:PORT of a coordinator (repeat; default: those of the backup)",
+	)
 	command.Flags().StringVar(&options.metricsListen, "metrics-listen", "", metricsListenHelp)
-	command.Flags().Uint32Var(&options.AliasGap, "alias-gap", backup.DefaultAliasGap, "node aliases to skip; at least the number of nodes that joined after the backup")
+	command.Flags().Uint32Var(
+		&options.AliasGap,
+		"alias-gap",
+		backup.DefaultAliasGap,
+		"node aliases to skip; at least the number of nodes that joined after the backup",
+	)
 	command.Flags().Uint64Var((*uint64)(&options.PreviousIncarnation), "after-incarnation", 0,
 		"cluster incarnation to supersede, if an earlier restore or override ran with a clock that was ahead")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("backup"), command.MarkFlagRequired("output")))
@@ -80,7 +92,9 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 		if err := authority.WriteBundle(bundleDirectory, bundle); err != nil {
 			return err
 		}
-		err = restorer.RestoreCoordinator(command.Context(), filepath.Join(bundleDirectory, clustersetup.DataDirectoryName), member.Name)
+		err = restorer.RestoreCoordinator(
+			command.Context(), filepath.Join(bundleDirectory, clustersetup.DataDirectoryName), member.Name,
+		)
 		if err != nil {
 			return fmt.Errorf("restore coordinator %s: %w", member.Name, err)
 		}

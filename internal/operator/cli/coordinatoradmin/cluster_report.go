@@ -63,7 +63,13 @@ func newClusterReport(answers []*pb.ReplicationStatus) clusterReport {
 			}
 		}
 		if leader == nil {
-			leader = &pb.GroupStatus{Term: advanced.Term, WaitReason: advanced.WaitReason, AppliedIndex: advanced.AppliedIndex, Voters: advanced.Voters, Learners: advanced.Learners}
+			leader = &pb.GroupStatus{
+				Term:         advanced.Term,
+				WaitReason:   advanced.WaitReason,
+				AppliedIndex: advanced.AppliedIndex,
+				Voters:       advanced.Voters,
+				Learners:     advanced.Learners,
+			}
 		}
 		result.groups = append(result.groups, leader)
 	}

@@ -10,7 +10,11 @@ import (
 // newTestClusterReport has one group with the voters a, b and c. A member that is not in
 // states does not answer.
 func newTestClusterReport(states map[string]pb.ReplicaState) clusterReport {
-	membership := &pb.Membership{Version: 1, ReplicaCount: 3, Members: []*pb.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	membership := &pb.Membership{
+		Version:      1,
+		ReplicaCount: 3,
+		Members:      []*pb.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+	}
 	var answers []*pb.ReplicationStatus
 	for name, state := range states {
 		answers = append(answers, &pb.ReplicationStatus{Name: name, Membership: membership, Groups: []*pb.GroupStatus{{
@@ -43,7 +47,8 @@ func TestChecksDependOnEachCoordinatorsOwnReport(t *testing.T) {
 		"override that omits a member": {leaderDown.checkOverride(nil), "a does not answer"},
 		"override of an unknown name":  {leaderDown.checkOverride([]string{"a", "d"}), "not a member"},
 	} {
-		if (test.err == nil) != (test.expected == "") || test.err != nil && !strings.Contains(test.err.Error(), test.expected) {
+		if (test.err == nil) != (test.expected == "") ||
+			test.err != nil && !strings.Contains(test.err.Error(), test.expected) {
 			t.Errorf("%s: error is %v, expected %q", name, test.err, test.expected)
 		}
 	}

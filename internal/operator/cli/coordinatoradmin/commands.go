@@ -25,13 +25,26 @@ func NewCommand() *cobra.Command {
 		newWaitCommand(), newSafeToStopCommand(), newOverrideCommand())
 }
 
-func changeMembership(ctx context.Context, coordinators *router.Router, request *pb.ChangeMembershipRequest) (string, error) {
-	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup, pb.NewCoordinatorAdminClient, pb.CoordinatorAdminClient.ChangeMembership, request)
+func changeMembership(
+	ctx context.Context, coordinators *router.Router, request *pb.ChangeMembershipRequest,
+) (string, error) {
+	_, err := router.CallMethod(
+		ctx,
+		coordinators,
+		ids.ControlGroup,
+		pb.NewCoordinatorAdminClient,
+		pb.CoordinatorAdminClient.ChangeMembership,
+		request,
+	)
 	return `The change is committed. Replicas move in the background; "nimbara admin coordinator wait" returns when they have.`, err
 }
 
 func newAddCommand() *cobra.Command {
-	command := &cobra.Command{Use: "add NAME HOST:PORT", Short: "Add a coordinator with an empty data directory, and spread replicas onto it", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{
+		Use:   "add NAME HOST:PORT",
+		Short: "Add a coordinator with an empty data directory, and spread replicas onto it",
+		Args:  cobra.ExactArgs(2),
+	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Add_{
 			Add: &pb.ChangeMembershipRequest_Add{Name: run.Arguments[0], Address: run.Arguments[1]},
@@ -40,12 +53,24 @@ func newAddCommand() *cobra.Command {
 }
 
 func newRemoveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "remove NAME", Short: "Move a coordinator's replicas to the others, then drop it", Args: cobra.ExactArgs(1)}
-	allowFewerReplicas := command.Flags().Bool("allow-fewer-replicas", false, "proceed even if fewer coordinators than replicas remain")
+	command := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Move a coordinator's replicas to the others, then drop it",
+		Args:  cobra.ExactArgs(1),
+	}
+	allowFewerReplicas := command.Flags().Bool("allow-fewer-replicas",
+		false, "proceed even if fewer coordinators than replicas remain")
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Remove_{
-			Remove: &pb.ChangeMembershipRequest_Remove{Name: run.Arguments[0], AllowFewerReplicas: *allowFewerReplicas},
-		}})
+		return changeMembership(
+			ctx,
+			run.Router,
+			&pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Remove_{
+				Remove: &pb.ChangeMembershipRequest_Remove{
+					Name:               run.Arguments[0],
+					AllowFewerReplicas: *allowFewerReplicas,
+				},
+			}},
+		)
 	})
 }
 
@@ -56,27 +81,49 @@ func newReplaceCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(3),
 	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Replace_{
-			Replace: &pb.ChangeMembershipRequest_Replace{OldName: run.Arguments[0], NewName: run.Arguments[1], Address: run.Arguments[2]},
-		}})
+		return changeMembership(
+			ctx,
+			run.Router,
+			&pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_Replace_{
+				Replace: &pb.ChangeMembershipRequest_Replace{
+					OldName: run.Arguments[0],
+					NewName: run.Arguments[1],
+					Address: run.Arguments[2],
+				},
+			}},
+		)
 	})
 }
 
 func newReplicasCommand() *cobra.Command {
-	command := &cobra.Command{Use: "set-replicas COUNT", Short: "Change the number of voting replicas per group", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "set-replicas COUNT",
+		Short: "Change the number of voting replicas per group",
+		Args:  cobra.ExactArgs(1),
+	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		count, err := strconv.ParseUint(run.Arguments[0], 10, 32)
 		if err != nil {
 			return "", fmt.Errorf("COUNT is %q, expected a positive integer", run.Arguments[0])
 		}
-		return changeMembership(ctx, run.Router, &pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: uint32(count)}})
+		return changeMembership(
+			ctx,
+			run.Router,
+			&pb.ChangeMembershipRequest{Change: &pb.ChangeMembershipRequest_ReplicaCount{ReplicaCount: uint32(count)}},
+		)
 	})
 }
 
 func newWaitCommand() *cobra.Command {
-	command := &cobra.Command{Use: "wait", Short: "Wait until every coordinator runs and has its intended replicas, all recovered", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "wait",
+		Short: "Wait until every coordinator runs and has its intended replicas, all recovered",
+		Args:  cobra.NoArgs,
+	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		return "Every group has a leader and all of its replicas.", waitForReport(ctx, run.Router, clusterReport.checkSettled)
+		return "Every group has a leader and all of its replicas.", waitForReport(
+			ctx, run.Router, clusterReport.checkSettled,
+		)
 	})
 }
 
@@ -85,7 +132,11 @@ func newWaitCommand() *cobra.Command {
 const leaderChangeTimeout = 3 * time.Second
 
 func newSafeToStopCommand() *cobra.Command {
-	command := &cobra.Command{Use: "safe-to-stop NAME...", Short: "Succeed only if every group keeps a quorum without these coordinators", Args: cobra.MinimumNArgs(1)}
+	command := &cobra.Command{
+		Use:   "safe-to-stop NAME...",
+		Short: "Succeed only if every group keeps a quorum without these coordinators",
+		Args:  cobra.MinimumNArgs(1),
+	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		names := strings.Join(run.Arguments, ", ")
 		deadline := time.Now().Add(leaderChangeTimeout)

@@ -49,7 +49,11 @@ type groupRow struct {
 }
 
 func newListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the coordinators, their replicas and what they wait for", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List the coordinators, their replicas and what they wait for",
+		Args:  cobra.NoArgs,
+	}
 	showsGroups := command.Flags().Bool("groups", false, "also list each Raft group; --json always does")
 	return adminaction.Bind(command, func(ctx context.Context, run adminaction.Invocation) (listing, error) {
 		current, err := fetchClusterReport(ctx, run.Router)
@@ -86,7 +90,11 @@ func buildListing(current clusterReport) listing {
 }
 
 func buildCoordinatorRow(current clusterReport, member *pb.Member) coordinatorRow {
-	row := coordinatorRow{Name: member.Name, Address: member.Address, IsSafeToStop: current.checkSafeToStop([]string{member.Name}) == nil}
+	row := coordinatorRow{
+		Name:         member.Name,
+		Address:      member.Address,
+		IsSafeToStop: current.checkSafeToStop([]string{member.Name}) == nil,
+	}
 	report := current.reports[member.Name]
 	if report != nil {
 		row.FeatureVersion = report.FeatureVersion
@@ -125,7 +133,9 @@ func writeCoordinators(output io.Writer, rows []coordinatorRow) {
 		if row.IsSafeToStop {
 			safety = "yes"
 		}
-		cli.WriteRow(output, row.Name, row.Address, row.State, row.VoterCount, row.LedCount, safety, cmp.Or(row.WaitReason, "-"))
+		cli.WriteRow(
+			output, row.Name, row.Address, row.State, row.VoterCount, row.LedCount, safety, cmp.Or(row.WaitReason, "-"),
+		)
 	}
 	for _, row := range rows {
 		for _, problem := range row.Problems {

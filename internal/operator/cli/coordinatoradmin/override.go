@@ -69,7 +69,9 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	}
 	confirmation := "Every group has a leader again.\n"
 	if current.groups[ids.ControlGroup].Leader == "" {
-		if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, IsControlOnly: true}); err != nil {
+		if err := current.sendOverride(
+			ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, IsControlOnly: true},
+		); err != nil {
 			return "", err
 		}
 		// The call waits for the control group's leader.
@@ -86,12 +88,16 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 		confirmation += unlockInstructions
 	}
 	if err := run.Client.SetSettings(ctx, control.NewFreezeOverrides()); err != nil {
-		return "", fmt.Errorf("no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err)
+		return "", fmt.Errorf(
+			"no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err,
+		)
 	}
 	if err := current.startIncarnation(ctx, run.Router); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because no cluster incarnation could be started: %w", err)
 	}
-	if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments}); err != nil {
+	if err := current.sendOverride(
+		ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments},
+	); err != nil {
 		return "", err
 	}
 	return confirmation + resumeInstructions, waitForReport(ctx, run.Router, clusterReport.checkLeaders)
@@ -133,7 +139,9 @@ func needsUpgrade(err error) bool {
 }
 
 // sendOverride sends request to every coordinator that has a report.
-func (cluster clusterReport) sendOverride(ctx context.Context, coordinators *router.Router, request *pb.OverrideRecoveryRequest) error {
+func (cluster clusterReport) sendOverride(
+	ctx context.Context, coordinators *router.Router, request *pb.OverrideRecoveryRequest,
+) error {
 	for name := range cluster.reports {
 		connection, err := coordinators.GetConnection(ctx, name)
 		if err == nil {

@@ -33,9 +33,18 @@ func NewCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return flags.serveDashboard(command) },
 	}
-	command.Flags().StringVar(&flags.listenAddress, "listen", "127.0.0.1:7190", "HOST:PORT; any host other than loopback requires --tls-certificate")
-	command.Flags().StringVar(&flags.passwordFile, "password-file", "",
-		"file with the password, created if missing (default: "+defaultPasswordFileName+" beside $"+config.ClientVariable+")")
+	command.Flags().StringVar(
+		&flags.listenAddress,
+		"listen",
+		"127.0.0.1:7190",
+		"HOST:PORT; any host other than loopback requires --tls-certificate",
+	)
+	command.Flags().StringVar(
+		&flags.passwordFile,
+		"password-file",
+		"",
+		"file with the password, created if missing (default: "+defaultPasswordFileName+" beside $"+config.ClientVariable+")",
+	)
 	command.Flags().StringVar(&flags.certificateFile, "tls-certificate", "", "PEM certificate chain for HTTPS")
 	command.Flags().StringVar(&flags.keyFile, "tls-key", "", "PEM private key for HTTPS")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
@@ -55,7 +64,8 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 	if flags.certificateFile != "" {
 		loaded, err := tls.LoadX509KeyPair(flags.certificateFile, flags.keyFile)
 		if err != nil {
-			return fmt.Errorf("load --tls-certificate %s and --tls-key %s: %w", flags.certificateFile, flags.keyFile, err)
+			return fmt.Errorf("load --tls-certificate %s and --tls-key %s: %w",
+				flags.certificateFile, flags.keyFile, err)
 		}
 		scheme = "https"
 		certificate = &loaded
@@ -65,7 +75,9 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 		return err
 	}
 	defer listener.Close()
-	passwordFile := cmp.Or(flags.passwordFile, filepath.Join(filepath.Dir(os.Getenv(config.ClientVariable)), defaultPasswordFileName))
+	passwordFile := cmp.Or(
+		flags.passwordFile, filepath.Join(filepath.Dir(os.Getenv(config.ClientVariable)), defaultPasswordFileName),
+	)
 	password, err := dashboard.LoadOrCreatePassword(passwordFile)
 	if err != nil {
 		return err
@@ -85,6 +97,7 @@ func (flags options) serveDashboard(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	command.Printf("Dashboard: %s://%s/\nLog in with any user name and the password in %s\n", scheme, listener.Addr(), passwordFile)
+	command.Printf("Dashboard: %s://%s/\nLog in with any user name and the password in %s\n",
+		scheme, listener.Addr(), passwordFile)
 	return pages.Serve(command.Context(), listener)
 }

@@ -15,7 +15,9 @@ import (
 func NewCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{Use: "dev", Short: "Run a cluster of separate processes on this machine"}
-	command.PersistentFlags().StringVar(&directory, "dir", "", "directory of the cluster's data, configuration and logs")
+	command.PersistentFlags().StringVar(
+		&directory, "dir", "", "directory of the cluster's data, configuration and logs",
+	)
 	cobra.CheckErr(command.MarkPersistentFlagRequired("dir"))
 	command.AddCommand(
 		newUpCommand(&directory),
@@ -84,7 +86,9 @@ func newUpCommand(directory *string) *cobra.Command {
 	return command
 }
 
-func newProcessCommand(directory *string, name, help string, action func(*devcluster.Cluster, ...string) error) *cobra.Command {
+func newProcessCommand(
+	directory *string, name, help string, action func(*devcluster.Cluster, ...string) error,
+) *cobra.Command {
 	var region string
 	command := &cobra.Command{
 		Use:   name + " (NAME... | --region REGION)",

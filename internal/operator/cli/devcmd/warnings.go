@@ -20,12 +20,17 @@ func listWarnings(flags *pflag.FlagSet, processes []devcluster.Process) (warning
 		name := string(role) + "s"
 		requestedCount, err := flags.GetInt(name)
 		if err == nil && flags.Changed(name) && requestedCount != processCounts[role] {
-			warnings = append(warnings, fmt.Sprintf("--%s %d is ignored, because the existing cluster has %d; use another --dir for a new size",
-				name, requestedCount, processCounts[role]))
+			warnings = append(
+				warnings,
+				fmt.Sprintf("--%s %d is ignored, because the existing cluster has %d; use another --dir for a new size",
+					name, requestedCount, processCounts[role]),
+			)
 		}
 	}
 	if nodeCount := processCounts[devcluster.RoleNode]; nodeCount < ids.MinimumCommitPieces {
-		warnings = append(warnings, fmt.Sprintf("the cluster has %d nodes, and uploads need %d", nodeCount, ids.MinimumCommitPieces))
+		warnings = append(
+			warnings, fmt.Sprintf("the cluster has %d nodes, and uploads need %d", nodeCount, ids.MinimumCommitPieces),
+		)
 	}
 	return warnings
 }

@@ -25,7 +25,8 @@ func TestUpWarnsOfIgnoredFlagsAndTooFewNodes(t *testing.T) {
 		}
 		actual := listWarnings(flags, slices.Repeat([]devcluster.Process{{Role: devcluster.RoleNode}}, test.nodeCount))
 		if !slices.Equal(actual, test.expected) {
-			t.Errorf("%q with %d nodes gave the warnings %q, expected %q", test.arguments, test.nodeCount, actual, test.expected)
+			t.Errorf("%q with %d nodes gave the warnings %q, expected %q",
+				test.arguments, test.nodeCount, actual, test.expected)
 		}
 	}
 }

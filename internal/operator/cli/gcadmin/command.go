@@ -51,10 +51,13 @@ func NewCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}, runCycle, writeStatus)
 	adminaction.SetDefaultTimeout(run, 24*time.Hour)
-	status := adminaction.Bind(&cobra.Command{Use: "status", Short: "Show the last cycle and when the next is due", Args: cobra.NoArgs},
+	status := adminaction.Bind(
+		&cobra.Command{Use: "status", Short: "Show the last cycle and when the next is due", Args: cobra.NoArgs},
 		func(ctx context.Context, invocation adminaction.Invocation) (Status, error) {
 			return callLeader(ctx, invocation.Router, &gcpb.GetStatusRequest{}, gcpb.GarbageAdminClient.GetStatus)
-		}, writeStatus)
+		},
+		writeStatus,
+	)
 	return cli.NewGroup("gc", "Run or inspect garbage collection", run, status)
 }
 
@@ -62,7 +65,8 @@ func runCycle(ctx context.Context, invocation adminaction.Invocation) (Status, e
 	status, err := callLeader(ctx, invocation.Router, &gcpb.RunCycleRequest{}, gcpb.GarbageAdminClient.RunCycle)
 	for _, pass := range status.Shards {
 		if pass.Error != "" {
-			return status, fmt.Errorf("shard %d sends no filter (\"nimbara admin gc status\" shows every shard): %s", pass.Shard, pass.Error)
+			return status, fmt.Errorf("shard %d sends no filter (\"nimbara admin gc status\" shows every shard): %s",
+				pass.Shard, pass.Error)
 		}
 	}
 	return status, err
@@ -110,14 +114,29 @@ func writeStatus(output io.Writer, status Status) {
 		next = "running"
 	}
 	cli.WriteRow(output, "Next cycle", next)
-	cli.WriteRow(output, "Withheld", fmt.Sprintf("%d nodes are under audit, suspended or not reconciled", status.WithheldNodes))
+	cli.WriteRow(
+		output, "Withheld", fmt.Sprintf("%d nodes are under audit, suspended or not reconciled", status.WithheldNodes),
+	)
 	if status.Generation == 0 {
 		return
 	}
-	cli.WriteRow(output, "Last cycle", fmt.Sprintf("%d, completed at %s\n", status.Generation, status.CompletedAt.Format(time.RFC3339)))
+	cli.WriteRow(
+		output,
+		"Last cycle",
+		fmt.Sprintf("%d, completed at %s\n", status.Generation, status.CompletedAt.Format(time.RFC3339)),
+	)
 	cli.WriteRow(output, "SHARD", "SEGMENTS", "PIECES", "FILTERS", "SIZE", "RANGES", "SECONDS", "ERROR")
 	for _, pass := range status.Shards {
-		cli.WriteRow(output, pass.Shard, pass.Segments, pass.Pieces, pass.Filters, humanize.Bytes(pass.FilterBytes), pass.Ranges,
-			fmt.Sprintf("%.3f", pass.DurationSeconds), pass.Error)
+		cli.WriteRow(
+			output,
+			pass.Shard,
+			pass.Segments,
+			pass.Pieces,
+			pass.Filters,
+			humanize.Bytes(pass.FilterBytes),
+			pass.Ranges,
+			fmt.Sprintf("%.3f", pass.DurationSeconds),
+			pass.Error,
+		)
 	}
 }

@@ -96,11 +96,19 @@ func formatAtRisk(report admin.RiskReport) []string {
 	}
 	lines = append(lines, "", "ACCOUNT\tAT RISK\tSIZE\tLOST")
 	for _, account := range report.Accounts {
-		lines = append(lines, fmt.Sprintf("%s\t%d\t%s\t%d", account.Account, account.AtRiskObjects, humanize.Bytes(account.AtRiskBytes), account.LostObjects))
+		lines = append(
+			lines,
+			fmt.Sprintf("%s\t%d\t%s\t%d",
+				account.Account, account.AtRiskObjects, humanize.Bytes(account.AtRiskBytes), account.LostObjects),
+		)
 	}
 	lines = append(lines, "", "ACCOUNT\tBUCKET\tKEY\tHEALTH\tRETRIEVABLE\tLOST")
 	for _, object := range report.Objects {
-		lines = append(lines, fmt.Sprintf("%s\t%s\t%q\t%d\t%d\t%t", object.Account, object.Bucket, object.Key, object.MinHealth, object.MinRetrievable, object.Lost))
+		lines = append(
+			lines,
+			fmt.Sprintf("%s\t%s\t%q\t%d\t%d\t%t",
+				object.Account, object.Bucket, object.Key, object.MinHealth, object.MinRetrievable, object.Lost),
+		)
 	}
 	if omittedCount := report.AtRiskObjects - len(report.Objects); omittedCount > 0 {
 		lines = append(lines, "", fmt.Sprintf("%d more objects are not listed; raise --limit.", omittedCount))

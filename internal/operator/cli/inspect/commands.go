@@ -47,16 +47,24 @@ func newCluster(ctx context.Context, coordinators *router.Router) (connected clu
 
 // bindAction adds --json to command, and makes it print the result of action, with
 // formatText unless --json is set. The text may have tab-separated columns.
-func bindAction[Result any](command *cobra.Command, action func(context.Context, cluster, []string) (Result, error), formatText func(Result) []string) *cobra.Command {
-	return adminaction.BindWithoutTimeout(command, func(ctx context.Context, invocation adminaction.Invocation) (result Result, err error) {
-		connected, err := newCluster(ctx, invocation.Router)
-		if err != nil {
-			return result, err
-		}
-		return action(ctx, connected, invocation.Arguments)
-	}, func(output io.Writer, result Result) {
-		for _, line := range formatText(result) {
-			cli.WriteRow(output, line)
-		}
-	})
+func bindAction[Result any](
+	command *cobra.Command,
+	action func(context.Context, cluster, []string) (Result, error),
+	formatText func(Result) []string,
+) *cobra.Command {
+	return adminaction.BindWithoutTimeout(
+		command,
+		func(ctx context.Context, invocation adminaction.Invocation) (result Result, err error) {
+			connected, err := newCluster(ctx, invocation.Router)
+			if err != nil {
+				return result, err
+			}
+			return action(ctx, connected, invocation.Arguments)
+		},
+		func(output io.Writer, result Result) {
+			for _, line := range formatText(result) {
+				cli.WriteRow(output, line)
+			}
+		},
+	)
 }

@@ -55,7 +55,9 @@ func (cluster cluster) deleteLostObject(ctx context.Context, name string, isConf
 		})
 	if err == nil && !isConfirmed {
 		err = adminaction.NewUnconfirmedError(
-			fmt.Sprintf("this would delete all %s of %q, also its readable segments", humanize.Bytes(object.Size), name))
+			fmt.Sprintf("this would delete all %s of %q, also its readable segments",
+				humanize.Bytes(object.Size), name),
+		)
 	}
 	return deletedObject{Object: name, Size: object.Size}, err
 }

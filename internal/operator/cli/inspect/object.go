@@ -59,7 +59,11 @@ func (cluster cluster) locateObject(ctx context.Context, name string) (objectLoc
 		return objectLocation{}, fmt.Errorf("object is %q, expected BUCKET/KEY", name)
 	}
 	bucket, err := verify.ResolveBucket(ctx, cluster.coordinators, bucketName)
-	return objectLocation{bucket: bucket, key: key, group: ids.LocateShard(bucket, key, cluster.shardCount).Group()}, err
+	return objectLocation{
+		bucket: bucket,
+		key:    key,
+		group:  ids.LocateShard(bucket, key, cluster.shardCount).Group(),
+	}, err
 }
 
 func inspectObject(ctx context.Context, cluster cluster, arguments []string) (objectReport, error) {

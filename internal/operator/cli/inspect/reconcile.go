@@ -21,23 +21,29 @@ func newReconcileCommand() *cobra.Command {
 	}
 	marksUnread := command.Flags().Bool("mark-unread", false,
 		"also mark the pieces of nodes that do not answer, and stop waiting for nodes too old to list theirs")
-	return bindAction(command, func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
-		config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
-		defer stop()
-		result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread)
-		if err == nil && result.UncheckedPieces > 0 {
-			err = fmt.Errorf("%d pieces were adopted and %d marked lost, but %d could not be read, "+
-				"so audits cannot resume: repeat when their nodes are online, or pass --mark-unread",
-				result.AdoptedPieces, result.MarkedPieces, result.UncheckedPieces)
-		}
-		return result, err
-	}, func(result backup.Reconciliation) []string {
-		return []string{
-			fmt.Sprintf("segments\t%d", result.Segments),
-			fmt.Sprintf("pieces adopted\t%d", result.AdoptedPieces),
-			fmt.Sprintf("unlisted nodes\t%d (they collect no garbage until a later run reaches them)", result.UnlistedNodes),
-			fmt.Sprintf("pieces marked lost\t%d", result.MarkedPieces),
-			fmt.Sprintf("unrecoverable segments\t%d (\"nimbara admin at-risk --below 29\" lists their objects)", result.UnrecoverableSegments),
-		}
-	})
+	return bindAction(
+		command,
+		func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
+			config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
+			defer stop()
+			result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread)
+			if err == nil && result.UncheckedPieces > 0 {
+				err = fmt.Errorf("%d pieces were adopted and %d marked lost, but %d could not be read, "+
+					"so audits cannot resume: repeat when their nodes are online, or pass --mark-unread",
+					result.AdoptedPieces, result.MarkedPieces, result.UncheckedPieces)
+			}
+			return result, err
+		},
+		func(result backup.Reconciliation) []string {
+			return []string{
+				fmt.Sprintf("segments\t%d", result.Segments),
+				fmt.Sprintf("pieces adopted\t%d", result.AdoptedPieces),
+				fmt.Sprintf("unlisted nodes\t%d (they collect no garbage until a later run reaches them)",
+					result.UnlistedNodes),
+				fmt.Sprintf("pieces marked lost\t%d", result.MarkedPieces),
+				fmt.Sprintf("unrecoverable segments\t%d (\"nimbara admin at-risk --below 29\" lists their objects)",
+					result.UnrecoverableSegments),
+			}
+		},
+	)
 }

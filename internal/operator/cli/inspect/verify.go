@@ -41,11 +41,15 @@ func newVerifyCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&options.bucketName, "bucket", "", "verify only this bucket")
 	command.Flags().Float64Var(&options.sampleFraction, "sample", 1, "verify this random fraction of the segments")
-	command.Flags().DurationVar(&options.nodeTimeout, "node-timeout", verify.DefaultNodeTimeout, "how long a node may be silent")
+	command.Flags().DurationVar(
+		&options.nodeTimeout, "node-timeout", verify.DefaultNodeTimeout, "how long a node may be silent",
+	)
 	return bindAction(command, options.verifyCluster, formatVerification)
 }
 
-func (options *verifyOptions) verifyCluster(ctx context.Context, cluster cluster, _ []string) (report verify.Report, err error) {
+func (options *verifyOptions) verifyCluster(
+	ctx context.Context, cluster cluster, _ []string,
+) (report verify.Report, err error) {
 	scope := verify.Scope{SampleFraction: options.sampleFraction}
 	if options.bucketName != "" {
 		if scope.Bucket, err = verify.ResolveBucket(ctx, cluster.coordinators, options.bucketName); err != nil {
@@ -58,7 +62,9 @@ func (options *verifyOptions) verifyCluster(ctx context.Context, cluster cluster
 }
 
 // startVerifier returns the dependencies of a verification, which are valid until stop.
-func (cluster cluster) startVerifier(ctx context.Context, nodeTimeout time.Duration) (config verify.Config, stop func()) {
+func (cluster cluster) startVerifier(
+	ctx context.Context, nodeTimeout time.Duration,
+) (config verify.Config, stop func()) {
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
 	// A long run must learn of the nodes that join or move meanwhile.
 	ctx, cancel := context.WithCancel(ctx)
@@ -89,7 +95,8 @@ func formatVerification(report verify.Report) []string {
 		lines = append(lines, fmt.Sprintf("unrecoverable segment\t%s", id))
 	}
 	for _, node := range report.Nodes[:min(len(report.Nodes), maxListedNodes)] {
-		line := fmt.Sprintf("node\t%s at %q, %s: %s", node.ID, node.Address, node.State, formatDefects(node.DefectCounts))
+		line := fmt.Sprintf("node\t%s at %q, %s: %s",
+			node.ID, node.Address, node.State, formatDefects(node.DefectCounts))
 		if node.LastError != "" {
 			line += fmt.Sprintf(" (%q)", node.LastError)
 		}
@@ -102,5 +109,6 @@ func formatVerification(report verify.Report) []string {
 }
 
 func formatDefects(counts verify.DefectCounts) string {
-	return fmt.Sprintf("%d missing, %d corrupt, %d unread", counts.MissingPieces, counts.CorruptPieces, counts.UnreadPieces)
+	return fmt.Sprintf("%d missing, %d corrupt, %d unread",
+		counts.MissingPieces, counts.CorruptPieces, counts.UnreadPieces)
 }

@@ -71,15 +71,18 @@ func (period Period) formatSummary() string {
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
-	periods := adminaction.Bind(&cobra.Command{Use: "periods", Short: "List the closed periods and the open one", Args: cobra.NoArgs},
-		listPeriods, func(output io.Writer, list PeriodList) {
+	periods := adminaction.Bind(
+		&cobra.Command{Use: "periods", Short: "List the closed periods and the open one", Args: cobra.NoArgs},
+		listPeriods,
+		func(output io.Writer, list PeriodList) {
 			for _, period := range list.Periods {
 				cli.WriteRow(output, period.formatSummary())
 			}
 			if list.Paused {
 				cli.WriteRow(output, "Accounting is paused by accounting.paused.")
 			}
-		})
+		},
+	)
 	return cli.NewGroup("ledger", "Show node pay and customer charges, and close periods", periods,
 		newCloseCommand(), newAdjustCommand(), newResumeCommand(),
 		newStatementCommand("nodes", "Show the pay of each node", ledgerpb.PartyKind_PARTY_KIND_NODE, nodeColumns),
@@ -88,7 +91,9 @@ func NewCommand() *cobra.Command {
 }
 
 func listPeriods(ctx context.Context, invocation adminaction.Invocation) (PeriodList, error) {
-	response, err := callLeader(ctx, invocation.Router, &ledgerpb.ListPeriodsRequest{}, ledgerpb.LedgerClient.ListPeriods)
+	response, err := callLeader(
+		ctx, invocation.Router, &ledgerpb.ListPeriodsRequest{}, ledgerpb.LedgerClient.ListPeriods,
+	)
 	list := PeriodList{Paused: response.GetIsPaused(), Periods: []Period{}}
 	for _, period := range response.GetPeriods() {
 		list.Periods = append(list.Periods, newPeriod(period))
@@ -97,8 +102,13 @@ func listPeriods(ctx context.Context, invocation adminaction.Invocation) (Period
 }
 
 func newCloseCommand() *cobra.Command {
-	command := &cobra.Command{Use: "close", Short: "Record a last interval and close the open period; this cannot be undone", Args: cobra.NoArgs}
-	periodNumber := command.Flags().Uint64("period", 0, "close only this period, so that a repeated command changes nothing (default: the open period)")
+	command := &cobra.Command{
+		Use:   "close",
+		Short: "Record a last interval and close the open period; this cannot be undone",
+		Args:  cobra.NoArgs,
+	}
+	periodNumber := command.Flags().Uint64("period",
+		0, "close only this period, so that a repeated command changes nothing (default: the open period)")
 	return adminaction.Bind(command, func(ctx context.Context, invocation adminaction.Invocation) (Period, error) {
 		// The request names the period, so that its retry does not close the next one.
 		request := &ledgerpb.ClosePeriodRequest{PeriodNumber: *periodNumber}

@@ -44,7 +44,8 @@ func newResumeCommand() *cobra.Command {
 		case closed.IsSuperseded:
 			return fmt.Sprintf("Accounting has resumed with period %d.", request.LastPaidPeriod+1), err
 		default:
-			return fmt.Sprintf("Accounting has resumed. Period %d is closed, and is yet to be paid.", closed.Number), err
+			return fmt.Sprintf("Accounting has resumed. Period %d is closed, and is yet to be paid.",
+				closed.Number), err
 		}
 	})
 }

@@ -10,7 +10,8 @@ var statementText = `{"period": {"number": 7, "closed": true}, "total_payout": 0
 
 func TestPaidStatementMustBeOfNodesAndClosed(t *testing.T) {
 	request, err := parsePaidStatement([]byte(statementText))
-	if err != nil || request.LastPaidPeriod != 7 || request.Nodes[0].Held != 2_500_000 || request.Nodes[0].Balance != -1 {
+	if err != nil || request.LastPaidPeriod != 7 || request.Nodes[0].Held != 2_500_000 ||
+		request.Nodes[0].Balance != -1 {
 		t.Fatalf("parsePaidStatement returned %v and error %v, expected the values of %s", request, err, statementText)
 	}
 	for _, field := range []string{"closed", "total_payout", "lines", "name", "held", "closing_balance"} {

@@ -67,7 +67,9 @@ func newRetireCommand() *cobra.Command {
 		}))
 		if onlineCount == len(selected.members) {
 			return adminaction.Proposal{}, fmt.Errorf(
-				`all %d selected nodes are online, expected offline nodes; "node drain" removes online ones`, onlineCount)
+				`all %d selected nodes are online, expected offline nodes; "node drain" removes online ones`,
+				onlineCount,
+			)
 		}
 		return adminaction.Proposal{Change: change, Apply: func(ctx context.Context) (adminaction.Output, error) {
 			err := selected.client.RetireNodes(ctx, change.Members, *reason)

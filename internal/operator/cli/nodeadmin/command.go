@@ -26,18 +26,26 @@ func NewCommand() *cobra.Command {
 }
 
 func newNodeCommand(name, description string) *cobra.Command {
-	return &cobra.Command{Use: name + " NODE", Short: description, Long: description + "." + nodeArgumentHelp, Args: cobra.ExactArgs(1)}
+	return &cobra.Command{
+		Use:   name + " NODE",
+		Short: description,
+		Long:  description + "." + nodeArgumentHelp,
+		Args:  cobra.ExactArgs(1),
+	}
 }
 
 func newRotateKeyCommand() *cobra.Command {
-	return adminaction.Bind(newNodeCommand("rotate-key", "Replace the key that authenticates a node's orders and receipts"),
+	return adminaction.Bind(
+		newNodeCommand("rotate-key", "Replace the key that authenticates a node's orders and receipts"),
 		func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
 			report, err := invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
 			if err != nil {
 				return report, err
 			}
 			return report, invocation.Client.RotateNodeKey(ctx, report.NodeID)
-		}, func(output io.Writer, report admin.NodeAudit) {
+		},
+		func(output io.Writer, report admin.NodeAudit) {
 			cli.WriteRow(output, "Rotated the order key of node "+report.NodeID.String()+".")
-		})
+		},
+	)
 }

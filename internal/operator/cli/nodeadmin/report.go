@@ -24,18 +24,28 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 		cli.WriteRow(output, "Last verdict", verdict.Time.Format(time.RFC3339)+" "+strconv.Quote(verdict.Reason))
 	}
 	cli.WriteRow(output, "Pieces", report.PieceCount)
-	cli.WriteRow(output, "Audits", fmt.Sprintf("%d passed, %d failed, %d pending", report.AuditsPassed, report.AuditsFailed, report.AuditsPending))
+	cli.WriteRow(
+		output,
+		"Audits",
+		fmt.Sprintf("%d passed, %d failed, %d pending", report.AuditsPassed, report.AuditsFailed, report.AuditsPending),
+	)
 	cli.WriteRow(output, "Score", fmt.Sprintf("%.1f (suspension at %.0f)", report.Score, report.ScoreLimit))
 	if passedAt := report.LastAuditPassedAt; passedAt != nil {
 		cli.WriteRow(output, "Last passed", passedAt.Format(time.RFC3339))
 	}
-	cli.WriteRow(output, "Service score",
-		fmt.Sprintf("%.1f (unserving at %.0f; serving: %t)", report.ServiceScore, report.ServiceScoreLimit, report.Serving))
+	cli.WriteRow(
+		output,
+		"Service score",
+		fmt.Sprintf("%.1f (unserving at %.0f; serving: %t)",
+			report.ServiceScore, report.ServiceScoreLimit, report.Serving),
+	)
 	if len(report.Owed)+len(report.Failures) > 0 {
 		cli.WriteRow(output, "\nTIME", "SEGMENT", "PIECE", "STRIPE", "RESULT")
 	}
 	writeShare := func(share admin.ChallengedShare, result string) {
-		cli.WriteRow(output, share.Time.Format(time.RFC3339), share.SegmentID, share.PieceNumber, share.StripeIndex, result)
+		cli.WriteRow(
+			output, share.Time.Format(time.RFC3339), share.SegmentID, share.PieceNumber, share.StripeIndex, result,
+		)
 	}
 	for _, failure := range report.Failures {
 		if failure.Cleared {

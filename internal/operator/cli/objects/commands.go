@@ -19,7 +19,12 @@ import (
 // NewCommands returns the object commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newMakeBucketCommand(), newRemoveBucketCommand(), newListCommand(), newCopyCommand(), newCatCommand(), newRemoveCommand(),
+		newMakeBucketCommand(),
+		newRemoveBucketCommand(),
+		newListCommand(),
+		newCopyCommand(),
+		newCatCommand(),
+		newRemoveCommand(),
 	}
 }
 
@@ -42,7 +47,9 @@ func withClient(operation func(*client.Client) error) error {
 	return errors.Join(operation(cluster), cluster.Close())
 }
 
-func newBucketCommand(name, description string, operation func(context.Context, *client.Client, string) error) *cobra.Command {
+func newBucketCommand(
+	name, description string, operation func(context.Context, *client.Client, string) error,
+) *cobra.Command {
 	return &cobra.Command{
 		Use:   name + " nimbara://BUCKET",
 		Short: description,
@@ -60,16 +67,24 @@ func newBucketCommand(name, description string, operation func(context.Context, 
 }
 
 func newMakeBucketCommand() *cobra.Command {
-	return newBucketCommand("mb", "Create a bucket", func(ctx context.Context, cluster *client.Client, bucket string) error {
-		_, err := cluster.CreateBucket(ctx, bucket)
-		return err
-	})
+	return newBucketCommand(
+		"mb",
+		"Create a bucket",
+		func(ctx context.Context, cluster *client.Client, bucket string) error {
+			_, err := cluster.CreateBucket(ctx, bucket)
+			return err
+		},
+	)
 }
 
 func newRemoveBucketCommand() *cobra.Command {
-	return newBucketCommand("rb", "Delete an empty bucket", func(ctx context.Context, cluster *client.Client, bucket string) error {
-		return cluster.DeleteBucket(ctx, bucket)
-	})
+	return newBucketCommand(
+		"rb",
+		"Delete an empty bucket",
+		func(ctx context.Context, cluster *client.Client, bucket string) error {
+			return cluster.DeleteBucket(ctx, bucket)
+		},
+	)
 }
 
 func newCatCommand() *cobra.Command {
@@ -97,7 +112,9 @@ func newCatCommand() *cobra.Command {
 	return command
 }
 
-func writeObject(ctx context.Context, cluster *client.Client, path remotePath, options client.GetOptions, output io.Writer) error {
+func writeObject(
+	ctx context.Context, cluster *client.Client, path remotePath, options client.GetOptions, output io.Writer,
+) error {
 	reader, err := cluster.Get(ctx, path.bucket, path.key, options)
 	if err != nil {
 		return err
@@ -119,7 +136,9 @@ func newRemoveCommand() *cobra.Command {
 				return err
 			}
 			if !isRecursive && path.key == "" {
-				return fmt.Errorf("%s has no key; use -r to delete all objects in the bucket, or rb to delete the bucket", path)
+				return fmt.Errorf(
+					"%s has no key; use -r to delete all objects in the bucket, or rb to delete the bucket", path,
+				)
 			}
 			return withClient(func(cluster *client.Client) error {
 				if !isRecursive {
@@ -131,7 +150,9 @@ func newRemoveCommand() *cobra.Command {
 			})
 		},
 	}
-	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "delete all objects under KEY/, or in the bucket if KEY is empty")
+	command.Flags().BoolVarP(
+		&isRecursive, "recursive", "r", false, "delete all objects under KEY/, or in the bucket if KEY is empty",
+	)
 	return command
 }
 

@@ -49,14 +49,21 @@ and objects are replaced atomically.`,
 				return errors.New("-r cannot be combined with standard input or output")
 			}
 			return withClient(func(cluster *client.Client) error {
-				copier := &copier{command: command, cluster: cluster, isRecursive: isRecursive, progress: startProgress(command.Context(), command.ErrOrStderr())}
+				copier := &copier{
+					command:     command,
+					cluster:     cluster,
+					isRecursive: isRecursive,
+					progress:    startProgress(command.Context(), command.ErrOrStderr()),
+				}
 				defer copier.progress.stop()
 				copier.transfers.SetLimit(parallelism)
 				return copier.copyPaths(command.Context(), arguments[0], arguments[1])
 			})
 		},
 	}
-	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "copy all files under a directory, or all objects under KEY/")
+	command.Flags().BoolVarP(
+		&isRecursive, "recursive", "r", false, "copy all files under a directory, or all objects under KEY/",
+	)
 	command.Flags().IntVarP(&parallelism, "parallel", "p", defaultParallelism, "number of concurrent files")
 	return command
 }
@@ -131,25 +138,28 @@ func (copier *copier) uploadDirectory(ctx context.Context, directory string, des
 	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) {
 		return measureDirectory(ctx, directory)
 	})
-	return copier.finishTransfers(fs.WalkDir(os.DirFS(directory), ".", func(name string, file fs.DirEntry, err error) error {
-		path := filepath.Join(directory, filepath.FromSlash(name))
-		switch {
-		case err != nil:
-			copier.progress.reportFailure(fmt.Errorf("read %s: %w", path, err))
-		case file.Type().IsRegular():
-			copier.startTransfer(ctx, func() error {
-				return copier.uploadFile(ctx, path, destination.appendName(name))
-			})
-		case !file.IsDir():
-			copier.progress.printLine(fmt.Sprintf("skipped %s: not a regular file", path))
-		}
-		return ctx.Err()
-	}))
+	return copier.finishTransfers(
+		fs.WalkDir(os.DirFS(directory), ".", func(name string, file fs.DirEntry, err error) error {
+			path := filepath.Join(directory, filepath.FromSlash(name))
+			switch {
+			case err != nil:
+				copier.progress.reportFailure(fmt.Errorf("read %s: %w", path, err))
+			case file.Type().IsRegular():
+				copier.startTransfer(ctx, func() error {
+					return copier.uploadFile(ctx, path, destination.appendName(name))
+				})
+			case !file.IsDir():
+				copier.progress.printLine(fmt.Sprintf("skipped %s: not a regular file", path))
+			}
+			return ctx.Err()
+		}),
+	)
 }
 
 func (copier *copier) copyPrefix(ctx context.Context, source, destination remotePath) error {
 	// The listing would otherwise return the copies, without end.
-	if source.bucket == destination.bucket && (strings.HasPrefix(destination.key, source.key) || strings.HasPrefix(source.key, destination.key)) {
+	if source.bucket == destination.bucket &&
+		(strings.HasPrefix(destination.key, source.key) || strings.HasPrefix(source.key, destination.key)) {
 		return fmt.Errorf("%s and %s overlap", source, destination)
 	}
 	if _, err := copier.cluster.GetBucket(ctx, destination.bucket); err != nil {
@@ -161,7 +171,9 @@ func (copier *copier) copyPrefix(ctx context.Context, source, destination remote
 }
 
 // transferObjects runs transfer for each object under prefix, with the rest of its key.
-func (copier *copier) transferObjects(ctx context.Context, prefix remotePath, transfer func(name string, object client.Object) error) error {
+func (copier *copier) transferObjects(
+	ctx context.Context, prefix remotePath, transfer func(name string, object client.Object) error,
+) error {
 	copier.progress.measureTotal(func(ctx context.Context) (sourceSize, error) {
 		return measurePrefix(ctx, copier.cluster, prefix)
 	})
@@ -203,7 +215,10 @@ func (copier *copier) finishTransfers(err error) error {
 		err = interruption
 	}
 	if failureCount := copier.progress.failureCount.Load(); failureCount > 0 {
-		return errors.Join(err, fmt.Errorf("%d of %d files were not copied", failureCount, failureCount+copier.progress.fileCount.Load()))
+		return errors.Join(
+			err,
+			fmt.Errorf("%d of %d files were not copied", failureCount, failureCount+copier.progress.fileCount.Load()),
+		)
 	}
 	return err
 }

@@ -77,7 +77,9 @@ func listBuckets(ctx context.Context, cluster *client.Client, printer *entryPrin
 	return printer.printEntries(entries)
 }
 
-func listObjects(ctx context.Context, cluster *client.Client, prefix remotePath, isRecursive bool, printer *entryPrinter) error {
+func listObjects(
+	ctx context.Context, cluster *client.Client, prefix remotePath, isRecursive bool, printer *entryPrinter,
+) error {
 	options := client.ListOptions{Prefix: prefix.key, Delimiter: "/"}
 	if isRecursive {
 		options.Delimiter = ""
@@ -91,7 +93,16 @@ func listObjects(ctx context.Context, cluster *client.Client, prefix remotePath,
 			entries = append(entries, entry{Type: prefixEntry, Name: name})
 		}
 		for _, object := range page.Objects {
-			entries = append(entries, entry{Type: objectEntry, Name: object.Key, Size: object.Size, ModifiedAt: object.ModifiedAt, ETag: object.ETag})
+			entries = append(
+				entries,
+				entry{
+					Type:       objectEntry,
+					Name:       object.Key,
+					Size:       object.Size,
+					ModifiedAt: object.ModifiedAt,
+					ETag:       object.ETag,
+				},
+			)
 		}
 		slices.SortFunc(entries, func(left, right entry) int { return strings.Compare(left.Name, right.Name) })
 		if err := printer.printEntries(entries); err != nil {

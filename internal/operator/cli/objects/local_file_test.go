@@ -20,7 +20,9 @@ func requireEntryCount(t *testing.T, directory string, expected int) {
 func TestWriteFileStaysInsideDirectory(t *testing.T) {
 	parent := t.TempDir()
 	directory, sibling := filepath.Join(parent, "target"), filepath.Join(parent, "sibling")
-	err := errors.Join(os.Mkdir(directory, 0o700), os.Mkdir(sibling, 0o700), os.Symlink(sibling, filepath.Join(directory, "link")))
+	err := errors.Join(
+		os.Mkdir(directory, 0o700), os.Mkdir(sibling, 0o700), os.Symlink(sibling, filepath.Join(directory, "link")),
+	)
 	if err != nil {
 		t.Fatal(err)
 	}

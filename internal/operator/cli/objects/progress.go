@@ -148,5 +148,6 @@ func (progress *progress) formatStatus() string {
 		files += fmt.Sprintf(" of %d", total.fileCount)
 		size += fmt.Sprintf(" of %s (%d%%)", humanize.Bytes(uint64(total.byteCount)), 100*byteCount/total.byteCount)
 	}
-	return fmt.Sprintf("Files copied: %s, %s in %.1f s, %s/s", files, size, elapsed.Seconds(), humanize.Bytes(uint64(float64(byteCount)/elapsed.Seconds())))
+	return fmt.Sprintf("Files copied: %s, %s in %.1f s, %s/s",
+		files, size, elapsed.Seconds(), humanize.Bytes(uint64(float64(byteCount)/elapsed.Seconds())))
 }

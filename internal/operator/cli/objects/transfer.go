@@ -53,16 +53,25 @@ func (copier *copier) copyObject(ctx context.Context, source, destination remote
 }
 
 // putObject sets the ETag to the MD5 of body, which S3 tools compare with local files.
-func (copier *copier) putObject(ctx context.Context, body io.Reader, size int64, destination remotePath, attributes client.Attributes) error {
+func (copier *copier) putObject(
+	ctx context.Context, body io.Reader, size int64, destination remotePath, attributes client.Attributes,
+) error {
 	copier.setSingleFileSize(size)
 	digest := asynchash.NewWriter(md5.New())
-	_, err := copier.cluster.Put(ctx, destination.bucket, destination.key, io.TeeReader(body, io.MultiWriter(digest, copier.progress)), size, client.PutOptions{
-		Attributes: attributes,
-		Finalize: func(options *client.PutOptions) error {
-			options.ETag = hex.EncodeToString(digest.GetDigest())
-			return nil
+	_, err := copier.cluster.Put(
+		ctx,
+		destination.bucket,
+		destination.key,
+		io.TeeReader(body, io.MultiWriter(digest, copier.progress)),
+		size,
+		client.PutOptions{
+			Attributes: attributes,
+			Finalize: func(options *client.PutOptions) error {
+				options.ETag = hex.EncodeToString(digest.GetDigest())
+				return nil
+			},
 		},
-	})
+	)
 	if err == nil {
 		copier.progress.fileCount.Add(1)
 	}

@@ -50,8 +50,13 @@ func newRevokeCommand() *cobra.Command {
 	revoke := func(ctx context.Context, run adminaction.Invocation) ([]admin.Revocation, error) {
 		revocations, connectedNames, err := run.Client.RevokeCertificate(ctx, pki.Role(*role), *name)
 		if err == nil && !slices.Contains(connectedNames, *name) {
-			command.PrintErrf("Warning: %q is revoked, but no %s with that name has connected since the control leader "+
-				"started. Check --role and --name. The names that have connected are %q.\n", *name, *role, connectedNames)
+			command.PrintErrf(
+				"Warning: %q is revoked, but no %s with that name has connected since the control leader "+
+					"started. Check --role and --name. The names that have connected are %q.\n",
+				*name,
+				*role,
+				connectedNames,
+			)
 		}
 		return revocations, err
 	}
@@ -83,8 +88,10 @@ func newUnlockCommand() *cobra.Command {
 	isConfirmed := command.Flags().Bool("yes", false, "confirm that you have repeated every lost revocation")
 	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*isConfirmed {
-			return "", adminaction.NewUnconfirmedError("each revocation, key rotation, suspension and account deletion " +
-				"that the restore or override has lost is undone, unless you have repeated it")
+			return "", adminaction.NewUnconfirmedError(
+				"each revocation, key rotation, suspension and account deletion " +
+					"that the restore or override has lost is undone, unless you have repeated it",
+			)
 		}
 		return "Access is unlocked.", run.Client.UnlockAccess(ctx)
 	})
@@ -141,7 +148,9 @@ func newLogCommand() *cobra.Command {
 		cli.WriteRow(output, "TIME", "CALLER", "ADDRESS", "METHOD", "REQUEST AND OUTCOME")
 		for _, change := range changes {
 			details := strings.Map(replaceUnprintable, change.Request+" "+change.Outcome)
-			cli.WriteRow(output, change.Time.Format(time.RFC3339), change.Caller, change.Address, change.Method, details)
+			cli.WriteRow(
+				output, change.Time.Format(time.RFC3339), change.Caller, change.Address, change.Method, details,
+			)
 		}
 	})
 }

@@ -26,7 +26,9 @@ func NewCommands() []*cobra.Command {
 }
 
 // newCommand returns a command that loads --config and calls run until a signal arrives.
-func newCommand[C interface{ GetCertificate() *x509.Certificate }](name, help string, load func(path string) (C, error), run func(context.Context, C, *slog.Logger) error) *cobra.Command {
+func newCommand[C interface{ GetCertificate() *x509.Certificate }](
+	name, help string, load func(path string) (C, error), run func(context.Context, C, *slog.Logger) error,
+) *cobra.Command {
 	var path string
 	command := &cobra.Command{
 		Use: name, Short: help, Args: cobra.NoArgs,
@@ -44,7 +46,9 @@ func newCommand[C interface{ GetCertificate() *x509.Certificate }](name, help st
 			return err
 		},
 	}
-	command.Flags().StringVar(&path, "config", "", "configuration file from \"nimbara cluster init\" or \"nimbara cluster join\"")
+	command.Flags().StringVar(
+		&path, "config", "", "configuration file from \"nimbara cluster init\" or \"nimbara cluster join\"",
+	)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }

@@ -95,7 +95,12 @@ func Start(t testing.TB, shape devcluster.Shape, settings map[string]string) *Cl
 // StartWithLinks is Start with every node behind an emulated link.
 func StartWithLinks(t testing.TB, shape devcluster.Shape, settings map[string]string, config links.Config) *Cluster {
 	t.Helper()
-	options := devcluster.Options{Launch: Reserve(t), Directory: filepath.Join(t.TempDir(), "cluster"), Shape: shape, Settings: settings}
+	options := devcluster.Options{
+		Launch:    Reserve(t),
+		Directory: filepath.Join(t.TempDir(), "cluster"),
+		Shape:     shape,
+		Settings:  settings,
+	}
 	emulator := links.New(config)
 	t.Cleanup(func() { testcheck.RequireNoError(t, emulator.Close()) })
 	if config.IsEnabled() {
@@ -165,11 +170,14 @@ func WaitUntil(t testing.TB, check func(ctx context.Context) error) {
 }
 
 // WaitForStatus returns the first complete status that matches.
-func (cluster *Cluster) WaitForStatus(t testing.TB, description string, matches func(admin.Status) bool) (status admin.Status) {
+func (cluster *Cluster) WaitForStatus(
+	t testing.TB, description string, matches func(admin.Status) bool,
+) (status admin.Status) {
 	t.Helper()
 	WaitUntil(t, func(ctx context.Context) (err error) {
 		if status, err = cluster.Admin.GetStatus(ctx); err == nil && (!status.IsComplete() || !matches(status)) {
-			err = fmt.Errorf("expected %s; nodes %v, segments %+v, repair %+v, alerts %v", description, status.Nodes, status.Segments, status.Repair, status.Alerts)
+			err = fmt.Errorf("expected %s; nodes %v, segments %+v, repair %+v, alerts %v",
+				description, status.Nodes, status.Segments, status.Repair, status.Alerts)
 		}
 		return err
 	})

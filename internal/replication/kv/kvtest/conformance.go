@@ -75,6 +75,7 @@ func checkIteration(t *testing.T, reader kv.Reader, model map[string][]byte, low
 		}
 	}
 	if err := iterator.Close(); err != nil || !slices.Equal(actual, expected) {
-		t.Fatalf("keys in [%x, %x) from %x are %x with error %v, expected %x", lower, upper, start, actual, err, expected)
+		t.Fatalf("keys in [%x, %x) from %x are %x with error %v, expected %x",
+			lower, upper, start, actual, err, expected)
 	}
 }
