@@ -28,6 +28,18 @@ a delay, since no other worker would do the work. Failed copies do not count, be
 `faults --partial --only cut-worker-nodes`, one run on a shared machine: the alert named the worker after 4.6 s, `/ready` gave the cause,
 repair kept 96% of its limit, and none of 1,996 requests failed.
 
+## A worker that is cut off from two regions
+
+`faults --partial --only cut-worker-regions` failed in 7 of 7 runs: repair kept 83 to 88% of its limit, and the bound is 90%.
+
+**A wrong guess:** that worker's jobs succeed about half as often as its peer's, so it suspends itself only after 30 s. Raising the
+ratio to three quarters for a score with 40 samples gave 86 to 88% in three runs. The suspension came no sooner in the run that I read,
+probably because the worker never has that many samples. It was not kept.
+
+The bytes were lost elsewhere. A stalled connection stays open for 30 s, and every call on it leased bandwidth first. Now the calls
+of repair wait without a lease once the pool's probe dial of that node has failed too. Two runs kept 96%. A third ended before its fault,
+because placement refused a segment of the lab's backlog, which the lab now draws again.
+
 ## The rules in detail
 
 Every 2 s, a worker opens a connection to 16 random online nodes. Every second it exchanges its results with the other workers, through

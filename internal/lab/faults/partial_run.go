@@ -21,7 +21,6 @@ import (
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
-	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
 const (
@@ -114,8 +113,7 @@ func (r *run) refillBacklog(ctx context.Context) error {
 	for range (requiredBytes - int(status.Repair.QueuedBytes)) / (2 * backlogSize) {
 		size := r.allocateSize(backlogSize)
 		puts.Go(func() error {
-			ctx := transfer.WithPieceCount(ctx, lowHealth)
-			return r.newGoCustomer("backlog").runPut(ctx, fmt.Sprintf("backlog/%d", size), size)
+			return r.preloadSegment(ctx, fmt.Sprintf("backlog/%d", size), size, lowHealth)
 		})
 	}
 	return puts.Wait()

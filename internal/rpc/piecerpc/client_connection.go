@@ -34,7 +34,9 @@ type clientConnection struct {
 	hasUnansweredCalls atomic.Bool
 	// probedProgress is the value of lastProgress at the last probe.
 	probedProgress atomic.Int64
-	sender         sender
+	// failedProbeProgress is the value of lastProgress at the last probe whose dial failed.
+	failedProbeProgress atomic.Int64
+	sender              sender
 	// isFlushQueued is set while the connection is in Pool.flushes.
 	isFlushQueued atomic.Bool
 	// receiver belongs to the goroutine of readResponses.

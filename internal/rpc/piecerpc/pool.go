@@ -195,6 +195,8 @@ type ConnectionStatus struct {
 	ProgressAt time.Time
 	// HasUnansweredCalls includes canceled ones, which a node answers too. It is set only in the state Connected.
 	HasUnansweredCalls bool
+	// IsUnreachable is set while the connection is stalled, once a further dial has failed too.
+	IsUnreachable bool
 }
 
 // GetConnectionStatus returns the status of the connection to node.
@@ -212,6 +214,7 @@ func (pool *Pool) GetConnectionStatus(node ids.NodeID) ConnectionStatus {
 			HandshakeDuration:  known.connection.socket.handshakeDuration,
 			ProgressAt:         known.connection.getProgressTime(),
 			HasUnansweredCalls: known.connection.hasUnansweredCalls.Load(),
+			IsUnreachable:      known.connection.isUnreachable(),
 		}
 	default:
 		return ConnectionStatus{State: Expected, ProgressAt: known.connection.getProgressTime()}

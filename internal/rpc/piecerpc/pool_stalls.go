@@ -27,6 +27,11 @@ func (connection *clientConnection) claimProbe() bool {
 	return connection.probedProgress.Swap(progress) != progress
 }
 
+func (connection *clientConnection) isUnreachable() bool {
+	progress := connection.failedProbeProgress.Load()
+	return progress != 0 && progress == connection.lastProgress.Load()
+}
+
 // handleStalledConnection takes an established connection with unanswered calls.
 func (pool *Pool) handleStalledConnection(ctx context.Context, connection *clientConnection, idleTime time.Duration) {
 	switch unexplained := idleTime - connection.getExpectedIdleTime(); {
@@ -48,6 +53,7 @@ func (pool *Pool) probeConnection(ctx context.Context, connection *clientConnect
 	}
 	socket, _, err := pool.dialer.dial(ctx, connection.node, &known.sessions)
 	if err != nil {
+		connection.failedProbeProgress.Store(progress)
 		return
 	}
 	_ = socket.Close()

@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -188,84 +187,6 @@ func (call *call) getAbortCause() error {
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	return call.abortCause
-}
-
-// start does not block. The session's goroutine finishes a call that has no goroutine of its own.
-func (call *call) start() {
-	if call.ctx == nil {
-		call.prepareSend()
-		call.session.scheduler.config.Pool.Start(context.Background(), &call.rpc, call.session.completions)
-		return
-	}
-	go func() {
-		call.finish(call.execute())
-		call.session.completions <- &call.rpc
-	}()
-}
-
-func (call *call) execute() error {
-	if err := call.connectNode(); err != nil {
-		return err
-	}
-	if err := call.waitForAdmission(); err != nil {
-		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
-	}
-	if call.direction == directionWrite && call.lane == laneBulk {
-		call.rpc.ExpectedIdleTime = call.getUnobservedTime(call.link.getCallForecast(call, time.Now()))
-	}
-	call.prepareSend()
-	// abort cancels the call, which is cheaper than a registration with ctx.
-	return call.session.scheduler.config.Pool.Do(context.Background(), &call.rpc)
-}
-
-// connectNode precedes the admission, so that a node that is down uses no permit and no bandwidth lease.
-func (call *call) connectNode() error {
-	pool := call.session.scheduler.config.Pool
-	connection := pool.GetConnectionStatus(call.node.ID)
-	if connection.State != piecerpc.Connected {
-		if call.session.config.CallTimeout != 0 {
-			// The node is judged by this call, so an earlier dial does not stand in for it.
-			pool.ExpireDialFailure(call.node.ID)
-		}
-		call.setPhase(phaseDialing)
-		// The pool may evict a connection that has no call yet. Sending the call then dials again.
-		if err := pool.Connect(call.ctx, call.rpc.Node); err != nil && !errors.Is(err, piecerpc.ErrConnectionLost) {
-			return err
-		}
-		call.setPhase(phaseWaiting)
-		call.isStalled.Store(false)
-		connection = pool.GetConnectionStatus(call.node.ID)
-	}
-	call.handshakeDuration = connection.HandshakeDuration
-	return nil
-}
-
-func (call *call) waitForAdmission() error {
-	session := call.session
-	if call.lane == laneBulk {
-		ownLink := &session.scheduler.directions[call.direction].ownLink
-		permit, err := ownLink.Acquire(call.ctx, session.getPriority() == piecerpc.Foreground)
-		if err != nil {
-			return err
-		}
-		call.permit = permit
-	}
-	if session.config.Admit != nil {
-		if err := session.config.Admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead)); err != nil {
-			return err
-		}
-	}
-	return call.ctx.Err()
-}
-
-func (call *call) prepareSend() {
-	call.rpc.Priority = call.session.getPriority()
-	if call.direction == directionRead {
-		call.buildGets()
-	} else {
-		call.buildPuts()
-	}
-	call.setPhase(phaseSent)
 }
 
 func (request *request) getPieceSize() int {

@@ -46,6 +46,8 @@ type simulatedLink struct {
 	// epoch is increased to make all open connections discard their bytes.
 	epoch     atomic.Int64
 	dialCount atomic.Int64
+	// dropsDials makes new connections time out.
+	dropsDials atomic.Bool
 
 	accepted chan net.Conn
 	closed   chan struct{}
@@ -93,6 +95,10 @@ type simulatedNetwork struct {
 
 func (network *simulatedNetwork) dialNode(ctx context.Context, _, address string) (net.Conn, error) {
 	link := network.linksByAddress[address]
+	if link.dropsDials.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	time.Sleep(link.roundTrip)
 	client, clientPeer := net.Pipe()
 	node, nodePeer := net.Pipe()
