@@ -49,6 +49,21 @@ When most of a fleet returns over seconds, each segment passes through the urgen
 A grace for urgent segments would delay a real emergency. The checker instead postpones repair while the number of offline nodes is falling.
 An owner could fake that by cycling nodes, so a postponement is bounded and is followed by a cooldown of four times its length.
 
+## Leases across a failover
+
+Leases exist only in the memory of a shard's leader, so a new leader leased running jobs again. In one of 50 seeds of `faults`, a shard
+changed its leader 5 times during a job of 9 s. Four jobs then stored the same 18 pieces, and only 49% of the run's repair bytes were useful.
+
+| Option | Verdict |
+|---|---|
+| Replicate the leases | Not built. It adds a log entry to every batch, for state that a worker can repeat |
+| A worker drops a segment that it is already repairing | Not built. With many workers, another one gets it |
+| A worker cancels its job | Not built. Frequent failovers would let no long job end |
+| **The leader names the unknown leases of a renewal, and the worker answers with their unfinished segments** | A new leader offers no work for 0.4 s, which is two renewals |
+
+With one failover in a test, repair read 7.7 MB for a segment of 4.2 MB before, and at most 4.6 MB now. That seed then had 90% useful
+bytes in one run, but a seed does not fix the timing. A worker that takes longer to find the new leader still causes duplicate work.
+
 ## The rules in detail
 
 Background repair handles at most 500 segments a second, also without a bandwidth limit.

@@ -564,7 +564,9 @@ type RenewLeasesRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Leases []*Traffic             `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	// If set, a leased segment whose existence the response reports.
-	SegmentId     []byte `protobuf:"bytes,3,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	SegmentId []byte `protobuf:"bytes,3,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	// The answer to RenewLeasesResponse.unknown_lease_ids.
+	RestoredLease *RestoredLease `protobuf:"bytes,4,opt,name=restored_lease,json=restoredLease,proto3" json:"restored_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,16 +622,79 @@ func (x *RenewLeasesRequest) GetSegmentId() []byte {
 	return nil
 }
 
+func (x *RenewLeasesRequest) GetRestoredLease() *RestoredLease {
+	if x != nil {
+		return x.RestoredLease
+	}
+	return nil
+}
+
+// RestoredLease tells a new leader which segments a worker is still repairing.
+type RestoredLease struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	LeaseId uint64                 `protobuf:"varint,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	// Concatenated 16-byte segment IDs.
+	SegmentIds    []byte `protobuf:"bytes,2,opt,name=segment_ids,json=segmentIds,proto3" json:"segment_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredLease) Reset() {
+	*x = RestoredLease{}
+	mi := &file_repairpb_work_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredLease) ProtoMessage() {}
+
+func (x *RestoredLease) ProtoReflect() protoreflect.Message {
+	mi := &file_repairpb_work_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredLease.ProtoReflect.Descriptor instead.
+func (*RestoredLease) Descriptor() ([]byte, []int) {
+	return file_repairpb_work_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RestoredLease) GetLeaseId() uint64 {
+	if x != nil {
+		return x.LeaseId
+	}
+	return 0
+}
+
+func (x *RestoredLease) GetSegmentIds() []byte {
+	if x != nil {
+		return x.SegmentIds
+	}
+	return nil
+}
+
 type RenewLeasesResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	IsSegmentDeleted bool                   `protobuf:"varint,1,opt,name=is_segment_deleted,json=isSegmentDeleted,proto3" json:"is_segment_deleted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Leases that have expired, or that another leader issued.
+	UnknownLeaseIds []uint64 `protobuf:"varint,2,rep,packed,name=unknown_lease_ids,json=unknownLeaseIds,proto3" json:"unknown_lease_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RenewLeasesResponse) Reset() {
 	*x = RenewLeasesResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[10]
+	mi := &file_repairpb_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +706,7 @@ func (x *RenewLeasesResponse) String() string {
 func (*RenewLeasesResponse) ProtoMessage() {}
 
 func (x *RenewLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[10]
+	mi := &file_repairpb_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +719,7 @@ func (x *RenewLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeasesResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{10}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewLeasesResponse) GetIsSegmentDeleted() bool {
@@ -662,6 +727,13 @@ func (x *RenewLeasesResponse) GetIsSegmentDeleted() bool {
 		return x.IsSegmentDeleted
 	}
 	return false
+}
+
+func (x *RenewLeasesResponse) GetUnknownLeaseIds() []uint64 {
+	if x != nil {
+		return x.UnknownLeaseIds
+	}
+	return nil
 }
 
 type CommitResultsRequest struct {
@@ -681,7 +753,7 @@ type CommitResultsRequest struct {
 
 func (x *CommitResultsRequest) Reset() {
 	*x = CommitResultsRequest{}
-	mi := &file_repairpb_work_proto_msgTypes[11]
+	mi := &file_repairpb_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +765,7 @@ func (x *CommitResultsRequest) String() string {
 func (*CommitResultsRequest) ProtoMessage() {}
 
 func (x *CommitResultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[11]
+	mi := &file_repairpb_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +778,7 @@ func (x *CommitResultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResultsRequest.ProtoReflect.Descriptor instead.
 func (*CommitResultsRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{11}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitResultsRequest) GetShard() uint32 {
@@ -767,7 +839,7 @@ type SegmentResult struct {
 
 func (x *SegmentResult) Reset() {
 	*x = SegmentResult{}
-	mi := &file_repairpb_work_proto_msgTypes[12]
+	mi := &file_repairpb_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +851,7 @@ func (x *SegmentResult) String() string {
 func (*SegmentResult) ProtoMessage() {}
 
 func (x *SegmentResult) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[12]
+	mi := &file_repairpb_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +864,7 @@ func (x *SegmentResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentResult.ProtoReflect.Descriptor instead.
 func (*SegmentResult) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{12}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentResult) GetSegmentId() []byte {
@@ -838,7 +910,7 @@ type CommitResultsResponse struct {
 
 func (x *CommitResultsResponse) Reset() {
 	*x = CommitResultsResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[13]
+	mi := &file_repairpb_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +922,7 @@ func (x *CommitResultsResponse) String() string {
 func (*CommitResultsResponse) ProtoMessage() {}
 
 func (x *CommitResultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[13]
+	mi := &file_repairpb_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +935,7 @@ func (x *CommitResultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResultsResponse.ProtoReflect.Descriptor instead.
 func (*CommitResultsResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{13}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{14}
 }
 
 var File_repairpb_work_proto protoreflect.FileDescriptor
@@ -911,14 +983,20 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
 	"\n" +
 	"bytes_read\x18\x02 \x01(\x04R\tbytesRead\x12#\n" +
-	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"}\n" +
+	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xc6\x01\n" +
 	"\x12RenewLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\x06leases\x18\x02 \x03(\v2\x1a.nimbara.repair.v1.TrafficR\x06leases\x12\x1d\n" +
 	"\n" +
-	"segment_id\x18\x03 \x01(\fR\tsegmentId\"C\n" +
+	"segment_id\x18\x03 \x01(\fR\tsegmentId\x12G\n" +
+	"\x0erestored_lease\x18\x04 \x01(\v2 .nimbara.repair.v1.RestoredLeaseR\rrestoredLease\"K\n" +
+	"\rRestoredLease\x12\x19\n" +
+	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1f\n" +
+	"\vsegment_ids\x18\x02 \x01(\fR\n" +
+	"segmentIds\"o\n" +
 	"\x13RenewLeasesResponse\x12,\n" +
-	"\x12is_segment_deleted\x18\x01 \x01(\bR\x10isSegmentDeleted\"\x81\x02\n" +
+	"\x12is_segment_deleted\x18\x01 \x01(\bR\x10isSegmentDeleted\x12*\n" +
+	"\x11unknown_lease_ids\x18\x02 \x03(\x04R\x0funknownLeaseIds\"\x81\x02\n" +
 	"\x14CommitResultsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1a.nimbara.repair.v1.TrafficR\x05lease\x12'\n" +
@@ -959,7 +1037,7 @@ func file_repairpb_work_proto_rawDescGZIP() []byte {
 	return file_repairpb_work_proto_rawDescData
 }
 
-var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_repairpb_work_proto_goTypes = []any{
 	(*ReportQueueRequest)(nil),    // 0: nimbara.repair.v1.ReportQueueRequest
 	(*ReportQueueResponse)(nil),   // 1: nimbara.repair.v1.ReportQueueResponse
@@ -971,33 +1049,35 @@ var file_repairpb_work_proto_goTypes = []any{
 	(*LeaseSegmentsResponse)(nil), // 7: nimbara.repair.v1.LeaseSegmentsResponse
 	(*Traffic)(nil),               // 8: nimbara.repair.v1.Traffic
 	(*RenewLeasesRequest)(nil),    // 9: nimbara.repair.v1.RenewLeasesRequest
-	(*RenewLeasesResponse)(nil),   // 10: nimbara.repair.v1.RenewLeasesResponse
-	(*CommitResultsRequest)(nil),  // 11: nimbara.repair.v1.CommitResultsRequest
-	(*SegmentResult)(nil),         // 12: nimbara.repair.v1.SegmentResult
-	(*CommitResultsResponse)(nil), // 13: nimbara.repair.v1.CommitResultsResponse
+	(*RestoredLease)(nil),         // 10: nimbara.repair.v1.RestoredLease
+	(*RenewLeasesResponse)(nil),   // 11: nimbara.repair.v1.RenewLeasesResponse
+	(*CommitResultsRequest)(nil),  // 12: nimbara.repair.v1.CommitResultsRequest
+	(*SegmentResult)(nil),         // 13: nimbara.repair.v1.SegmentResult
+	(*CommitResultsResponse)(nil), // 14: nimbara.repair.v1.CommitResultsResponse
 }
 var file_repairpb_work_proto_depIdxs = []int32{
 	6,  // 0: nimbara.repair.v1.PlanBatchResponse.assignments:type_name -> nimbara.repair.v1.LeaseSegmentsRequest
 	8,  // 1: nimbara.repair.v1.RenewLeasesRequest.leases:type_name -> nimbara.repair.v1.Traffic
-	8,  // 2: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
-	12, // 3: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
-	0,  // 4: nimbara.repair.v1.ScheduleService.ReportQueue:input_type -> nimbara.repair.v1.ReportQueueRequest
-	2,  // 5: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
-	4,  // 6: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
-	6,  // 7: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
-	9,  // 8: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
-	11, // 9: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
-	1,  // 10: nimbara.repair.v1.ScheduleService.ReportQueue:output_type -> nimbara.repair.v1.ReportQueueResponse
-	3,  // 11: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
-	5,  // 12: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
-	7,  // 13: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
-	10, // 14: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
-	13, // 15: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 2: nimbara.repair.v1.RenewLeasesRequest.restored_lease:type_name -> nimbara.repair.v1.RestoredLease
+	8,  // 3: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
+	13, // 4: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
+	0,  // 5: nimbara.repair.v1.ScheduleService.ReportQueue:input_type -> nimbara.repair.v1.ReportQueueRequest
+	2,  // 6: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
+	4,  // 7: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
+	6,  // 8: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
+	9,  // 9: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
+	12, // 10: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
+	1,  // 11: nimbara.repair.v1.ScheduleService.ReportQueue:output_type -> nimbara.repair.v1.ReportQueueResponse
+	3,  // 12: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
+	5,  // 13: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
+	7,  // 14: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
+	11, // 15: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
+	14, // 16: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_repairpb_work_proto_init() }
@@ -1011,7 +1091,7 @@ func file_repairpb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_work_proto_rawDesc), len(file_repairpb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -20,6 +21,8 @@ import (
 const (
 	// queuePollInterval is the delay with which the scheduler learns of new work.
 	queuePollInterval = 50 * time.Millisecond
+	// firstReportDelay lets the workers restore their leases before a new leader offers any segment.
+	firstReportDelay = 2 * ranking.LeaseRenewInterval
 	// maintenanceInterval is the precision of lease expiry and of retry delays.
 	maintenanceInterval = 500 * time.Millisecond
 )
@@ -83,6 +86,9 @@ func hasNodeReturned(before, after *fleet.Table) bool {
 // reportQueue sends the queue's histogram to the scheduler when it changes, and
 // repeats it while it is not empty.
 func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
+	if poll.SleepFor(ctx, firstReportDelay) != nil {
+		return
+	}
 	ticker := time.NewTicker(queuePollInterval)
 	defer ticker.Stop()
 	var reported ranking.Histogram

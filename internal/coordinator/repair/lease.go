@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
@@ -137,16 +138,49 @@ func (service *Service) RenewLeases(
 		return nil, fmt.Errorf("request has %d leases, expected at most %d: %w",
 			len(request.Leases), maxRenewedLeases, rpcerror.ErrInvalidArgument)
 	}
+	if request.RestoredLease != nil {
+		if err := service.restoreLease(ctx, term, repairQueue, request.RestoredLease); err != nil {
+			return nil, err
+		}
+	}
 	now := time.Now()
+	response := &repairpb.RenewLeasesResponse{}
 	for _, traffic := range request.Leases {
-		repairQueue.Renew(queue.LeaseID(traffic.GetLeaseId()), now)
+		if !repairQueue.Renew(queue.LeaseID(traffic.GetLeaseId()), now) {
+			response.UnknownLeaseIds = append(response.UnknownLeaseIds, traffic.GetLeaseId())
+		}
 		term.traffic.recordTraffic(traffic, now)
 	}
-	response := &repairpb.RenewLeasesResponse{}
 	if len(request.SegmentId) > 0 {
 		response.IsSegmentDeleted, err = isSegmentDeleted(ctx, term, request.SegmentId)
 	}
 	return response, err
+}
+
+// restoreLease keeps the segments of a running job from being leased to a second one.
+func (service *Service) restoreLease(
+	ctx context.Context, term *shardTerm, repairQueue *queue.Queue, restored *repairpb.RestoredLease,
+) error {
+	const idSize = len(ids.SegmentID{})
+	if size := len(restored.SegmentIds); size%idSize != 0 || size > idSize*maxLeaseSegments {
+		return fmt.Errorf("segment_ids has %d bytes, expected at most %d IDs of %d bytes: %w",
+			size, maxLeaseSegments, idSize, rpcerror.ErrInvalidArgument)
+	}
+	var segmentIDs []ids.SegmentID
+	for encodedID := range slices.Chunk(restored.SegmentIds, idSize) {
+		segmentIDs = append(segmentIDs, ids.SegmentID(encodedID))
+	}
+	defer term.isReportStale.Store(true)
+	var items []queue.Item
+	assessor := service.config.Checker.GetShardAssessor(term.shard)
+	_, err := visitSegments(ctx, term, repairQueue, segmentIDs, assessor, func(_ record.View, item queue.Item) {
+		items = append(items, item)
+	})
+	if err != nil {
+		return err
+	}
+	repairQueue.RestoreLease(queue.LeaseID(restored.LeaseId), items, time.Now())
+	return nil
 }
 
 func isSegmentDeleted(ctx context.Context, term *shardTerm, encodedID []byte) (bool, error) {

@@ -52,6 +52,31 @@ func TestLargeJobEndsWhenItsSegmentIsDeleted(t *testing.T) {
 	}
 }
 
+func TestRunningJobIsNotLeasedAgainAfterAFailover(t *testing.T) {
+	const health = 50
+	cluster := startCluster(t, 100, 0)
+	cluster.addSegments(1, largeSize, health)
+	// The job takes 4 s of the limit.
+	cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "2MB"})
+	cluster.startWorker()
+	cluster.startWorker()
+	cluster.waitUntil("the job is reading", func(sum totals) bool { return sum.bytesRead > 0 })
+	group := cluster.groups.GetTestGroup(cluster.uploads[0].id.Shard().Group())
+	// The pause keeps the result independent of firstReportDelay, which a slow machine can exceed.
+	cluster.publishView(nil, map[string]string{"repair.paused": "true"})
+	group.SetLeader(false)
+	group.SetLeader(true)
+	cluster.waitUntil("the new leader has the lease", func(sum totals) bool {
+		return sum.leased == 1 && sum.bytesWritten > 0
+	})
+	cluster.publishView(nil, map[string]string{"repair.paused": "false"})
+	sum := cluster.waitUntilRepaired()
+	if limit := largeSize * 11 / 10; int(sum.bytesRead) > limit {
+		t.Errorf("repair read %d bytes, expected at most %d", sum.bytesRead, limit)
+	}
+	cluster.checkPieces(ids.TotalPieces)
+}
+
 func TestRunningJobIsPromotedWhenItsSegmentBecomesUrgent(t *testing.T) {
 	cluster := startCluster(t, 120, 0)
 	cluster.addSegments(1, largeSize, 50)

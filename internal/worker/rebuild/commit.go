@@ -55,12 +55,14 @@ func buildCommitRequests(jobs []*job, epoch fleet.Epoch) map[commitKey]*repairpb
 			}
 		}
 		id := job.record.GetID()
+		isPartial := job.phase != phaseFinished || len(job.uncopiedSlots) > 0
+		job.lease.isCommitted[job.indexInLease].Store(!isPartial)
 		requests[key].Results = append(requests[key].Results, &repairpb.SegmentResult{
 			SegmentId:      id[:],
 			LostSlots:      job.lostSlots,
 			Replacements:   job.replacements,
 			IsInconsistent: job.failure == resultInconsistent,
-			IsPartial:      job.phase != phaseFinished || len(job.uncopiedSlots) > 0,
+			IsPartial:      isPartial,
 		})
 		job.hasProgressed = job.hasProgressed || len(job.replacements) > 0
 		job.lostSlots = nil

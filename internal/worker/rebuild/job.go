@@ -78,6 +78,8 @@ type job struct {
 	segment transfer.Segment
 	plan    ranking.Plan
 	class   workClass
+	// indexInLease is the index of the segment in lease.isCommitted.
+	indexInLease int
 
 	phase   jobPhase
 	outputs []output

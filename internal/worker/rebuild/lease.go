@@ -14,14 +14,12 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleetwait"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
 const (
-	// renewInterval is far below ranking.LeaseDuration, so that the byte counters
-	// follow the transfers closely.
-	renewInterval = 200 * time.Millisecond
 	// maxLeasesPerRenewal is within the limit of a RenewLeases request.
 	maxLeasesPerRenewal = 1000
 	// oversizeFactor is the ratio of a batch's bytes to the current batch limit at
@@ -29,6 +27,7 @@ const (
 	oversizeFactor = 16
 	// fleetTimeout bounds the wait for the fleet view that a lease requires.
 	fleetTimeout = 5 * time.Second
+	idSize       = len(ids.SegmentID{})
 )
 
 // lease is the part of a batch that belongs to one shard.
@@ -40,6 +39,10 @@ type lease struct {
 	// expiresAt is commitDeadline on the worker's clock. Later transfers would be wasted.
 	expiresAt               time.Time
 	bytesRead, bytesWritten atomic.Uint64
+	// segmentIDs has the concatenated IDs, and isCommitted an element for each. That is set once the
+	// segment's final result is sent.
+	segmentIDs  []byte
+	isCommitted []atomic.Bool
 }
 
 func (lease *lease) getTraffic() *repairpb.Traffic {
@@ -54,24 +57,55 @@ func (lease *lease) getTraffic() *repairpb.Traffic {
 func (worker *Worker) renewLeases(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	poll.RunAtEachTick(ctx, renewInterval, func() {
-		trafficByShard := map[ids.ShardID][]*repairpb.Traffic{}
+	poll.RunAtEachTick(ctx, ranking.LeaseRenewInterval, func() {
+		leasesByShard := map[ids.ShardID][]*lease{}
 		for _, lease := range worker.leases.listMembers() {
-			trafficByShard[lease.shard] = append(trafficByShard[lease.shard], lease.getTraffic())
+			leasesByShard[lease.shard] = append(leasesByShard[lease.shard], lease)
 			worker.abandonIfObsolete(lease)
 		}
-		for shard, traffic := range trafficByShard {
-			for chunk := range slices.Chunk(traffic, maxLeasesPerRenewal) {
+		for shard, leases := range leasesByShard {
+			for chunk := range slices.Chunk(leases, maxLeasesPerRenewal) {
 				calls.Go(func() {
 					// An expired lease costs only duplicate work.
-					request := &repairpb.RenewLeasesRequest{Shard: uint32(shard), Leases: chunk}
-					if _, err := worker.Coordinator.RenewLeases(ctx, request); err != nil {
+					if err := worker.renewShardLeases(ctx, shard, chunk); err != nil {
 						worker.Logger.Debug("cannot renew repair leases", "shard", shard, "error", err)
 					}
 				})
 			}
 		}
 	})
+}
+
+// renewShardLeases also restores the leases that the shard's leader does not know.
+func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, leases []*lease) error {
+	request := &repairpb.RenewLeasesRequest{Shard: uint32(shard)}
+	for _, lease := range leases {
+		request.Leases = append(request.Leases, lease.getTraffic())
+	}
+	response, err := worker.Coordinator.RenewLeases(ctx, request)
+	if err != nil {
+		return err
+	}
+	for _, lease := range leases {
+		if !slices.Contains(response.UnknownLeaseIds, lease.id) {
+			continue
+		}
+		restoration := &repairpb.RenewLeasesRequest{Shard: uint32(shard), RestoredLease: lease.newRestoredLease()}
+		if _, err := worker.Coordinator.RenewLeases(ctx, restoration); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (lease *lease) newRestoredLease() *repairpb.RestoredLease {
+	restored := &repairpb.RestoredLease{LeaseId: lease.id}
+	for index := range lease.isCommitted {
+		if !lease.isCommitted[index].Load() {
+			restored.SegmentIds = append(restored.SegmentIds, lease.segmentIDs[index*idSize:][:idSize]...)
+		}
+	}
+	return restored
 }
 
 // abandonIfObsolete cancels the batch of lease if the worker should not finish it. Its segments
@@ -112,7 +146,6 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	if err != nil || len(response.Records) == 0 {
 		return nil, err
 	}
-	const idSize = len(ids.SegmentID{})
 	if len(response.SegmentIds) != idSize*len(response.Records) {
 		return nil, fmt.Errorf("lease has %d ID bytes for %d records", len(response.SegmentIds), len(response.Records))
 	}
@@ -121,6 +154,8 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	lease.id = response.LeaseId
 	lease.commitDeadline = clustertime.Time(response.CommitDeadline)
 	lease.expiresAt = time.Now().Add(time.Duration(response.CommitWindowMs) * time.Millisecond)
+	lease.segmentIDs = response.SegmentIds
+	lease.isCommitted = make([]atomic.Bool, len(response.Records))
 	worker.leases.addMember(lease)
 
 	ctx, cancel := context.WithTimeout(batch.ctx, fleetTimeout)
@@ -137,6 +172,7 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 			return nil, err
 		}
 		jobs[index] = newJob(lease, stored, assessor)
+		jobs[index].indexInLease = index
 	}
 	return jobs, nil
 }

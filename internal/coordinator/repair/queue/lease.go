@@ -70,12 +70,35 @@ func (queue *Queue) Lease(id LeaseID, limit Limit, now time.Time) []ids.SegmentI
 	return segments
 }
 
-// Renew extends the lease, unless Advance has already expired it.
-func (queue *Queue) Renew(id LeaseID, now time.Time) {
+// Renew extends the lease. It returns false if Advance has expired it, or if another queue issued it.
+func (queue *Queue) Renew(id LeaseID, now time.Time) (isKnown bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if renewed := queue.leases[id]; renewed != nil {
+	renewed, isKnown := queue.leases[id]
+	if isKnown {
 		renewed.expiry = now.Add(ranking.LeaseDuration)
+	}
+	return isKnown
+}
+
+// RestoreLease recreates an unknown lease with those of items that no other lease holds.
+func (queue *Queue) RestoreLease(id LeaseID, items []Item, now time.Time) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.leases[id] != nil {
+		return
+	}
+	restored := &lease{expiry: now.Add(ranking.LeaseDuration)}
+	queue.leases[id] = restored
+	for _, item := range items {
+		queue.offerItem(item) // The first scan may not have reached it.
+		index, found := queue.indexes[item.ID]
+		if !found || queue.arena.entries[index].state == stateLeased {
+			continue
+		}
+		queue.updateEntry(index, item, stateLeased)
+		queue.arena.entries[index].lease = id
+		restored.segments = append(restored.segments, item.ID)
 	}
 }
 

@@ -56,6 +56,10 @@ func New(capacity int, now time.Time) *Queue {
 func (queue *Queue) Offer(item Item) (isDeferred bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	return queue.offerItem(item)
+}
+
+func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 	if index, found := queue.indexes[item.ID]; found {
 		offered := &queue.arena.entries[index]
 		offered.scanGeneration = queue.scanGeneration

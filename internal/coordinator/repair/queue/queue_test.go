@@ -38,6 +38,30 @@ func checkLease(t *testing.T, queue *Queue, id LeaseID, limit Limit, now time.Ti
 	}
 }
 
+func TestRestoredLeaseTakesOnlyUnleasedSegmentsAndExpires(t *testing.T) {
+	const otherLease, restoredLease = 1, 2
+	leased := newItem(0, 1)
+	waiting := newItem(1, 2)
+	unscanned := newItem(2, 3)
+	queue := New(10, origin)
+	queue.Offer(leased)
+	checkLease(t, queue, otherLease, allRepairs, origin, leased)
+	queue.Offer(waiting)
+	if queue.Renew(restoredLease, origin) {
+		t.Fatal("a lease is known before it was restored")
+	}
+
+	queue.RestoreLease(restoredLease, []Item{leased, waiting, unscanned}, origin)
+	queue.Offer(unscanned)
+	checkLease(t, queue, 3, allRepairs, origin)
+
+	expiry := origin.Add(ranking.LeaseDuration)
+	if !queue.Renew(otherLease, expiry) {
+		t.Fatal("the other lease is unknown")
+	}
+	checkLease(t, queue, 4, allRepairs, expiry, waiting, unscanned)
+}
+
 func TestFullQueueKeepsLowestRanks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		capacity := rapid.IntRange(1, 20).Draw(t, "capacity")
