@@ -308,6 +308,80 @@ Left open:
 - `TestShortPausesCauseNoElection` fails with seed 830005, one of 30 fresh ones. Repeated pauses add 201 ms to one member's round
   trips, and it hands over as unfit, which is the intended rule. The test predates that rule, and is unchanged.
 
+## A black-box check under faults
+
+A model that had written none of the code listed the promises, and wrote a harness that shares no checking code with `internal/lab`.
+The harness has 2,000 lines, needs root and depends on fixed delays, so it is not in the repository.
+
+### Method
+
+Each scenario creates a cluster with `dev up`: 3 or 5 coordinators, 2 workers, 2 gateways and 63 to 140 nodes. The harness restarts the
+coordinators and nodes behind its own TCP proxy, which partitions them, limits their links and counts the workers' bytes. 21 clients of the
+AWS SDK, without retries, record every put, conditional put, multipart upload, delete, get, range, head and listing. Porcupine checks that
+history. The harness also records `admin nodes` and `admin object`, and parses the nodes' logs by docs/formats.md. Only the cheaters are the lab's.
+
+| Scenario | Faults |
+|---|---|
+| Mixed | Two of five coordinators are killed, paused, partitioned or wiped, one is rolled back, and all restart. Workers, gateways and one or two regions are killed or paused. Five nodes cheat and two exit. |
+| Consensus | The same faults of three coordinators and their callers. Twice, only a lagging replica and one with an old or empty disk run. |
+| Overlap | With 128 shards, every service process fails on its own schedule, so quorums can be lost. |
+| Routes | All workers lose all nodes, and then ten, each for longer than `containment.deadline`. Five of seven regions freeze for 40 s. |
+| Repair | 56 of 126 nodes die, and 200 segments of 1 MiB are repaired at 8 MB/s through failovers. Then 35, 34 and 29 nodes remain. |
+| Slow | Nodes send 4 Mbit/s, or 2, with 40 ms of delay. Objects have up to 70 MiB. Two regions die during an exit and downloads. |
+| Restore | A backup under load, the loss of five regions with a repair after the third, and a restore by docs/backup.md. |
+| Upgrade | From a299222, with faults after each step. Seven nodes are upgraded first, and the others last. |
+| Unserving | Four control failovers with paused workers, while one node serves only single shares. |
+
+Every run also plants a violation for each check in a copy of its record, and fails unless the check reports it. Defective builds were
+caught too: reads without a quorum (5 keys not linearizable), no check of the client's socket (2 of 12 abandoned writes took effect), and
+no share verification (an unpunished cheater and 112 internal errors, but no wrong byte). A build without passivity was caught in two of
+three runs. The miss was not explained, and the probe's partition was lengthened afterwards.
+
+### Failures
+
+| Commit | Failure | Cause and result |
+|---|---|---|
+| `418f651` | Two restored coordinators did not start. | `cluster restore` always wrote the default `metrics_listen`, which also hides them from a remote Prometheus. It now has the flag. |
+| `e65ffcf` | A node that refused its 31 large pieces was paid again after a failover, and then healthy for 25 s. | A new leader with under 20 audit results took that for a mass failure, whose verdict one served piece ends. Fixed in `f6cee88`: the node was paid after 4 of 4 failovers before, and after none since. Test: `TestFailoverIsNoMassFailure`. |
+| `e65ffcf` | Such a node recovered in another run. | The check was wrong: the node had only pieces of one share left, which it serves whole. The check now allows those, and the consensus scenario gained a node that cannot shed its pieces. That found the bug above. |
+| `e65ffcf` | `faults --partial`: repair reached 0.83 to 0.88 of its cap in `cut-worker-regions`, also in 3 of 3 runs each on `f6cee88` and `cab667a`. | The worker leased bandwidth for nodes that it could not reach, and failed too few jobs to suspend itself in time. Fixed in `835e103`. |
+| `840cb3c` | In the routes scenario, 12 honest nodes were offline for up to 4 s. | At a load average of about 300, heartbeats timed out for 10 s. `node.offline_timeout` is 5 s there, and 30 s by default. Not changed. |
+| `840cb3c` | Seed 11034 of `faults`: 49% of the repair bytes were useful. | Each new shard leader leased a running job again. [Fixed](repair-progress.md#leases-across-a-failover) in `c81b946`. |
+
+### Runs
+
+| Commit | Seeds of `faults` that passed | Scenarios that passed |
+|---|---|---|
+| `418f651` | 12 of 12, from 10000, 4 on slow links | 5 of 6 |
+| `becfe97` | | 6 of 6 |
+| `e65ffcf` | 14 of 14, from 10012, 6 on slow links | 8 of 11, with the reproduction of the failover bug |
+| `f6cee88` | | 1 of 1 |
+| `840cb3c` | 49 of 50, from 11000, 14 on slow links | 8 of 9. Three more were interrupted for the next commit |
+| `835e103` | 16 of 16, from 11100. Six more were interrupted for the next commit | |
+| `c81b946` | **50 of 50**, from 11200, 14 on slow links: 1,947 faults and 197,579 calls | **9 of 9**, once each: 178 faults and 206,063 calls |
+
+On `c81b946`, `faults --partial` met every bound for its 13 kinds, in one run. These are the scenarios' cases on that commit.
+None is a violation.
+
+| Promise | Cases |
+|---|---|
+| Durable uploads | 3,377 keys read back at the end. 19 objects had 35 pieces on disks without late receipts. 12 uploads to 35 nodes were read from 29, and 6 uploads to 34 were refused. |
+| Exact bytes | 22,029 bodies, 1,340 of at least 1 MiB |
+| Reads see writes | 280,767 reads and writes, counting each key of 4,861 listings |
+| No escape from audits, and true health | 11 cheaters, one of which kept going offline and one of which was exiting. The health of 2,753 segments was compared with the disks. |
+| Exits | 346 pieces had a replacement when their node was first seen as exited. |
+| Stale writers | 48 writes to a gateway that was being paused, and 194,669 listed pieces with a valid checksum |
+| Repair | 193 windows of 10 s, the highest at 0.999 of the cap with TLS and audits. 200 segments were in order within 5 s, up to the first failover. Uploads succeeded in each of 11 windows of 5 s. |
+| Honest nodes | 892 had no failed audit. None was offline or unserving, unless it had been stopped or cut from the workers. |
+| Stale replicas | 32 reads got no answer from a stale quorum. |
+| Others | 159 requests with revoked keys, 200 objects without two regions, 84 objects from two regions after a restore, and 8 ledgers that charged at most the received bytes |
+
+**Not checked by the harness:** default timeouts, packet loss, power loss, disk faults, wrong clocks, the Go client, overrides, changes of
+membership, overload, quotas, fairness between accounts, subnet and owner limits, presigned URLs, and the amounts of pay.
+
+**Read and left.** During a real mass failure, a node that was already unserving is paid too, and one small piece can end its first verdict.
+Renewals that queue up during a failover each restore the same lease, and each of those reads its segments.
+
 ## The tests of each guarantee
 
 The checks are those of `nimbara-lab faults`.
