@@ -1,8 +1,10 @@
 # The fleet at its real size
 
 **Decision.** Gateways and workers open their node connections in advance, a saturated gateway [refuses requests](overload.md), and the
-verifier retries online nodes. The [transfer scheduler](transfer-scheduler.md) has since replaced the read and write paths measured here.
-The run with 1 million injured segments **failed its own verification**: 434 segments had fewer than 52 verified pieces, and the p99 was 10 s.
+verifier retries online nodes. A node without samples is assumed to be as near as the typical one.
+[The latest full-size run](#the-full-size-at-835e103) **passed its verification and missed both speed targets**: 74.3 s against 45, and a p99 of
+8.3 s against 250 ms. Its causes are not fixed. The sections before [the rehearsals](#rehearsals-after-the-redesign) predate the
+[transfer scheduler](transfer-scheduler.md).
 
 ## Problem
 
@@ -281,9 +283,12 @@ sent, from the same instant within 50 ms. Each run had 4 cheaters and 4 audit-on
 | 1 | Before `418f651` | 20,000 | 4 | 611 | 87,566 | 49.7 | 640 | One host's keys were read; a fault of the script prevented `verify` |
 | 2 | After `418f651` | 2,300 | 4 | 1,798 | 113,262 | 18.0 | 654 | `verify` failed: too early, see below |
 | 3 | The same, with the fixes below but the first | 20,000 | 2 | 614 | 59,584 | 34.0 | 536 | The same |
+| 4 | `69b446c` | 2,300 | 2 | 1,797 | 114,313 | 22.8 | 220 | `verify` failed: an audit-only node had a score of 10.7 of 12 after 5 minutes |
+| 5 | `840cb3c` | 2,300 | 2 | 1,800 offered | 114,275 | 26.3 | None: the traffic began with the loss, by a fault of the script | Passed |
+| 6 | `840cb3c` | 2,300 | 2 | 1,806 | 114,411 | 24.2 | 189 | Passed |
 
 No request failed, and no answer was wrong. With 200 processes on a core, the node machines were saturated at 1,800 requests a second, so
-those runs had a third of that. In run 1 the preload starved processes on five machines for up to 30 s, and 74 nodes went offline and returned.
+those runs had a third of that. In run 1, 74 nodes on four machines went offline during the preload and returned, probably for lack of CPU.
 
 ### Faults that need many nodes
 
@@ -301,13 +306,60 @@ as soon as a sent read is overdue gave 94 to 129 ms in the second comparison. Th
 
 ### Other findings
 
-- **A verdict during `verify` fails it.** Audit-only nodes became unserving 170 to 190 s after they began to refuse reads. In runs 2 and 3,
+- **A verdict during `verify` fails it.** Audit-only nodes became unserving about 3 minutes after they began to refuse reads. In runs 2 and 3,
   `verify` stopped waiting before that, and then found up to 2 segments a host that awaited the resulting repair. The timeout was the fault.
 - **`audit-only` serves every piece of a 29 KiB segment**, since those are smaller than a share. The runs therefore start with 92 nodes and
   16 objects of 16 MiB, before the others join. Two of the four nodes use `retries-only`, which needs no large piece.
+  In run 4, a third of an audit-only node's bytes were small pieces, which it served, so its score rose slowly. Later runs have 72 such objects,
+  and an MTU of 16,000 instead of 60,000.
 - **More workers cost the customers.** In run 2, four workers repaired 10,000 segments a second, saturated the node machines, and raised the
   customers' p50 from 21 to 140 ms. A node prefers foreground calls, but cannot take the core from the 22 other nodes of its machine.
 - **The observer overstates the time to safety.** It waits for an empty queue. In run 1, about 1,500 jobs stayed leased for up to 10 s
   after their segments had been committed, probably waiting for one starved machine. It now also logs the segments below the threshold.
 - In run 1, a coordinator found itself unfit to lead 5 s after the kill, and led no shard 25 s later. In run 3, three did while the nodes joined.
 - Not fixed: every shard compares all nodes after each change of the fleet, which took 7% of a coordinator's CPU during the detection.
+
+## The full size at 835e103
+
+One run on 1,000 machines with 1,423 cores. [The manual](../docs/fleet-benchmark.md#results) has its figures. The 20,000 nodes joined in under 20 s,
+and 1,088,000 segments were preloaded in 2 minutes without a retry. The cheaters were suspended within 50 s, and the audit-only nodes were
+unserving after 160 to 190 s. All 92 million listed pieces of healthy nodes verified; the 212 missing ones were on cheaters.
+
+The traffic was set to end 90 s after the loss, which was 8.5 s too early. `fleet merge` refused those samples, so the latencies were computed
+with the observation shortened to their span. The time to safety is unchanged by that, and is worse than the 61.0 s of the earlier run with 20 workers.
+
+| Seconds after the loss | Repaired by the end | p99 per 2 s: reads; writes | Events |
+|---|---|---|---|
+| 0 to 24 | | 132 to 270 ms; 158 to 216 ms | None: the gateways read around the dead nodes |
+| 24 to 40 | 58,000 | up to 3.2 s; 10.1 s | Detection. The workers read 8.4 GB and wrote 1.0. Four coordinators led all 128 shards at the end |
+| 40 to 60 | 390,000 | 0.8 to 3.3 s; 5.8 to 10.1 s | Six led them. The control leader was killed at 58 s, and replaced in 0.34 s |
+| 60 to 90 | 1,020,000 | about 0.8 s; falling from 5.5 s | 21,000 repairs a second. At the end 194 nodes were contained, and 73 outside the region offline |
+| 90 to 98.5 | 1,026,000 | no traffic | The segments of those offline nodes, and the last jobs |
+
+One run cannot separate the causes. In their likely order:
+
+1. **Repair without a cap saturated the node machines.** Their median went from 51% busy with 2% stolen to 73% with 15 to 23% stolen, as in
+   rehearsal 2. It did so at about a quarter of that run's repair rate per machine. A read call carries fewer pieces in a large fleet, and the gateways
+   and workers also dialed more, but no node was profiled. Each worker starts up to 8,192 small jobs, so 32 put about 260,000 on the fleet at once.
+   Each node gets only a few small calls from each worker, so no window fills and nothing slows the workers.
+2. **Overloaded workers made healthy coordinators unfit.** From 5 to 11 s after the detection, 10 of the 12 found themselves
+   [unfit to lead](fitness-to-lead.md) for `caller_link`, each on the complaints of one or two of the 112 callers, all of them workers. Shards changed
+   leader by 430 transfers during the repair, and the control group by two. The remaining leaders were 80 to 88% busy while the others were
+   near 50%, and each transfer discards a shard's queue and leases. Workers moved 70.9 GB, 1.04 times `minimum_bytes`, against 0.85 in rehearsal 6.
+   No rehearsal logged this cause.
+3. **Overload raised the load.** On two profiled gateways, dials went from 1% of the CPU to 19%, half of them probes of idle connections with
+   unanswered calls, and reviews of slow calls from 1% to 19%. Each dial that succeeds costs a node a handshake. One worker suspended itself for 4 s
+   and abandoned 9,175 jobs.
+4. **Coordinators** spent 31% of their CPU on applying repairs: 19% on reading records and 12% on counting failure domains. During the detection,
+   scans took 18% and the upload subsets 9%, now mostly for growing the pools.
+
+**Wrong guesses.** The 32 workers came from dividing the required rate by one worker's 1,150 segments a second. That assumed the nodes' cost per
+repair from the runs with 2,300 nodes. The rehearsals with 20,000 nodes had a third of the traffic and at most four workers, so neither kind had
+the full run's combination. In the steady part, each worker repaired 650 a second.
+
+### Open
+
+1. Do not count the complaints of a caller that is itself overloaded, and bound the number of coordinators that `caller_link` can make unfit.
+2. Lower a worker's jobs in progress when the latency of all nodes rises together, and start with few.
+3. Bound the rate of probe dials in a process.
+4. Fewer workers, a `repair.bandwidth_limit` and the 1,048,576 descriptors of the systemd units were not tried at full size.
