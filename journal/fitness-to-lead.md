@@ -123,7 +123,7 @@ measurement that is much worse than theirs. A cluster that is slow everywhere ha
 | `partitioned` | It has no connection to two or more coordinators that its peers reach. | Unfit |
 | `slow_network` | Most of its links add three times the delay of its peers' links, plus 30 ms. | Unfit |
 | `slow_disk` | A sync of its log takes three times as long as on its peers, plus 50 ms. | Unfit |
-| `caller_link` | More gateways and workers report a broken or slow link to it than to the median coordinator. | Unfit |
+| `caller_link` | More gateways and workers report a broken link to it than to the median coordinator. Gateways also report a slow one. | Unfit |
 | `broken_link` | It has no connection to one coordinator that its peers reach. Both ends report this. | Alert only |
 | `clock_skew` | Its wall clock differs from the median by over 2 s. Objects then get the median's time. | Alert only |
 | `disk_space` | Its free space is below 2 GiB plus half the size of its state. | Alert only |

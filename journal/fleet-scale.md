@@ -359,7 +359,8 @@ the full run's combination. In the steady part, each worker repaired 650 a secon
 
 ### Open
 
-1. Do not count the complaints of a caller that is itself overloaded, and bound the number of coordinators that `caller_link` can make unfit.
+1. Workers now report only a link whose calls fail or take over 2 s, and no longer a slow one. That has not run at full size, and a report does not
+   say which kind it was. The number of coordinators that successive complaints can put on probation is still not bounded.
 2. Lower a worker's jobs in progress when the latency of all nodes rises together, and start with few.
 3. Bound the rate of probe dials in a process.
 4. Fewer workers, a `repair.bandwidth_limit` and the 1,048,576 descriptors of the systemd units were not tried at full size.

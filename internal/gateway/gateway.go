@@ -136,7 +136,7 @@ func Run(ctx context.Context, settings Config) error {
 	startClientTasks(requestContext, &tasks, cluster, settings, func() {
 		tasks.Go(func() { monitorReadiness(requestContext, coordinators, cluster, settings) })
 	})
-	tasks.Go(func() { reachability.ReportLinks(requestContext, coordinators) })
+	tasks.Go(func() { reachability.ReportLinks(requestContext, coordinators, reachability.FailedAndSlowLinks) })
 	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
 	app, err := newApp(settings, newRequestFilter(requestContext, cluster, credentials, settings))
 	if err != nil {

@@ -124,7 +124,7 @@ func RunWithPool(
 		return nil
 	})
 	group.Go(func() error {
-		reachability.ReportLinks(ctx, coordinators)
+		reachability.ReportLinks(ctx, coordinators, reachability.FailedLinks)
 		return nil
 	})
 	logger.Info("worker started", "memory_budget_bytes", memoryBudget)

@@ -32,6 +32,16 @@ type Coordinators interface {
 	GetConnection(ctx context.Context, name string) (grpc.ClientConnInterface, error)
 }
 
+// Scope selects the links that a caller reports as bad.
+type Scope int
+
+const (
+	// FailedLinks suits a worker. Its own load delays its calls unevenly, and a delay costs repair little.
+	FailedLinks Scope = iota + 1
+	// FailedAndSlowLinks suits a gateway, whose customers wait for each call.
+	FailedAndSlowLinks
+)
+
 // link is the state of the calls to one coordinator, of which one is in progress at a time.
 type link struct {
 	latency.Link
@@ -42,6 +52,7 @@ type link struct {
 
 type reporter struct {
 	coordinators Coordinators
+	scope        Scope
 	startTime    time.Time
 
 	// mutex guards links and its elements.
@@ -50,8 +61,8 @@ type reporter struct {
 }
 
 // ReportLinks measures the link to every coordinator, and reports the bad ones to all, until ctx ends.
-func ReportLinks(ctx context.Context, coordinators Coordinators) {
-	r := &reporter{coordinators: coordinators, startTime: time.Now(), links: map[string]*link{}}
+func ReportLinks(ctx context.Context, coordinators Coordinators, scope Scope) {
+	r := &reporter{coordinators: coordinators, scope: scope, startTime: time.Now(), links: map[string]*link{}}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	poll.RunAtEachTick(ctx, reportInterval, func() {
@@ -97,7 +108,8 @@ func (r *reporter) listBadLinks() (names []string) {
 	}
 	typicalDelay := latency.FindUpperMedian(delays)
 	for name, measured := range r.links {
-		if measured.hasLastCallFailed || latency.IsOutlier(measured.GetExcessDelay(), typicalDelay, delayTolerance) {
+		isSlow := latency.IsOutlier(measured.GetExcessDelay(), typicalDelay, delayTolerance)
+		if measured.hasLastCallFailed || (isSlow && r.scope == FailedAndSlowLinks) {
 			names = append(names, name)
 		}
 	}

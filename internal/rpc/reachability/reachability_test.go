@@ -79,7 +79,7 @@ func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := &fakeCluster{}
-				go ReportLinks(t.Context(), cluster)
+				go ReportLinks(t.Context(), cluster, FailedAndSlowLinks)
 				before := cluster.getReportAfterFaults(nil)
 				during := cluster.getReportAfterFaults(test.faults)
 				after := cluster.getReportAfterFaults(nil)
@@ -89,4 +89,16 @@ func TestOnlyLinksThatAreWorseThanTheOthersAreReported(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWorkerReportsATimeoutButNoDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{}
+		go ReportLinks(t.Context(), cluster, FailedLinks)
+		delayed := cluster.getReportAfterFaults(map[string]linkFault{"b": {delay: reportTimeout / 2}})
+		timedOut := cluster.getReportAfterFaults(map[string]linkFault{"b": {delay: time.Hour}})
+		if delayed != nil || !slices.Equal(timedOut, []string{"b"}) {
+			t.Errorf("reports were %v and %v, expected [] and [b]", delayed, timedOut)
+		}
+	})
 }
