@@ -40,6 +40,7 @@ type Traffic struct{ ToNodeBytes, FromNodeBytes int64 }
 // connection is one TCP connection across a link.
 type connection struct {
 	link      *Link
+	client    *net.TCPConn
 	ctx       context.Context
 	cancel    context.CancelFunc
 	isDropped atomic.Bool
@@ -78,7 +79,9 @@ func (link *Link) SetDown(isDown bool) { link.isDown.Store(isDown) }
 // ResetConnections closes the open connections at both ends.
 func (link *Link) ResetConnections() {
 	for key := range link.connections.Range {
-		key.(*connection).cancel()
+		reset := key.(*connection)
+		reset.cancel()
+		_ = reset.client.Close() // The cancellation closes it only on another goroutine.
 	}
 }
 
@@ -104,7 +107,7 @@ func (link *Link) acceptConnections(listener *net.TCPListener) {
 
 // forwardConnection returns once both directions have ended.
 func (link *Link) forwardConnection(client *net.TCPConn) {
-	connection := &connection{link: link}
+	connection := &connection{link: link, client: client}
 	connection.ctx, connection.cancel = context.WithCancel(link.emulator.ctx)
 	defer connection.cancel()
 	context.AfterFunc(connection.ctx, func() { _ = client.Close() })
