@@ -1,6 +1,6 @@
 # Speed comparison with the baseline
 
-**Decision.** A claim about speed compares two commits in alternating runs. [The last section](#after-the-redesign-for-real-links) is the latest.
+**Decision.** A claim about speed compares two commits in alternating runs. [The last section](#at-835e103) is the latest.
 [Performance](../docs/performance.md) has the current figures.
 
 The baseline (`35f7ef13f0b16a0ed03a613476089535e402c8e0`) and a later commit ran alternately, baseline first, three times
@@ -400,7 +400,7 @@ Uploads through S3 and the CLI also compute the MD5 ETag, which limits one strea
 ## After the redesign for real links
 
 Three fresh machines without GFNI: one for the coordinator, one for `load`, and one for the rest. Commits alternated, a299222 first.
-[Performance](../docs/performance.md) has the commands. No command failed, and no run is left out. 35f7ef1 ran once, after the candidate.
+[Performance](../docs/performance.md) has the commands, but `coordinator` ran for 20 s. No command failed, and no run is left out. 35f7ef1 ran once, after the candidate.
 
 | `coordinator`, 3 million segments | a299222 | e6a8115 |
 |---|---|---|
@@ -464,3 +464,139 @@ puts share a sync, too. Neither cause was isolated.
 `coordinator --segments 1000000 --duration 5s` ran once at 21a50b3, on the contended host: `failover_seconds` 2.35, `catch_up_seconds` 9.66,
 14.2 cores, a p99 of 45 ms, 6.5 GB and no errors. The target for the stall is 0.5 s, and its cause was not investigated.
 10 million segments were not run.
+
+### Transfers at several commits
+
+The manual had these medians, with the worst run in parentheses, until all were measured on one commit. Its figures for repair are in
+[repair-worker.md](repair-worker.md#the-result), and those for kilobyte uploads in [small-put-cost.md](small-put-cost.md#result).
+
+| Figure | GET | Target | PUT | Target | Commit |
+|---|---|---|---|---|---|
+| 1 GiB, one stream, MB/s | 911 (795) | 400 | 424 (381) | 300 | GET 3e89eab, PUT 5bd6c12 |
+| 16 parallel 32 MiB objects, MB/s | 1,647 (1,635) | 900 | 675 (561) | 450 | GET 3e89eab, PUT e8971af |
+| 32 MiB, ms | 190 (203) | 230 | 356 (356) | 450 | GET 21a50b3, PUT 5bd6c12 |
+| 1 MiB, ms | 93 (93) | 120 | 100 (101) | 130 | GET 5bd6c12, PUT e8971af |
+| Bytes on the links over useful bytes, 1 MiB | 1.01 (1.01) | 1.1 | | | 5bd6c12 |
+| Bytes on the links over useful bytes, 32 MiB | 1.03 (1.03) | 1.1 | 1.00 (1.02) | 1.1 | 21a50b3 |
+| Mean pieces listed per segment, 32 MiB | | | 80 (78.8) | 78 | 21a50b3 |
+
+### Real TCP
+
+These medians are from commit 2f37121 and 150 nodes on separate virtual machines, with the `internet` links, 1% packet loss, 1,500-byte packets
+and disks of 150 operations a second. Each gateway's and worker's machine carried only about 42 MB/s. [real-tcp.md](real-tcp.md) has the method.
+They were not measured again.
+
+| | Nimbara | Plain TCP with BBR on the same links |
+|---|---|---|
+| 32 MiB GET / PUT, ms | 817 / 2,455 | 517 / 2,096 |
+| 1 MiB GET / PUT, ms | 204 / 303 | 90 / 177 |
+| Repair by 6 workers, MB/s, one run | 255, or 201 with the control leader killed | 248 |
+
+## At 835e103
+
+[Performance](../docs/performance.md) has the commands. Three fresh machines without AVX-512 or GFNI ran them, with Go 1.26.8, `CGO_ENABLED=0` and
+transparent huge pages set to `madvise`. Commits alternated, a299222 first, without warm-up runs. The first two machines ran 840cb3c, before its
+child 835e103 existed. Later commits were not timed. No run is left out. A wait is the sum over the virtual CPUs and all commands of a round,
+and is followed by the round's duration.
+
+### Kilobyte pieces
+
+| Figure | 35f7ef1 | a299222 | 840cb3c |
+|---|---|---|---|
+| Wait for the host's CPUs, s | in the last round | 63 in 134, 20 in 126, 11 in 125 | 16 in 108, 40 in 105, 39 in 373 |
+| Uploads a second | 700 | 1,836, 2,066, 2,059 | 1,997, 2,409, 2,178 |
+| CPU per upload, ms | 21.7 | 7.84, 6.77, 6.77 | 7.29, 6.05, 6.58 |
+| Of that, the nodes | 17.3 | 4.63, 4.00, 4.04 | 4.31, 3.62, 3.94 |
+| Downloads a second | 3,014 | 8,770, 9,585, 10,091 | 9,468, 9,648, 8,868 |
+| CPU per download, ms | 4.61 | 1.58, 1.43, 1.36 | 1.44, 1.41, 1.55 |
+| Of that, the client | 1.45 | 0.72, 0.66, 0.63 | 0.77, 0.76, 0.82 |
+| Injured segments | 87,754 | 87,590, 87,642, 87,339 | 92,974, 93,144, 92,958 |
+| Seconds to safe | 15.9 | 9.16, 6.90, 6.56 | 8.47, 7.55, 7.43 |
+| Segments a second | 5,528 | 9,566, 12,696, 13,316 | 10,978, 12,339, 12,508 |
+| CPU per segment, nothing subtracted, ms | | 2.87, 2.20, 2.07 | 2.52, 2.32, 2.32 |
+| The worker's, less the calm rate, ms | 0.53 | 0.55, 0.48, 0.46 | 0.49, 0.46, 0.46 |
+| Worker's peak, MiB | | | 2,097, 2,040, 2,053 |
+| Calm p99, ms | 87 | 42, 43, 51 | 70, 49, 53 |
+| Storm p99, ms | 207 | 254, 177, 134 | 197, 216, 178 |
+
+The ranges of all three rates overlap, so none of their differences from a299222 is demonstrated. The same holds for the higher p99.
+
+### Repair and transfers on `internet` links
+
+| Figure | a299222 | 835e103 |
+|---|---|---|
+| Wait for the host's CPUs, s | 101 in 268, 9 in 120 | 24 in 329, 969 in 253, 19 in 393 |
+| Injured segments | 260, 257 | 278, 274, 278 |
+| Useful MB/s | 146, 234 | 1,599, 1,486, 1,652 |
+| Seconds to safe | 127, 78 | 10.7, 11.3, 10.3 |
+| Worker's peak, MiB | 957, 925 | 2,393, 2,394, 2,394 |
+| Worker's CPU-seconds per GB | 4.55, 3.78 | 4.00, 3.62, 3.45 |
+| Slowest sixth | 1.00, 0.95 | 0.95, 0.90, 0.88 |
+| Link bytes over useful bytes | 1.02, 1.02 | 1.03, 1.03, 1.03 |
+| Segments verified below the threshold | 1, 2 | 0, 0, 0 |
+
+- **Every run misses 1,700 MB/s**, also in the two quiet rounds. On other machines, 464e4b6 reached 1,835 to 1,976 and 69a09b7 1,459 to 1,920. Those commits did not
+  alternate with this one, so a regression is not excluded. On the development machine, alternating runs took 10.1 to 11.5 s to safe at about 840cb3c and 10.3 to 14.1 s
+  at cab667a, which precedes the latest changes to the worker. There, the start took 2 s and the last puts 1 to 4 s.
+- a299222's third run was omitted for time. Its two runs lost no object, but failed the verification, which its earlier runs had skipped. The cause was not investigated.
+
+| 835e103, the same rounds | Requests | `transfer_p50_ms` | `transfer_p99_ms` | MB/s, with generation and comparison | Link ratio |
+|---|---|---|---|---|---|
+| 1 GiB GET | 4, 3, 4 | 1,113, 1,697, 1,233 | 1,209, 1,875, 1,282 | 760, 511, 704 | 1.01, 1.01, 1.01 |
+| 1 GiB PUT | 2, 2, 2 | 2,530, 3,146, 2,608 | 2,750, 4,078, 2,611 | 204, 180, 205 | 1.00, 1.00, 1.01 |
+| 16 parallel GETs | 289, 160, 288 | 244, 484, 252 | 519, 886, 532 | 1,868, 1,012, 1,805 | 1.01, 1.02, 1.01 |
+| 16 parallel PUTs | 96, 92, 96 | 638, 845, 660 | 1,031, 1,811, 985 | 736, 523, 695 | 1.00, 1.00, 1.00 |
+| 32 MiB GET | 33, 33, 35 | 136, 143, 134 | 225, 209, 274 | 217, 216, 230 | 1.01, 1.01, 1.01 |
+| 32 MiB PUT | 14, 13, 14 | 356, 367, 357 | 367, 512, 365 | 92, 86, 92 | 1.00, 1.00, 1.00 |
+| 1 MiB GET | 63, 62, 68 | 92, 94, 93 | 101, 97, 100 | 13, 13, 14 | 1.01, 1.01, 1.01 |
+| 1 MiB PUT | 50, 51, 49 | 100, 99, 103 | 105, 103, 126 | 10, 11, 10 | 1.01, 1.01, 1.01 |
+
+Uploads listed a mean of 80 pieces, except for 79.5 (1 GiB) and 79.8 (16 parallel) in the third round.
+
+### Coordinator
+
+The first two rounds ran 840cb3c on one machine, and the third ran 835e103 on another. The coordinator packages are the same in both.
+
+| Figure | a299222 | 840cb3c, 840cb3c, 835e103 |
+|---|---|---|
+| Wait for the host's CPUs, s | 202 in 103, 45 in 92, 101 in 268 | 352 in 349, 378 in 351, 24 in 329 |
+| Cores | 15.6, 17.9, 17.9 | 11.7, 11.4, 11.8 |
+| Idle cores | 1.42, 1.49, 1.31 | 1.78, 1.42, 1.57 |
+| p50, ms | 296, 3.8, 5.8 | 5.4, 5.9, 4.9 |
+| p99, ms | 11,813, 52, 86 | 336, 547, 13.2 |
+| Errors | 110,027, 0, 0 | 0, 0, 0 |
+| Largest resident memory, GB | 3.89, 3.83, 3.82 | 5.27, 5.24, 5.24 |
+| Scan, s | 0.38, 0.25, 0.22 | 0.60, 0.37, 0.50 |
+
+The p99 follows the wait, as in earlier comparisons, but each wait includes other commands, so contention is only the probable cause.
+69b446c took [9.9 to 10.3 cores](coordinator-cost.md#what-remains) on another machine. The difference is not explained.
+
+### The write stall after a kill
+
+`coordinator --segments 10000000 --duration 5s` ran twice at 840cb3c and gave no result: a timeout of 240 s around the command ended it about
+45 s into the catch-up of the emptied replica. Loading had taken 65 to 68 s, and garbage collection 65 s.
+
+A patched lab of 835e103 then omitted collection, catch-up and the regional loss. It killed the control leader three times, and between the kills restarted it on
+its own data and waited for the replicas. The coordinators were unpatched. Without faults, they took 9.0 cores at a p99 of 7.5 ms.
+
+| Figure | Kills |
+|---|---|
+| Longest upload, ms | 191, 282, 185 |
+| p99 around the kill, ms | 30, 67, 72 |
+| Errors | 0, 0, 0 |
+
+The patched lab panicked after printing these. The patch does not restart the last killed coordinator, which the cleanup expects to be running.
+
+### Simulations
+
+At 840cb3c, seed 1 ran with `--variant two-regions,unequal`, and seeds 2 and 3 with `--skip-detection`.
+
+| Figure | Before | 840cb3c |
+|---|---|---|
+| Hours until none is injured | 3.4, 3.5, 3.4 | 3.4, 3.5, 3.4 |
+| The same with unequal regions | 30 | 33 |
+| Suspension at 10% dropped, "not found" | 17 min | 14 min |
+| At 1%: "not found"; stall; offline | 6.0; 3.2; 22 h | 5.3; 3.1; 21 h |
+
+A new node that drops its oldest or newest 1% takes 6.3 or 6.4 h. The variant `two-regions` loses no sampled segment, but its expected loss is 1,980.
+That estimate assumes that segments outside the sample have the lowest health that placement allows.
