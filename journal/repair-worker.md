@@ -219,6 +219,21 @@ however idle the links are. The rule could not tell a slow job from one that wai
 Those jobs took only 4 and 6.5 s, and the first rule's four lease loops each exceeded its limit by one job. Two seconds were too few:
 jobs that share some holders wait for each other while a third of the links are idle.
 
+## A suspected regression of the rate
+
+The medians of the storm with 32 MiB segments fell from 1,869 to 1,764 and 1,599 MB/s, each on another machine. So cab667a, whose manual
+had the first figure, and 840cb3c ran alternately on one machine, with 269 to 285 injured segments and without the verification.
+
+| Build | Time to safe, s |
+|---|---|
+| cab667a | 13.4 (beside other load), 13.2, 14.1, 10.3 |
+| 840cb3c | 11.5, 10.1 |
+| 840cb3c with the earlier estimate of the round trip | 11.4, 12.9, 12.0 |
+
+That shows no regression between those commits, and neither reached 1,700 MB/s there. It does not cover 464e4b6, which measured 1,869.
+At 840cb3c, few jobs end in the first 2 s, and about 55 a second in the next 4. Every segment has been repaired after 8 s, and the last
+jobs end 2 to 3 s later. So the start and the last jobs take about two fifths of a run. What those jobs wait for was not traced.
+
 ## The CPU cost of large segments
 
 A useful GB is hashed once and encrypted or decrypted once, and 24 of its 53 pieces are coded. No byte was hashed twice, and only
