@@ -24,9 +24,6 @@ func (call *call) start() {
 }
 
 func (call *call) execute() error {
-	if err := call.waitWhileUnreachable(); err != nil {
-		return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
-	}
 	if err := call.connectNode(); err != nil {
 		return err
 	}
@@ -46,9 +43,6 @@ func (call *call) execute() error {
 func (call *call) waitWhileUnreachable() error {
 	const pollInterval = 250 * time.Millisecond
 	pool := call.session.scheduler.config.Pool
-	if call.session.config.Admit == nil || !pool.GetConnectionStatus(call.node.ID).IsUnreachable {
-		return nil
-	}
 	call.setPhase(phaseDialing)
 	for pool.GetConnectionStatus(call.node.ID).IsUnreachable {
 		if err := poll.SleepFor(call.ctx, pollInterval); err != nil {
@@ -64,6 +58,12 @@ func (call *call) waitWhileUnreachable() error {
 func (call *call) connectNode() error {
 	pool := call.session.scheduler.config.Pool
 	connection := pool.GetConnectionStatus(call.node.ID)
+	if connection.IsUnreachable && call.session.config.Admit != nil {
+		if err := call.waitWhileUnreachable(); err != nil {
+			return fmt.Errorf("%w: %w", piecerpc.ErrLocal, err)
+		}
+		connection = pool.GetConnectionStatus(call.node.ID)
+	}
 	if connection.State != piecerpc.Connected {
 		if call.session.config.CallTimeout != 0 {
 			// The node is judged by this call, so an earlier dial does not stand in for it.
