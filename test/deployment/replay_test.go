@@ -102,12 +102,18 @@ func replayLog(t *testing.T, path string, groupCount int) {
 
 // A renamed message would count as new, and its commands would be refused during an upgrade.
 func TestReleasedSchemaIsStillDefined(t *testing.T) {
-	for line := range strings.Lines(readRepositoryFile(t, "internal/model/feature/version1.txt")) {
+	for version := feature.Version1; version < feature.Latest; version++ {
+		checkSchemaIsDefined(t, version)
+	}
+}
+
+func checkSchemaIsDefined(t *testing.T, version uint32) {
+	schema := readRepositoryFile(t, fmt.Sprintf("internal/model/feature/version%d.txt", version))
+	for line := range strings.Lines(schema) {
 		words := strings.Fields(line)
 		if words[0] == "setting" {
-			testcheck.RequireNoError(
-				t, settings.CheckOverrides(map[string]string{words[1]: words[2]}, feature.Version1),
-			)
+			overrides := map[string]string{words[1]: strings.Join(words[2:], " ")}
+			testcheck.RequireNoError(t, settings.CheckOverrides(overrides, version))
 			continue
 		}
 		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(words[1]))

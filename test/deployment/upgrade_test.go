@@ -142,11 +142,11 @@ func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)
 // formatNewSettingCommand returns a command that the previous release cannot apply.
 func formatNewSettingCommand(t *testing.T) string {
 	for _, definition := range settings.ListDefinitions() {
-		if feature.GetSettingVersion(definition.Name) == feature.Latest && definition.Default != "" {
+		if feature.GetSettingVersion(definition.Name) > feature.Version1 && definition.Default != "" {
 			return fmt.Sprintf("nimbara admin set %s=%s", definition.Name, definition.Default)
 		}
 	}
-	t.Fatalf("feature version %d has no setting of its own", feature.Latest)
+	t.Fatalf("no setting is newer than feature version %d", feature.Version1)
 	return ""
 }
 

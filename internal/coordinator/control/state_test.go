@@ -308,7 +308,8 @@ func FuzzApply(f *testing.F) {
 		f.Add(encodeRecord(wrapOperation(operation)))
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
-		if feature.DecodeCommand(command, &pb.Command{}, feature.Latest) != nil {
+		decoded := &pb.Command{}
+		if feature.DecodeCommand(command, decoded, feature.Latest) != nil || checkSettings(decoded, feature.Latest) != nil {
 			return // No leader proposes it.
 		}
 		f := newFixture(t, 1)

@@ -5,8 +5,10 @@ package feature
 const (
 	// Version1 is the version of the release at commit a299222.
 	Version1 uint32 = 1
-	// Version2 has the changes that CHANGELOG.md lists since that release.
+	// Version2 is the version of the release at commit 7556186.
 	Version2 uint32 = 2
+	// Version3 has the changes that CHANGELOG.md lists since that release.
+	Version3 uint32 = 3
 	// Latest is the highest version that this program can apply.
-	Latest = Version2
+	Latest = Version3
 )

@@ -9,15 +9,18 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// version1Schema never changes. Its lines are "message NAME FIELD_NUMBER...",
+// The schema of a released version never changes. Its lines are "message NAME FIELD_NUMBER...",
 // "enum NAME VALUE_NUMBER..." and "setting NAME DEFAULT".
-//
-//go:embed version1.txt
-var version1Schema string
+var (
+	//go:embed version1.txt
+	version1Schema string
+	//go:embed version2.txt
+	version2Schema string
+)
 
 // releasedSchemas has one element for each version below Latest, in ascending order.
 // A field, enum value or setting that none of them lists belongs to Latest.
-var releasedSchemas = []schema{parseSchema(Version1, version1Schema)}
+var releasedSchemas = []schema{parseSchema(Version1, version1Schema), parseSchema(Version2, version2Schema)}
 
 // schema lists what the commands of one version can contain.
 type schema struct {
