@@ -122,9 +122,11 @@ type GetTopologyResponse struct {
 	// The cluster incarnation of its control replica.
 	Incarnation uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Whether the coordinator is unfit to lead or on probation, so that callers should prefer another.
-	Demoted       bool `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Demoted bool `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
+	// Equal for coordinators with the same master key. It reveals nothing of that key.
+	MasterKeyFingerprint []byte `protobuf:"bytes,20,opt,name=master_key_fingerprint,json=masterKeyFingerprint,proto3" json:"master_key_fingerprint,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -197,6 +199,13 @@ func (x *GetTopologyResponse) GetDemoted() bool {
 		return x.Demoted
 	}
 	return false
+}
+
+func (x *GetTopologyResponse) GetMasterKeyFingerprint() []byte {
+	if x != nil {
+		return x.MasterKeyFingerprint
+	}
+	return nil
 }
 
 type Member struct {
@@ -313,7 +322,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\x14\n" +
-	"\x12GetTopologyRequest\"\xed\x01\n" +
+	"\x12GetTopologyRequest\"\xa3\x02\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x124\n" +
@@ -321,7 +330,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x1e.nimbara.cluster.v1.LeadershipR\x06groups\x12 \n" +
 	"\vincarnation\x18\n" +
 	" \x01(\x04R\vincarnation\x12\x18\n" +
-	"\ademoted\x18\x06 \x01(\bR\ademoted\"6\n" +
+	"\ademoted\x18\x06 \x01(\bR\ademoted\x124\n" +
+	"\x16master_key_fingerprint\x18\x14 \x01(\fR\x14masterKeyFingerprint\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +

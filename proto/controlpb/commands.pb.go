@@ -89,6 +89,9 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, a repetition of a successful command returns the first result.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Identifies the caller and the operation. If set, a repetition of a rejected command also returns
+	// the first result, and request_id is refused with any other digest.
+	RequestDigest []byte `protobuf:"bytes,60,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Operator
@@ -142,6 +145,13 @@ func (x *Command) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *Command) GetRequestDigest() []byte {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return nil
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -2111,10 +2121,11 @@ var File_controlpb_commands_proto protoreflect.FileDescriptor
 
 const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\x93\a\n" +
+	"\x18controlpb/commands.proto\x12\x12nimbara.control.v1\x1a\x17controlpb/records.proto\"\xba\a\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\x12A\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12%\n" +
+	"\x0erequest_digest\x18< \x01(\fR\rrequestDigest\x12A\n" +
 	"\boperator\x18\x02 \x01(\v2#.nimbara.control.v1.OperatorCommandH\x00R\boperator\x12;\n" +
 	"\tjoin_node\x18\x03 \x01(\v2\x1c.nimbara.control.v1.JoinNodeH\x00R\bjoinNode\x12W\n" +
 	"\x13change_node_address\x18\x04 \x01(\v2%.nimbara.control.v1.ChangeNodeAddressH\x00R\x11changeNodeAddress\x12M\n" +

@@ -1189,12 +1189,21 @@ func (x *SettingOverride) GetValue() string {
 	return ""
 }
 
-// The result of a successful command, kept for its retries.
+// The result of a command, kept for its retries.
 type RequestResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Value         uint64                 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
-	AppliedAt     int64                  `protobuf:"varint,3,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Value     uint64                 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	AppliedAt int64                  `protobuf:"varint,3,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	// The other fields are set only for a command with a request_digest.
+	RequestDigest []byte `protobuf:"bytes,10,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	// The gRPC error reason and the message of a rejection.
+	RejectionReason  string `protobuf:"bytes,11,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
+	RejectionMessage string `protobuf:"bytes,12,opt,name=rejection_message,json=rejectionMessage,proto3" json:"rejection_message,omitempty"`
+	// The records that a successful command concerned, as it left them.
+	Account       *Account   `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
+	Key           *AccessKey `protobuf:"bytes,14,opt,name=key,proto3" json:"key,omitempty"`
+	JoinToken     *JoinToken `protobuf:"bytes,15,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1257,48 @@ func (x *RequestResult) GetAppliedAt() int64 {
 		return x.AppliedAt
 	}
 	return 0
+}
+
+func (x *RequestResult) GetRequestDigest() []byte {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return nil
+}
+
+func (x *RequestResult) GetRejectionReason() string {
+	if x != nil {
+		return x.RejectionReason
+	}
+	return ""
+}
+
+func (x *RequestResult) GetRejectionMessage() string {
+	if x != nil {
+		return x.RejectionMessage
+	}
+	return ""
+}
+
+func (x *RequestResult) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *RequestResult) GetKey() *AccessKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RequestResult) GetJoinToken() *JoinToken {
+	if x != nil {
+		return x.JoinToken
+	}
+	return nil
 }
 
 var File_controlpb_records_proto protoreflect.FileDescriptor
@@ -1361,13 +1412,21 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x0erecovery_epoch\x18\a \x01(\x04R\rrecoveryEpoch\";\n" +
 	"\x0fSettingOverride\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"c\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x88\x03\n" +
 	"\rRequestResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\x12\x1d\n" +
 	"\n" +
-	"applied_at\x18\x03 \x01(\x03R\tappliedAt*_\n" +
+	"applied_at\x18\x03 \x01(\x03R\tappliedAt\x12%\n" +
+	"\x0erequest_digest\x18\n" +
+	" \x01(\fR\rrequestDigest\x12)\n" +
+	"\x10rejection_reason\x18\v \x01(\tR\x0frejectionReason\x12+\n" +
+	"\x11rejection_message\x18\f \x01(\tR\x10rejectionMessage\x125\n" +
+	"\aaccount\x18\r \x01(\v2\x1b.nimbara.control.v1.AccountR\aaccount\x12/\n" +
+	"\x03key\x18\x0e \x01(\v2\x1d.nimbara.control.v1.AccessKeyR\x03key\x12<\n" +
+	"\n" +
+	"join_token\x18\x0f \x01(\v2\x1d.nimbara.control.v1.JoinTokenR\tjoinToken*_\n" +
 	"\fAccountPhase\x12\x18\n" +
 	"\x14ACCOUNT_PHASE_ACTIVE\x10\x00\x12\x1a\n" +
 	"\x16ACCOUNT_PHASE_DELETING\x10\x01\x12\x19\n" +
@@ -1411,14 +1470,17 @@ var file_controlpb_records_proto_goTypes = []any{
 	(*RequestResult)(nil),   // 14: nimbara.control.v1.RequestResult
 }
 var file_controlpb_records_proto_depIdxs = []int32{
-	3, // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
-	0, // 1: nimbara.control.v1.Account.phase:type_name -> nimbara.control.v1.AccountPhase
-	1, // 2: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3,  // 0: nimbara.control.v1.NodeRecord.profile:type_name -> nimbara.control.v1.NodeProfile
+	0,  // 1: nimbara.control.v1.Account.phase:type_name -> nimbara.control.v1.AccountPhase
+	1,  // 2: nimbara.control.v1.Bucket.phase:type_name -> nimbara.control.v1.BucketPhase
+	9,  // 3: nimbara.control.v1.RequestResult.account:type_name -> nimbara.control.v1.Account
+	10, // 4: nimbara.control.v1.RequestResult.key:type_name -> nimbara.control.v1.AccessKey
+	8,  // 5: nimbara.control.v1.RequestResult.join_token:type_name -> nimbara.control.v1.JoinToken
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_records_proto_init() }

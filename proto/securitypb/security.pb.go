@@ -567,14 +567,16 @@ type OrderKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signs new orders. Absent for the cluster's first key.
 	Current *OrderKey `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`
-	// Is being distributed, and becomes current at deadline.
+	// Is being distributed, and becomes current once deadline has passed and the nodes have it.
 	Next *OrderKey `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// Without next, it is dropped at deadline.
 	Previous *OrderKey `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	// 0 unless a rotation is in progress.
 	Deadline int64 `protobuf:"varint,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// The command that started the last rotation.
-	Rotation      *StartRotation `protobuf:"bytes,5,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	Rotation *StartRotation `protobuf:"bytes,5,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	// The keys that were in their grace when a further rotation started, oldest first.
+	Expiring      []*ExpiringOrderKey `protobuf:"bytes,6,rep,name=expiring,proto3" json:"expiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,65 @@ func (x *OrderKeys) GetRotation() *StartRotation {
 	return nil
 }
 
+func (x *OrderKeys) GetExpiring() []*ExpiringOrderKey {
+	if x != nil {
+		return x.Expiring
+	}
+	return nil
+}
+
+type ExpiringOrderKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *OrderKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ExpiresAt     int64                  `protobuf:"varint,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiringOrderKey) Reset() {
+	*x = ExpiringOrderKey{}
+	mi := &file_securitypb_security_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiringOrderKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiringOrderKey) ProtoMessage() {}
+
+func (x *ExpiringOrderKey) ProtoReflect() protoreflect.Message {
+	mi := &file_securitypb_security_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiringOrderKey.ProtoReflect.Descriptor instead.
+func (*ExpiringOrderKey) Descriptor() ([]byte, []int) {
+	return file_securitypb_security_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ExpiringOrderKey) GetKey() *OrderKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ExpiringOrderKey) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 type StartRotation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same in every retry.
@@ -656,7 +717,7 @@ type StartRotation struct {
 
 func (x *StartRotation) Reset() {
 	*x = StartRotation{}
-	mi := &file_securitypb_security_proto_msgTypes[10]
+	mi := &file_securitypb_security_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +729,7 @@ func (x *StartRotation) String() string {
 func (*StartRotation) ProtoMessage() {}
 
 func (x *StartRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[10]
+	mi := &file_securitypb_security_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +742,7 @@ func (x *StartRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRotation.ProtoReflect.Descriptor instead.
 func (*StartRotation) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{10}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartRotation) GetRequestId() string {
@@ -698,16 +759,18 @@ func (x *StartRotation) GetGrace() int64 {
 	return 0
 }
 
-// Has no effect before OrderKeys.deadline.
+// Drops the expired keys, and activates OrderKeys.next if its deadline has passed.
 type AdvanceRotation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some nodes lack OrderKeys.next.
+	DefersActivation bool `protobuf:"varint,1,opt,name=defers_activation,json=defersActivation,proto3" json:"defers_activation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdvanceRotation) Reset() {
 	*x = AdvanceRotation{}
-	mi := &file_securitypb_security_proto_msgTypes[11]
+	mi := &file_securitypb_security_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +782,7 @@ func (x *AdvanceRotation) String() string {
 func (*AdvanceRotation) ProtoMessage() {}
 
 func (x *AdvanceRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[11]
+	mi := &file_securitypb_security_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +795,14 @@ func (x *AdvanceRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRotation.ProtoReflect.Descriptor instead.
 func (*AdvanceRotation) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{11}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AdvanceRotation) GetDefersActivation() bool {
+	if x != nil {
+		return x.DefersActivation
+	}
+	return false
 }
 
 type GetOrderKeysRequest struct {
@@ -743,7 +813,7 @@ type GetOrderKeysRequest struct {
 
 func (x *GetOrderKeysRequest) Reset() {
 	*x = GetOrderKeysRequest{}
-	mi := &file_securitypb_security_proto_msgTypes[12]
+	mi := &file_securitypb_security_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +825,7 @@ func (x *GetOrderKeysRequest) String() string {
 func (*GetOrderKeysRequest) ProtoMessage() {}
 
 func (x *GetOrderKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[12]
+	mi := &file_securitypb_security_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +838,7 @@ func (x *GetOrderKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderKeysRequest) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{12}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{13}
 }
 
 // One call by role admin that may have changed the cluster.
@@ -779,7 +849,7 @@ type AdminChange struct {
 	CallerName    string `protobuf:"bytes,2,opt,name=caller_name,json=callerName,proto3" json:"caller_name,omitempty"`
 	CallerAddress string `protobuf:"bytes,3,opt,name=caller_address,json=callerAddress,proto3" json:"caller_address,omitempty"`
 	Method        string `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
-	// JSON, which may be truncated.
+	// JSON.
 	Request string `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	// "ok" or an error. Empty until the call has ended.
 	Outcome       string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -789,7 +859,7 @@ type AdminChange struct {
 
 func (x *AdminChange) Reset() {
 	*x = AdminChange{}
-	mi := &file_securitypb_security_proto_msgTypes[13]
+	mi := &file_securitypb_security_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +871,7 @@ func (x *AdminChange) String() string {
 func (*AdminChange) ProtoMessage() {}
 
 func (x *AdminChange) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[13]
+	mi := &file_securitypb_security_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +884,7 @@ func (x *AdminChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminChange.ProtoReflect.Descriptor instead.
 func (*AdminChange) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{13}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminChange) GetId() []byte {
@@ -867,7 +937,7 @@ type RecordChangeResponse struct {
 
 func (x *RecordChangeResponse) Reset() {
 	*x = RecordChangeResponse{}
-	mi := &file_securitypb_security_proto_msgTypes[14]
+	mi := &file_securitypb_security_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +949,7 @@ func (x *RecordChangeResponse) String() string {
 func (*RecordChangeResponse) ProtoMessage() {}
 
 func (x *RecordChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[14]
+	mi := &file_securitypb_security_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +962,7 @@ func (x *RecordChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChangeResponse.ProtoReflect.Descriptor instead.
 func (*RecordChangeResponse) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{14}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{15}
 }
 
 type ListChangesRequest struct {
@@ -904,7 +974,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_securitypb_security_proto_msgTypes[15]
+	mi := &file_securitypb_security_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +986,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[15]
+	mi := &file_securitypb_security_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +999,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{15}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListChangesRequest) GetAfterId() []byte {
@@ -949,7 +1019,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_securitypb_security_proto_msgTypes[16]
+	mi := &file_securitypb_security_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1031,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_securitypb_security_proto_msgTypes[16]
+	mi := &file_securitypb_security_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1044,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_securitypb_security_proto_rawDescGZIP(), []int{16}
+	return file_securitypb_security_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListChangesResponse) GetChanges() []*AdminChange {
@@ -1024,18 +1094,24 @@ const file_securitypb_security_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x02 \x01(\x03R\tcreatedAt\"\x8e\x02\n" +
+	"created_at\x18\x02 \x01(\x03R\tcreatedAt\"\xd1\x02\n" +
 	"\tOrderKeys\x127\n" +
 	"\acurrent\x18\x01 \x01(\v2\x1d.nimbara.security.v1.OrderKeyR\acurrent\x121\n" +
 	"\x04next\x18\x02 \x01(\v2\x1d.nimbara.security.v1.OrderKeyR\x04next\x129\n" +
 	"\bprevious\x18\x03 \x01(\v2\x1d.nimbara.security.v1.OrderKeyR\bprevious\x12\x1a\n" +
 	"\bdeadline\x18\x04 \x01(\x03R\bdeadline\x12>\n" +
-	"\brotation\x18\x05 \x01(\v2\".nimbara.security.v1.StartRotationR\brotation\"D\n" +
+	"\brotation\x18\x05 \x01(\v2\".nimbara.security.v1.StartRotationR\brotation\x12A\n" +
+	"\bexpiring\x18\x06 \x03(\v2%.nimbara.security.v1.ExpiringOrderKeyR\bexpiring\"b\n" +
+	"\x10ExpiringOrderKey\x12/\n" +
+	"\x03key\x18\x01 \x01(\v2\x1d.nimbara.security.v1.OrderKeyR\x03key\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x02 \x01(\x03R\texpiresAt\"D\n" +
 	"\rStartRotation\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
-	"\x05grace\x18\x02 \x01(\x03R\x05grace\"\x11\n" +
-	"\x0fAdvanceRotation\"\x15\n" +
+	"\x05grace\x18\x02 \x01(\x03R\x05grace\">\n" +
+	"\x0fAdvanceRotation\x12+\n" +
+	"\x11defers_activation\x18\x01 \x01(\bR\x10defersActivation\"\x15\n" +
 	"\x13GetOrderKeysRequest\"\xb1\x01\n" +
 	"\vAdminChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
@@ -1075,7 +1151,7 @@ func file_securitypb_security_proto_rawDescGZIP() []byte {
 	return file_securitypb_security_proto_rawDescData
 }
 
-var file_securitypb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_securitypb_security_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_securitypb_security_proto_goTypes = []any{
 	(*Command)(nil),                // 0: nimbara.security.v1.Command
 	(*Revocation)(nil),             // 1: nimbara.security.v1.Revocation
@@ -1087,19 +1163,20 @@ var file_securitypb_security_proto_goTypes = []any{
 	(*AccessLockResponse)(nil),     // 7: nimbara.security.v1.AccessLockResponse
 	(*OrderKey)(nil),               // 8: nimbara.security.v1.OrderKey
 	(*OrderKeys)(nil),              // 9: nimbara.security.v1.OrderKeys
-	(*StartRotation)(nil),          // 10: nimbara.security.v1.StartRotation
-	(*AdvanceRotation)(nil),        // 11: nimbara.security.v1.AdvanceRotation
-	(*GetOrderKeysRequest)(nil),    // 12: nimbara.security.v1.GetOrderKeysRequest
-	(*AdminChange)(nil),            // 13: nimbara.security.v1.AdminChange
-	(*RecordChangeResponse)(nil),   // 14: nimbara.security.v1.RecordChangeResponse
-	(*ListChangesRequest)(nil),     // 15: nimbara.security.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 16: nimbara.security.v1.ListChangesResponse
+	(*ExpiringOrderKey)(nil),       // 10: nimbara.security.v1.ExpiringOrderKey
+	(*StartRotation)(nil),          // 11: nimbara.security.v1.StartRotation
+	(*AdvanceRotation)(nil),        // 12: nimbara.security.v1.AdvanceRotation
+	(*GetOrderKeysRequest)(nil),    // 13: nimbara.security.v1.GetOrderKeysRequest
+	(*AdminChange)(nil),            // 14: nimbara.security.v1.AdminChange
+	(*RecordChangeResponse)(nil),   // 15: nimbara.security.v1.RecordChangeResponse
+	(*ListChangesRequest)(nil),     // 16: nimbara.security.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),    // 17: nimbara.security.v1.ListChangesResponse
 }
 var file_securitypb_security_proto_depIdxs = []int32{
 	1,  // 0: nimbara.security.v1.Command.revoke_certificate:type_name -> nimbara.security.v1.Revocation
-	10, // 1: nimbara.security.v1.Command.start_rotation:type_name -> nimbara.security.v1.StartRotation
-	11, // 2: nimbara.security.v1.Command.advance_rotation:type_name -> nimbara.security.v1.AdvanceRotation
-	13, // 3: nimbara.security.v1.Command.record_change:type_name -> nimbara.security.v1.AdminChange
+	11, // 1: nimbara.security.v1.Command.start_rotation:type_name -> nimbara.security.v1.StartRotation
+	12, // 2: nimbara.security.v1.Command.advance_rotation:type_name -> nimbara.security.v1.AdvanceRotation
+	14, // 3: nimbara.security.v1.Command.record_change:type_name -> nimbara.security.v1.AdminChange
 	4,  // 4: nimbara.security.v1.Command.lock_access:type_name -> nimbara.security.v1.AccessLock
 	5,  // 5: nimbara.security.v1.Command.unlock_access:type_name -> nimbara.security.v1.UnlockAccessRequest
 	1,  // 6: nimbara.security.v1.RevocationList.revocations:type_name -> nimbara.security.v1.Revocation
@@ -1107,31 +1184,33 @@ var file_securitypb_security_proto_depIdxs = []int32{
 	8,  // 8: nimbara.security.v1.OrderKeys.current:type_name -> nimbara.security.v1.OrderKey
 	8,  // 9: nimbara.security.v1.OrderKeys.next:type_name -> nimbara.security.v1.OrderKey
 	8,  // 10: nimbara.security.v1.OrderKeys.previous:type_name -> nimbara.security.v1.OrderKey
-	10, // 11: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
-	13, // 12: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
-	1,  // 13: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
-	2,  // 14: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
-	10, // 15: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
-	12, // 16: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
-	15, // 17: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
-	4,  // 18: nimbara.security.v1.Security.LockAccess:input_type -> nimbara.security.v1.AccessLock
-	5,  // 19: nimbara.security.v1.Security.UnlockAccess:input_type -> nimbara.security.v1.UnlockAccessRequest
-	6,  // 20: nimbara.security.v1.Security.GetAccessLock:input_type -> nimbara.security.v1.GetAccessLockRequest
-	13, // 21: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
-	3,  // 22: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
-	3,  // 23: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
-	9,  // 24: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
-	9,  // 25: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
-	16, // 26: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
-	7,  // 27: nimbara.security.v1.Security.LockAccess:output_type -> nimbara.security.v1.AccessLockResponse
-	7,  // 28: nimbara.security.v1.Security.UnlockAccess:output_type -> nimbara.security.v1.AccessLockResponse
-	7,  // 29: nimbara.security.v1.Security.GetAccessLock:output_type -> nimbara.security.v1.AccessLockResponse
-	14, // 30: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 11: nimbara.security.v1.OrderKeys.rotation:type_name -> nimbara.security.v1.StartRotation
+	10, // 12: nimbara.security.v1.OrderKeys.expiring:type_name -> nimbara.security.v1.ExpiringOrderKey
+	8,  // 13: nimbara.security.v1.ExpiringOrderKey.key:type_name -> nimbara.security.v1.OrderKey
+	14, // 14: nimbara.security.v1.ListChangesResponse.changes:type_name -> nimbara.security.v1.AdminChange
+	1,  // 15: nimbara.security.v1.Security.RevokeCertificate:input_type -> nimbara.security.v1.Revocation
+	2,  // 16: nimbara.security.v1.Security.ListRevocations:input_type -> nimbara.security.v1.ListRevocationsRequest
+	11, // 17: nimbara.security.v1.Security.RotateOrderKey:input_type -> nimbara.security.v1.StartRotation
+	13, // 18: nimbara.security.v1.Security.GetOrderKeys:input_type -> nimbara.security.v1.GetOrderKeysRequest
+	16, // 19: nimbara.security.v1.Security.ListChanges:input_type -> nimbara.security.v1.ListChangesRequest
+	4,  // 20: nimbara.security.v1.Security.LockAccess:input_type -> nimbara.security.v1.AccessLock
+	5,  // 21: nimbara.security.v1.Security.UnlockAccess:input_type -> nimbara.security.v1.UnlockAccessRequest
+	6,  // 22: nimbara.security.v1.Security.GetAccessLock:input_type -> nimbara.security.v1.GetAccessLockRequest
+	14, // 23: nimbara.security.v1.ChangeLog.RecordChange:input_type -> nimbara.security.v1.AdminChange
+	3,  // 24: nimbara.security.v1.Security.RevokeCertificate:output_type -> nimbara.security.v1.RevocationList
+	3,  // 25: nimbara.security.v1.Security.ListRevocations:output_type -> nimbara.security.v1.RevocationList
+	9,  // 26: nimbara.security.v1.Security.RotateOrderKey:output_type -> nimbara.security.v1.OrderKeys
+	9,  // 27: nimbara.security.v1.Security.GetOrderKeys:output_type -> nimbara.security.v1.OrderKeys
+	17, // 28: nimbara.security.v1.Security.ListChanges:output_type -> nimbara.security.v1.ListChangesResponse
+	7,  // 29: nimbara.security.v1.Security.LockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 30: nimbara.security.v1.Security.UnlockAccess:output_type -> nimbara.security.v1.AccessLockResponse
+	7,  // 31: nimbara.security.v1.Security.GetAccessLock:output_type -> nimbara.security.v1.AccessLockResponse
+	15, // 32: nimbara.security.v1.ChangeLog.RecordChange:output_type -> nimbara.security.v1.RecordChangeResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_securitypb_security_proto_init() }
@@ -1153,7 +1232,7 @@ func file_securitypb_security_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_securitypb_security_proto_rawDesc), len(file_securitypb_security_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

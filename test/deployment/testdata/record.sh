@@ -1,0 +1,133 @@
+#!/usr/bin/env bash
+# "record.sh N" records cluster.tar.gz and log.jsonl.gz in versionN beside this script, with the
+# release of feature version N. Run it from the repository. It needs its history, curl and jq.
+# The keys in the archive protect nothing.
+set -euo pipefail
+version="$1"
+commits=([1]=a299222 [2]=7556186)
+testdata="$(realpath "$(dirname "$0")")"
+output="$testdata/version$version"
+host="127.163.0.$version"
+work="$(mktemp -d)"
+trap 'jobs -p | xargs -r kill -KILL; wait; rm -rf "$work"' EXIT
+
+mkdir "$work/source" "$work/site" "$work/logs"
+git archive "${commits[version]}" | tar -x -C "$work/source"
+cd "$work/source"
+sed "s|internal/kv|$(find internal -type d -name kv)|" "$testdata/record.patch" | patch -p1
+go build -o "$work/bin/" ./cmd/...
+export PATH="$work/bin:$PATH" NIMBARA_CONFIG=cluster/admin/nimbara.toml
+cd "$work/site"
+
+declare -A pids
+start_node() {
+  nimbara-node run --data-dir "node-$1" 2>>"../logs/node-$1" &
+  pids[node-$1]=$!
+}
+start_service() {
+  sed -i "s/':7100'/'$host:7100'/; s/'127.0.0.1:/'$host:/" "cluster/$2/nimbara.toml"
+  nimbara "$1" --config "cluster/$2/nimbara.toml" >"../logs/$2.out" 2>"../logs/$2" &
+  pids[$2]=$!
+}
+stop_process() {
+  kill "${pids[$1]}"
+  wait "${pids[$1]}"
+}
+wait_for_status() {
+  for _ in $(seq 180); do
+    if nimbara admin status --json | jq -e "$1" >/dev/null; then return; fi
+    sleep 1
+  done
+  echo "the status never matched $1" >&2
+  return 1
+}
+get_node_id() { nimbara admin nodes --json | jq -r ".[] | select(.address == \"$host:$((7200 + $1))\").node_id"; }
+call_s3() {
+  curl -sSf --noproxy '*' --aws-sigv4 aws:amz:us-east-1:s3 --user "$(jq -r '.access_key + ":" + .secret_key' key.json)" \
+    -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' -X "$1" "http://$host:7180/$2" "${@:3}"
+}
+# The content of each object is the output of seq.
+put_sequence() { seq "$2" | call_s3 PUT "$1" --data-binary @- -w '%header{etag}'; }
+create_upload() { call_s3 POST "$1?uploads=" | sed -n 's/.*<UploadId>\(.*\)<\/UploadId>.*/\1/p'; }
+
+# Version 1 asks for no confirmation, and has no flag for it.
+confirmation=()
+if ((version >= 2)); then confirmation=(--yes); fi
+
+run_version2_commands() {
+  nimbara admin node assign --yes "$(get_node_id 5)" --set-owner owner --set-region region-1
+  nimbara admin node maintenance --yes "$(get_node_id 6)" --for 1s
+  nimbara admin ledger adjust --account customer --amount 1.25 --reason correction
+  nimbara admin certificate revoke --role viewer --name former
+  nimbara admin order-key rotate --grace 5s
+  nimbara admin key create customer --read-only --bucket kept
+  nimbara admin account delete other --purge --yes
+  call_s3 GET kept/multipart >/dev/null
+}
+
+nimbara cluster init --dir cluster --shards 2 --coordinator "a=$host:7100"
+start_service coordinator a
+for role in worker gateway; do
+  nimbara cluster join --dir cluster --role "$role" --name "$role"
+  start_service "$role" "$role"
+done
+nimbara admin set "${confirmation[@]}" \
+  node.allow_private_addresses=true placement.distinct_subnets=false node.offline_timeout=5s \
+  repair.offline_grace=0s repair.threshold=41 repair.urgent_threshold=36 audit.challenges_per_day=50000 audit.timeout=2s \
+  containment.retry_interval=1s reputation.disqualify_delay=5s reputation.vetting_passes=3 reputation.vetting_period=0s \
+  gc.interval=5s upload.commit_timeout=15s accounting.interval=5s
+nimbara admin set no.such_setting=1 || true
+nimbara admin region set 192.0.2.0/24 unused
+for index in $(seq 0 43); do
+  token="$(nimbara admin token create --json --region "region-$((index % 7))" | jq -r .token)"
+  address="$host:$((7200 + index))"
+  nimbara-node init --data-dir "node-$index" --token "$token" --address "$address" --listen-address "$address" --allocation 1GB
+done
+for index in $(seq 0 40); do start_node "$index"; done
+wait_for_status '.nodes.online == 41'
+
+nimbara admin account create customer
+nimbara admin key create customer --json >key.json
+nimbara admin account create other
+nimbara admin key rotate "$(nimbara admin key create other --json | jq -r .access_key)"
+nimbara admin key revoke "$(nimbara admin key create other --json | jq -r .access_key)"
+nimbara admin account suspend other
+
+for bucket in kept deleted; do call_s3 PUT "$bucket"; done
+for index in $(seq 0 19); do put_sequence "kept/object-$index" 7; done
+for index in $(seq 0 14); do put_sequence "kept/object-$index" $((index * 100)); done
+for index in $(seq 15 19); do call_s3 DELETE "kept/object-$index"; done
+call_s3 PUT kept/object-1 -H 'x-amz-copy-source: kept/object-1' -H 'x-amz-metadata-directive: REPLACE' -H 'x-amz-meta-a: b'
+upload="$(create_upload kept/multipart)"
+etag="$(put_sequence "kept/multipart?partNumber=1&uploadId=$upload" 2000)"
+call_s3 POST "kept/multipart?uploadId=$upload" \
+  --data "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>$etag</ETag></Part></CompleteMultipartUpload>"
+for path in kept/unfinished deleted/unfinished; do put_sequence "$path?partNumber=1&uploadId=$(create_upload $path)" 10; done
+call_s3 DELETE "kept/aborted?uploadId=$(create_upload kept/aborted)"
+call_s3 DELETE kept || true
+call_s3 DELETE deleted
+
+if ((version >= 2)); then run_version2_commands; fi
+nimbara admin node rotate-key "$(get_node_id 4)"
+nimbara admin node suspend "${confirmation[@]}" "$(get_node_id 3)"
+nimbara admin node reinstate "$(get_node_id 3)"
+kill -STOP "${pids[node-2]}"
+wait_for_status '.nodes.offline == 1'
+kill -CONT "${pids[node-2]}"
+wait_for_status '.nodes.online == 41'
+for index in 41 42; do start_node "$index"; done
+stop_process node-0
+nimbara-lab damage --data-dir node-0 --drop 1
+start_node 0
+wait_for_status '.nodes.disqualified == 1'
+wait_for_status ".segments.min_health == 42"
+start_node 43
+nimbara-node exit --data-dir node-1
+wait_for_status '.nodes.exited == 1 and .nodes.online == 42 and .segments.below_threshold == 0'
+nimbara admin ledger close
+nimbara admin gc run
+nimbara admin backup backup
+
+for name in worker gateway a $(seq -f 'node-%g' 0 43); do stop_process "$name"; done
+tar --sparse --owner=0 --group=0 --numeric-owner -czf "$output/cluster.tar.gz" .
+gzip -9n <../logs/a.out >"$output/log.jsonl.gz"
