@@ -130,6 +130,8 @@ type ShardReport struct {
 	Repair       *RepairStatus `protobuf:"bytes,11,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Exiting nodes that the snapshot names in at least one slot.
 	Exits []*ExitBacklog `protobuf:"bytes,12,rep,name=exits,proto3" json:"exits,omitempty"`
+	// Exiting nodes that the snapshot names in no slot.
+	VacatedAliases []uint32 `protobuf:"varint,30,rep,packed,name=vacated_aliases,json=vacatedAliases,proto3" json:"vacated_aliases,omitempty"`
 	// Present if include_nodes is set.
 	Nodes *NodeUsage `protobuf:"bytes,13,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// Present if include_accounts is set.
@@ -276,6 +278,13 @@ func (x *ShardReport) GetRepair() *RepairStatus {
 func (x *ShardReport) GetExits() []*ExitBacklog {
 	if x != nil {
 		return x.Exits
+	}
+	return nil
+}
+
+func (x *ShardReport) GetVacatedAliases() []uint32 {
+	if x != nil {
+		return x.VacatedAliases
 	}
 	return nil
 }
@@ -587,7 +596,7 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\n" +
 	"max_age_ms\x18\x03 \x01(\rR\bmaxAgeMs\x12#\n" +
 	"\rinclude_nodes\x18\x04 \x01(\bR\fincludeNodes\x12)\n" +
-	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\"\x81\x06\n" +
+	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\"\xaa\x06\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tscan_time\x18\x02 \x01(\x03R\bscanTime\x12\x1f\n" +
@@ -606,7 +615,8 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\x12wait_reason_counts\x18\x15 \x03(\x04R\x10waitReasonCounts\x12#\n" +
 	"\rinjured_bytes\x18\x16 \x01(\x04R\finjuredBytes\x127\n" +
 	"\x06repair\x18\v \x01(\v2\x1f.nimbara.repair.v1.RepairStatusR\x06repair\x124\n" +
-	"\x05exits\x18\f \x03(\v2\x1e.nimbara.repair.v1.ExitBacklogR\x05exits\x122\n" +
+	"\x05exits\x18\f \x03(\v2\x1e.nimbara.repair.v1.ExitBacklogR\x05exits\x12'\n" +
+	"\x0fvacated_aliases\x18\x1e \x03(\rR\x0evacatedAliases\x122\n" +
 	"\x05nodes\x18\r \x01(\v2\x1c.nimbara.repair.v1.NodeUsageR\x05nodes\x12;\n" +
 	"\baccounts\x18\x0e \x01(\v2\x1f.nimbara.repair.v1.AccountUsageR\baccounts\"\xee\x01\n" +
 	"\fRepairStatus\x12\x16\n" +

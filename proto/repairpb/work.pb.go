@@ -28,6 +28,8 @@ type ReportQueueRequest struct {
 	// health of a segment to repair, and 81 is a move for an exit.
 	SegmentCounts []uint64 `protobuf:"varint,2,rep,packed,name=segment_counts,json=segmentCounts,proto3" json:"segment_counts,omitempty"`
 	ByteCounts    []uint64 `protobuf:"varint,3,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
+	// The highest lease age among the segments of each worker ID. Ages that allow no takeover are omitted.
+	LeaseAgesMs   map[uint64]uint64 `protobuf:"bytes,4,rep,name=lease_ages_ms,json=leaseAgesMs,proto3" json:"lease_ages_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *ReportQueueRequest) GetByteCounts() []uint64 {
 	return nil
 }
 
+func (x *ReportQueueRequest) GetLeaseAgesMs() map[uint64]uint64 {
+	if x != nil {
+		return x.LeaseAgesMs
+	}
+	return nil
+}
+
 type ReportQueueResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -128,8 +137,12 @@ type PlanBatchRequest struct {
 	IsUrgentOnly    bool `protobuf:"varint,3,opt,name=is_urgent_only,json=isUrgentOnly,proto3" json:"is_urgent_only,omitempty"`
 	SkipsMoves      bool `protobuf:"varint,4,opt,name=skips_moves,json=skipsMoves,proto3" json:"skips_moves,omitempty"`
 	SkipsBackground bool `protobuf:"varint,5,opt,name=skips_background,json=skipsBackground,proto3" json:"skips_background,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Random for each process.
+	WorkerId uint64 `protobuf:"fixed64,6,opt,name=worker_id,json=workerId,proto3" json:"worker_id,omitempty"`
+	// If not 0, the batch takes over segments whose lease age with another worker is at least this.
+	TakeoverAgeMs uint64 `protobuf:"varint,7,opt,name=takeover_age_ms,json=takeoverAgeMs,proto3" json:"takeover_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanBatchRequest) Reset() {
@@ -195,6 +208,20 @@ func (x *PlanBatchRequest) GetSkipsBackground() bool {
 		return x.SkipsBackground
 	}
 	return false
+}
+
+func (x *PlanBatchRequest) GetWorkerId() uint64 {
+	if x != nil {
+		return x.WorkerId
+	}
+	return 0
+}
+
+func (x *PlanBatchRequest) GetTakeoverAgeMs() uint64 {
+	if x != nil {
+		return x.TakeoverAgeMs
+	}
+	return 0
 }
 
 type PlanBatchResponse struct {
@@ -334,9 +361,12 @@ type LeaseSegmentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// 81 leases only moves; a lower value leases repairs of at most this health.
-	MaxRank       uint32 `protobuf:"varint,2,opt,name=max_rank,json=maxRank,proto3" json:"max_rank,omitempty"`
-	MaxSegments   uint32 `protobuf:"varint,3,opt,name=max_segments,json=maxSegments,proto3" json:"max_segments,omitempty"`
-	MaxBytes      uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxRank     uint32 `protobuf:"varint,2,opt,name=max_rank,json=maxRank,proto3" json:"max_rank,omitempty"`
+	MaxSegments uint32 `protobuf:"varint,3,opt,name=max_segments,json=maxSegments,proto3" json:"max_segments,omitempty"`
+	MaxBytes    uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// As in PlanBatchRequest. A takeover ignores max_rank.
+	WorkerId      uint64 `protobuf:"fixed64,5,opt,name=worker_id,json=workerId,proto3" json:"worker_id,omitempty"`
+	TakeoverAgeMs uint64 `protobuf:"varint,6,opt,name=takeover_age_ms,json=takeoverAgeMs,proto3" json:"takeover_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +425,20 @@ func (x *LeaseSegmentsRequest) GetMaxSegments() uint32 {
 func (x *LeaseSegmentsRequest) GetMaxBytes() uint64 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *LeaseSegmentsRequest) GetWorkerId() uint64 {
+	if x != nil {
+		return x.WorkerId
+	}
+	return 0
+}
+
+func (x *LeaseSegmentsRequest) GetTakeoverAgeMs() uint64 {
+	if x != nil {
+		return x.TakeoverAgeMs
 	}
 	return 0
 }
@@ -634,7 +678,10 @@ type RestoredLease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	LeaseId uint64                 `protobuf:"varint,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	// Concatenated 16-byte segment IDs.
-	SegmentIds    []byte `protobuf:"bytes,2,opt,name=segment_ids,json=segmentIds,proto3" json:"segment_ids,omitempty"`
+	SegmentIds []byte `protobuf:"bytes,2,opt,name=segment_ids,json=segmentIds,proto3" json:"segment_ids,omitempty"`
+	// Those of the LeaseSegmentsRequest.
+	WorkerId      uint64 `protobuf:"fixed64,3,opt,name=worker_id,json=workerId,proto3" json:"worker_id,omitempty"`
+	MaxRank       uint32 `protobuf:"varint,4,opt,name=max_rank,json=maxRank,proto3" json:"max_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,13 +730,29 @@ func (x *RestoredLease) GetSegmentIds() []byte {
 	return nil
 }
 
+func (x *RestoredLease) GetWorkerId() uint64 {
+	if x != nil {
+		return x.WorkerId
+	}
+	return 0
+}
+
+func (x *RestoredLease) GetMaxRank() uint32 {
+	if x != nil {
+		return x.MaxRank
+	}
+	return 0
+}
+
 type RenewLeasesResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	IsSegmentDeleted bool                   `protobuf:"varint,1,opt,name=is_segment_deleted,json=isSegmentDeleted,proto3" json:"is_segment_deleted,omitempty"`
 	// Leases that have expired, or that another leader issued.
 	UnknownLeaseIds []uint64 `protobuf:"varint,2,rep,packed,name=unknown_lease_ids,json=unknownLeaseIds,proto3" json:"unknown_lease_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By lease ID, the concatenated IDs of the segments that the lease has lost since its last renewal.
+	RevokedSegmentIds map[uint64][]byte `protobuf:"bytes,3,rep,name=revoked_segment_ids,json=revokedSegmentIds,proto3" json:"revoked_segment_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RenewLeasesResponse) Reset() {
@@ -732,6 +795,13 @@ func (x *RenewLeasesResponse) GetIsSegmentDeleted() bool {
 func (x *RenewLeasesResponse) GetUnknownLeaseIds() []uint64 {
 	if x != nil {
 		return x.UnknownLeaseIds
+	}
+	return nil
+}
+
+func (x *RenewLeasesResponse) GetRevokedSegmentIds() map[uint64][]byte {
+	if x != nil {
+		return x.RevokedSegmentIds
 	}
 	return nil
 }
@@ -942,20 +1012,26 @@ var File_repairpb_work_proto protoreflect.FileDescriptor
 
 const file_repairpb_work_proto_rawDesc = "" +
 	"\n" +
-	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"r\n" +
+	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"\x8e\x02\n" +
 	"\x12ReportQueueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0esegment_counts\x18\x02 \x03(\x04R\rsegmentCounts\x12\x1f\n" +
 	"\vbyte_counts\x18\x03 \x03(\x04R\n" +
-	"byteCounts\"\x15\n" +
-	"\x13ReportQueueResponse\"\xc4\x01\n" +
+	"byteCounts\x12Z\n" +
+	"\rlease_ages_ms\x18\x04 \x03(\v26.nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntryR\vleaseAgesMs\x1a>\n" +
+	"\x10LeaseAgesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x15\n" +
+	"\x13ReportQueueResponse\"\x89\x02\n" +
 	"\x10PlanBatchRequest\x12!\n" +
 	"\fmax_segments\x18\x01 \x01(\rR\vmaxSegments\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12$\n" +
 	"\x0eis_urgent_only\x18\x03 \x01(\bR\fisUrgentOnly\x12\x1f\n" +
 	"\vskips_moves\x18\x04 \x01(\bR\n" +
 	"skipsMoves\x12)\n" +
-	"\x10skips_background\x18\x05 \x01(\bR\x0fskipsBackground\"^\n" +
+	"\x10skips_background\x18\x05 \x01(\bR\x0fskipsBackground\x12\x1b\n" +
+	"\tworker_id\x18\x06 \x01(\x06R\bworkerId\x12&\n" +
+	"\x0ftakeover_age_ms\x18\a \x01(\x04R\rtakeoverAgeMs\"^\n" +
 	"\x11PlanBatchResponse\x12I\n" +
 	"\vassignments\x18\x01 \x03(\v2'.nimbara.repair.v1.LeaseSegmentsRequestR\vassignments\"2\n" +
 	"\x11LeaseBytesRequest\x12\x1d\n" +
@@ -963,12 +1039,14 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"6\n" +
 	"\x12LeaseBytesResponse\x12 \n" +
 	"\fvalid_for_us\x18\x01 \x01(\x04R\n" +
-	"validForUs\"\x87\x01\n" +
+	"validForUs\"\xcc\x01\n" +
 	"\x14LeaseSegmentsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bmax_rank\x18\x02 \x01(\rR\amaxRank\x12!\n" +
 	"\fmax_segments\x18\x03 \x01(\rR\vmaxSegments\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\x91\x02\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x1b\n" +
+	"\tworker_id\x18\x05 \x01(\x06R\bworkerId\x12&\n" +
+	"\x0ftakeover_age_ms\x18\x06 \x01(\x04R\rtakeoverAgeMs\"\x91\x02\n" +
 	"\x15LeaseSegmentsResponse\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12'\n" +
 	"\x0fcommit_deadline\x18\x02 \x01(\x03R\x0ecommitDeadline\x12\x1f\n" +
@@ -989,14 +1067,20 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x06leases\x18\x02 \x03(\v2\x1a.nimbara.repair.v1.TrafficR\x06leases\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x03 \x01(\fR\tsegmentId\x12G\n" +
-	"\x0erestored_lease\x18\x04 \x01(\v2 .nimbara.repair.v1.RestoredLeaseR\rrestoredLease\"K\n" +
+	"\x0erestored_lease\x18\x04 \x01(\v2 .nimbara.repair.v1.RestoredLeaseR\rrestoredLease\"\x83\x01\n" +
 	"\rRestoredLease\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1f\n" +
 	"\vsegment_ids\x18\x02 \x01(\fR\n" +
-	"segmentIds\"o\n" +
+	"segmentIds\x12\x1b\n" +
+	"\tworker_id\x18\x03 \x01(\x06R\bworkerId\x12\x19\n" +
+	"\bmax_rank\x18\x04 \x01(\rR\amaxRank\"\xa4\x02\n" +
 	"\x13RenewLeasesResponse\x12,\n" +
 	"\x12is_segment_deleted\x18\x01 \x01(\bR\x10isSegmentDeleted\x12*\n" +
-	"\x11unknown_lease_ids\x18\x02 \x03(\x04R\x0funknownLeaseIds\"\x81\x02\n" +
+	"\x11unknown_lease_ids\x18\x02 \x03(\x04R\x0funknownLeaseIds\x12m\n" +
+	"\x13revoked_segment_ids\x18\x03 \x03(\v2=.nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntryR\x11revokedSegmentIds\x1aD\n" +
+	"\x16RevokedSegmentIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x81\x02\n" +
 	"\x14CommitResultsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1a.nimbara.repair.v1.TrafficR\x05lease\x12'\n" +
@@ -1037,7 +1121,7 @@ func file_repairpb_work_proto_rawDescGZIP() []byte {
 	return file_repairpb_work_proto_rawDescData
 }
 
-var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_repairpb_work_proto_goTypes = []any{
 	(*ReportQueueRequest)(nil),    // 0: nimbara.repair.v1.ReportQueueRequest
 	(*ReportQueueResponse)(nil),   // 1: nimbara.repair.v1.ReportQueueResponse
@@ -1054,30 +1138,34 @@ var file_repairpb_work_proto_goTypes = []any{
 	(*CommitResultsRequest)(nil),  // 12: nimbara.repair.v1.CommitResultsRequest
 	(*SegmentResult)(nil),         // 13: nimbara.repair.v1.SegmentResult
 	(*CommitResultsResponse)(nil), // 14: nimbara.repair.v1.CommitResultsResponse
+	nil,                           // 15: nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
+	nil,                           // 16: nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
 }
 var file_repairpb_work_proto_depIdxs = []int32{
-	6,  // 0: nimbara.repair.v1.PlanBatchResponse.assignments:type_name -> nimbara.repair.v1.LeaseSegmentsRequest
-	8,  // 1: nimbara.repair.v1.RenewLeasesRequest.leases:type_name -> nimbara.repair.v1.Traffic
-	10, // 2: nimbara.repair.v1.RenewLeasesRequest.restored_lease:type_name -> nimbara.repair.v1.RestoredLease
-	8,  // 3: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
-	13, // 4: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
-	0,  // 5: nimbara.repair.v1.ScheduleService.ReportQueue:input_type -> nimbara.repair.v1.ReportQueueRequest
-	2,  // 6: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
-	4,  // 7: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
-	6,  // 8: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
-	9,  // 9: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
-	12, // 10: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
-	1,  // 11: nimbara.repair.v1.ScheduleService.ReportQueue:output_type -> nimbara.repair.v1.ReportQueueResponse
-	3,  // 12: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
-	5,  // 13: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
-	7,  // 14: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
-	11, // 15: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
-	14, // 16: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	15, // 0: nimbara.repair.v1.ReportQueueRequest.lease_ages_ms:type_name -> nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
+	6,  // 1: nimbara.repair.v1.PlanBatchResponse.assignments:type_name -> nimbara.repair.v1.LeaseSegmentsRequest
+	8,  // 2: nimbara.repair.v1.RenewLeasesRequest.leases:type_name -> nimbara.repair.v1.Traffic
+	10, // 3: nimbara.repair.v1.RenewLeasesRequest.restored_lease:type_name -> nimbara.repair.v1.RestoredLease
+	16, // 4: nimbara.repair.v1.RenewLeasesResponse.revoked_segment_ids:type_name -> nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
+	8,  // 5: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
+	13, // 6: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
+	0,  // 7: nimbara.repair.v1.ScheduleService.ReportQueue:input_type -> nimbara.repair.v1.ReportQueueRequest
+	2,  // 8: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
+	4,  // 9: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
+	6,  // 10: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
+	9,  // 11: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
+	12, // 12: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
+	1,  // 13: nimbara.repair.v1.ScheduleService.ReportQueue:output_type -> nimbara.repair.v1.ReportQueueResponse
+	3,  // 14: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
+	5,  // 15: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
+	7,  // 16: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
+	11, // 17: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
+	14, // 18: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_repairpb_work_proto_init() }
@@ -1091,7 +1179,7 @@ func file_repairpb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_work_proto_rawDesc), len(file_repairpb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

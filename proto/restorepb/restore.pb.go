@@ -406,7 +406,7 @@ type FindLostUploadsRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The maximum length of the response's list.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Aborts every upload that is found.
+	// Aborts those of the uploads that no returning node can make recoverable.
 	Aborts        bool `protobuf:"varint,3,opt,name=aborts,proto3" json:"aborts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -467,6 +467,7 @@ type FindLostUploadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TotalCount    uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	Uploads       []*LostUpload          `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	AbortedCount  uint64                 `protobuf:"varint,3,opt,name=aborted_count,json=abortedCount,proto3" json:"aborted_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +514,13 @@ func (x *FindLostUploadsResponse) GetUploads() []*LostUpload {
 		return x.Uploads
 	}
 	return nil
+}
+
+func (x *FindLostUploadsResponse) GetAbortedCount() uint64 {
+	if x != nil {
+		return x.AbortedCount
+	}
+	return 0
 }
 
 type LostUpload struct {
@@ -622,11 +630,12 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\x16FindLostUploadsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06aborts\x18\x03 \x01(\bR\x06aborts\"t\n" +
+	"\x06aborts\x18\x03 \x01(\bR\x06aborts\"\x99\x01\n" +
 	"\x17FindLostUploadsResponse\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x128\n" +
-	"\auploads\x18\x02 \x03(\v2\x1e.nimbara.restore.v1.LostUploadR\auploads\"\x9e\x01\n" +
+	"\auploads\x18\x02 \x03(\v2\x1e.nimbara.restore.v1.LostUploadR\auploads\x12#\n" +
+	"\raborted_count\x18\x03 \x01(\x04R\fabortedCount\"\x9e\x01\n" +
 	"\n" +
 	"LostUpload\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +

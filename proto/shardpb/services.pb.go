@@ -854,10 +854,12 @@ type AssessImpactRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// next_cursor of the previous page, or empty.
-	Cursor        []byte      `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Assumption    *Assumption `protobuf:"bytes,3,opt,name=assumption,proto3" json:"assumption,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor     []byte      `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Assumption *Assumption `protobuf:"bytes,3,opt,name=assumption,proto3" json:"assumption,omitempty"`
+	// Earlier commands that have not taken effect yet. They apply before assumption.
+	PendingAssumption *Assumption `protobuf:"bytes,4,opt,name=pending_assumption,json=pendingAssumption,proto3" json:"pending_assumption,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AssessImpactRequest) Reset() {
@@ -907,6 +909,13 @@ func (x *AssessImpactRequest) GetCursor() []byte {
 func (x *AssessImpactRequest) GetAssumption() *Assumption {
 	if x != nil {
 		return x.Assumption
+	}
+	return nil
+}
+
+func (x *AssessImpactRequest) GetPendingAssumption() *Assumption {
+	if x != nil {
+		return x.PendingAssumption
 	}
 	return nil
 }
@@ -1149,7 +1158,9 @@ type DeleteLostObjectRequest struct {
 	// From GetObjectSegments.
 	Version []byte `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	// If set, the call only checks that the object is lost.
-	IsDryRun      bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	IsDryRun bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// The result of reading the segment that the caller has found the most damaged, if any.
+	InvalidPieces *InvalidPieces `protobuf:"bytes,5,opt,name=invalid_pieces,json=invalidPieces,proto3" json:"invalid_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1223,66 @@ func (x *DeleteLostObjectRequest) GetIsDryRun() bool {
 	return false
 }
 
+func (x *DeleteLostObjectRequest) GetInvalidPieces() *InvalidPieces {
+	if x != nil {
+		return x.InvalidPieces
+	}
+	return nil
+}
+
+// InvalidPieces names the holders that have just reported their piece of a segment missing, or served it corrupt.
+type InvalidPieces struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SegmentId     []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	Aliases       []uint32               `protobuf:"varint,2,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InvalidPieces) Reset() {
+	*x = InvalidPieces{}
+	mi := &file_shardpb_services_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvalidPieces) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvalidPieces) ProtoMessage() {}
+
+func (x *InvalidPieces) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvalidPieces.ProtoReflect.Descriptor instead.
+func (*InvalidPieces) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *InvalidPieces) GetSegmentId() []byte {
+	if x != nil {
+		return x.SegmentId
+	}
+	return nil
+}
+
+func (x *InvalidPieces) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 type DeleteLostObjectResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1220,7 +1291,7 @@ type DeleteLostObjectResponse struct {
 
 func (x *DeleteLostObjectResponse) Reset() {
 	*x = DeleteLostObjectResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1303,7 @@ func (x *DeleteLostObjectResponse) String() string {
 func (*DeleteLostObjectResponse) ProtoMessage() {}
 
 func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1316,7 @@ func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLostObjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteLostObjectResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 var File_shardpb_services_proto protoreflect.FileDescriptor
@@ -1319,13 +1390,14 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\rH\x00R\x06region\x88\x01\x01\x12\x1e\n" +
 	"\bowner_id\x18\x04 \x01(\x06H\x01R\aownerId\x88\x01\x01B\t\n" +
 	"\a_regionB\v\n" +
-	"\t_owner_id\"\x81\x01\n" +
+	"\t_owner_id\"\xce\x01\n" +
 	"\x13AssessImpactRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12<\n" +
 	"\n" +
 	"assumption\x18\x03 \x01(\v2\x1c.nimbara.shard.v1.AssumptionR\n" +
-	"assumption\"\x80\x03\n" +
+	"assumption\x12K\n" +
+	"\x12pending_assumption\x18\x04 \x01(\v2\x1c.nimbara.shard.v1.AssumptionR\x11pendingAssumption\"\x80\x03\n" +
 	"\x14AssessImpactResponse\x12\x1f\n" +
 	"\vnext_cursor\x18\x01 \x01(\fR\n" +
 	"nextCursor\x12\x14\n" +
@@ -1348,13 +1420,18 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"\x13CountObjectsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"9\n" +
 	"\x14CountObjectsResponse\x12!\n" +
-	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\"\x80\x01\n" +
+	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\"\xc8\x01\n" +
 	"\x17DeleteLostObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\fR\aversion\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\"\x1a\n" +
+	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\x12F\n" +
+	"\x0einvalid_pieces\x18\x05 \x01(\v2\x1f.nimbara.shard.v1.InvalidPiecesR\rinvalidPieces\"H\n" +
+	"\rInvalidPieces\x12\x1d\n" +
+	"\n" +
+	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x18\n" +
+	"\aaliases\x18\x02 \x03(\rR\aaliases\"\x1a\n" +
 	"\x18DeleteLostObjectResponse2j\n" +
 	"\x06Shards\x12`\n" +
 	"\rSetBucketSeal\x12&.nimbara.shard.v1.SetBucketSealRequest\x1a'.nimbara.shard.v1.SetBucketSealResponse2\xe7\x04\n" +
@@ -1381,7 +1458,7 @@ func file_shardpb_services_proto_rawDescGZIP() []byte {
 	return file_shardpb_services_proto_rawDescData
 }
 
-var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_shardpb_services_proto_goTypes = []any{
 	(*SetBucketSealRequest)(nil),      // 0: nimbara.shard.v1.SetBucketSealRequest
 	(*SetBucketSealResponse)(nil),     // 1: nimbara.shard.v1.SetBucketSealResponse
@@ -1402,40 +1479,43 @@ var file_shardpb_services_proto_goTypes = []any{
 	(*CountObjectsRequest)(nil),       // 16: nimbara.shard.v1.CountObjectsRequest
 	(*CountObjectsResponse)(nil),      // 17: nimbara.shard.v1.CountObjectsResponse
 	(*DeleteLostObjectRequest)(nil),   // 18: nimbara.shard.v1.DeleteLostObjectRequest
-	(*DeleteLostObjectResponse)(nil),  // 19: nimbara.shard.v1.DeleteLostObjectResponse
-	nil,                               // 20: nimbara.shard.v1.Assumption.SettingsEntry
-	(*SetSeal)(nil),                   // 21: nimbara.shard.v1.SetSeal
+	(*InvalidPieces)(nil),             // 19: nimbara.shard.v1.InvalidPieces
+	(*DeleteLostObjectResponse)(nil),  // 20: nimbara.shard.v1.DeleteLostObjectResponse
+	nil,                               // 21: nimbara.shard.v1.Assumption.SettingsEntry
+	(*SetSeal)(nil),                   // 22: nimbara.shard.v1.SetSeal
 }
 var file_shardpb_services_proto_depIdxs = []int32{
-	21, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
+	22, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
 	4,  // 1: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
 	4,  // 2: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
 	12, // 3: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
 	10, // 4: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
 	13, // 5: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
-	20, // 6: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
+	21, // 6: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
 	12, // 7: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
-	0,  // 8: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
-	2,  // 9: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
-	5,  // 10: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
-	7,  // 11: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
-	9,  // 12: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
-	14, // 13: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
-	16, // 14: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
-	18, // 15: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
-	1,  // 16: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
-	3,  // 17: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
-	6,  // 18: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
-	8,  // 19: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
-	11, // 20: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
-	15, // 21: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
-	17, // 22: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
-	19, // 23: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 8: nimbara.shard.v1.AssessImpactRequest.pending_assumption:type_name -> nimbara.shard.v1.Assumption
+	19, // 9: nimbara.shard.v1.DeleteLostObjectRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
+	0,  // 10: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
+	2,  // 11: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
+	5,  // 12: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
+	7,  // 13: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
+	9,  // 14: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
+	14, // 15: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
+	16, // 16: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
+	18, // 17: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
+	1,  // 18: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
+	3,  // 19: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
+	6,  // 20: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
+	8,  // 21: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
+	11, // 22: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
+	15, // 23: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
+	17, // 24: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
+	20, // 25: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_services_proto_init() }
@@ -1451,7 +1531,7 @@ func file_shardpb_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_services_proto_rawDesc), len(file_shardpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
