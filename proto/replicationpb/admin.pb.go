@@ -68,8 +68,12 @@ type ReplicationStatus struct {
 	FeatureVersion uint32       `protobuf:"varint,4,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	Fitness        FitnessState `protobuf:"varint,5,opt,name=fitness,proto3,enum=nimbara.replication.v1.FitnessState" json:"fitness,omitempty"`
 	Problems       []*Problem   `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The members with which the coordinator exchanges no messages, in one direction or both.
+	DisconnectedMembers []string `protobuf:"bytes,7,rep,name=disconnected_members,json=disconnectedMembers,proto3" json:"disconnected_members,omitempty"`
+	// The highest epoch of any history or override that the coordinator knows of.
+	HighestEpoch  uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicationStatus) Reset() {
@@ -144,6 +148,20 @@ func (x *ReplicationStatus) GetProblems() []*Problem {
 	return nil
 }
 
+func (x *ReplicationStatus) GetDisconnectedMembers() []string {
+	if x != nil {
+		return x.DisconnectedMembers
+	}
+	return nil
+}
+
+func (x *ReplicationStatus) GetHighestEpoch() uint64 {
+	if x != nil {
+		return x.HighestEpoch
+	}
+	return 0
+}
+
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if no leader is known.
@@ -160,6 +178,8 @@ type GroupStatus struct {
 	IsActiveVoter bool `protobuf:"varint,9,opt,name=is_active_voter,json=isActiveVoter,proto3" json:"is_active_voter,omitempty"`
 	// The group has a leader and exactly its intended replicas.
 	IsSettled bool `protobuf:"varint,10,opt,name=is_settled,json=isSettled,proto3" json:"is_settled,omitempty"`
+	// Set by the leader: the members whose replicas have not acknowledged its recent entries.
+	LaggingMembers []string `protobuf:"bytes,11,rep,name=lagging_members,json=laggingMembers,proto3" json:"lagging_members,omitempty"`
 	// The time of the entry at applied_index.
 	AppliedTime   int64 `protobuf:"varint,20,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -264,6 +284,13 @@ func (x *GroupStatus) GetIsSettled() bool {
 		return x.IsSettled
 	}
 	return false
+}
+
+func (x *GroupStatus) GetLaggingMembers() []string {
+	if x != nil {
+		return x.LaggingMembers
+	}
+	return nil
 }
 
 func (x *GroupStatus) GetAppliedTime() int64 {
@@ -438,6 +465,9 @@ type OverrideRecoveryRequest struct {
 	ExcludedMembers []string `protobuf:"bytes,1,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
 	// Leaves the shard groups as they are.
 	IsControlOnly bool `protobuf:"varint,2,opt,name=is_control_only,json=isControlOnly,proto3" json:"is_control_only,omitempty"`
+	// The epoch of the new history, equal for all coordinators and above each one's highest_epoch.
+	// Zero selects the coordinator's Unix time.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +514,13 @@ func (x *OverrideRecoveryRequest) GetIsControlOnly() bool {
 		return x.IsControlOnly
 	}
 	return false
+}
+
+func (x *OverrideRecoveryRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type OverrideRecoveryResponse struct {
@@ -788,7 +825,7 @@ var File_replicationpb_admin_proto protoreflect.FileDescriptor
 const file_replicationpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19replicationpb/admin.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\x1a\x1freplicationpb/replication.proto\"\x1d\n" +
-	"\x1bGetReplicationStatusRequest\"\xce\x02\n" +
+	"\x1bGetReplicationStatusRequest\"\xa6\x03\n" +
 	"\x11ReplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12B\n" +
 	"\n" +
@@ -797,7 +834,9 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2#.nimbara.replication.v1.GroupStatusR\x06groups\x12'\n" +
 	"\x0ffeature_version\x18\x04 \x01(\rR\x0efeatureVersion\x12>\n" +
 	"\afitness\x18\x05 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\afitness\x12;\n" +
-	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\"\xf8\x02\n" +
+	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\x121\n" +
+	"\x14disconnected_members\x18\a \x03(\tR\x13disconnectedMembers\x12#\n" +
+	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\"\xa1\x03\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -812,7 +851,8 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x0fis_active_voter\x18\t \x01(\bR\risActiveVoter\x12\x1d\n" +
 	"\n" +
 	"is_settled\x18\n" +
-	" \x01(\bR\tisSettled\x12!\n" +
+	" \x01(\bR\tisSettled\x12'\n" +
+	"\x0flagging_members\x18\v \x03(\tR\x0elaggingMembers\x12!\n" +
 	"\fapplied_time\x18\x14 \x01(\x03R\vappliedTime\"\x9a\x04\n" +
 	"\x17ChangeMembershipRequest\x12G\n" +
 	"\x03add\x18\x01 \x01(\v23.nimbara.replication.v1.ChangeMembershipRequest.AddH\x00R\x03add\x12P\n" +
@@ -831,10 +871,11 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddressB\b\n" +
 	"\x06change\"4\n" +
 	"\x18ChangeMembershipResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"l\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x82\x01\n" +
 	"\x17OverrideRecoveryRequest\x12)\n" +
 	"\x10excluded_members\x18\x01 \x03(\tR\x0fexcludedMembers\x12&\n" +
-	"\x0fis_control_only\x18\x02 \x01(\bR\risControlOnly\"2\n" +
+	"\x0fis_control_only\x18\x02 \x01(\bR\risControlOnly\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"2\n" +
 	"\x18OverrideRecoveryResponse\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"(\n" +
 	"\x10DumpGroupRequest\x12\x14\n" +

@@ -834,9 +834,12 @@ type GroupReport struct {
 	// The term, if any, in which the replica acknowledged entries that it has lost.
 	LostEntriesTerm uint64 `protobuf:"varint,7,opt,name=lost_entries_term,json=lostEntriesTerm,proto3" json:"lost_entries_term,omitempty"`
 	// The recent reads and writes a second. Set in the state REPLICA_STATE_LEADER.
-	RequestRate   float32 `protobuf:"fixed32,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestRate float32 `protobuf:"fixed32,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	// The newest configuration that the replica knows to be committed. Set in every state.
+	ConfigurationEpoch uint64 `protobuf:"varint,9,opt,name=configuration_epoch,json=configurationEpoch,proto3" json:"configuration_epoch,omitempty"`
+	ConfigurationIndex uint64 `protobuf:"varint,10,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -925,6 +928,20 @@ func (x *GroupReport) GetRequestRate() float32 {
 	return 0
 }
 
+func (x *GroupReport) GetConfigurationEpoch() uint64 {
+	if x != nil {
+		return x.ConfigurationEpoch
+	}
+	return 0
+}
+
+func (x *GroupReport) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
+}
+
 // Poll is sent by a replica that has restarted.
 type Poll struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +949,9 @@ type Poll struct {
 	Round     uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// Asks a leader for a Grant.
-	NeedsGrant    bool `protobuf:"varint,4,opt,name=needs_grant,json=needsGrant,proto3" json:"needs_grant,omitempty"`
+	NeedsGrant bool `protobuf:"varint,4,opt,name=needs_grant,json=needsGrant,proto3" json:"needs_grant,omitempty"`
+	// The epoch of the override that the sender has joined, if any.
+	OverrideEpoch uint64 `protobuf:"varint,5,opt,name=override_epoch,json=overrideEpoch,proto3" json:"override_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1014,13 @@ func (x *Poll) GetNeedsGrant() bool {
 	return false
 }
 
+func (x *Poll) GetOverrideEpoch() uint64 {
+	if x != nil {
+		return x.OverrideEpoch
+	}
+	return 0
+}
+
 type PollReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1008,6 +1034,10 @@ type PollReply struct {
 	IsLeader  bool   `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The newest configuration that the sender knows to be committed.
 	Configuration *Configuration `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The epoch of the override that the sender has joined, once its log is synced and no longer changes.
+	OverrideEpoch uint64 `protobuf:"varint,9,opt,name=override_epoch,json=overrideEpoch,proto3" json:"override_epoch,omitempty"`
+	// The sender's LogHeader.epoch.
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1126,20 @@ func (x *PollReply) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *PollReply) GetOverrideEpoch() uint64 {
+	if x != nil {
+		return x.OverrideEpoch
+	}
+	return 0
+}
+
+func (x *PollReply) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Grant tells a restarted replica that an entry proposed after its Poll was
@@ -1298,7 +1342,7 @@ func (x *Replica) GetIncarnation() uint64 {
 // Configurations are ordered by epoch, then by index.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Incremented when an operator overrides a lost quorum.
+	// Identifies and orders the group's histories. Every override starts a higher one.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The entry that holds this configuration.
 	Index         uint64     `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
@@ -1727,14 +1771,16 @@ func (x *ReplicaRecord) GetTombstone() *Configuration {
 // LogHeader is stored atomically with the entries of a replica. The log holds
 // the entries with base_index < index <= last_index.
 type LogHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	BaseIndex     uint64                 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	BaseTerm      uint64                 `protobuf:"varint,3,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Vote          uint64                 `protobuf:"varint,6,opt,name=vote,proto3" json:"vote,omitempty"`
-	CommitIndex   uint64                 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId   uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	BaseIndex   uint64                 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseTerm    uint64                 `protobuf:"varint,3,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
+	LastIndex   uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Term        uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Vote        uint64                 `protobuf:"varint,6,opt,name=vote,proto3" json:"vote,omitempty"`
+	CommitIndex uint64                 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The epoch that the replica follows. After an override, its log may still lack that epoch's configuration.
+	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1814,6 +1860,13 @@ func (x *LogHeader) GetVote() uint64 {
 func (x *LogHeader) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *LogHeader) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2013,7 +2066,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"membership\x18\x06 \x01(\v2\".nimbara.replication.v1.MembershipR\n" +
 	"membership\x12;\n" +
 	"\x06groups\x18\a \x03(\v2#.nimbara.replication.v1.GroupReportR\x06groups\x12?\n" +
-	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\"\xe6\x02\n" +
+	"\afitness\x18\b \x01(\v2%.nimbara.replication.v1.FitnessReportR\afitness\"\xc8\x03\n" +
 	"\vGroupReport\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12:\n" +
@@ -2023,14 +2076,18 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x10replicated_index\x18\x05 \x01(\x04R\x0freplicatedIndex\x12K\n" +
 	"\rconfiguration\x18\x06 \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11lost_entries_term\x18\a \x01(\x04R\x0flostEntriesTerm\x12!\n" +
-	"\frequest_rate\x18\b \x01(\x02R\vrequestRate\"r\n" +
+	"\frequest_rate\x18\b \x01(\x02R\vrequestRate\x12/\n" +
+	"\x13configuration_epoch\x18\t \x01(\x04R\x12configurationEpoch\x12/\n" +
+	"\x13configuration_index\x18\n" +
+	" \x01(\x04R\x12configurationIndex\"\x99\x01\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1f\n" +
 	"\vneeds_grant\x18\x04 \x01(\bR\n" +
-	"needsGrant\"\x90\x02\n" +
+	"needsGrant\x12%\n" +
+	"\x0eoverride_epoch\x18\x05 \x01(\x04R\roverrideEpoch\"\xcd\x02\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -2041,7 +2098,10 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\a \x01(\bR\bisLeader\x12K\n" +
-	"\rconfiguration\x18\b \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\"\x87\x01\n" +
+	"\rconfiguration\x18\b \x01(\v2%.nimbara.replication.v1.ConfigurationR\rconfiguration\x12%\n" +
+	"\x0eoverride_epoch\x18\t \x01(\x04R\roverrideEpoch\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\"\x87\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2097,7 +2157,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12:\n" +
 	"\x05state\x18\x03 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12C\n" +
-	"\ttombstone\x18\x04 \x01(\v2%.nimbara.replication.v1.ConfigurationR\ttombstone\"\xd0\x01\n" +
+	"\ttombstone\x18\x04 \x01(\v2%.nimbara.replication.v1.ConfigurationR\ttombstone\"\xe6\x01\n" +
 	"\tLogHeader\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
@@ -2108,7 +2168,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x12!\n" +
-	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\"\xc2\x01\n" +
+	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xc2\x01\n" +
 	"\x0eSnapshotHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
