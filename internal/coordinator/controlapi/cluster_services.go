@@ -49,7 +49,7 @@ func (service fleetService) WatchFleet(
 ) (*controlpb.WatchFleetResponse, error) {
 	state := service.replica.state
 	since := fleet.Epoch(request.SinceEpoch)
-	if err := service.replica.checkCurrent(); err != nil {
+	if err := service.replica.checkCurrent(ctx); err != nil {
 		return nil, err
 	}
 	if request.MaxWait <= 0 {

@@ -8,8 +8,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/rpcerror"
-	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -20,35 +18,6 @@ func TestQuotaRefusesOnlyUploads(t *testing.T) {
 			t.Errorf("access %d returned %v, expected %v", access, err, expected)
 		}
 	}
-}
-
-type switchableGroup struct {
-	replication.Group
-	currentErr error
-}
-
-func (group *switchableGroup) CheckCurrent() error { return group.currentErr }
-
-func TestReplicaAnswersOnlyWithinStalenessBound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		group := &switchableGroup{}
-		local := &replica{group: group, createdAt: time.Now()}
-		for index, step := range []struct {
-			delay                time.Duration
-			currentErr, expected error
-		}{
-			{0, &replication.NotLeaderError{}, rpcerror.ErrUnavailable},
-			{time.Second, nil, nil},
-			{maxStaleness - time.Second, &replication.NotLeaderError{}, nil},
-			{time.Second, &replication.NotLeaderError{}, rpcerror.ErrUnavailable},
-		} {
-			time.Sleep(step.delay)
-			group.currentErr = step.currentErr
-			if err := local.checkFresh(); !errors.Is(err, step.expected) {
-				t.Fatalf("step %d returned %v, expected %v", index, err, step.expected)
-			}
-		}
-	})
 }
 
 func TestKeyedLimiterDeletesIdleKeys(t *testing.T) {

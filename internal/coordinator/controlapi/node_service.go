@@ -150,7 +150,7 @@ func (service *nodeService) Heartbeat(
 	ctx context.Context, request *nodepb.HeartbeatRequest,
 ) (*nodepb.HeartbeatResponse, error) {
 	// The reply sets the node's clock, so a replica without a leader does not answer.
-	if err := service.replica.checkCurrent(); err != nil {
+	if err := service.replica.checkCurrent(ctx); err != nil {
 		return nil, err
 	}
 	node, err := service.findCaller(ctx, &service.heartbeatRates, heartbeatLimit)

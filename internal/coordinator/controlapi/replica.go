@@ -17,14 +17,8 @@ import (
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-const (
-	// maxStaleness is the time for which a replica without a control leader keeps
-	// authorizing requests. It spans several elections, so that a control failover
-	// does not stall the shards, and bounds the life of a revoked key in a partition.
-	maxStaleness = 30 * time.Second
-	// leaderCallTimeout bounds a call from this coordinator to the control leader.
-	leaderCallTimeout = 5 * time.Second
-)
+// leaderCallTimeout bounds a call from this coordinator to the control leader.
+const leaderCallTimeout = 5 * time.Second
 
 // replica gives handlers on any coordinator bounded-staleness reads, linearizable
 // reads and writes of the control state. Its errors are never
@@ -36,9 +30,9 @@ type replica struct {
 	// isOverridePending is Config.IsOverridePending.
 	isOverridePending func() bool
 
-	createdAt time.Time
-	// freshFor is the time after createdAt until which the state may be used.
-	freshFor atomic.Int64
+	// confirmedAt is the start of the last successful round, or nil. The state has every command
+	// that was committed before it.
+	confirmedAt atomic.Pointer[time.Time]
 
 	// roundMutex is held while a round runs; mutex guards nextRound.
 	roundMutex sync.Mutex
@@ -49,31 +43,6 @@ type replica struct {
 type synchronizeRound struct {
 	done chan struct{}
 	err  error
-}
-
-// checkFresh returns nil if the replica has followed a leader within maxStaleness.
-func (replica *replica) checkFresh() error {
-	age := time.Since(replica.createdAt)
-	remaining := time.Duration(replica.freshFor.Load()) - age
-	if remaining > maxStaleness-time.Second {
-		return nil
-	}
-	if replica.checkCurrent() == nil {
-		replica.freshFor.Store(int64(age + maxStaleness))
-	} else if remaining <= 0 {
-		return errNotCurrent
-	}
-	return nil
-}
-
-var errNotCurrent = fmt.Errorf("the control replica is recovering or has no leader: %w", rpcerror.ErrUnavailable)
-
-// checkCurrent returns nil if the replica follows a leader, so that its time is accurate.
-func (replica *replica) checkCurrent() error {
-	if replica.group.CheckCurrent() != nil || replica.isOverridePending != nil && replica.isOverridePending() {
-		return errNotCurrent
-	}
-	return nil
 }
 
 // readAtLeader returns nil once the state is linearizable, and
@@ -110,10 +79,18 @@ func (replica *replica) runRound(round *synchronizeRound) {
 	replica.nextRound = nil
 	replica.mutex.Unlock()
 
+	startedAt := time.Now()
+	round.err = replica.catchUpWithLeader()
+	if round.err == nil && replica.checkFollowsLeader() == nil {
+		replica.confirmedAt.Store(&startedAt)
+	}
+}
+
+func (replica *replica) catchUpWithLeader() error {
 	ctx, cancel := context.WithTimeout(context.Background(), leaderCallTimeout)
 	defer cancel()
 	if replica.group.CheckLeader() == nil && replica.readAtLeader(ctx) == nil {
-		return
+		return nil
 	}
 	response, err := callPeer(
 		ctx, replica.router, controlpb.ControlPeerClient.GetReadIndex, &controlpb.GetReadIndexRequest{},
@@ -122,14 +99,15 @@ func (replica *replica) runRound(round *synchronizeRound) {
 		err = replica.state.WaitForIndex(ctx, response.AppliedIndex)
 	}
 	if err != nil {
-		round.err = fmt.Errorf("catch up with the control leader: %s: %w", err.Error(), rpcerror.ErrUnavailable)
+		return fmt.Errorf("catch up with the control leader: %s: %w", err.Error(), rpcerror.ErrUnavailable)
 	}
+	return nil
 }
 
 // confirmDenial returns nil if check does. Otherwise the denial may be the result of
 // replication lag, so it synchronizes and returns the result of a second check.
 func (replica *replica) confirmDenial(ctx context.Context, check func() error) error {
-	if err := replica.checkFresh(); err != nil || check() == nil {
+	if err := replica.limitStaleness(ctx, maxStaleness); err != nil || check() == nil {
 		return err
 	}
 	if err := replica.synchronize(ctx); err != nil {

@@ -7,14 +7,16 @@ import (
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/clusterpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
 const (
 	// maxRevocationDelay is the time after a commit by which a coordinator that lacks it refuses
-	// every key. Its maxStaleness starts when replication.Group.CheckCurrent fails, up to 5 s after
-	// its last contact with a leader. The other 5 s cover a deposed leader and clock drift.
-	maxRevocationDelay = maxStaleness + 10*time.Second
+	// every key. Its last confirmation started before that commit. The margin covers clock drift.
+	maxRevocationDelay = maxStaleness + 5*time.Second
 	// confirmationRetryInterval is the delay after a failed call of WaitForIndex.
 	confirmationRetryInterval = 250 * time.Millisecond
 )
@@ -40,13 +42,15 @@ func (server *Server) WaitForAllCoordinators(ctx context.Context) (unconfirmedNa
 	request := &controlpb.WaitForIndexRequest{AppliedIndex: replica.state.GetAppliedIndex()}
 	delayContext, cancel := context.WithTimeout(ctx, maxRevocationDelay)
 	defer cancel()
-	topology, err := replica.router.GetTopology(ctx)
+	// The router's own list may lack a new member. One that the leader lacks has no earlier confirmation.
+	topology, err := router.CallMethod(ctx, replica.router, ids.ControlGroup,
+		clusterpb.NewTopologyClient, clusterpb.TopologyClient.GetTopology, &clusterpb.GetTopologyRequest{})
 	if err != nil {
 		return nil, err
 	}
-	failures := make([]error, len(topology.Coordinators))
+	failures := make([]error, len(topology.Members))
 	var calls sync.WaitGroup
-	for index, member := range topology.Coordinators {
+	for index, member := range topology.Members {
 		if replica.state.CheckCertificate(pki.RoleCoordinator, member.Name) != nil {
 			continue
 		}
@@ -62,7 +66,7 @@ func (server *Server) WaitForAllCoordinators(ctx context.Context) (unconfirmedNa
 		})
 	}
 	calls.Wait()
-	for index, member := range topology.Coordinators {
+	for index, member := range topology.Members {
 		if failures[index] != nil {
 			unconfirmedNames = append(unconfirmedNames, member.Name)
 		}

@@ -8,12 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
-	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -96,10 +94,9 @@ func New(config Config) *Server {
 		config.SetSeal = newRoutedSealFunc(config.Router)
 	}
 	local := &replica{
-		state:     config.State,
-		group:     config.Groups.GetGroup(ids.ControlGroup),
-		router:    config.Router,
-		createdAt: time.Now(),
+		state:  config.State,
+		group:  config.Groups.GetGroup(ids.ControlGroup),
+		router: config.Router,
 	}
 	local.isOverridePending = config.IsOverridePending
 	leader := &livenessLeader{replica: local, dial: config.Dial, logger: config.Logger}
@@ -165,10 +162,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.trackWallClock) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })
 	loops.Go(func() { logStateChanges(ctx, server.replica.state, server.config.Logger) })
-	loops.Go(func() {
-		// Without requests nothing else would record that the replica is current.
-		poll.RunNowAndAtEachTick(ctx, time.Second, func() { _ = server.replica.checkFresh() })
-	})
+	loops.Go(func() { server.replica.runConfirmations(ctx) })
 	loops.Wait()
 	return nil
 }
