@@ -1197,9 +1197,8 @@ type RequestResult struct {
 	AppliedAt int64                  `protobuf:"varint,3,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
 	// The other fields are set only for a command with a request_digest.
 	RequestDigest []byte `protobuf:"bytes,10,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
-	// The gRPC error reason and the message of a rejection.
-	RejectionReason  string `protobuf:"bytes,11,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
-	RejectionMessage string `protobuf:"bytes,12,opt,name=rejection_message,json=rejectionMessage,proto3" json:"rejection_message,omitempty"`
+	// The gRPC error reason of a rejection. Its message is not stored, because releases may word it differently.
+	RejectionReason string `protobuf:"bytes,11,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
 	// The records that a successful command concerned, as it left them.
 	Account       *Account   `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
 	Key           *AccessKey `protobuf:"bytes,14,opt,name=key,proto3" json:"key,omitempty"`
@@ -1269,13 +1268,6 @@ func (x *RequestResult) GetRequestDigest() []byte {
 func (x *RequestResult) GetRejectionReason() string {
 	if x != nil {
 		return x.RejectionReason
-	}
-	return ""
-}
-
-func (x *RequestResult) GetRejectionMessage() string {
-	if x != nil {
-		return x.RejectionMessage
 	}
 	return ""
 }
@@ -1412,7 +1404,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x0erecovery_epoch\x18\a \x01(\x04R\rrecoveryEpoch\";\n" +
 	"\x0fSettingOverride\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x88\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xdb\x02\n" +
 	"\rRequestResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -1421,8 +1413,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"applied_at\x18\x03 \x01(\x03R\tappliedAt\x12%\n" +
 	"\x0erequest_digest\x18\n" +
 	" \x01(\fR\rrequestDigest\x12)\n" +
-	"\x10rejection_reason\x18\v \x01(\tR\x0frejectionReason\x12+\n" +
-	"\x11rejection_message\x18\f \x01(\tR\x10rejectionMessage\x125\n" +
+	"\x10rejection_reason\x18\v \x01(\tR\x0frejectionReason\x125\n" +
 	"\aaccount\x18\r \x01(\v2\x1b.nimbara.control.v1.AccountR\aaccount\x12/\n" +
 	"\x03key\x18\x0e \x01(\v2\x1d.nimbara.control.v1.AccessKeyR\x03key\x12<\n" +
 	"\n" +

@@ -43,19 +43,16 @@ func checkSettings(command *controlpb.Command, featureVersion uint32) error {
 
 // coreModule executes controlpb.Command and deduplicates it by request ID.
 type coreModule struct {
-	state   *State
-	results recordTable[string, *controlpb.RequestResult]
-	// expiryQueue has the elements of results, oldest first.
+	state *State
+	// expiryQueue has the elements of State.requestResults, oldest first.
 	expiryQueue []*controlpb.RequestResult
 }
 
 func (core *coreModule) Load(store kv.Reader) error {
-	core.results.keyType = 'q'
-	core.results.getKey = (*controlpb.RequestResult).GetRequestId
-	if err := core.results.load(store); err != nil {
+	if err := core.state.requestResults.load(store); err != nil {
 		return err
 	}
-	core.expiryQueue = core.results.listAll()
+	core.expiryQueue = core.state.requestResults.listAll()
 	slices.SortFunc(core.expiryQueue, func(left, right *controlpb.RequestResult) int {
 		return cmp.Compare(left.AppliedAt, right.AppliedAt)
 	})
@@ -70,7 +67,7 @@ func (core *coreModule) Apply(change *Change, command *controlpb.Command) (any, 
 		}
 	}
 	for len(core.expiryQueue) > 0 && change.Time.Sub(clustertime.Time(core.expiryQueue[0].AppliedAt)) > RequestRetention {
-		core.results.remove(change.Store, core.expiryQueue[0])
+		core.state.requestResults.remove(change.Store, core.expiryQueue[0])
 		core.expiryQueue = core.expiryQueue[1:]
 	}
 	value, rejection := core.executeOnce(change, command)
@@ -78,22 +75,6 @@ func (core *coreModule) Apply(change *Change, command *controlpb.Command) (any, 
 		return rejection, nil //nolint:nilerr // A rejection is the entry's result, not a failure of the store.
 	}
 	return value, nil
-}
-
-func (core *coreModule) executeOnce(change *Change, command *controlpb.Command) (uint64, error) {
-	if earlier := core.results.get(command.RequestId); earlier != nil {
-		return earlier.Value, nil
-	}
-	if err := checkSettings(command, change.FeatureVersion); err != nil {
-		return 0, err
-	}
-	value, err := change.executeCommand(command)
-	if err == nil && command.RequestId != "" {
-		result := &controlpb.RequestResult{RequestId: command.RequestId, Value: value, AppliedAt: int64(change.Time)}
-		core.results.put(change.Store, result)
-		core.expiryQueue = append(core.expiryQueue, result)
-	}
-	return value, err
 }
 
 // executeCommand changes nothing if it returns an error.

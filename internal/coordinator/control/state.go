@@ -42,6 +42,8 @@ type State struct {
 	overrides   recordTable[string, *controlpb.SettingOverride]
 
 	storeCounters recordTable[uint32, *controlpb.StoreCounter]
+	// requestResults is loaded and changed by coreModule.
+	requestResults recordTable[string, *controlpb.RequestResult]
 
 	incarnation incarnationModule
 	security    *securityModule
@@ -79,6 +81,8 @@ func NewState() *State {
 	state.overrides.getKey = (*controlpb.SettingOverride).GetName
 	state.storeCounters.keyType = 'o'
 	state.storeCounters.getKey = (*controlpb.StoreCounter).GetAlias
+	state.requestResults.keyType = 'q'
+	state.requestResults.getKey = (*controlpb.RequestResult).GetRequestId
 	state.view.publish(fleet.View{Nodes: &fleet.Table{}})
 	state.appliedIndex.publish(0)
 	// The order keys load before the nodes whose key versions refer to them.

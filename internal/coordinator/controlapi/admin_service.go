@@ -1,70 +1,20 @@
 package controlapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
-const requestIDSize = 16
-
-// scopeRequestID prefixes a client's request ID with its account, or with 0 for the
-// operator, so that no client can read or occupy the results of another.
-func scopeRequestID(account uint64, requestID []byte) (string, error) {
-	if len(requestID) != requestIDSize {
-		return "", fmt.Errorf("request_id has %d bytes, expected %d: %w",
-			len(requestID), requestIDSize, rpcerror.ErrInvalidArgument)
-	}
-	return fmt.Sprintf("%d/%x", account, requestID), nil
-}
-
 type adminService struct {
 	adminpb.UnimplementedAdminServer
 	*Server
-}
-
-func (service adminService) ExecuteCommand(
-	ctx context.Context, request *adminpb.ExecuteCommandRequest,
-) (*adminpb.ExecuteCommandResponse, error) {
-	requestID, err := scopeRequestID(0, request.RequestId)
-	if err != nil {
-		return nil, err
-	}
-	keyID := cmp.Or(request.Command.GetCreateKey().GetId(), request.Command.GetRotateKey().GetNewId())
-	if keyID != "" {
-		// Otherwise the request ID of any earlier command would return the secret of an existing key.
-		requestID += "/" + keyID
-	}
-	accountID, err := control.ProposeCore(ctx, service.replica.group, &controlpb.Command{
-		RequestId: requestID, Operation: &controlpb.Command_Operator{Operator: request.Command},
-	})
-	if err != nil {
-		return nil, err
-	}
-	if revokesAccess(request.Command) {
-		if _, err := service.WaitForAllCoordinators(ctx); err != nil {
-			return nil, err
-		}
-	}
-	state := service.replica.state
-	response := &adminpb.ExecuteCommandResponse{
-		Account:   service.convertAccountTimes(state.GetAccount(ids.AccountID(accountID))),
-		JoinToken: service.convertTokenTimes(state.GetJoinToken(request.Command.GetCreateJoinToken().GetDigest())),
-		Key:       service.convertKeyTimes(state.GetKey(keyID)),
-	}
-	if response.Key != nil {
-		response.SecretKey = service.authorizer.getSecret(response.Key)
-	}
-	return response, nil
 }
 
 func (service adminService) GetSettings(

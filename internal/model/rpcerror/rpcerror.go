@@ -103,3 +103,19 @@ func FromStatus(err error) error {
 		return err
 	}
 }
+
+// GetReason returns the reason of the sentinel in err, or that of ErrInvalidArgument if it has none.
+func GetReason(err error) string {
+	if defined, found := errors.AsType[*sentinel](err); found {
+		return defined.reason
+	}
+	return GetReason(ErrInvalidArgument)
+}
+
+// FindSentinel reverses GetReason.
+func FindSentinel(reason string) error {
+	if defined, found := sentinels[reason]; found {
+		return defined
+	}
+	return ErrInvalidArgument
+}
