@@ -228,9 +228,12 @@ type ReportServiceResponse struct {
 	IntervalNanos int64             `protobuf:"varint,1,opt,name=interval_nanos,json=intervalNanos,proto3" json:"interval_nanos,omitempty"`
 	Challenges    []*PieceChallenge `protobuf:"bytes,2,rep,name=challenges,proto3" json:"challenges,omitempty"`
 	// Set while most nodes fail the reporter.
-	IsIsolated    bool `protobuf:"varint,3,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIsolated bool `protobuf:"varint,3,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// The deadline of the reporter's observed reads, with the meaning that they have in PieceChallenge.
+	ResponseTimeoutNanos  int64 `protobuf:"varint,4,opt,name=response_timeout_nanos,json=responseTimeoutNanos,proto3" json:"response_timeout_nanos,omitempty"`
+	MinimumBytesPerSecond int64 `protobuf:"varint,5,opt,name=minimum_bytes_per_second,json=minimumBytesPerSecond,proto3" json:"minimum_bytes_per_second,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReportServiceResponse) Reset() {
@@ -284,7 +287,21 @@ func (x *ReportServiceResponse) GetIsIsolated() bool {
 	return false
 }
 
-// PieceChallenge asks the reporter to read and verify the first stripe_count shares of a piece.
+func (x *ReportServiceResponse) GetResponseTimeoutNanos() int64 {
+	if x != nil {
+		return x.ResponseTimeoutNanos
+	}
+	return 0
+}
+
+func (x *ReportServiceResponse) GetMinimumBytesPerSecond() int64 {
+	if x != nil {
+		return x.MinimumBytesPerSecond
+	}
+	return 0
+}
+
+// PieceChallenge asks the reporter to read and verify stripe_count shares of a piece, from first_stripe on.
 type PieceChallenge struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Alias       uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -304,7 +321,10 @@ type PieceChallenge struct {
 	ResponseTimeoutNanos  int64 `protobuf:"varint,13,opt,name=response_timeout_nanos,json=responseTimeoutNanos,proto3" json:"response_timeout_nanos,omitempty"`
 	MinimumBytesPerSecond int64 `protobuf:"varint,14,opt,name=minimum_bytes_per_second,json=minimumBytesPerSecond,proto3" json:"minimum_bytes_per_second,omitempty"`
 	// Set if the challenge tests the reporter's route, and not the node.
-	IsRouteCheck  bool `protobuf:"varint,15,opt,name=is_route_check,json=isRouteCheck,proto3" json:"is_route_check,omitempty"`
+	IsRouteCheck bool   `protobuf:"varint,15,opt,name=is_route_check,json=isRouteCheck,proto3" json:"is_route_check,omitempty"`
+	FirstStripe  uint32 `protobuf:"varint,16,opt,name=first_stripe,json=firstStripe,proto3" json:"first_stripe,omitempty"`
+	// Set if the reporter repeats a request that is neither served nor refused, until its bytes are due.
+	IsExtended    bool `protobuf:"varint,17,opt,name=is_extended,json=isExtended,proto3" json:"is_extended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +464,20 @@ func (x *PieceChallenge) GetIsRouteCheck() bool {
 	return false
 }
 
+func (x *PieceChallenge) GetFirstStripe() uint32 {
+	if x != nil {
+		return x.FirstStripe
+	}
+	return 0
+}
+
+func (x *PieceChallenge) GetIsExtended() bool {
+	if x != nil {
+		return x.IsExtended
+	}
+	return false
+}
+
 type PieceChallengeResult struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Alias          uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
@@ -452,7 +486,9 @@ type PieceChallengeResult struct {
 	VerifiedBytes uint64 `protobuf:"varint,3,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
 	IsRouteCheck  bool   `protobuf:"varint,4,opt,name=is_route_check,json=isRouteCheck,proto3" json:"is_route_check,omitempty"`
 	// Set if the node answered with an error or with wrong bytes.
-	IsRefused     bool `protobuf:"varint,5,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsRefused bool `protobuf:"varint,5,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// PieceChallenge.is_extended.
+	IsExtended    bool `protobuf:"varint,6,opt,name=is_extended,json=isExtended,proto3" json:"is_extended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +558,13 @@ func (x *PieceChallengeResult) GetIsRefused() bool {
 	return false
 }
 
+func (x *PieceChallengeResult) GetIsExtended() bool {
+	if x != nil {
+		return x.IsExtended
+	}
+	return false
+}
+
 var File_auditpb_service_report_proto protoreflect.FileDescriptor
 
 const file_auditpb_service_report_proto_rawDesc = "" +
@@ -546,14 +589,16 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"otherBytes\x12#\n" +
 	"\rrefused_count\x18\t \x01(\x04R\frefusedCount\x12#\n" +
 	"\rrefused_bytes\x18\n" +
-	" \x01(\x04R\frefusedBytes\"\xa1\x01\n" +
+	" \x01(\x04R\frefusedBytes\"\x90\x02\n" +
 	"\x15ReportServiceResponse\x12%\n" +
 	"\x0einterval_nanos\x18\x01 \x01(\x03R\rintervalNanos\x12@\n" +
 	"\n" +
 	"challenges\x18\x02 \x03(\v2 .nimbara.audit.v1.PieceChallengeR\n" +
 	"challenges\x12\x1f\n" +
 	"\vis_isolated\x18\x03 \x01(\bR\n" +
-	"isIsolated\"\x86\x04\n" +
+	"isIsolated\x124\n" +
+	"\x16response_timeout_nanos\x18\x04 \x01(\x03R\x14responseTimeoutNanos\x127\n" +
+	"\x18minimum_bytes_per_second\x18\x05 \x01(\x03R\x15minimumBytesPerSecond\"\xca\x04\n" +
 	"\x0ePieceChallenge\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\fR\x06nodeId\x12\x18\n" +
@@ -574,14 +619,19 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\torder_mac\x18\f \x01(\fR\borderMac\x124\n" +
 	"\x16response_timeout_nanos\x18\r \x01(\x03R\x14responseTimeoutNanos\x127\n" +
 	"\x18minimum_bytes_per_second\x18\x0e \x01(\x03R\x15minimumBytesPerSecond\x12$\n" +
-	"\x0eis_route_check\x18\x0f \x01(\bR\fisRouteCheck\"\xc1\x01\n" +
+	"\x0eis_route_check\x18\x0f \x01(\bR\fisRouteCheck\x12!\n" +
+	"\ffirst_stripe\x18\x10 \x01(\rR\vfirstStripe\x12\x1f\n" +
+	"\vis_extended\x18\x11 \x01(\bR\n" +
+	"isExtended\"\xe2\x01\n" +
 	"\x14PieceChallengeResult\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12'\n" +
 	"\x0frequested_bytes\x18\x02 \x01(\x04R\x0erequestedBytes\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x01(\x04R\rverifiedBytes\x12$\n" +
 	"\x0eis_route_check\x18\x04 \x01(\bR\fisRouteCheck\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x05 \x01(\bR\tisRefused2r\n" +
+	"is_refused\x18\x05 \x01(\bR\tisRefused\x12\x1f\n" +
+	"\vis_extended\x18\x06 \x01(\bR\n" +
+	"isExtended2r\n" +
 	"\x0eServiceReports\x12`\n" +
 	"\rReportService\x12&.nimbara.audit.v1.ReportServiceRequest\x1a'.nimbara.audit.v1.ReportServiceResponseB*Z(github.com/nimbara/nimbara/proto/auditpbb\x06proto3"
 

@@ -515,7 +515,10 @@ type Piece struct {
 	SegmentId []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	Number    uint32                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// Set only where the request says so.
-	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// In a report of a suspect, the stripes of the read that failed. A stripe_count of 0 means that they are unknown.
+	FirstStripe   uint32 `protobuf:"varint,5,opt,name=first_stripe,json=firstStripe,proto3" json:"first_stripe,omitempty"`
+	StripeCount   uint32 `protobuf:"varint,6,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +577,20 @@ func (x *Piece) GetNumber() uint32 {
 func (x *Piece) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Piece) GetFirstStripe() uint32 {
+	if x != nil {
+		return x.FirstStripe
+	}
+	return 0
+}
+
+func (x *Piece) GetStripeCount() uint32 {
+	if x != nil {
+		return x.StripeCount
 	}
 	return 0
 }
@@ -1721,7 +1738,7 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\"7\n" +
 	"\x16StartExitAuditResponse\x12\x1d\n" +
 	"\n" +
-	"is_started\x18\x01 \x01(\bR\tisStarted\"t\n" +
+	"is_started\x18\x01 \x01(\bR\tisStarted\"\xba\x01\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -1729,7 +1746,9 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\x83\x01\n" +
+	"generation\x12!\n" +
+	"\ffirst_stripe\x18\x05 \x01(\rR\vfirstStripe\x12!\n" +
+	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\"\x83\x01\n" +
 	"\x15ReportSuspectsRequest\x12/\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\x129\n" +
 	"\vlost_pieces\x18\x02 \x03(\v2\x18.nimbara.audit.v1.StripeR\n" +

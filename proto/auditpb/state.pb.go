@@ -24,18 +24,20 @@ const (
 // Stripe is one challenge for each listed holder of a segment, all for the same
 // stripe index. The three lists are parallel.
 type Stripe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SegmentId     []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	PieceSize     uint32                 `protobuf:"varint,3,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
-	ShareSize     uint32                 `protobuf:"varint,4,opt,name=share_size,json=shareSize,proto3" json:"share_size,omitempty"`
-	StripeIndex   uint32                 `protobuf:"varint,5,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
-	Directed      bool                   `protobuf:"varint,6,opt,name=directed,proto3" json:"directed,omitempty"`
-	Aliases       []uint32               `protobuf:"varint,7,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
-	PieceNumbers  []uint32               `protobuf:"varint,8,rep,packed,name=piece_numbers,json=pieceNumbers,proto3" json:"piece_numbers,omitempty"`
-	Generations   []uint32               `protobuf:"varint,9,rep,packed,name=generations,proto3" json:"generations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SegmentId    []byte                 `protobuf:"bytes,1,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	Root         []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	PieceSize    uint32                 `protobuf:"varint,3,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
+	ShareSize    uint32                 `protobuf:"varint,4,opt,name=share_size,json=shareSize,proto3" json:"share_size,omitempty"`
+	StripeIndex  uint32                 `protobuf:"varint,5,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
+	Directed     bool                   `protobuf:"varint,6,opt,name=directed,proto3" json:"directed,omitempty"`
+	Aliases      []uint32               `protobuf:"varint,7,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	PieceNumbers []uint32               `protobuf:"varint,8,rep,packed,name=piece_numbers,json=pieceNumbers,proto3" json:"piece_numbers,omitempty"`
+	Generations  []uint32               `protobuf:"varint,9,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	// reputation.Challenge.ExtraStripeCount.
+	ExtraStripeCount uint32 `protobuf:"varint,10,opt,name=extra_stripe_count,json=extraStripeCount,proto3" json:"extra_stripe_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Stripe) Reset() {
@@ -129,6 +131,13 @@ func (x *Stripe) GetGenerations() []uint32 {
 		return x.Generations
 	}
 	return nil
+}
+
+func (x *Stripe) GetExtraStripeCount() uint32 {
+	if x != nil {
+		return x.ExtraStripeCount
+	}
+	return 0
 }
 
 // Round is a batch of issued challenges. Its ID is the log index of the entry that
@@ -445,12 +454,14 @@ func (x *RecordAttempts) GetPieceCounts() []int64 {
 }
 
 type AcceptScrubReports struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
-	ReportCount   int64                  `protobuf:"varint,2,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
-	PieceCount    int64                  `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Alias       uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	ReportCount int64                  `protobuf:"varint,2,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
+	PieceCount  int64                  `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	// Set if every round that was issued before the report arrived is closed.
+	FollowsEarlierRounds bool `protobuf:"varint,4,opt,name=follows_earlier_rounds,json=followsEarlierRounds,proto3" json:"follows_earlier_rounds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AcceptScrubReports) Reset() {
@@ -502,6 +513,13 @@ func (x *AcceptScrubReports) GetPieceCount() int64 {
 		return x.PieceCount
 	}
 	return 0
+}
+
+func (x *AcceptScrubReports) GetFollowsEarlierRounds() bool {
+	if x != nil {
+		return x.FollowsEarlierRounds
+	}
+	return false
 }
 
 type ChangeSuspension struct {
@@ -752,11 +770,12 @@ type ScoreCheckpoint struct {
 	RelapseCount         uint32                 `protobuf:"varint,5,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
 	ServedStreak         uint32                 `protobuf:"varint,6,opt,name=served_streak,json=servedStreak,proto3" json:"served_streak,omitempty"`
 	RefusedStreak        uint32                 `protobuf:"varint,7,opt,name=refused_streak,json=refusedStreak,proto3" json:"refused_streak,omitempty"`
-	FirstAccuser         string                 `protobuf:"bytes,8,opt,name=first_accuser,json=firstAccuser,proto3" json:"first_accuser,omitempty"`
-	HasSecondAccuser     bool                   `protobuf:"varint,9,opt,name=has_second_accuser,json=hasSecondAccuser,proto3" json:"has_second_accuser,omitempty"`
-	HasExcusedRead       bool                   `protobuf:"varint,10,opt,name=has_excused_read,json=hasExcusedRead,proto3" json:"has_excused_read,omitempty"`
-	RoutineChallengeAt   int64                  `protobuf:"varint,11,opt,name=routine_challenge_at,json=routineChallengeAt,proto3" json:"routine_challenge_at,omitempty"`
-	IsolatedFailureCount uint32                 `protobuf:"varint,12,opt,name=isolated_failure_count,json=isolatedFailureCount,proto3" json:"isolated_failure_count,omitempty"`
+	// roleScore.lastAccuser.
+	FirstAccuser         string `protobuf:"bytes,8,opt,name=first_accuser,json=firstAccuser,proto3" json:"first_accuser,omitempty"`
+	HasSecondAccuser     bool   `protobuf:"varint,9,opt,name=has_second_accuser,json=hasSecondAccuser,proto3" json:"has_second_accuser,omitempty"`
+	HasExcusedRead       bool   `protobuf:"varint,10,opt,name=has_excused_read,json=hasExcusedRead,proto3" json:"has_excused_read,omitempty"`
+	RoutineChallengeAt   int64  `protobuf:"varint,11,opt,name=routine_challenge_at,json=routineChallengeAt,proto3" json:"routine_challenge_at,omitempty"`
+	IsolatedFailureCount uint32 `protobuf:"varint,12,opt,name=isolated_failure_count,json=isolatedFailureCount,proto3" json:"isolated_failure_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1289,18 +1308,19 @@ func (x *History) GetScrubWindowStart() int64 {
 }
 
 type Challenge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	SegmentId     []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	PieceNumber   uint32                 `protobuf:"varint,3,opt,name=piece_number,json=pieceNumber,proto3" json:"piece_number,omitempty"`
-	Generation    uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Root          []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
-	PieceSize     uint32                 `protobuf:"varint,6,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
-	ShareSize     uint32                 `protobuf:"varint,7,opt,name=share_size,json=shareSize,proto3" json:"share_size,omitempty"`
-	StripeIndex   uint32                 `protobuf:"varint,8,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
-	Directed      bool                   `protobuf:"varint,9,opt,name=directed,proto3" json:"directed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	SegmentId        []byte                 `protobuf:"bytes,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	PieceNumber      uint32                 `protobuf:"varint,3,opt,name=piece_number,json=pieceNumber,proto3" json:"piece_number,omitempty"`
+	Generation       uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Root             []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	PieceSize        uint32                 `protobuf:"varint,6,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
+	ShareSize        uint32                 `protobuf:"varint,7,opt,name=share_size,json=shareSize,proto3" json:"share_size,omitempty"`
+	StripeIndex      uint32                 `protobuf:"varint,8,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
+	Directed         bool                   `protobuf:"varint,9,opt,name=directed,proto3" json:"directed,omitempty"`
+	ExtraStripeCount uint32                 `protobuf:"varint,10,opt,name=extra_stripe_count,json=extraStripeCount,proto3" json:"extra_stripe_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Challenge) Reset() {
@@ -1394,6 +1414,13 @@ func (x *Challenge) GetDirected() bool {
 		return x.Directed
 	}
 	return false
+}
+
+func (x *Challenge) GetExtraStripeCount() uint32 {
+	if x != nil {
+		return x.ExtraStripeCount
+	}
+	return 0
 }
 
 // PendingChallenge is a reputation.PendingChallenge.
@@ -1601,7 +1628,7 @@ var File_auditpb_state_proto protoreflect.FileDescriptor
 
 const file_auditpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x13auditpb/state.proto\x12\x10nimbara.audit.v1\"\x99\x02\n" +
+	"\x13auditpb/state.proto\x12\x10nimbara.audit.v1\"\xc7\x02\n" +
 	"\x06Stripe\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x12\n" +
@@ -1614,7 +1641,9 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\bdirected\x18\x06 \x01(\bR\bdirected\x12\x18\n" +
 	"\aaliases\x18\a \x03(\rR\aaliases\x12#\n" +
 	"\rpiece_numbers\x18\b \x03(\rR\fpieceNumbers\x12 \n" +
-	"\vgenerations\x18\t \x03(\rR\vgenerations\";\n" +
+	"\vgenerations\x18\t \x03(\rR\vgenerations\x12,\n" +
+	"\x12extra_stripe_count\x18\n" +
+	" \x01(\rR\x10extraStripeCount\";\n" +
 	"\x05Round\x122\n" +
 	"\astripes\x18\x01 \x03(\v2\x18.nimbara.audit.v1.StripeR\astripes\"\xc2\x04\n" +
 	"\aCommand\x12:\n" +
@@ -1636,12 +1665,13 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\boutcomes\x18\x05 \x03(\rR\boutcomes\x12\x16\n" +
 	"\x06online\x18\x06 \x03(\bR\x06online\x12\"\n" +
 	"\fattributable\x18\a \x03(\bR\fattributable\x12!\n" +
-	"\fpiece_counts\x18\b \x03(\x03R\vpieceCounts\"n\n" +
+	"\fpiece_counts\x18\b \x03(\x03R\vpieceCounts\"\xa4\x01\n" +
 	"\x12AcceptScrubReports\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12!\n" +
 	"\freport_count\x18\x02 \x01(\x03R\vreportCount\x12\x1f\n" +
 	"\vpiece_count\x18\x03 \x01(\x03R\n" +
-	"pieceCount\"Z\n" +
+	"pieceCount\x124\n" +
+	"\x16follows_earlier_rounds\x18\x04 \x01(\bR\x14followsEarlierRounds\"Z\n" +
 	"\x10ChangeSuspension\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x18\n" +
 	"\asuspend\x18\x02 \x01(\bR\asuspend\x12\x16\n" +
@@ -1709,7 +1739,7 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\x12pending_challenges\x18\x05 \x03(\v2\".nimbara.audit.v1.PendingChallengeR\x11pendingChallenges\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.nimbara.audit.v1.FailureR\bfailures\x12,\n" +
 	"\x12scrub_report_count\x18\a \x01(\x03R\x10scrubReportCount\x12,\n" +
-	"\x12scrub_window_start\x18\b \x01(\x03R\x10scrubWindowStart\"\x8e\x02\n" +
+	"\x12scrub_window_start\x18\b \x01(\x03R\x10scrubWindowStart\"\xbc\x02\n" +
 	"\tChallenge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1724,7 +1754,9 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"\n" +
 	"share_size\x18\a \x01(\rR\tshareSize\x12!\n" +
 	"\fstripe_index\x18\b \x01(\rR\vstripeIndex\x12\x1a\n" +
-	"\bdirected\x18\t \x01(\bR\bdirected\"\x82\x03\n" +
+	"\bdirected\x18\t \x01(\bR\bdirected\x12,\n" +
+	"\x12extra_stripe_count\x18\n" +
+	" \x01(\rR\x10extraStripeCount\"\x82\x03\n" +
 	"\x10PendingChallenge\x129\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x1b.nimbara.audit.v1.ChallengeR\tchallenge\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x03R\bopenedAt\x12&\n" +

@@ -902,9 +902,11 @@ type SegmentResult struct {
 	// Verified pieces did not rebuild the segment root.
 	IsInconsistent bool `protobuf:"varint,4,opt,name=is_inconsistent,json=isInconsistent,proto3" json:"is_inconsistent,omitempty"`
 	// The worker keeps the segment leased and will send another result.
-	IsPartial     bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPartial bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Parallel to lost_slots, or empty: the first stripe of the range whose read failed.
+	LostFirstStripes []uint32 `protobuf:"varint,6,rep,packed,name=lost_first_stripes,json=lostFirstStripes,proto3" json:"lost_first_stripes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SegmentResult) Reset() {
@@ -970,6 +972,13 @@ func (x *SegmentResult) GetIsPartial() bool {
 		return x.IsPartial
 	}
 	return false
+}
+
+func (x *SegmentResult) GetLostFirstStripes() []uint32 {
+	if x != nil {
+		return x.LostFirstStripes
+	}
+	return nil
 }
 
 type CommitResultsResponse struct {
@@ -1088,7 +1097,7 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\vfleet_epoch\x18\x04 \x01(\x04R\n" +
 	"fleetEpoch\x12:\n" +
 	"\aresults\x18\x05 \x03(\v2 .nimbara.repair.v1.SegmentResultR\aresults\x12\x1b\n" +
-	"\tis_repair\x18\x06 \x01(\bR\bisRepair\"\xb9\x01\n" +
+	"\tis_repair\x18\x06 \x01(\bR\bisRepair\"\xe7\x01\n" +
 	"\rSegmentResult\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1d\n" +
@@ -1097,7 +1106,8 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\freplacements\x18\x03 \x01(\fR\freplacements\x12'\n" +
 	"\x0fis_inconsistent\x18\x04 \x01(\bR\x0eisInconsistent\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x05 \x01(\bR\tisPartial\"\x17\n" +
+	"is_partial\x18\x05 \x01(\bR\tisPartial\x12,\n" +
+	"\x12lost_first_stripes\x18\x06 \x03(\rR\x10lostFirstStripes\"\x17\n" +
 	"\x15CommitResultsResponse2\xa2\x02\n" +
 	"\x0fScheduleService\x12\\\n" +
 	"\vReportQueue\x12%.nimbara.repair.v1.ReportQueueRequest\x1a&.nimbara.repair.v1.ReportQueueResponse\x12V\n" +
