@@ -47,4 +47,6 @@ var adminMethods = map[string]adminAccess{
 	"/nimbara.shard.v1.Inspection/GetObjectSegments":     accessPrivateRead,
 	"/nimbara.shard.v1.Inspection/ResolveBucket":         accessPrivateRead,
 	"/nimbara.shard.v1.Inspection/ScanSegments":          accessPrivateRead,
+
+	"/nimbara.replication.v1.CoordinatorAdmin/SnapshotGroups": accessPrivateRead,
 }

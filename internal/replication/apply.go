@@ -21,8 +21,10 @@ func (g *hostedGroup) executeTask(task consensus.ApplyTask) (consensus.ApplyResu
 func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResult, error) {
 	transaction := g.store.Begin()
 	defer transaction.Close()
+	hasCommand := false
 	result, err := consensus.ApplyEntries(transaction.GetState(), entries, g.host.config.FeatureVersion,
 		func(state *pb.AppliedState, command []byte) (any, error) {
+			hasCommand = true
 			return g.stateMachine.Apply(transaction, Entry{
 				Index: state.Index, Time: clustertime.Time(state.Time), FeatureVersion: state.FeatureVersion,
 				RecoveryEpoch: state.Configuration.GetEpoch(), Command: command,
@@ -33,6 +35,9 @@ func (g *hostedGroup) applyEntries(entries []*raftpb.Entry) (consensus.ApplyResu
 	}
 	if err := transaction.Commit(result.State); err != nil {
 		return result, err
+	}
+	if hasCommand {
+		g.changeCount.Add(1)
 	}
 	g.appliedState.Store(result.State)
 	g.host.recordAppliedBytes(consensus.SumEntrySizes(entries))
@@ -47,6 +52,7 @@ func (g *hostedGroup) install(install *consensus.Install) error {
 	if err != nil {
 		return err
 	}
+	g.changeCount.Add(1)
 	return g.loadStateMachine()
 }
 

@@ -34,6 +34,10 @@ func (g *hostedGroup) writeDump(ctx context.Context, destination io.Writer) erro
 		return err
 	}
 	defer view.Close()
+	return g.writeView(view, destination)
+}
+
+func (g *hostedGroup) writeView(view *storage.View, destination io.Writer) error {
 	return storage.WriteDump(destination, &pb.SnapshotHeader{Group: uint32(g.id), State: view.Record.State}, view)
 }
 
@@ -78,7 +82,7 @@ func DownloadDump(
 
 // dumpStream reads the chunks of a stream, and copies each to destination on arrival.
 type dumpStream struct {
-	stream      pb.CoordinatorAdmin_DumpGroupClient
+	stream      interface{ Recv() (*pb.DumpChunk, error) }
 	destination io.Writer
 	unread      []byte
 }

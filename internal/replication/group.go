@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
@@ -32,6 +34,10 @@ type hostedGroup struct {
 	appliedState atomic.Pointer[pb.AppliedState]
 	// requestCount counts the reads and writes since the last tick. Leaders are balanced by it.
 	requestCount atomic.Int64
+	// proposalPermits lets a backup delay the proposals. Each holds one permit until it returns.
+	proposalPermits *semaphore.Weighted
+	// changeCount increases after each change of the store's rows, before the reads that wait for it return.
+	changeCount atomic.Uint64
 
 	readMutex sync.Mutex
 	// openRead is shared by the reads that arrive before it is passed to the node.
@@ -57,6 +63,7 @@ func newHostedGroup(host *Host, id ids.GroupID) *hostedGroup {
 	group := &hostedGroup{
 		host: host, id: id, store: host.disk.state.GetGroup(id), stateMachine: host.config.NewStateMachine(id),
 		applyBatches: make(chan []consensus.ApplyTask, 1), leadership: NewLeadership(),
+		proposalPermits: semaphore.NewWeighted(proposalPermitCount),
 	}
 	group.view.Store(&consensus.View{})
 	return group
@@ -118,6 +125,10 @@ func (g *hostedGroup) Propose(ctx context.Context, command []byte) (any, error) 
 	if err := CheckCommandSize(command); err != nil {
 		return nil, err
 	}
+	if err := g.proposalPermits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer g.proposalPermits.Release(1)
 	proposal := consensus.NewProposal(command)
 	return g.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) {
 		node.Propose(g.id, proposal, complete)

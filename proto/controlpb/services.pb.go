@@ -1122,8 +1122,10 @@ type ForwardHeartbeatsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Node alias to the instance ID of the later of two processes that run its identity.
 	DuplicateInstances map[uint32]uint64 `protobuf:"bytes,1,rep,name=duplicate_instances,json=duplicateInstances,proto3" json:"duplicate_instances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The time for which the caller may acknowledge customers' writes. A leader of an earlier release omits it.
+	FleetLeaseNanos *int64 `protobuf:"varint,2,opt,name=fleet_lease_nanos,json=fleetLeaseNanos,proto3,oneof" json:"fleet_lease_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsResponse) Reset() {
@@ -1161,6 +1163,13 @@ func (x *ForwardHeartbeatsResponse) GetDuplicateInstances() map[uint32]uint64 {
 		return x.DuplicateInstances
 	}
 	return nil
+}
+
+func (x *ForwardHeartbeatsResponse) GetFleetLeaseNanos() int64 {
+	if x != nil && x.FleetLeaseNanos != nil {
+		return *x.FleetLeaseNanos
+	}
+	return 0
 }
 
 var File_controlpb_services_proto protoreflect.FileDescriptor
@@ -1244,12 +1253,14 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"used_bytes\x18\x03 \x03(\x03R\tusedBytes\x12!\n" +
 	"\finstance_ids\x18\x04 \x03(\x06R\vinstanceIds\x12\x1f\n" +
 	"\vtrash_bytes\x18\x1e \x03(\x03R\n" +
-	"trashBytes\"\xda\x01\n" +
+	"trashBytes\"\xa1\x02\n" +
 	"\x19ForwardHeartbeatsResponse\x12v\n" +
-	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x1aE\n" +
+	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x12/\n" +
+	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x1aE\n" +
 	"\x17DuplicateInstancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x012\xf8\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x14\n" +
+	"\x12_fleet_lease_nanos2\xf8\x03\n" +
 	"\aBuckets\x12v\n" +
 	"\x13BeginBucketCreation\x12..nimbara.control.v1.BeginBucketCreationRequest\x1a/.nimbara.control.v1.BeginBucketCreationResponse\x12W\n" +
 	"\fCreateBucket\x12'.nimbara.control.v1.CreateBucketRequest\x1a\x1e.nimbara.control.v1.BucketInfo\x12^\n" +
@@ -1357,6 +1368,7 @@ func file_controlpb_services_proto_init() {
 	}
 	file_controlpb_commands_proto_init()
 	file_controlpb_records_proto_init()
+	file_controlpb_services_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

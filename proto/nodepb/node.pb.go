@@ -30,7 +30,9 @@ type JoinRequest struct {
 	FreeBytes uint64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	Version   string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	// Set by a node whose record a restore or an override has lost.
-	HasPieces     bool `protobuf:"varint,21,opt,name=has_pieces,json=hasPieces,proto3" json:"has_pieces,omitempty"`
+	HasPieces bool `protobuf:"varint,21,opt,name=has_pieces,json=hasPieces,proto3" json:"has_pieces,omitempty"`
+	// Set by a node that has had a heartbeat answered, with or without pieces.
+	HasJoined     bool `protobuf:"varint,22,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *JoinRequest) GetVersion() string {
 func (x *JoinRequest) GetHasPieces() bool {
 	if x != nil {
 		return x.HasPieces
+	}
+	return false
+}
+
+func (x *JoinRequest) GetHasJoined() bool {
+	if x != nil {
+		return x.HasJoined
 	}
 	return false
 }
@@ -167,9 +176,11 @@ type HeartbeatRequest struct {
 	// The part of used_bytes that garbage collection has trashed and not yet purged.
 	TrashBytes uint64 `protobuf:"varint,20,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
 	// Absent if the node's program keeps no store counter.
-	StoreCounter  *StoreCounter `protobuf:"bytes,21,opt,name=store_counter,json=storeCounter,proto3" json:"store_counter,omitempty"`
-	PayoutAddress string        `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
-	Contact       string        `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
+	StoreCounter *StoreCounter `protobuf:"bytes,21,opt,name=store_counter,json=storeCounter,proto3" json:"store_counter,omitempty"`
+	// The highest cluster incarnation that the node has seen. It refuses the replies of a lower one.
+	Incarnation   uint64 `protobuf:"varint,22,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	PayoutAddress string `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
+	Contact       string `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +269,13 @@ func (x *HeartbeatRequest) GetStoreCounter() *StoreCounter {
 		return x.StoreCounter
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 func (x *HeartbeatRequest) GetPayoutAddress() string {
@@ -1278,7 +1296,7 @@ var File_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x11nodepb/node.proto\x12\x0fnimbara.node.v1\"\xa2\x01\n" +
+	"\x11nodepb/node.proto\x12\x0fnimbara.node.v1\"\xc1\x01\n" +
 	"\vJoinRequest\x12!\n" +
 	"\ftoken_secret\x18\x01 \x01(\fR\vtokenSecret\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -1286,10 +1304,12 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"free_bytes\x18\x03 \x01(\x04R\tfreeBytes\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
-	"has_pieces\x18\x15 \x01(\bR\thasPieces\"<\n" +
+	"has_pieces\x18\x15 \x01(\bR\thasPieces\x12\x1d\n" +
+	"\n" +
+	"has_joined\x18\x16 \x01(\bR\thasJoined\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xec\x02\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\x8e\x03\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1303,7 +1323,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"pieceCount\x12\x1f\n" +
 	"\vtrash_bytes\x18\x14 \x01(\x04R\n" +
 	"trashBytes\x12B\n" +
-	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\x12%\n" +
+	"\rstore_counter\x18\x15 \x01(\v2\x1d.nimbara.node.v1.StoreCounterR\fstoreCounter\x12 \n" +
+	"\vincarnation\x18\x16 \x01(\x04R\vincarnation\x12%\n" +
 	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18< \x01(\tR\acontact\"O\n" +
 	"\fStoreCounter\x12\x14\n" +

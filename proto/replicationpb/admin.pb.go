@@ -656,6 +656,126 @@ func (x *DumpChunk) GetData() []byte {
 	return nil
 }
 
+// The steps follow in the order of their fields, and the caller starts one only after every
+// coordinator has answered the previous one. All but dump_group get one empty chunk.
+type SnapshotStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*SnapshotStep_Select_
+	//	*SnapshotStep_Pause_
+	//	*SnapshotStep_Resume_
+	//	*SnapshotStep_DumpGroup
+	Step          isSnapshotStep_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotStep) Reset() {
+	*x = SnapshotStep{}
+	mi := &file_replicationpb_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotStep) ProtoMessage() {}
+
+func (x *SnapshotStep) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotStep.ProtoReflect.Descriptor instead.
+func (*SnapshotStep) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SnapshotStep) GetStep() isSnapshotStep_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *SnapshotStep) GetSelect() *SnapshotStep_Select {
+	if x != nil {
+		if x, ok := x.Step.(*SnapshotStep_Select_); ok {
+			return x.Select
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotStep) GetPause() *SnapshotStep_Pause {
+	if x != nil {
+		if x, ok := x.Step.(*SnapshotStep_Pause_); ok {
+			return x.Pause
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotStep) GetResume() *SnapshotStep_Resume {
+	if x != nil {
+		if x, ok := x.Step.(*SnapshotStep_Resume_); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotStep) GetDumpGroup() uint32 {
+	if x != nil {
+		if x, ok := x.Step.(*SnapshotStep_DumpGroup); ok {
+			return x.DumpGroup
+		}
+	}
+	return 0
+}
+
+type isSnapshotStep_Step interface {
+	isSnapshotStep_Step()
+}
+
+type SnapshotStep_Select_ struct {
+	// Fails unless the coordinator leads these groups.
+	Select *SnapshotStep_Select `protobuf:"bytes,1,opt,name=select,proto3,oneof"`
+}
+
+type SnapshotStep_Pause_ struct {
+	// Delays their proposals, for a limited time, and opens a view of each.
+	Pause *SnapshotStep_Pause `protobuf:"bytes,2,opt,name=pause,proto3,oneof"`
+}
+
+type SnapshotStep_Resume_ struct {
+	// Ends the pause. Fails if a group has committed a command that its view lacks.
+	Resume *SnapshotStep_Resume `protobuf:"bytes,3,opt,name=resume,proto3,oneof"`
+}
+
+type SnapshotStep_DumpGroup struct {
+	// Streams the view of this group. It may be repeated.
+	DumpGroup uint32 `protobuf:"varint,4,opt,name=dump_group,json=dumpGroup,proto3,oneof"`
+}
+
+func (*SnapshotStep_Select_) isSnapshotStep_Step() {}
+
+func (*SnapshotStep_Pause_) isSnapshotStep_Step() {}
+
+func (*SnapshotStep_Resume_) isSnapshotStep_Step() {}
+
+func (*SnapshotStep_DumpGroup) isSnapshotStep_Step() {}
+
 type ChangeMembershipRequest_Add struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -666,7 +786,7 @@ type ChangeMembershipRequest_Add struct {
 
 func (x *ChangeMembershipRequest_Add) Reset() {
 	*x = ChangeMembershipRequest_Add{}
-	mi := &file_replicationpb_admin_proto_msgTypes[9]
+	mi := &file_replicationpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +798,7 @@ func (x *ChangeMembershipRequest_Add) String() string {
 func (*ChangeMembershipRequest_Add) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[9]
+	mi := &file_replicationpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +838,7 @@ type ChangeMembershipRequest_Remove struct {
 
 func (x *ChangeMembershipRequest_Remove) Reset() {
 	*x = ChangeMembershipRequest_Remove{}
-	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	mi := &file_replicationpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +850,7 @@ func (x *ChangeMembershipRequest_Remove) String() string {
 func (*ChangeMembershipRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[10]
+	mi := &file_replicationpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +891,7 @@ type ChangeMembershipRequest_Replace struct {
 
 func (x *ChangeMembershipRequest_Replace) Reset() {
 	*x = ChangeMembershipRequest_Replace{}
-	mi := &file_replicationpb_admin_proto_msgTypes[11]
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +903,7 @@ func (x *ChangeMembershipRequest_Replace) String() string {
 func (*ChangeMembershipRequest_Replace) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_replicationpb_admin_proto_msgTypes[11]
+	mi := &file_replicationpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,6 +938,122 @@ func (x *ChangeMembershipRequest_Replace) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+type SnapshotStep_Select struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotStep_Select) Reset() {
+	*x = SnapshotStep_Select{}
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotStep_Select) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotStep_Select) ProtoMessage() {}
+
+func (x *SnapshotStep_Select) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotStep_Select.ProtoReflect.Descriptor instead.
+func (*SnapshotStep_Select) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *SnapshotStep_Select) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type SnapshotStep_Pause struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotStep_Pause) Reset() {
+	*x = SnapshotStep_Pause{}
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotStep_Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotStep_Pause) ProtoMessage() {}
+
+func (x *SnapshotStep_Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotStep_Pause.ProtoReflect.Descriptor instead.
+func (*SnapshotStep_Pause) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9, 1}
+}
+
+type SnapshotStep_Resume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotStep_Resume) Reset() {
+	*x = SnapshotStep_Resume{}
+	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotStep_Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotStep_Resume) ProtoMessage() {}
+
+func (x *SnapshotStep_Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_replicationpb_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotStep_Resume.ProtoReflect.Descriptor instead.
+func (*SnapshotStep_Resume) Descriptor() ([]byte, []int) {
+	return file_replicationpb_admin_proto_rawDescGZIP(), []int{9, 2}
 }
 
 var File_replicationpb_admin_proto protoreflect.FileDescriptor
@@ -881,12 +1117,24 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x10DumpGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"\x1f\n" +
 	"\tDumpChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xd4\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xbe\x02\n" +
+	"\fSnapshotStep\x12E\n" +
+	"\x06select\x18\x01 \x01(\v2+.nimbara.replication.v1.SnapshotStep.SelectH\x00R\x06select\x12B\n" +
+	"\x05pause\x18\x02 \x01(\v2*.nimbara.replication.v1.SnapshotStep.PauseH\x00R\x05pause\x12E\n" +
+	"\x06resume\x18\x03 \x01(\v2+.nimbara.replication.v1.SnapshotStep.ResumeH\x00R\x06resume\x12\x1f\n" +
+	"\n" +
+	"dump_group\x18\x04 \x01(\rH\x00R\tdumpGroup\x1a \n" +
+	"\x06Select\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x1a\a\n" +
+	"\x05Pause\x1a\b\n" +
+	"\x06ResumeB\x06\n" +
+	"\x04step2\xb3\x04\n" +
 	"\x10CoordinatorAdmin\x12v\n" +
 	"\x14GetReplicationStatus\x123.nimbara.replication.v1.GetReplicationStatusRequest\x1a).nimbara.replication.v1.ReplicationStatus\x12u\n" +
 	"\x10ChangeMembership\x12/.nimbara.replication.v1.ChangeMembershipRequest\x1a0.nimbara.replication.v1.ChangeMembershipResponse\x12u\n" +
 	"\x10OverrideRecovery\x12/.nimbara.replication.v1.OverrideRecoveryRequest\x1a0.nimbara.replication.v1.OverrideRecoveryResponse\x12Z\n" +
-	"\tDumpGroup\x12(.nimbara.replication.v1.DumpGroupRequest\x1a!.nimbara.replication.v1.DumpChunk0\x01B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
+	"\tDumpGroup\x12(.nimbara.replication.v1.DumpGroupRequest\x1a!.nimbara.replication.v1.DumpChunk0\x01\x12]\n" +
+	"\x0eSnapshotGroups\x12$.nimbara.replication.v1.SnapshotStep\x1a!.nimbara.replication.v1.DumpChunk(\x010\x01B0Z.github.com/nimbara/nimbara/proto/replicationpbb\x06proto3"
 
 var (
 	file_replicationpb_admin_proto_rawDescOnce sync.Once
@@ -900,7 +1148,7 @@ func file_replicationpb_admin_proto_rawDescGZIP() []byte {
 	return file_replicationpb_admin_proto_rawDescData
 }
 
-var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_replicationpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replicationpb_admin_proto_goTypes = []any{
 	(*GetReplicationStatusRequest)(nil),     // 0: nimbara.replication.v1.GetReplicationStatusRequest
 	(*ReplicationStatus)(nil),               // 1: nimbara.replication.v1.ReplicationStatus
@@ -911,36 +1159,45 @@ var file_replicationpb_admin_proto_goTypes = []any{
 	(*OverrideRecoveryResponse)(nil),        // 6: nimbara.replication.v1.OverrideRecoveryResponse
 	(*DumpGroupRequest)(nil),                // 7: nimbara.replication.v1.DumpGroupRequest
 	(*DumpChunk)(nil),                       // 8: nimbara.replication.v1.DumpChunk
-	(*ChangeMembershipRequest_Add)(nil),     // 9: nimbara.replication.v1.ChangeMembershipRequest.Add
-	(*ChangeMembershipRequest_Remove)(nil),  // 10: nimbara.replication.v1.ChangeMembershipRequest.Remove
-	(*ChangeMembershipRequest_Replace)(nil), // 11: nimbara.replication.v1.ChangeMembershipRequest.Replace
-	(*Membership)(nil),                      // 12: nimbara.replication.v1.Membership
-	(FitnessState)(0),                       // 13: nimbara.replication.v1.FitnessState
-	(*Problem)(nil),                         // 14: nimbara.replication.v1.Problem
-	(ReplicaState)(0),                       // 15: nimbara.replication.v1.ReplicaState
+	(*SnapshotStep)(nil),                    // 9: nimbara.replication.v1.SnapshotStep
+	(*ChangeMembershipRequest_Add)(nil),     // 10: nimbara.replication.v1.ChangeMembershipRequest.Add
+	(*ChangeMembershipRequest_Remove)(nil),  // 11: nimbara.replication.v1.ChangeMembershipRequest.Remove
+	(*ChangeMembershipRequest_Replace)(nil), // 12: nimbara.replication.v1.ChangeMembershipRequest.Replace
+	(*SnapshotStep_Select)(nil),             // 13: nimbara.replication.v1.SnapshotStep.Select
+	(*SnapshotStep_Pause)(nil),              // 14: nimbara.replication.v1.SnapshotStep.Pause
+	(*SnapshotStep_Resume)(nil),             // 15: nimbara.replication.v1.SnapshotStep.Resume
+	(*Membership)(nil),                      // 16: nimbara.replication.v1.Membership
+	(FitnessState)(0),                       // 17: nimbara.replication.v1.FitnessState
+	(*Problem)(nil),                         // 18: nimbara.replication.v1.Problem
+	(ReplicaState)(0),                       // 19: nimbara.replication.v1.ReplicaState
 }
 var file_replicationpb_admin_proto_depIdxs = []int32{
-	12, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
+	16, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
 	2,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
-	13, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
-	14, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
-	15, // 4: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	9,  // 5: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	10, // 6: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	11, // 7: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	0,  // 8: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	3,  // 9: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	5,  // 10: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	7,  // 11: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	1,  // 12: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	4,  // 13: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	6,  // 14: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	8,  // 15: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
+	18, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
+	19, // 4: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	10, // 5: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	11, // 6: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	12, // 7: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	13, // 8: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	14, // 9: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	15, // 10: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	0,  // 11: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	3,  // 12: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	5,  // 13: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	7,  // 14: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	9,  // 15: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
+	1,  // 16: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	4,  // 17: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	6,  // 18: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	8,  // 19: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	8,  // 20: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }
@@ -956,13 +1213,19 @@ func file_replicationpb_admin_proto_init() {
 		(*ChangeMembershipRequest_Replace_)(nil),
 		(*ChangeMembershipRequest_ReplicaCount)(nil),
 	}
+	file_replicationpb_admin_proto_msgTypes[9].OneofWrappers = []any{
+		(*SnapshotStep_Select_)(nil),
+		(*SnapshotStep_Pause_)(nil),
+		(*SnapshotStep_Resume_)(nil),
+		(*SnapshotStep_DumpGroup)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replicationpb_admin_proto_rawDesc), len(file_replicationpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	CoordinatorAdmin_ChangeMembership_FullMethodName     = "/nimbara.replication.v1.CoordinatorAdmin/ChangeMembership"
 	CoordinatorAdmin_OverrideRecovery_FullMethodName     = "/nimbara.replication.v1.CoordinatorAdmin/OverrideRecovery"
 	CoordinatorAdmin_DumpGroup_FullMethodName            = "/nimbara.replication.v1.CoordinatorAdmin/DumpGroup"
+	CoordinatorAdmin_SnapshotGroups_FullMethodName       = "/nimbara.replication.v1.CoordinatorAdmin/SnapshotGroups"
 )
 
 // CoordinatorAdminClient is the client API for CoordinatorAdmin service.
@@ -41,6 +42,8 @@ type CoordinatorAdminClient interface {
 	OverrideRecovery(ctx context.Context, in *OverrideRecoveryRequest, opts ...grpc.CallOption) (*OverrideRecoveryResponse, error)
 	// DumpGroup goes to the group's leader and streams a linearizable dump of its store.
 	DumpGroup(ctx context.Context, in *DumpGroupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DumpChunk], error)
+	// SnapshotGroups is the called coordinator's part in a dump of all groups as of one instant.
+	SnapshotGroups(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotStep, DumpChunk], error)
 }
 
 type coordinatorAdminClient struct {
@@ -100,6 +103,19 @@ func (c *coordinatorAdminClient) DumpGroup(ctx context.Context, in *DumpGroupReq
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorAdmin_DumpGroupClient = grpc.ServerStreamingClient[DumpChunk]
 
+func (c *coordinatorAdminClient) SnapshotGroups(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotStep, DumpChunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &CoordinatorAdmin_ServiceDesc.Streams[1], CoordinatorAdmin_SnapshotGroups_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SnapshotStep, DumpChunk]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CoordinatorAdmin_SnapshotGroupsClient = grpc.BidiStreamingClient[SnapshotStep, DumpChunk]
+
 // CoordinatorAdminServer is the server API for CoordinatorAdmin service.
 // All implementations must embed UnimplementedCoordinatorAdminServer
 // for forward compatibility.
@@ -116,6 +132,8 @@ type CoordinatorAdminServer interface {
 	OverrideRecovery(context.Context, *OverrideRecoveryRequest) (*OverrideRecoveryResponse, error)
 	// DumpGroup goes to the group's leader and streams a linearizable dump of its store.
 	DumpGroup(*DumpGroupRequest, grpc.ServerStreamingServer[DumpChunk]) error
+	// SnapshotGroups is the called coordinator's part in a dump of all groups as of one instant.
+	SnapshotGroups(grpc.BidiStreamingServer[SnapshotStep, DumpChunk]) error
 	mustEmbedUnimplementedCoordinatorAdminServer()
 }
 
@@ -137,6 +155,9 @@ func (UnimplementedCoordinatorAdminServer) OverrideRecovery(context.Context, *Ov
 }
 func (UnimplementedCoordinatorAdminServer) DumpGroup(*DumpGroupRequest, grpc.ServerStreamingServer[DumpChunk]) error {
 	return status.Error(codes.Unimplemented, "method DumpGroup not implemented")
+}
+func (UnimplementedCoordinatorAdminServer) SnapshotGroups(grpc.BidiStreamingServer[SnapshotStep, DumpChunk]) error {
+	return status.Error(codes.Unimplemented, "method SnapshotGroups not implemented")
 }
 func (UnimplementedCoordinatorAdminServer) mustEmbedUnimplementedCoordinatorAdminServer() {}
 func (UnimplementedCoordinatorAdminServer) testEmbeddedByValue()                          {}
@@ -224,6 +245,13 @@ func _CoordinatorAdmin_DumpGroup_Handler(srv interface{}, stream grpc.ServerStre
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorAdmin_DumpGroupServer = grpc.ServerStreamingServer[DumpChunk]
 
+func _CoordinatorAdmin_SnapshotGroups_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(CoordinatorAdminServer).SnapshotGroups(&grpc.GenericServerStream[SnapshotStep, DumpChunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CoordinatorAdmin_SnapshotGroupsServer = grpc.BidiStreamingServer[SnapshotStep, DumpChunk]
+
 // CoordinatorAdmin_ServiceDesc is the grpc.ServiceDesc for CoordinatorAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -249,6 +277,12 @@ var CoordinatorAdmin_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "DumpGroup",
 			Handler:       _CoordinatorAdmin_DumpGroup_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "SnapshotGroups",
+			Handler:       _CoordinatorAdmin_SnapshotGroups_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "replicationpb/admin.proto",

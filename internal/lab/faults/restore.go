@@ -35,7 +35,8 @@ func (r *run) runRestore(ctx context.Context) error {
 		return err
 	}
 	r.Logf("Backup, then an outage of %v", fault.Targets)
-	if _, err := backup.Create(ctx, r.Router, r.Config.AuthorityPEM, directory); err != nil {
+	options := backup.CreateOptions{Directory: directory, AuthorityPEM: r.Config.AuthorityPEM}
+	if _, err := backup.Create(ctx, r.Router, options); err != nil {
 		return err
 	}
 	wait := func() error { return poll.SleepFor(ctx, restoreStepDuration) }

@@ -4,7 +4,6 @@
 package backup
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -14,13 +13,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"google.golang.org/grpc"
-
-	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/replication"
-	"github.com/nimbara/nimbara/internal/rpc/router"
 )
 
 const (
@@ -37,6 +31,8 @@ type Manifest struct {
 	AuthorityDigest string `json:"authority_digest"`
 	// Addresses maps each coordinator to its address. Backups of feature.Version1 lack it.
 	Addresses map[string]string `json:"addresses,omitempty"`
+	// IsConsistent holds if all dumps are of one instant. Release 7556186 and earlier dump the groups in turn.
+	IsConsistent bool `json:"is_consistent"`
 	// Dumps is indexed by group.
 	Dumps []replication.DumpInfo `json:"dumps"`
 }
@@ -48,60 +44,6 @@ func digestAuthority(authorityPEM []byte) string {
 
 func getDumpPath(directory string, group ids.GroupID) string {
 	return filepath.Join(directory, group.String()+".dump")
-}
-
-// Create writes a backup to directory, which must be empty or new. The router needs role admin.
-func Create(ctx context.Context, coordinators *router.Router, authorityPEM []byte, directory string) (Manifest, error) {
-	topology, err := coordinators.GetTopology(ctx)
-	if err != nil {
-		return Manifest{}, err
-	}
-	shardCount := len(topology.Leaders) - 1
-	if err := clustersetup.CreateEmptyDirectory(directory); err != nil {
-		return Manifest{}, err
-	}
-	manifest := Manifest{
-		FormatVersion: formatVersion, CreatedAt: time.Now().UTC(), AuthorityDigest: digestAuthority(authorityPEM),
-		Dumps: make([]replication.DumpInfo, shardCount+1), Addresses: map[string]string{},
-	}
-	for _, coordinator := range topology.Coordinators {
-		manifest.Addresses[coordinator.Name] = coordinator.Address
-	}
-	// The control group is last, so that it has every node, account and bucket that a shard names.
-	for index := shardCount; index >= 0; index-- {
-		group := ids.GroupID(index)
-		manifest.Dumps[group], err = router.Call(
-			ctx,
-			coordinators,
-			group,
-			func(ctx context.Context, connection grpc.ClientConnInterface) (replication.DumpInfo, error) {
-				return downloadDump(ctx, connection, group, getDumpPath(directory, group))
-			},
-		)
-		if err != nil {
-			return Manifest{}, fmt.Errorf("dump group %s: %w", group, err)
-		}
-	}
-	content, err := json.MarshalIndent(manifest, "", "  ")
-	if err != nil {
-		return Manifest{}, err
-	}
-	return manifest, atomicfile.Write(filepath.Join(directory, manifestFileName), append(content, '\n'))
-}
-
-func downloadDump(
-	ctx context.Context, connection grpc.ClientConnInterface, group ids.GroupID, path string,
-) (replication.DumpInfo, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return replication.DumpInfo{}, err
-	}
-	defer file.Close()
-	info, err := replication.DownloadDump(ctx, connection, group, file)
-	if err != nil {
-		return info, err
-	}
-	return info, file.Sync()
 }
 
 // Verify reads the whole backup in directory, and returns its manifest if every dump

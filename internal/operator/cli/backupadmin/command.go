@@ -17,12 +17,15 @@ import (
 
 // NewCommand returns the command to mount under "admin".
 func NewCommand() *cobra.Command {
+	var options backup.CreateOptions
 	command := adminaction.Bind(&cobra.Command{
 		Use:   "backup DIR",
 		Short: "Copy the metadata of the running cluster to an empty or new directory",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, invocation adminaction.Invocation) (backup.Manifest, error) {
-		return backup.Create(ctx, invocation.Router, invocation.AuthorityPEM, invocation.Arguments[0])
+		options.Directory = invocation.Arguments[0]
+		options.AuthorityPEM = invocation.AuthorityPEM
+		return backup.Create(ctx, invocation.Router, options)
 	}, func(output io.Writer, manifest backup.Manifest) {
 		var rowCount int64
 		for _, dump := range manifest.Dumps {
@@ -34,6 +37,8 @@ func NewCommand() *cobra.Command {
 				rowCount, len(manifest.Dumps), clustersetup.AuthorityFileName),
 		)
 	})
+	command.Flags().BoolVar(&options.AllowsInconsistency, "allow-inconsistent", false,
+		"copy the shards at different times if a coordinator runs release 7556186 or an earlier one")
 	adminaction.SetDefaultTimeout(command, 6*time.Hour)
 	return command
 }

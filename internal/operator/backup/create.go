@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nimbara/nimbara/internal/base/atomicfile"
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/operator/clustersetup"
+	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/rpc/router"
+)
+
+// Each attempt may pause writes, so the delay between two doubles from minRetryDelay to maxRetryDelay.
+const (
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = time.Minute
+)
+
+// CreateOptions configures Create.
+type CreateOptions struct {
+	// Directory must be empty or new.
+	Directory    string
+	AuthorityPEM []byte
+	// AllowsInconsistency dumps the groups in turn if a leader's release cannot take a snapshot.
+	AllowsInconsistency bool
+}
+
+// Create writes a backup. It starts again if a leader fails meanwhile. The router needs role admin.
+func Create(ctx context.Context, coordinators *router.Router, options CreateOptions) (Manifest, error) {
+	if err := clustersetup.CreateEmptyDirectory(options.Directory); err != nil {
+		return Manifest{}, err
+	}
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		manifest, err := dumpCluster(ctx, coordinators, options)
+		if err == nil {
+			return manifest, writeManifest(options.Directory, manifest)
+		}
+		isTransient := errors.Is(err, rpcerror.ErrUnavailable) || status.Code(err) == codes.Canceled
+		if !isTransient || poll.SleepFor(ctx, delay) != nil {
+			return Manifest{}, err
+		}
+	}
+}
+
+func writeManifest(directory string, manifest Manifest) error {
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, manifestFileName), append(content, '\n'))
+}
+
+func dumpCluster(ctx context.Context, coordinators *router.Router, options CreateOptions) (Manifest, error) {
+	topology, err := coordinators.GetTopology(ctx)
+	if err != nil {
+		return Manifest{}, err
+	}
+	leaders, err := connectToLeaders(ctx, coordinators, topology)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest := Manifest{
+		FormatVersion:   formatVersion,
+		CreatedAt:       time.Now().UTC(),
+		AuthorityDigest: digestAuthority(options.AuthorityPEM),
+		Addresses:       map[string]string{},
+		Dumps:           make([]replication.DumpInfo, len(leaders)),
+	}
+	for _, coordinator := range topology.Coordinators {
+		manifest.Addresses[coordinator.Name] = coordinator.Address
+	}
+
+	var download downloadFunc
+	switch snapshot, err := replication.OpenClusterSnapshot(ctx, leaders); {
+	case err == nil:
+		defer snapshot.Close()
+		manifest.IsConsistent = true
+		download = snapshot.DownloadDump
+	case status.Code(err) != codes.Unimplemented:
+		return Manifest{}, fmt.Errorf("take a snapshot of all groups: %w", err)
+	case options.AllowsInconsistency:
+		download = func(group ids.GroupID, destination io.Writer) (replication.DumpInfo, error) {
+			return replication.DownloadDump(ctx, leaders[group], group, destination)
+		}
+	default:
+		return Manifest{}, errors.New("a coordinator's release cannot copy all shards as of one instant, so an object " +
+			"that is renamed meanwhile could be missing: finish the upgrade, or pass --allow-inconsistent")
+	}
+	// The control group is last, so that even without a snapshot it has every node and bucket that a shard names.
+	for index := range slices.Backward(leaders) {
+		group := ids.GroupID(index)
+		manifest.Dumps[group], err = saveDump(options.Directory, group, download)
+		if err != nil {
+			return Manifest{}, fmt.Errorf("dump group %s: %w", group, rpcerror.FromStatus(err))
+		}
+	}
+	return manifest, nil
+}
+
+// connectToLeaders returns the connection to the leader of each group.
+func connectToLeaders(ctx context.Context, coordinators *router.Router, topology router.Topology,
+) (leaders []grpc.ClientConnInterface, err error) {
+	for group, name := range topology.Leaders {
+		if name == "" {
+			return nil, fmt.Errorf("group %s has no leader: %w", ids.GroupID(group), rpcerror.ErrUnavailable)
+		}
+		connection, err := coordinators.GetConnection(ctx, name)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", err, rpcerror.ErrUnavailable) // It has just been removed.
+		}
+		leaders = append(leaders, connection)
+	}
+	return leaders, nil
+}
+
+type downloadFunc func(group ids.GroupID, destination io.Writer) (replication.DumpInfo, error)
+
+func saveDump(directory string, group ids.GroupID, download downloadFunc) (replication.DumpInfo, error) {
+	file, err := os.OpenFile(getDumpPath(directory, group), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return replication.DumpInfo{}, err
+	}
+	defer file.Close()
+	info, err := download(group, file)
+	if err != nil {
+		return info, err
+	}
+	return info, file.Sync()
+}

@@ -1,0 +1,158 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication/storage"
+	"github.com/nimbara/nimbara/internal/replication/transport"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+const (
+	// maxProposalPause bounds the delay of writes if the caller of SnapshotGroups stalls. The usual
+	// pause is one commit and one round trip to the caller.
+	maxProposalPause = 2 * time.Second
+	// proposalPermitCount is the size of hostedGroup.proposalPermits. A pause takes all of them.
+	proposalPermitCount = math.MaxInt32
+)
+
+// snapshotSession is one call of SnapshotGroups. ClusterSnapshot has the safety argument.
+type snapshotSession struct {
+	host   *Host
+	stream pb.CoordinatorAdmin_SnapshotGroupsServer
+	groups map[uint32]*groupSnapshot
+}
+
+type groupSnapshot struct {
+	group *hostedGroup
+	// view has at least the first changeCount changes of group.
+	view        *storage.View
+	changeCount uint64
+}
+
+func (s adminServer) SnapshotGroups(stream pb.CoordinatorAdmin_SnapshotGroupsServer) error {
+	return s.host.useStorage(func() error {
+		session := snapshotSession{host: s.host, stream: stream, groups: map[uint32]*groupSnapshot{}}
+		defer session.closeViews()
+		if err := session.selectGroups(); err != nil {
+			return err
+		}
+		if err := session.openViews(); err != nil {
+			return err
+		}
+		for { // The caller cancels the stream after its last dump.
+			if err := session.sendDump(); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func receiveStep[Step any](stream pb.CoordinatorAdmin_SnapshotGroupsServer) (Step, error) {
+	request, err := stream.Recv()
+	step, isExpected := request.GetStep().(Step)
+	if err == nil && !isExpected {
+		err = fmt.Errorf("%w: step is %T, expected %T", rpcerror.ErrInvalidArgument, request.GetStep(), step)
+	}
+	return step, err
+}
+
+// executeStep calls visit for all groups concurrently, and then answers the step.
+func (s *snapshotSession) executeStep(ctx context.Context, visit func(*groupSnapshot, context.Context) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	for _, snapshot := range s.groups {
+		visits.Go(func() error {
+			if err := visit(snapshot, ctx); err != nil {
+				return fmt.Errorf("snapshot group %s: %s: %w", snapshot.group.id, err.Error(), rpcerror.ErrUnavailable)
+			}
+			return nil
+		})
+	}
+	if err := visits.Wait(); err != nil {
+		return err
+	}
+	return s.stream.Send(&pb.DumpChunk{})
+}
+
+// selectGroups confirms the leaderships, so that no coordinator pauses for a snapshot that must fail.
+func (s *snapshotSession) selectGroups() error {
+	step, err := receiveStep[*pb.SnapshotStep_Select_](s.stream)
+	if err != nil {
+		return err
+	}
+	for _, id := range step.Select.GetGroups() {
+		if int(id) >= len(s.host.groups) {
+			return fmt.Errorf("%w: group is %d, expected less than %d",
+				rpcerror.ErrInvalidArgument, id, len(s.host.groups))
+		}
+		s.groups[id] = &groupSnapshot{group: s.host.groups[id]}
+	}
+	return s.executeStep(s.stream.Context(), func(snapshot *groupSnapshot, ctx context.Context) error {
+		return ConfirmLeadership(ctx, snapshot.group)
+	})
+}
+
+// openViews executes the steps pause and resume. The pause ends when it returns.
+func (s *snapshotSession) openViews() error {
+	if _, err := receiveStep[*pb.SnapshotStep_Pause_](s.stream); err != nil {
+		return err
+	}
+	pauseContext, endPause := context.WithTimeout(s.stream.Context(), maxProposalPause)
+	defer endPause()
+	err := s.executeStep(pauseContext, func(snapshot *groupSnapshot, ctx context.Context) (err error) {
+		permits := snapshot.group.proposalPermits
+		if err := permits.Acquire(ctx, proposalPermitCount); err != nil {
+			return err
+		}
+		context.AfterFunc(pauseContext, func() { permits.Release(proposalPermitCount) })
+		snapshot.changeCount = snapshot.group.changeCount.Load()
+		snapshot.view, err = snapshot.group.openView(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := receiveStep[*pb.SnapshotStep_Resume_](s.stream); err != nil {
+		return err
+	}
+	return s.executeStep(s.stream.Context(), (*groupSnapshot).checkUnchanged)
+}
+
+// checkUnchanged returns nil if the view has every command that was committed before the call.
+func (snapshot *groupSnapshot) checkUnchanged(ctx context.Context) error {
+	if err := ConfirmLeadership(ctx, snapshot.group); err != nil {
+		return err
+	}
+	if snapshot.group.changeCount.Load() != snapshot.changeCount {
+		return fmt.Errorf("it has changed since its view was opened; a pause lasts at most %s", maxProposalPause)
+	}
+	return nil
+}
+
+func (s *snapshotSession) sendDump() error {
+	step, err := receiveStep[*pb.SnapshotStep_DumpGroup](s.stream)
+	if err != nil {
+		return err
+	}
+	snapshot := s.groups[step.DumpGroup]
+	if snapshot == nil {
+		return fmt.Errorf("%w: group %d was not selected", rpcerror.ErrInvalidArgument, step.DumpGroup)
+	}
+	return snapshot.group.writeView(snapshot.view, transport.ChunkWriter(func(data []byte) error {
+		return s.stream.Send(&pb.DumpChunk{Data: data})
+	}))
+}
+
+func (s *snapshotSession) closeViews() {
+	for _, snapshot := range s.groups {
+		if snapshot.view != nil {
+			_ = snapshot.view.Close() // Closing a view cannot fail.
+		}
+	}
+}

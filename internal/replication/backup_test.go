@@ -1,0 +1,99 @@
+package replication_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
+	pb "github.com/nimbara/nimbara/proto/replicationpb"
+)
+
+// writeSequence stores 1, 2 and so on in the groups in turn, each after the previous one was acknowledged.
+func (c *testCluster) writeSequence(ctx context.Context) {
+	for number := 1; ctx.Err() == nil; {
+		id := ids.GroupID(number % (c.config.ShardCount + 1))
+		if leader := c.findLeader(id); leader != nil {
+			if _, err := leader.host.GetGroup(id).Propose(ctx, fmt.Appendf(nil, "number=%d", number)); err == nil {
+				number++
+			}
+		}
+	}
+}
+
+func (c *testCluster) openClusterSnapshot() (snapshot *replication.ClusterSnapshot) {
+	c.waitUntil("the leaders take a snapshot", func() bool {
+		var leaders []grpc.ClientConnInterface
+		for id := range ids.GroupID(c.config.ShardCount + 1) {
+			leader := c.findLeader(id)
+			if leader == nil {
+				return false
+			}
+			leaders = append(leaders, c.connect(leader))
+		}
+		snapshot, _ = replication.OpenClusterSnapshot(c.t.Context(), leaders) // A leader may have changed.
+		return snapshot != nil
+	})
+	return snapshot
+}
+
+func TestClusterSnapshotIsTheStateOfOneInstant(t *testing.T) {
+	t.Parallel()
+	const groupCount = 4
+	cluster := startCluster(t, 3, groupCount-1, 3)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	writer.Go(func() { cluster.writeSequence(ctx) })
+
+	for range 10 {
+		snapshot := cluster.openClusterSnapshot()
+		var numbers [groupCount]int
+		for id := range ids.GroupID(groupCount) {
+			cluster.putAll("other", deletionValue) // Writes continue while the dumps are downloaded.
+			var dump bytes.Buffer
+			_, downloadError := snapshot.DownloadDump(id, &dump)
+			_, readError := replication.ReadDump(&dump, func(_, value []byte) (err error) {
+				numbers[id], err = strconv.Atoi(string(value))
+				return err
+			})
+			testcheck.RequireNoError(t, errors.Join(downloadError, readError))
+		}
+		snapshot.Close()
+		if slices.Max(numbers[:])-slices.Min(numbers[:]) >= groupCount {
+			t.Fatalf("the dumps have the numbers %v, expected consecutive ones", numbers)
+		}
+	}
+}
+
+func TestStalledSnapshotEndsItsPauseAndFails(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, 1, 1)
+	stream, err := pb.NewCoordinatorAdminClient(cluster.connect(cluster.members[0])).SnapshotGroups(t.Context())
+	testcheck.RequireNoError(t, err)
+	runStep := func(step *pb.SnapshotStep) error {
+		testcheck.RequireNoError(t, stream.Send(step))
+		_, err := stream.Recv()
+		return err
+	}
+	selection := &pb.SnapshotStep_Select_{Select: &pb.SnapshotStep_Select{Groups: []uint32{0, 1}}}
+	testcheck.RequireNoError(t, runStep(&pb.SnapshotStep{Step: selection}))
+	testcheck.RequireNoError(t, runStep(&pb.SnapshotStep{Step: &pb.SnapshotStep_Pause_{}}))
+
+	cluster.putAll("key", "value")
+	err = runStep(&pb.SnapshotStep{Step: &pb.SnapshotStep_Resume_{}})
+	if err == nil || !strings.Contains(err.Error(), "has changed since") {
+		t.Errorf("resume returned %v after a write, expected a refusal", err)
+	}
+}
