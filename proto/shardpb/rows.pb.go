@@ -180,10 +180,12 @@ func (x *ContentRef) GetUploadId() []byte {
 type ObjectRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key is part of the row's key, and is not stored here.
-	Object        *metadatapb.Object `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	Content       *ContentRef        `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Object  *metadatapb.Object `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Content *ContentRef        `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// Identifies the part numbers and conditions of the multipart completion. Absent before feature version 3.
+	CompletionDigest []byte `protobuf:"bytes,3,opt,name=completion_digest,json=completionDigest,proto3" json:"completion_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ObjectRow) Reset() {
@@ -226,6 +228,13 @@ func (x *ObjectRow) GetObject() *metadatapb.Object {
 func (x *ObjectRow) GetContent() *ContentRef {
 	if x != nil {
 		return x.Content
+	}
+	return nil
+}
+
+func (x *ObjectRow) GetCompletionDigest() []byte {
+	if x != nil {
+		return x.CompletionDigest
 	}
 	return nil
 }
@@ -806,10 +815,11 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"segment_id\x18\x01 \x01(\fR\tsegmentId\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\fR\bstreamId\x12\x1b\n" +
-	"\tupload_id\x18\x03 \x01(\fR\buploadId\"x\n" +
+	"\tupload_id\x18\x03 \x01(\fR\buploadId\"\xa5\x01\n" +
 	"\tObjectRow\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
-	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\"p\n" +
+	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12+\n" +
+	"\x11completion_digest\x18\x03 \x01(\fR\x10completionDigest\"p\n" +
 	"\aPartRow\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.nimbara.metadata.v1.PartR\x04part\x126\n" +
 	"\acontent\x18\x02 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\"_\n" +
