@@ -130,6 +130,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		State: state, Group: host.GetGroup(ids.ControlGroup), Logger: logger,
 		ListVoters:             func() [][]string { return listVoters(host) },
 		ListConnectedNames:     with.guard.ListConnectedNames,
+		ListNodes:              controlServer.ListNodes,
 		WaitForAllCoordinators: controlServer.WaitForAllCoordinators,
 	}
 	webhooks := &events.Service{

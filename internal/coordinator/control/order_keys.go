@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/securitypb"
 )
@@ -51,7 +53,11 @@ func (state *State) NewKeyring(masterKey [32]byte) *order.Keyring {
 
 func deriveRootKeys(masterKey [32]byte, keys *securitypb.OrderKeys) order.RootKeys {
 	roots := order.RootKeys{}
-	for _, key := range []*securitypb.OrderKey{getCurrentKey(keys), keys.Next, keys.Previous} {
+	acceptedKeys := []*securitypb.OrderKey{getCurrentKey(keys), keys.Next, keys.Previous}
+	for _, expiring := range keys.Expiring {
+		acceptedKeys = append(acceptedKeys, expiring.Key)
+	}
+	for _, key := range acceptedKeys {
 		if key != nil {
 			createdAt := clustertime.Time(key.CreatedAt)
 			roots[order.Generation(key.Generation)] = order.DeriveRotatedRootKey(masterKey, createdAt)
@@ -83,25 +89,45 @@ func (change *Change) startRotation(command *securitypb.StartRotation) error {
 		return fmt.Errorf("order key generation %d is still being distributed: %w",
 			keys.Next.Generation, controlerror.ErrConflict)
 	}
+	if keys.Previous != nil && change.FeatureVersion >= feature.Version3 {
+		expiring := &securitypb.ExpiringOrderKey{Key: keys.Previous, ExpiresAt: keys.Deadline}
+		keys.Expiring = append(keys.Expiring, expiring)
+		keys.Previous = nil
+	}
 	keys.Rotation = command
 	keys.Next = change.newOrderKey()
+	keys.Expiring = slices.DeleteFunc(keys.Expiring, func(expiring *securitypb.ExpiringOrderKey) bool {
+		return expiring.Key.Generation == keys.Next.Generation
+	})
 	keys.Deadline = int64(change.Time.Add(distributionTimeoutCount * settings.NodeOfflineTimeout.Get(change.settings)))
 	change.putOrderKeys(keys)
 	return nil
 }
 
-func (change *Change) advanceRotation() {
-	keys := change.state.GetOrderKeys()
+func (change *Change) advanceRotation(command *securitypb.AdvanceRotation) {
+	keys := proto.CloneOf(change.state.GetOrderKeys())
+	if len(keys.Expiring) > 0 {
+		keys.Expiring = slices.DeleteFunc(keys.Expiring, func(expiring *securitypb.ExpiringOrderKey) bool {
+			return expiring.ExpiresAt <= int64(change.Time)
+		})
+		change.putOrderKeys(proto.CloneOf(keys))
+	}
 	switch {
 	case keys.Deadline == 0 || int64(change.Time) < keys.Deadline:
 	case keys.Next == nil:
 		change.putOrderKeys(&securitypb.OrderKeys{Current: keys.Current, Rotation: keys.Rotation})
-	default:
+	case !command.DefersActivation:
+		deadline := int64(change.Time) + keys.Rotation.Grace
+		// Whoever has the replaced key also has the older ones, so they expire no later.
+		for _, expiring := range keys.Expiring {
+			expiring.ExpiresAt = min(expiring.ExpiresAt, deadline)
+		}
 		change.activateOrderKeys(&securitypb.OrderKeys{
 			Current:  keys.Next,
 			Previous: getCurrentKey(keys),
-			Deadline: int64(change.Time) + keys.Rotation.Grace,
+			Deadline: deadline,
 			Rotation: keys.Rotation,
+			Expiring: keys.Expiring,
 		})
 	}
 }

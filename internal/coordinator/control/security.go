@@ -71,7 +71,7 @@ func (module *securityModule) Apply(change *Change, command *securitypb.Command)
 	case *securitypb.Command_StartRotation:
 		return change.startRotation(operation.StartRotation), nil
 	case *securitypb.Command_AdvanceRotation:
-		change.advanceRotation()
+		change.advanceRotation(operation.AdvanceRotation)
 		return nil, nil
 	case *securitypb.Command_LockAccess:
 		change.lockAccess(operation.LockAccess)

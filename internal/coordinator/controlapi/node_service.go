@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -36,6 +37,9 @@ var (
 const (
 	maxDamagedPieces   = 1024
 	encodedPieceIDSize = len(ids.SegmentID{}) + 1
+	// maxHeartbeatInterval is that of the default settings. A node learns of new keys, and of a
+	// shorter node.offline_timeout, only from its next heartbeat.
+	maxHeartbeatInterval = 6 * time.Second
 )
 
 var (
@@ -204,7 +208,7 @@ func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *no
 	now := service.replica.group.GetTime()
 	response := &nodepb.HeartbeatResponse{
 		ControlTime:            int64(now),
-		HeartbeatIntervalNanos: int64(liveness.GetHeartbeatInterval(view.Settings)),
+		HeartbeatIntervalNanos: int64(min(liveness.GetHeartbeatInterval(view.Settings), maxHeartbeatInterval)),
 		OfflineTimeoutNanos:    int64(settings.NodeOfflineTimeout.Get(view.Settings)),
 		Facts:                  node.Facts,
 		OrderKeys:              service.listOrderKeys(node, now),

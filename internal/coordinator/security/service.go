@@ -23,6 +23,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/adminpb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
 
@@ -42,7 +43,8 @@ type Service struct {
 	ListVoters func() [][]string
 	// ListConnectedNames is revocation.Guard.ListConnectedNames.
 	ListConnectedNames func(pki.Role) []string
-	// WaitForAllCoordinators is that of controlapi.Server.
+	// ListNodes and WaitForAllCoordinators are those of controlapi.Server.
+	ListNodes              func(context.Context) (*adminpb.ListNodesResponse, error)
 	WaitForAllCoordinators func(context.Context) (unconfirmedNames []string, err error)
 	Logger                 *slog.Logger
 
@@ -64,14 +66,31 @@ func (service *Service) Run(ctx context.Context) error {
 }
 
 func (service *Service) advanceRotation(ctx context.Context) {
-	deadline := clustertime.Time(service.State.GetOrderKeys().Deadline)
-	if deadline == 0 || service.Group.GetTime() < deadline {
+	keys := service.State.GetOrderKeys()
+	now := int64(service.Group.GetTime())
+	isDue := keys.Deadline != 0 && now >= keys.Deadline && service.isDistributed(ctx, keys)
+	// The oldest key expires first.
+	hasExpiredKey := len(keys.Expiring) > 0 && now >= keys.Expiring[0].ExpiresAt
+	if !isDue && !hasExpiredKey {
 		return
 	}
-	command := &pb.Command{Operation: &pb.Command_AdvanceRotation{AdvanceRotation: &pb.AdvanceRotation{}}}
+	advance := &pb.AdvanceRotation{DefersActivation: !isDue}
+	command := &pb.Command{Operation: &pb.Command_AdvanceRotation{AdvanceRotation: advance}}
 	if err := service.proposeCommand(ctx, command); err != nil {
 		service.Logger.Warn("the rotation of the order key did not advance", "error", err)
 	}
+}
+
+// isDistributed reports whether every online node has keys.Next, if there is one. Orders under
+// a key that the nodes lack would stop all transfers.
+func (service *Service) isDistributed(ctx context.Context, keys *pb.OrderKeys) bool {
+	if keys.Next == nil {
+		return true
+	}
+	// After half of the distribution, every coordinator that answers heartbeats has the key.
+	replicatedAt := keys.Next.CreatedAt + (keys.Deadline-keys.Next.CreatedAt)/2
+	nodes, err := service.ListNodes(ctx)
+	return err == nil && nodes.HasAllHeartbeatsSince(replicatedAt)
 }
 
 func (service *Service) proposeCommand(ctx context.Context, command *pb.Command) error {
@@ -176,6 +195,10 @@ func (service *Service) GetOrderKeys(ctx context.Context, _ *pb.GetOrderKeysRequ
 		if key != nil {
 			key.CreatedAt = service.State.ToWallTime(key.CreatedAt)
 		}
+	}
+	for _, expiring := range keys.Expiring {
+		expiring.Key.CreatedAt = service.State.ToWallTime(expiring.Key.CreatedAt)
+		expiring.ExpiresAt = service.State.ToWallTime(expiring.ExpiresAt)
 	}
 	return keys, nil
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// joinTimeout covers a dial-back and a replicated write.
 	joinTimeout = 20 * time.Second
+	// maxHeartbeatTimeout applies because node.offline_timeout may have been lowered since the last reply.
+	maxHeartbeatTimeout = 20 * time.Second
 	// minRetryDelay doubles after each failed round, up to the heartbeat interval.
 	minRetryDelay = 100 * time.Millisecond
 	// minHeartbeatGap keeps early heartbeats at half of the coordinators' rate limit.
@@ -110,7 +112,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	return loop.client.callAny(
 		ctx,
 		current,
-		current.OfflineTimeout/4,
+		min(current.OfflineTimeout/4, maxHeartbeatTimeout),
 		func(ctx context.Context, service nodepb.NodeServiceClient) error {
 			reply, err := service.Heartbeat(ctx, request)
 			if err != nil {

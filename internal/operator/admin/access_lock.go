@@ -2,20 +2,16 @@ package admin
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
-	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
 
 const (
 	// maxKeyDistributionTime is the default of node.offline_timeout, in which a node sends three heartbeats.
-	maxKeyDistributionTime = 30 * time.Second
-	// maxForwardingDelay is the time by which a heartbeat's reply can precede its record at the leader.
-	maxForwardingDelay        = time.Second
+	maxKeyDistributionTime    = 30 * time.Second
 	distributionCheckInterval = 250 * time.Millisecond
 )
 
@@ -58,11 +54,7 @@ func (client *Client) waitForKeyDistribution(ctx context.Context, lock *pb.Acces
 			return err
 		}
 		lockAge := time.Duration(list.ControlTime - lock.LockedAt)
-		lacksKey := func(node *adminpb.NodeStatus) bool {
-			hasKey := node.HasHeartbeat && time.Duration(node.HeartbeatAge)+maxForwardingDelay < lockAge
-			return !hasKey && fleet.Facts(node.Record.GetFacts()).IsReachable()
-		}
-		if lockAge >= maxKeyDistributionTime || !slices.ContainsFunc(list.Nodes, lacksKey) {
+		if lockAge >= maxKeyDistributionTime || list.HasAllHeartbeatsSince(lock.LockedAt) {
 			return nil
 		}
 		if err := poll.SleepFor(ctx, distributionCheckInterval); err != nil {

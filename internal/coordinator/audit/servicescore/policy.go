@@ -37,8 +37,14 @@ func NewPolicy(values settings.Values) *Policy {
 	}
 }
 
+// maxReportInterval bounds the metered traffic that a killed witness loses, and the time until
+// it learns of a shorter interval.
+const maxReportInterval = 5 * time.Second
+
 // GetReportInterval returns the time between two reports of a witness.
-func (policy *Policy) GetReportInterval() time.Duration { return policy.Interval / 2 }
+func (policy *Policy) GetReportInterval() time.Duration {
+	return min(policy.Interval/2, maxReportInterval)
+}
 
 // GetTransferTime returns the time that byteCount bytes take at the minimum rate.
 func (policy *Policy) GetTransferTime(byteCount uint64) time.Duration {

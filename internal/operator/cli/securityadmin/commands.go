@@ -122,7 +122,7 @@ func writeOrderKeyStatus(output io.Writer, status admin.OrderKeyStatus) {
 	endTime := status.PhaseEndsAt.Format(time.RFC3339)
 	switch status.Phase {
 	case admin.RotationDistributing:
-		cli.WriteRow(output, "Nodes are receiving the next key, which takes over at "+endTime+".")
+		cli.WriteRow(output, "Nodes are receiving the next key, which takes over at "+endTime+", once they have it.")
 	case admin.RotationInGrace:
 		cli.WriteRow(output, "The previous key is accepted until "+endTime+".")
 	case admin.RotationComplete:

@@ -1,0 +1,82 @@
+package security
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/proto/adminpb"
+	pb "github.com/nimbara/nimbara/proto/securitypb"
+)
+
+// rotationFixture is a service with one online node.
+type rotationFixture struct {
+	t       *testing.T
+	service *Service
+	group   *replicationtest.Group
+	node    *adminpb.NodeStatus
+}
+
+func newRotationFixture(t *testing.T) rotationFixture {
+	state := control.NewState()
+	group := replicationtest.NewGroup(ids.ControlGroup, state)
+	node := &adminpb.NodeStatus{HasHeartbeat: true}
+	listNodes := func(context.Context) (*adminpb.ListNodesResponse, error) {
+		return &adminpb.ListNodesResponse{ControlTime: int64(group.GetTime()), Nodes: []*adminpb.NodeStatus{node}}, nil
+	}
+	return rotationFixture{t, &Service{State: state, Group: group, ListNodes: listNodes}, group, node}
+}
+
+func (f rotationFixture) rotateKey(grace time.Duration) {
+	_, err := f.service.RotateOrderKey(f.t.Context(), &pb.StartRotation{RequestId: rand.Text(), Grace: int64(grace)})
+	testcheck.RequireNoError(f.t, err)
+}
+
+func (f rotationFixture) expectKeysAfter(delay time.Duration, current uint32, accepted ...order.Generation) {
+	f.t.Helper()
+	f.group.AdvanceTime(delay)
+	f.service.advanceRotation(f.t.Context())
+	state := f.service.State
+	actualCurrent := state.GetOrderKeys().GetCurrent().GetGeneration()
+	actualAccepted := slices.Sorted(maps.Keys(state.NewKeyring([32]byte{}).GetRootKeys()))
+	if actualCurrent != current || !slices.Equal(actualAccepted, accepted) {
+		f.t.Fatalf("generation %d of %v is current, expected %d of %v", actualCurrent, actualAccepted, current, accepted)
+	}
+}
+
+func TestOrderKeyIsActivatedOnlyOnceTheNodesHaveIt(t *testing.T) {
+	f := newRotationFixture(t)
+	f.rotateKey(time.Hour)
+	f.node.HeartbeatAge = int64(time.Hour)
+	f.expectKeysAfter(10*time.Minute, 0, 0, 1)
+	f.node.HeartbeatAge = 0
+	f.expectKeysAfter(time.Second, 1, 0, 1)
+}
+
+func TestSecondRotationKeepsTheGraceOfTheFirst(t *testing.T) {
+	f := newRotationFixture(t)
+	f.rotateKey(time.Hour)
+	f.expectKeysAfter(time.Minute, 1, 0, 1)
+	f.rotateKey(time.Hour)
+	f.expectKeysAfter(10*time.Minute, 2, 0, 1, 2)
+	f.expectKeysAfter(51*time.Minute, 2, 1, 2)
+
+	// A grace also ends on time while the next key cannot be distributed.
+	f.rotateKey(time.Hour)
+	f.node.HeartbeatAge = int64(time.Hour)
+	f.expectKeysAfter(10*time.Minute, 2, 2, 3)
+	f.node.HeartbeatAge = 0
+	f.expectKeysAfter(time.Second, 3, 2, 3)
+
+	f.rotateKey(0)
+	f.expectKeysAfter(time.Minute, 4, 2, 3, 4)
+	f.expectKeysAfter(time.Second, 4, 4)
+}

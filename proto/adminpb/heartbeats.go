@@ -1,0 +1,20 @@
+package adminpb
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+)
+
+// maxForwardingDelay is the time by which a heartbeat's reply can precede its record at the leader.
+const maxForwardingDelay = time.Second
+
+// HasAllHeartbeatsSince reports whether each reachable node has had a heartbeat answered after controlTime.
+func (x *ListNodesResponse) HasAllHeartbeatsSince(controlTime int64) bool {
+	maxAge := time.Duration(x.ControlTime-controlTime) - maxForwardingDelay
+	return !slices.ContainsFunc(x.Nodes, func(node *NodeStatus) bool {
+		isCurrent := node.HasHeartbeat && time.Duration(node.HeartbeatAge) < maxAge
+		return !isCurrent && fleet.Facts(node.Record.GetFacts()).IsReachable()
+	})
+}
