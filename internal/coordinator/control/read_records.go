@@ -10,14 +10,20 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
-// ReadRecords decodes the first limit records whose key is prefix followed by at least start.
+// maxPageSize is the number of bytes after which ReadRecords adds no record.
+const maxPageSize = 2 << 20
+
+// ReadRecords decodes the first records whose key is prefix followed by at least start, up to
+// limit and maxPageSize.
 func ReadRecords[Record proto.Message](store kv.Reader, prefix, start []byte, limit int) ([]Record, error) {
 	iterator, err := store.NewIterator(slices.Concat(prefix, start), kv.PrefixEnd(prefix))
 	if err != nil {
 		return nil, err
 	}
 	var records []Record
-	for isValid := iterator.First(); isValid && len(records) < limit; isValid = iterator.Next() {
+	size := 0
+	for isValid := iterator.First(); isValid && len(records) < limit && size < maxPageSize; isValid = iterator.Next() {
+		size += len(iterator.Value())
 		var record Record
 		record = record.ProtoReflect().New().Interface().(Record)
 		if err := proto.Unmarshal(iterator.Value(), record); err != nil {

@@ -18,15 +18,19 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/eventpb"
 	"github.com/nimbara/nimbara/proto/replicationpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
 
 const (
-	// maxLoggedTextSize holds a command for some 700 nodes.
+	// maxLoggedRequestSize holds a command for 200,000 nodes. A larger request is refused.
+	maxLoggedRequestSize = 2 << 20
+	// maxLoggedTextSize bounds an outcome, and the piece lists of a reconciliation.
 	maxLoggedTextSize = 4096
 	// outcomeTimeout is the time for which a reply waits for the record of its outcome.
 	outcomeTimeout = time.Second
@@ -61,6 +65,10 @@ func (log *ChangeLog) InterceptChange(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
 	change := newChange(peerauth.GetPeer(ctx), info.FullMethod, request.(proto.Message))
+	if len(change.Request) > maxLoggedRequestSize {
+		return nil, fmt.Errorf("the request has %d bytes in the admin log, expected at most %d: %w",
+			len(change.Request), maxLoggedRequestSize, rpcerror.ErrInvalidArgument)
+	}
 	// An override runs without a quorum, so its record has to follow it.
 	if info.FullMethod != replicationpb.CoordinatorAdmin_OverrideRecovery_FullMethodName {
 		if err := log.sendChange(ctx, change); err != nil {
@@ -83,7 +91,19 @@ func newChange(caller peerauth.Peer, fullMethod string, request proto.Message) *
 		CallerName:    caller.Name,
 		CallerAddress: caller.Address.String(),
 		Method:        fullMethod[strings.LastIndex(fullMethod, ".")+1:],
-		Request:       truncateText(protojson.MarshalOptions{UseProtoNames: true}.Format(redactRequest(request))),
+		Request:       formatRequest(request),
+	}
+}
+
+// formatRequest returns the whole of request, unless it is one of a reconciliation, whose
+// requests together list millions of pieces.
+func formatRequest(request proto.Message) string {
+	text := protojson.MarshalOptions{UseProtoNames: true}.Format(redactRequest(request))
+	switch request.(type) {
+	case *restorepb.AdoptPiecesRequest, *restorepb.MarkSlotsLostRequest:
+		return truncateText(text)
+	default:
+		return text
 	}
 }
 

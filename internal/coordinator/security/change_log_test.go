@@ -1,10 +1,15 @@
 package security
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"google.golang.org/grpc"
+
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/eventpb"
 )
 
@@ -19,5 +24,23 @@ func TestLoggedRequestOmitsTheCredentialsOfAWebhookURL(t *testing.T) {
 			t.Errorf("URL %q was logged as %q and became %q, expected no secret and no change",
 				url, change.Request, webhook.Url)
 		}
+	}
+}
+
+func newPaddedSettings(paddingSize int) *controlpb.SetSettings {
+	return &controlpb.SetSettings{Overrides: map[string]string{
+		"accounting.interval": strings.Repeat("0", paddingSize) + "5s", "accounting.price_per_tb_month": "0",
+	}}
+}
+
+func TestChangeIsLoggedWholeOrRefused(t *testing.T) {
+	change := newChange(peerauth.Peer{}, "", newPaddedSettings(100_000))
+	if !strings.Contains(change.Request, "price_per_tb_month") {
+		t.Errorf("the logged request of %d bytes lacks the second setting", len(change.Request))
+	}
+	request := newPaddedSettings(maxLoggedRequestSize)
+	_, err := (&ChangeLog{}).InterceptChange(t.Context(), request, &grpc.UnaryServerInfo{}, nil)
+	if !errors.Is(err, rpcerror.ErrInvalidArgument) {
+		t.Errorf("an oversized request returned %v, expected %v", err, rpcerror.ErrInvalidArgument)
 	}
 }

@@ -29,8 +29,7 @@ import (
 
 const (
 	rotationCheckInterval = 500 * time.Millisecond
-	// changePageSize keeps a page of the largest changes near 2 MiB.
-	changePageSize = 256
+	changePageSize        = 256
 )
 
 // Service implements securitypb.SecurityServer.

@@ -92,7 +92,7 @@ type LoggedChange struct {
 	Caller  string    `json:"caller"`
 	Address string    `json:"address"`
 	Method  string    `json:"method"`
-	// Request is JSON, which may be truncated.
+	// Request is JSON.
 	Request string `json:"request"`
 	// Outcome is "ok", "unknown" or an error.
 	Outcome string `json:"outcome"`
