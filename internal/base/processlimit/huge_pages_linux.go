@@ -23,10 +23,24 @@ func RequestHugePages() error {
 	}
 	defer debug.FreeOSMemory()
 	size := min(availableSize/4, maxHugeHeapSize)
+	// The factor leaves address space for the mappings outside the heap.
+	if err := checkMappable(2 * int(size)); err != nil {
+		return err
+	}
 	if err := unix.Madvise(allocateUntouched(int(size)), unix.MADV_HUGEPAGE); err != nil {
 		return fmt.Errorf("request huge pages for %d bytes: %w", size, err)
 	}
 	return nil
+}
+
+// checkMappable returns an error if a resource limit or the overcommit policy refuses size
+// bytes. The same refusal is fatal for an allocation on the heap.
+func checkMappable(size int) error {
+	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return fmt.Errorf("map %d bytes: %w", size, err)
+	}
+	return unix.Munmap(mapping)
 }
 
 // allocateUntouched returns size bytes of heap with undefined content. strings.Builder does not

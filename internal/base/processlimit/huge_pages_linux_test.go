@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"reflect"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -62,5 +64,26 @@ func TestUntouchedAllocationIsNotResident(t *testing.T) {
 	}
 	if growth := getPeakResidentBytes(t) - previousBytes; growth > size/4 {
 		t.Errorf("the peak resident size grew by %d bytes, expected at most %d", growth, size/4)
+	}
+}
+
+func TestDataLimitFailsTheRequestWithoutACrash(t *testing.T) {
+	const childVariable = "NIMBARA_TEST_DATA_LIMIT"
+	if os.Getenv(childVariable) == "" {
+		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%.500s", child, err, output)
+		}
+		return
+	}
+	content, err := os.ReadFile("/proc/self/statm")
+	testcheck.RequireNoError(t, err)
+	dataPageCount, err := strconv.Atoi(strings.Fields(string(content))[5])
+	testcheck.RequireNoError(t, err)
+	limit := uint64(dataPageCount*os.Getpagesize() + 256<<20)
+	testcheck.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}))
+	if err := RequestHugePages(); !errors.Is(err, unix.ENOMEM) {
+		t.Errorf("RequestHugePages returned %v, expected %v", err, unix.ENOMEM)
 	}
 }
