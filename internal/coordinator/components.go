@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/revocation"
 	"github.com/nimbara/nimbara/internal/coordinator/accounting"
 	"github.com/nimbara/nimbara/internal/coordinator/audit"
@@ -146,7 +147,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		ListUnlistedNodes: state.ListUnlistedNodes,
 	})
 	clusterpb.RegisterReachabilityServer(registrar, reachabilityService{host: host})
-	clusterpb.RegisterTopologyServer(registrar, topologyService{host: host, state: state, fence: with.fence})
+	clusterpb.RegisterTopologyServer(registrar, topologyService{
+		host: host, state: state, fence: with.fence, masterKeyFingerprint: masterkey.GetFingerprint(with.masterKey),
+	})
 	for _, component := range []interface{ Register(grpc.ServiceRegistrar) }{
 		host, controlServer, objectServer, auditShards, auditService, auditFallback, repairService, ledger, collector, reconciler,
 		with.fence, securityService, webhooks,

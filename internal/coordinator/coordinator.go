@@ -85,6 +85,10 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
+	keyVerifier := masterKeyVerifier{settings: settings, host: host, peers: peers}
+	if _, err := keyVerifier.checkStoredSegments(); err != nil {
+		return err
+	}
 	changeLog := security.NewChangeLog(host.GetGroup(ids.ControlGroup), peers, logger)
 	controlServer := newControlServer(machines.control, host, peers, settings.MasterKey, logger)
 	access := accessControl{
@@ -108,7 +112,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		logger:        logger,
 	})
 
-	loops = append(loops, guard.Run, changeLog.Run)
+	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified)
 	loops = append(loops, incarnationFence.Run, addressResolver{host, routerConfig.TLS}.resolveConflicts)
 
 	// The loops outlive ctx, because draining needs replication and the server.

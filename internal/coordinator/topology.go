@@ -16,6 +16,8 @@ type topologyService struct {
 	host  *replication.Host
 	state *control.State
 	fence *fence.Fence
+
+	masterKeyFingerprint []byte
 }
 
 func (service topologyService) GetTopology(
@@ -28,6 +30,8 @@ func (service topologyService) GetTopology(
 			service.fence.CheckCurrent() == nil,
 		Incarnation: uint64(service.state.GetIncarnation()),
 		Demoted:     topology.IsDemoted,
+
+		MasterKeyFingerprint: service.masterKeyFingerprint,
 	}
 	for _, member := range topology.Members {
 		response.Members = append(response.Members, &clusterpb.Member{Name: member.Name, Address: member.Address})

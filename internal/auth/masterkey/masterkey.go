@@ -19,6 +19,7 @@ const (
 	SegmentKeyWrapping Purpose = "nimbara segment key wrapping v1"
 	Tickets            Purpose = "nimbara tickets v1"
 	WebhookSecrets     Purpose = "nimbara webhook secrets v1"
+	fingerprint        Purpose = "nimbara master key fingerprint v1"
 )
 
 // DeriveSubkey returns the HKDF-SHA256 subkey of masterKey for purpose.

@@ -6,7 +6,6 @@ package coordinatorbench
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
 	"github.com/nimbara/nimbara/internal/lab/coordinatorbench/dataset"
@@ -130,16 +130,15 @@ func OpenDeployment(directory string) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	masterKey, err := hex.DecodeString(authority.MasterKey)
-	if err != nil || len(masterKey) != len(deployment.Dataset.MasterKey) {
-		return nil, fmt.Errorf("the master key in %s is not %d hexadecimal bytes",
-			directory, len(deployment.Dataset.MasterKey))
+	masterKey, err := masterkey.ParseKey(authority.MasterKey)
+	if err != nil {
+		return nil, err
 	}
 	deployment.authority = authority
 	deployment.Dataset = dataset.Dataset{
 		Shape:      deployment.Shape,
 		ShardCount: authority.ShardCount,
-		MasterKey:  [32]byte(masterKey),
+		MasterKey:  masterKey,
 		StartTime:  authority.StartTime,
 	}
 	return deployment, deployment.Validate()

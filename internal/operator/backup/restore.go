@@ -62,6 +62,9 @@ func NewRestorer(directory string, authority *clustersetup.Authority, options Re
 		return nil, fmt.Errorf("backup %s is of the cluster with authority %.12s, but the secrets are those of %.12s",
 			directory, manifest.AuthorityDigest, digest)
 	}
+	if err := checkMasterKey(directory, manifest, authority.MasterKey); err != nil {
+		return nil, fmt.Errorf("check master_key of %s: %w", clustersetup.AuthorityFileName, err)
+	}
 	if authority.StartTime, err = chooseStartTime(manifest, options.WallTime); err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func writeEmptyBackup(t *testing.T, authority *clustersetup.Authority, createdAt
 
 func TestNewRestorerChecksTheBackup(t *testing.T) {
 	createdAt := time.Unix(1_900_000_000, 0)
-	authority := &clustersetup.Authority{CertificatePEM: "first"}
+	authority := &clustersetup.Authority{CertificatePEM: "first", MasterKey: strings.Repeat("0", 64)}
 	_, err := NewRestorer(
 		writeEmptyBackup(t, authority, createdAt), authority, RestoreOptions{WallTime: createdAt.Add(time.Hour)},
 	)

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/masterkey"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -86,7 +87,36 @@ func NewAuthority(members map[string]string, shardCount, replicaCount int) (*Aut
 // LoadAuthority reads the Authority in directory.
 func LoadAuthority(directory string) (*Authority, error) {
 	authority := &Authority{}
-	return authority, tomlfile.Load(filepath.Join(directory, AuthorityFileName), authority)
+	path := filepath.Join(directory, AuthorityFileName)
+	if err := tomlfile.Load(path, authority); err != nil {
+		return nil, err
+	}
+	if err := authority.checkFields(); err != nil {
+		return nil, fmt.Errorf("%s is incomplete or damaged: %w", path, err)
+	}
+	return authority, nil
+}
+
+func (authority *Authority) checkFields() error {
+	if len(authority.Members) == 0 || authority.ShardCount < 1 || authority.ReplicaCount < 1 {
+		return errors.New("members, shard_count or replica_count is missing")
+	}
+	for _, name := range slices.Sorted(maps.Keys(authority.Members)) {
+		if err := authority.SetMember(name, authority.Members[name]); err != nil {
+			return err
+		}
+	}
+	if _, err := masterkey.ParseKey(authority.MasterKey); err != nil {
+		return fmt.Errorf("master_key: %w", err)
+	}
+	if _, err := authority.getKeyPair().Parse(); err != nil {
+		return fmt.Errorf("authority_certificate and authority_key: %w", err)
+	}
+	return nil
+}
+
+func (authority *Authority) getKeyPair() pki.KeyPair {
+	return pki.KeyPair{CertificatePEM: []byte(authority.CertificatePEM), KeyPEM: []byte(authority.KeyPEM)}
 }
 
 // Save writes the Authority to directory.

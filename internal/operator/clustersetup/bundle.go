@@ -116,7 +116,6 @@ func (authority *Authority) WriteFounderBundle(directory string, bundle Bundle) 
 // IssueCertificate returns the content of a certificate file: a new certificate
 // followed by its private key.
 func (authority *Authority) IssueCertificate(role pki.Role, name string) ([]byte, error) {
-	issuer := pki.KeyPair{CertificatePEM: []byte(authority.CertificatePEM), KeyPEM: []byte(authority.KeyPEM)}
-	pair, err := pki.IssueCertificate(issuer, role, name, time.Now())
+	pair, err := pki.IssueCertificate(authority.getKeyPair(), role, name, time.Now())
 	return append(pair.CertificatePEM, pair.KeyPEM...), err
 }
