@@ -61,7 +61,7 @@ func TestVersion1NodesFollowARestore(t *testing.T) {
 	site.runCommand("nimbara admin access unlock --yes")
 	content := make([]byte, 100_000)
 	testcheck.RequireNoError(t, store.Put(t.Context(), "bucket", "restored", content))
-	site.runCommand("nimbara admin reconcile")
+	site.runCommand("nimbara admin reconcile --mark-unread")
 	site.runCommand("nimbara admin set gc.paused=false")
 
 	// Such a node cannot state whether it has pieces of the lost history.
@@ -69,8 +69,8 @@ func TestVersion1NodesFollowARestore(t *testing.T) {
 	site.startNode("late", token)
 	site.binaryDirectory = currentBinaries
 	site.waitForNodeCount(nodeCount + 1)
-	if status := runAdminJSON[gcadmin.Status](site, "gc status"); status.WithheldNodes != 1 {
-		t.Errorf("garbage collection is %+v, expected no filter for the late node", status)
+	if status := runAdminJSON[gcadmin.Status](site, "gc status"); status.WithheldNodes != nodeCount+1 {
+		t.Errorf("garbage collection is %+v, expected no filter for a node that has not listed its pieces", status)
 	}
 
 	// The old coordinator and gateway reach the nodes, and not the restored coordinator.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -54,9 +53,9 @@ func CallReconciliation[Request, Response any](ctx context.Context, coordinators
 
 // Reconcile makes the metadata agree with the nodes after a restore or an override. It
 // adopts the pieces that were stored in the lost history and, while audits are paused, marks
-// those that are gone. excusesUnread stops waiting for the nodes that cannot answer. It is
+// those that are gone. marksUnread also marks those that cannot be read. It is
 // safe to repeat. The router needs role admin.
-func Reconcile(ctx context.Context, coordinators *router.Router, config verify.Config, excusesUnread bool,
+func Reconcile(ctx context.Context, coordinators *router.Router, config verify.Config, marksUnread bool,
 ) (result Reconciliation, err error) {
 	progress, err := CallReconciliation(ctx, coordinators, ids.ControlGroup,
 		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
@@ -76,22 +75,19 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		return result, err
 	}
 	if isAuditPaused {
-		if result, err = markAbsentPieces(ctx, coordinators, config, excusesUnread); err != nil {
+		if result, err = markAbsentPieces(ctx, coordinators, config, marksUnread); err != nil {
 			return result, err
 		}
 	}
 	result.AdoptedPieces = int(run.adoptedCount.Load())
 
-	// A node of an earlier release never lists, and its pieces matter only to an unrecoverable segment.
-	excusesOldNodes := excusesUnread || isAuditPaused && result.UnrecoverableSegments == 0
 	listed := &restorepb.RecordListedNodes{
 		Incarnation:           progress.GetIncarnation().GetNumber(),
 		HasMarkedAbsentPieces: progress.Incarnation != nil && isAuditPaused && result.UncheckedPieces == 0,
 	}
 	for _, alias := range progress.UnlistedAliases {
-		listError := run.listErrors[ids.NodeAlias(alias)]
-		isListed := listError == nil && !run.hasUnreadOffer[ids.NodeAlias(alias)]
-		if isListed || excusesOldNodes && errors.Is(listError, errListingUnsupported) {
+		// A node of release a299222 cannot list, and may hold the last pieces of a segment. It waits for its upgrade.
+		if run.listErrors[ids.NodeAlias(alias)] == nil && !run.hasUnreadOffer[ids.NodeAlias(alias)] {
 			listed.Aliases = append(listed.Aliases, alias)
 		}
 	}

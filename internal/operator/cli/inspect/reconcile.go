@@ -19,8 +19,7 @@ func newReconcileCommand() *cobra.Command {
 			"that are gone as lost, without a penalty. It is safe to repeat, and fails while some piece could not be read.",
 		Args: cobra.NoArgs,
 	}
-	marksUnread := command.Flags().Bool("mark-unread", false,
-		"also mark the pieces of nodes that do not answer, and stop waiting for nodes too old to list theirs")
+	marksUnread := command.Flags().Bool("mark-unread", false, "also mark the pieces of nodes that do not answer")
 	return bindAction(
 		command,
 		func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
