@@ -180,6 +180,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	}
 	requireAuditObjects(t, cluster.Cluster, purgedEnd, auditObjectCount)
 	requireAuditsCannotResume(t, cluster.Cluster)
+	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
 	result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile")
 	if result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
 		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable",
@@ -225,7 +226,6 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	}
 	cluster.requireNoPenalty()
 	waitForLedgerIntervals(t, cluster.Cluster, 1)
-	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
 	applyAssignments(t, cluster.Cluster, "gc.paused=false", "gc.trash_retention=0s")
 	// Some of the trashed pieces are replacements of node 0's, which only reconciliation has listed.
 	waitForFilterResults(t, cluster, "the listed pieces to leave the trash", func(sum piecestore.FilterResult) bool {

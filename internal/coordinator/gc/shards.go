@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -64,6 +65,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 		return nil, err
 	}
 	built.incarnation = incarnation
+	built.history = service.findHistory(built)
 	// The second list adds the nodes whose join the local replica had not applied before.
 	built.unlistedAliases = slices.Concat(unlistedAliases, service.config.Control.ListUnlistedNodes())
 	slices.Sort(built.unlistedAliases)
@@ -82,6 +84,7 @@ func (service *Service) BuildFilters(ctx context.Context, request *gcpb.BuildFil
 		pass.FilterCount++
 	}
 	pass.ShardTime = int64(snapshot.Time())
+	pass.History = built.history
 	pass.DurationNanos = int64(time.Since(startedAt))
 	return pass, nil
 }
@@ -118,7 +121,8 @@ func (service *Service) FetchFilters(
 	}()
 	for shard := range service.spools {
 		held := service.spools[shard].Load()
-		if held == nil || !held.hasFilter(alias) || int64(held.shardTime) <= request.AppliedShardTimes[uint32(shard)] {
+		appliedTime := clustertime.Time(request.AppliedShardTimes[uint32(shard)])
+		if held == nil || !held.hasFilter(alias) || held.shardTime <= appliedTime {
 			continue
 		}
 		if held.incarnation != service.config.Control.GetIncarnation() {
@@ -130,15 +134,20 @@ func (service *Service) FetchFilters(
 			return nil
 		}
 		cooldown = fetchCooldown
-		if err := service.sendFilter(stream, held, alias, settings.GCTrashRetention.Get(view.Settings)); err != nil {
+		if held.followsOtherHistory(appliedTime) {
+			if err := service.sendFilter(stream, held, held.newRestoringFilter()); err != nil {
+				return err
+			}
+		}
+		if err := service.sendSpooledFilter(stream, held, alias); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (service *Service) sendFilter(
-	stream grpc.ServerStreamingServer[nodepb.Filter], held *spool, alias ids.NodeAlias, retention time.Duration,
+func (service *Service) sendSpooledFilter(
+	stream grpc.ServerStreamingServer[nodepb.Filter], held *spool, alias ids.NodeAlias,
 ) error {
 	size := int64(held.filters[alias].size)
 	if err := service.sendMemory.Acquire(stream.Context(), size); err != nil {
@@ -153,7 +162,14 @@ func (service *Service) sendFilter(
 		service.config.Logger.Error("cannot send a garbage collection filter", "error", err)
 		return nil
 	}
-	filter.TrashRetentionNanos = int64(retention)
+	return service.sendFilter(stream, held, filter)
+}
+
+func (service *Service) sendFilter(
+	stream grpc.ServerStreamingServer[nodepb.Filter], held *spool, filter *nodepb.Filter,
+) error {
+	view, _ := service.config.Control.GetView()
+	filter.TrashRetentionNanos = int64(settings.GCTrashRetention.Get(view.Settings))
 	filter.ClusterId = string(service.config.ClusterID)
 	filter.HistoryId = uint64(held.incarnation) + 1
 	return stream.Send(filter)

@@ -9,20 +9,32 @@ import (
 
 // ListRecentPieces returns the live and trashed pieces with a commit deadline at or after
 // minDeadline, in the segments of firstSegment's shard from firstSegment on, in any order.
-func (store *Store) ListRecentPieces(firstSegment ids.SegmentID, minDeadline clustertime.Time) []ids.PieceID {
+//
+// Reconciliation may adopt them, and a backup may list them before any filter does. So it takes them out of
+// the trash, and returns how many were there. After an error the next Compact saves that change.
+func (store *Store) ListRecentPieces(firstSegment ids.SegmentID, minDeadline clustertime.Time,
+) (pieces []ids.PieceID, restoredCount int, err error) {
 	store.maintenanceMutex.Lock()
 	defer store.maintenanceMutex.Unlock()
 	store.mutex.RLock()
 	shard := store.shards[firstSegment.Shard()]
 	store.mutex.RUnlock()
 	if shard == nil {
-		return nil
+		return nil, 0, nil
 	}
-	var pieces []ids.PieceID
 	store.visitShard(shard, func(stored *entry) {
-		if stored.commitDeadline >= minDeadline && bytes.Compare(stored.segment[:], firstSegment[:]) >= 0 {
-			pieces = append(pieces, stored.getID())
+		if stored.commitDeadline < minDeadline || bytes.Compare(stored.segment[:], firstSegment[:]) < 0 {
+			return
+		}
+		pieces = append(pieces, stored.getID())
+		if stored.trashEpoch != 0 {
+			store.setTrashEpoch(stored, 0)
+			restoredCount++
 		}
 	})
-	return pieces
+	if restoredCount > 0 {
+		shard.isTrashFileStale = true
+		err = store.writeTrashFile(firstSegment.Shard(), shard)
+	}
+	return pieces, restoredCount, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -118,13 +119,19 @@ func (n *node) applyFilter(message *nodepb.Filter) error {
 		HistoryID: message.GetHistoryId(),
 		Contains:  filter.Contains,
 	})
+	// After an error the filter is in effect, and a full disk needs those of the other shards too.
+	logTrashChange(n.logger, "applied garbage collection filter", ids.ShardID(message.GetShard()), result, err)
+	return nil
+}
+
+func logTrashChange(
+	logger *slog.Logger, cause string, shard ids.ShardID, result piecestore.FilterResult, saveError error,
+) {
 	if result != (piecestore.FilterResult{}) {
-		n.logger.Info("applied garbage collection filter", "shard", message.GetShard(),
+		logger.Info(cause, "shard", shard,
 			"trashed", result.TrashedCount, "restored", result.RestoredCount, "purged", result.PurgedCount)
 	}
-	// The filter is in effect, and a full disk needs those of the other shards too.
-	if err != nil {
-		n.logger.Warn("cannot save the trash; compaction will retry", "error", err)
+	if saveError != nil {
+		logger.Warn("cannot save the trash; compaction will retry", "error", saveError)
 	}
-	return nil
 }
