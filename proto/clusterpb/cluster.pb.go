@@ -24,8 +24,10 @@ const (
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replication cluster ID, or 0 if the coordinator has no replica yet.
-	ClusterId     uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ClusterId   uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Present in an answer unless access is locked.
+	Admission     *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,68 @@ func (x *Identity) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Identity) GetAdmission() *Admission {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+// Admission tells a replica that has missed the end of an access lock whom it may replicate with.
+type Admission struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of commands that the sender's control replica has applied.
+	ControlIndex uint64 `protobuf:"varint,1,opt,name=control_index,json=controlIndex,proto3" json:"control_index,omitempty"`
+	// The members that are not revoked.
+	CoordinatorNames []string `protobuf:"bytes,2,rep,name=coordinator_names,json=coordinatorNames,proto3" json:"coordinator_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Admission) Reset() {
+	*x = Admission{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Admission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Admission) ProtoMessage() {}
+
+func (x *Admission) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Admission.ProtoReflect.Descriptor instead.
+func (*Admission) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Admission) GetControlIndex() uint64 {
+	if x != nil {
+		return x.ControlIndex
+	}
+	return 0
+}
+
+func (x *Admission) GetCoordinatorNames() []string {
+	if x != nil {
+		return x.CoordinatorNames
+	}
+	return nil
+}
+
 type GetTopologyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -82,7 +146,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -94,7 +158,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -107,7 +171,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 type GetTopologyResponse struct {
@@ -125,13 +189,15 @@ type GetTopologyResponse struct {
 	Demoted bool `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
 	// Equal for coordinators with the same master key. It reveals nothing of that key.
 	MasterKeyFingerprint []byte `protobuf:"bytes,20,opt,name=master_key_fingerprint,json=masterKeyFingerprint,proto3" json:"master_key_fingerprint,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Whether too few of its nodes send heartbeats to this cluster, as after a trial restore.
+	LacksFleet    bool `protobuf:"varint,11,opt,name=lacks_fleet,json=lacksFleet,proto3" json:"lacks_fleet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +209,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +222,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetTopologyResponse) GetName() string {
@@ -208,6 +274,13 @@ func (x *GetTopologyResponse) GetMasterKeyFingerprint() []byte {
 	return nil
 }
 
+func (x *GetTopologyResponse) GetLacksFleet() bool {
+	if x != nil {
+		return x.LacksFleet
+	}
+	return false
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -218,7 +291,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +303,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +316,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetName() string {
@@ -271,7 +344,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[4]
+	mi := &file_clusterpb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +356,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[4]
+	mi := &file_clusterpb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +369,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Leadership) GetLeader() string {
@@ -317,12 +390,16 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"K\n" +
+	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\x88\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\x14\n" +
-	"\x12GetTopologyRequest\"\xa3\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12;\n" +
+	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmission\"]\n" +
+	"\tAdmission\x12#\n" +
+	"\rcontrol_index\x18\x01 \x01(\x04R\fcontrolIndex\x12+\n" +
+	"\x11coordinator_names\x18\x02 \x03(\tR\x10coordinatorNames\"\x14\n" +
+	"\x12GetTopologyRequest\"\xc4\x02\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x124\n" +
@@ -331,7 +408,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vincarnation\x18\n" +
 	" \x01(\x04R\vincarnation\x12\x18\n" +
 	"\ademoted\x18\x06 \x01(\bR\ademoted\x124\n" +
-	"\x16master_key_fingerprint\x18\x14 \x01(\fR\x14masterKeyFingerprint\"6\n" +
+	"\x16master_key_fingerprint\x18\x14 \x01(\fR\x14masterKeyFingerprint\x12\x1f\n" +
+	"\vlacks_fleet\x18\v \x01(\bR\n" +
+	"lacksFleet\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +
@@ -356,26 +435,28 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_clusterpb_cluster_proto_rawDescData
 }
 
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(*Identity)(nil),            // 0: nimbara.cluster.v1.Identity
-	(*GetTopologyRequest)(nil),  // 1: nimbara.cluster.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil), // 2: nimbara.cluster.v1.GetTopologyResponse
-	(*Member)(nil),              // 3: nimbara.cluster.v1.Member
-	(*Leadership)(nil),          // 4: nimbara.cluster.v1.Leadership
+	(*Admission)(nil),           // 1: nimbara.cluster.v1.Admission
+	(*GetTopologyRequest)(nil),  // 2: nimbara.cluster.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil), // 3: nimbara.cluster.v1.GetTopologyResponse
+	(*Member)(nil),              // 4: nimbara.cluster.v1.Member
+	(*Leadership)(nil),          // 5: nimbara.cluster.v1.Leadership
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
-	3, // 0: nimbara.cluster.v1.GetTopologyResponse.members:type_name -> nimbara.cluster.v1.Member
-	4, // 1: nimbara.cluster.v1.GetTopologyResponse.groups:type_name -> nimbara.cluster.v1.Leadership
-	1, // 2: nimbara.cluster.v1.Topology.GetTopology:input_type -> nimbara.cluster.v1.GetTopologyRequest
-	0, // 3: nimbara.cluster.v1.Fencing.ExchangeIdentity:input_type -> nimbara.cluster.v1.Identity
-	2, // 4: nimbara.cluster.v1.Topology.GetTopology:output_type -> nimbara.cluster.v1.GetTopologyResponse
-	0, // 5: nimbara.cluster.v1.Fencing.ExchangeIdentity:output_type -> nimbara.cluster.v1.Identity
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: nimbara.cluster.v1.Identity.admission:type_name -> nimbara.cluster.v1.Admission
+	4, // 1: nimbara.cluster.v1.GetTopologyResponse.members:type_name -> nimbara.cluster.v1.Member
+	5, // 2: nimbara.cluster.v1.GetTopologyResponse.groups:type_name -> nimbara.cluster.v1.Leadership
+	2, // 3: nimbara.cluster.v1.Topology.GetTopology:input_type -> nimbara.cluster.v1.GetTopologyRequest
+	0, // 4: nimbara.cluster.v1.Fencing.ExchangeIdentity:input_type -> nimbara.cluster.v1.Identity
+	3, // 5: nimbara.cluster.v1.Topology.GetTopology:output_type -> nimbara.cluster.v1.GetTopologyResponse
+	0, // 6: nimbara.cluster.v1.Fencing.ExchangeIdentity:output_type -> nimbara.cluster.v1.Identity
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -389,7 +470,7 @@ func file_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1412,7 +1412,9 @@ type JoinNode struct {
 	AdvertisedAddress string       `protobuf:"bytes,6,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
 	Profile           *NodeProfile `protobuf:"bytes,60,opt,name=profile,proto3" json:"profile,omitempty"`
 	// The node has pieces that only lost entries listed. It gets no filter until it is reconciled.
-	NeedsListing  bool `protobuf:"varint,21,opt,name=needs_listing,json=needsListing,proto3" json:"needs_listing,omitempty"`
+	NeedsListing bool `protobuf:"varint,21,opt,name=needs_listing,json=needsListing,proto3" json:"needs_listing,omitempty"`
+	// The node states that lost entries have admitted it, so its token may have expired since the loss.
+	IsRejoin      bool `protobuf:"varint,22,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,6 +1501,13 @@ func (x *JoinNode) GetProfile() *NodeProfile {
 func (x *JoinNode) GetNeedsListing() bool {
 	if x != nil {
 		return x.NeedsListing
+	}
+	return false
+}
+
+func (x *JoinNode) GetIsRejoin() bool {
+	if x != nil {
+		return x.IsRejoin
 	}
 	return false
 }
@@ -2219,7 +2228,7 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"F\n" +
 	"\x0eSetMaintenance\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1a\n" +
-	"\bduration\x18\x02 \x01(\x03R\bduration\"\xa4\x02\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"\xc1\x02\n" +
 	"\bJoinNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\fR\x06nodeId\x12!\n" +
 	"\ftoken_digest\x18\x02 \x01(\tR\vtokenDigest\x12\x18\n" +
@@ -2229,7 +2238,8 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x04full\x18\x05 \x01(\bR\x04full\x12-\n" +
 	"\x12advertised_address\x18\x06 \x01(\tR\x11advertisedAddress\x129\n" +
 	"\aprofile\x18< \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12#\n" +
-	"\rneeds_listing\x18\x15 \x01(\bR\fneedsListing\"\xbe\x01\n" +
+	"\rneeds_listing\x18\x15 \x01(\bR\fneedsListing\x12\x1b\n" +
+	"\tis_rejoin\x18\x16 \x01(\bR\bisRejoin\"\xbe\x01\n" +
 	"\x11ChangeNodeAddress\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\rR\x0fexpectedVersion\x12\x18\n" +
