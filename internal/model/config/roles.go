@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -184,11 +186,29 @@ func LoadGateway(path string) (*Gateway, error) {
 		}
 		var err error
 		gateway.MemoryLimitBytes, err = parseMemorySize("memory_limit", gateway.MemoryLimit, minGatewayMemoryLimit)
-		err = errors.Join(err, gateway.CheckRole(pki.RoleGateway), CheckAddress("listen", gateway.Listen))
+		err = errors.Join(err, gateway.CheckRole(pki.RoleGateway), CheckAddress("listen", gateway.Listen),
+			gateway.normalizeDomain())
 		if gateway.TLSCertificateFile != "" || gateway.TLSKeyFile != "" {
 			err = errors.Join(err, resolvePath("tls_certificate_file", directory, &gateway.TLSCertificateFile),
 				resolvePath("tls_key_file", directory, &gateway.TLSKeyFile))
 		}
 		return err
 	})
+}
+
+// domainPattern matches a host name, and then an optional final dot and port.
+var domainPattern = regexp.MustCompile(`^((?:[a-z0-9_-]+\.)*[a-z0-9_-]+)\.?(?::[0-9]+)?$`)
+
+// normalizeDomain refuses a domain that no host can end with. The gateway would take each
+// virtual-hosted request for one in path style, and so write to another bucket.
+func (gateway *Gateway) normalizeDomain() error {
+	if gateway.Domain == "" {
+		return nil
+	}
+	match := domainPattern.FindStringSubmatch(strings.ToLower(gateway.Domain))
+	if match == nil {
+		return fmt.Errorf("domain is %q, expected a host name such as s3.example.com", gateway.Domain)
+	}
+	gateway.Domain = match[1]
+	return nil
 }
