@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ func (s adminServer) GetReplicationStatus(
 		FeatureVersion: h.config.FeatureVersion,
 		Fitness:        fitness.State,
 		Problems:       fitness.Problems,
+		HighestEpoch:   h.node.GetHighestEpoch(),
 		Membership:     &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
 	}
 	for _, member := range h.listMembers() {
@@ -100,9 +102,13 @@ func (s adminServer) OverrideRecovery(
 	var groups []ids.GroupID
 	var err error
 	s.host.updateNode(func(node *consensus.Node) {
-		groups, err = node.Override(
-			request.ExcludedMembers, request.IsControlOnly, clustertime.Time(time.Now().UnixNano()),
-		)
+		now := time.Now()
+		groups, err = node.Override(consensus.OverrideRequest{
+			ExcludedMembers: request.ExcludedMembers,
+			Epoch:           cmp.Or(request.Epoch, uint64(ids.Incarnation(node.GetHighestEpoch()).GetNext(now))),
+			IsControlOnly:   request.IsControlOnly,
+			WallTime:        clustertime.Time(now.UnixNano()),
+		})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", rpcerror.ErrInvalidArgument, err)

@@ -54,7 +54,9 @@ func (h *Host) sendSnapshot(ctx context.Context, send snapshotSend) error {
 	group := h.groups[send.header.Group]
 	view := group.store.OpenView()
 	defer view.Close()
-	if group.view.Load().LeaderTerm != send.header.Term || view.Record.ReplicaId != send.header.FromReplicaId {
+	isRequested := false
+	h.updateNode(func(node *consensus.Node) { isRequested = node.IsSnapshotRequested(send.header) })
+	if !isRequested || view.Record.ReplicaId != send.header.FromReplicaId {
 		return errors.New("the replica does not lead in the term of the request")
 	}
 	send.header.State = view.Record.State

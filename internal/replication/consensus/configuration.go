@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,10 +26,21 @@ func hasMember(configuration *pb.Configuration, member string) bool {
 	})
 }
 
+func compareConfigurations(left, right *pb.Configuration) int {
+	return cmp.Or(cmp.Compare(left.GetEpoch(), right.GetEpoch()), cmp.Compare(left.GetIndex(), right.GetIndex()))
+}
+
 func isNewerConfiguration(candidate, other *pb.Configuration) bool {
-	return cmp.Or(
-		cmp.Compare(candidate.GetEpoch(), other.GetEpoch()), cmp.Compare(candidate.GetIndex(), other.GetIndex()),
-	) > 0
+	return compareConfigurations(candidate, other) > 0
+}
+
+// getPosition returns the entry that holds configuration.
+func getPosition(configuration *pb.Configuration) position {
+	return position{configuration.Term, configuration.Index}
+}
+
+func (g *group) isSoleVoter(configuration *pb.Configuration) bool {
+	return getQuorumSize(configuration) == 1 && findReplica(configuration, g.replicaID).GetIsVoter()
 }
 
 func getQuorumSize(configuration *pb.Configuration) int {
@@ -56,6 +68,16 @@ func (g *group) getCommittedConfiguration() *pb.Configuration {
 		}
 	}
 	return g.applied.Configuration
+}
+
+// previewState returns the state, without rows, that applying the log through index will produce.
+func (g *group) previewState(index uint64) *pb.AppliedState {
+	skipCommand := func(*pb.AppliedState, []byte) (any, error) { return nil, nil }
+	result, err := ApplyEntries(g.applied, g.log.getRange(g.applied.Index, index), math.MaxUint32, skipCommand)
+	if err != nil {
+		return g.applied // The ApplyTask of these entries reports the error.
+	}
+	return result.State
 }
 
 // applyConfiguration passes the difference between two configurations to Raft.

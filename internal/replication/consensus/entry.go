@@ -41,6 +41,14 @@ func encodeEntry(kind entryKind, payload []byte) []byte {
 	return data
 }
 
+func encodeFeatureVersionEntry(version uint32) []byte {
+	return encodeEntry(kindFeatureVersion, binary.BigEndian.AppendUint32(nil, version))
+}
+
+func isMembershipEntry(entry *raftpb.Entry) bool {
+	return !isConfigurationEntry(entry) && len(entry.Data) > 0 && entryKind(entry.Data[0]) == kindMembership
+}
+
 func stampEntry(data []byte, now clustertime.Time, proposalID uint64) {
 	binary.BigEndian.PutUint64(data[1:], uint64(now))
 	binary.BigEndian.PutUint64(data[9:], proposalID)

@@ -76,7 +76,12 @@ func (n *Node) sendGossip() {
 }
 
 func (g *group) buildReport() *pb.GroupReport {
-	report := &pb.GroupReport{ReplicaId: g.replicaID, State: g.getState()}
+	report := &pb.GroupReport{ReplicaId: g.getUsableReplicaID(), State: g.getState()}
+	if report.ReplicaId != 0 {
+		committed := g.getCommittedConfiguration()
+		report.ConfigurationEpoch = committed.Epoch
+		report.ConfigurationIndex = committed.Index
+	}
 	if g.recovery != nil && g.recovery.phase == phaseSilent {
 		report.LostEntriesTerm = g.recovery.lostEntriesTerm
 	}
@@ -135,8 +140,8 @@ func (n *Node) getReport(member string, id ids.GroupID) *pb.GroupReport {
 	return nil
 }
 
-// getCommonFeatureVersion returns the highest version that every member supports,
-// or zero while one of them is unreachable.
+// getCommonFeatureVersion returns the highest version that every member supports. While one of them is
+// unreachable, that is the version of the control group, which an override raises without the excluded members.
 func (n *Node) getCommonFeatureVersion() uint32 {
 	if n.membership == nil {
 		return 0
@@ -147,10 +152,11 @@ func (n *Node) getCommonFeatureVersion() uint32 {
 			version = min(version, n.getGossip(member.Name).GetFeatureVersion())
 		}
 	}
-	return version
+	return max(version, n.groups[ids.ControlGroup].applied.GetFeatureVersion())
 }
 
 func (g *group) receiveReport(member string, report *pb.GroupReport) {
+	g.observeHistory(member, report.ConfigurationEpoch, report.ConfigurationIndex)
 	previous := g.announcement
 	if report.Configuration == nil {
 		if previous.member == member {
@@ -159,10 +165,11 @@ func (g *group) receiveReport(member string, report *pb.GroupReport) {
 		}
 		return
 	}
+	g.observeHistory(member, report.Configuration.Epoch, report.Configuration.Index)
 	isOlder := cmp.Or(
-		cmp.Compare(report.Configuration.Epoch, previous.report.GetConfiguration().GetEpoch()),
+		compareConfigurations(report.Configuration, previous.report.GetConfiguration()),
 		cmp.Compare(report.Term, previous.report.GetTerm())) < 0
-	if isOlder {
+	if isOlder || report.Configuration.Epoch < g.epoch {
 		return
 	}
 	g.announcement = announcement{member: member, report: report, tick: g.node.tickCount}

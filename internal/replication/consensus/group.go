@@ -43,9 +43,12 @@ type group struct {
 	// tombstone is a configuration that removed the last replica. A deleted replica
 	// has lost entries, so its poll replies must lead to the members that have them.
 	tombstone *pb.Configuration
-	// epoch is that of the newest committed configuration in the log.
+	// epoch identifies the history of which the committed log is a prefix. It is that of the newest
+	// committed configuration, or that of an override whose entries the replica has yet to receive.
 	epoch uint64
-	log   memoryLog
+	// supersededBy is a member that has a later history, or empty.
+	supersededBy string
+	log          memoryLog
 	// term, vote and commitIndex are Raft's hard state. They may be unsynced.
 	term, vote, commitIndex uint64
 	// synced is the last entry of the durable log.
@@ -67,9 +70,10 @@ type group struct {
 	pendingApplies []pendingApply
 	installation   *installation
 	// recovery is nil once the replica may vote, campaign and answer.
-	recovery  *recovery
-	election  electionTimer
-	timeFloor timeFloor
+	recovery *recovery
+	election electionTimer
+	// requestedOverride is an override that the replica may still join.
+	requestedOverride *override
 	// leadership is set while the replica leads and has applied an entry of its term.
 	leadership *leadership
 	// proposals are in the log and await their outcome, in log order.
@@ -95,6 +99,7 @@ func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 	}
 	if header := stored.Header; header.GetReplicaId() == stored.ReplicaID {
 		g.replicaID = stored.ReplicaID
+		g.epoch = header.Epoch
 		g.term = header.Term
 		g.vote = header.Vote
 		g.commitIndex = header.CommitIndex
@@ -102,6 +107,10 @@ func newGroup(node *Node, id ids.GroupID, stored StoredReplica) *group {
 		g.log.appendEntries(stored.Entries)
 	}
 	g.adoptState(stored.ReplicaID, stored.State)
+	if id == ids.ControlGroup {
+		// A configuration in any group's log may name a member that the flushed state lacks.
+		node.setMembership(g.previewState(g.commitIndex).Membership)
+	}
 	g.becomePassive()
 	return g
 }
@@ -128,10 +137,11 @@ func (g *group) adoptState(replicaID uint64, state *pb.AppliedState) {
 	if state == nil || !g.log.contains(last) {
 		g.log = memoryLog{base: last}
 		g.commitIndex = last.index
+		g.epoch = state.GetConfiguration().GetEpoch()
 		g.writeLog(math.MaxUint64, nil)
 	}
 	g.synced = g.log.getLast()
-	g.epoch = g.getCommittedConfiguration().GetEpoch()
+	g.epoch = max(g.epoch, g.getCommittedConfiguration().GetEpoch())
 	g.node.isGossipDue = true
 }
 
@@ -296,8 +306,9 @@ func (g *group) dispatchMessage(message *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		g.releaseAfterSync(message.Responses...)
 	case raftpb.MsgStorageApply:
-		if slices.ContainsFunc(message.Entries, isConfigurationEntry) {
-			g.writeLog(0, nil) // A crash must not return the group to a configuration with fewer voters.
+		if slices.ContainsFunc(message.Entries, isConfigurationEntry) ||
+			slices.ContainsFunc(message.Entries, isMembershipEntry) {
+			g.writeLog(0, nil) // A crash must not bring back fewer voters, or a member's former address.
 		}
 		g.queueApply(pendingApply{task: ApplyTask{Group: g.id, Entries: message.Entries}, responses: message.Responses})
 	case raftpb.MsgVote:

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -70,11 +69,8 @@ func (g *group) recordLeaderProgress() {
 	if g.leadership == nil {
 		g.failProposals()
 		g.leadership = &leadership{
-			term: g.term, startTick: g.node.tickCount, startTime: g.getStartTime(), startElapsed: now,
+			term: g.term, startTick: g.node.tickCount, startTime: clustertime.Time(g.applied.Time), startElapsed: now,
 			restarts: map[uint64]*restart{},
-		}
-		if g.leadership.startTime > clustertime.Time(g.applied.Time) {
-			g.propose(encodeEntry(kindTick, nil), ignoreCompletion)
 		}
 		g.node.isGossipDue = true
 		g.logger.Info("became leader", "term", g.term)
@@ -120,7 +116,7 @@ func (g *group) tickLeader() {
 	g.queueTermQueries()
 	if now := g.node.tickCount; now%idleTickPeriod == 0 {
 		if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
-			g.propose(encodeEntry(kindFeatureVersion, binary.BigEndian.AppendUint32(nil, version)), ignoreCompletion)
+			g.propose(encodeFeatureVersionEntry(version), ignoreCompletion)
 		} else if now-g.leadership.lastProposalTick >= idleTicks {
 			g.propose(encodeEntry(kindTick, nil), ignoreCompletion)
 		}

@@ -45,6 +45,8 @@ type Node struct {
 	changedGroups []*group
 	tickCount     int64
 	isDraining    bool
+	// lastOverrideEpoch is that of the last OverrideRequest that this process accepted.
+	lastOverrideEpoch uint64
 
 	seeds []string
 	// membership is the newest version known, from the control group or from gossip.
@@ -84,7 +86,7 @@ func NewNode(config Config) *Node {
 		queriedGroups: map[string][]uint32{},
 	}
 	node.majorityClock = node.getLocalClock()
-	node.setMembership(config.Replicas[ids.ControlGroup].State.GetMembership())
+	node.setMembership(nil)
 	for id, stored := range config.Replicas {
 		node.groups = append(node.groups, newGroup(node, ids.GroupID(id), stored))
 	}
@@ -123,7 +125,7 @@ func (n *Node) Receive(member string, message Message) {
 	case *pb.Signal_PollReply:
 		group.receivePollReply(member, signal.PollReply)
 	case *pb.Signal_Grant:
-		group.receiveGrant(signal.Grant)
+		group.receiveGrant(member, signal.Grant)
 	case *pb.Signal_Nomination:
 		group.receiveNomination(signal.Nomination)
 	case *pb.Signal_Probe:
@@ -202,10 +204,18 @@ func (n *Node) adoptMembership(membership *pb.Membership) {
 
 func (n *Node) setMembership(membership *pb.Membership) {
 	n.membership = membership
-	names := slices.Clone(n.seeds)
-	for _, member := range membership.GetMembers() {
+	n.peerNames = n.sortPeerNames(append(n.listMemberNames(), n.seeds...))
+}
+
+func (n *Node) listMemberNames() (names []string) {
+	for _, member := range n.membership.GetMembers() {
 		names = append(names, member.Name)
 	}
+	return names
+}
+
+// sortPeerNames sorts names in place, and removes the duplicates and the node's own name.
+func (n *Node) sortPeerNames(names []string) []string {
 	slices.Sort(names)
-	n.peerNames = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == n.name })
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == n.name })
 }

@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,108 +15,222 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// overrideTicks is the lifetime of an override that has not produced a leader, so
-// that it cannot affect a later, unrelated failure.
-const overrideTicks = 600
+const (
+	// overrideTicks is the lifetime of an override that has not produced a history, so
+	// that it cannot affect a later, unrelated failure.
+	overrideTicks = 600
+	// overrideTimeMargin exceeds the lifetime of a write's ticket, up to three times the
+	// default of upload.commit_timeout.
+	overrideTimeMargin = time.Hour
+	// maxOverrideClockLead is how far a node's wall clock may be ahead of an override's epoch.
+	maxOverrideClockLead = 10 * time.Minute
+)
 
-// overrideTimeMargin exceeds the lifetime of a write's ticket, up to three times the
-// default of upload.commit_timeout.
-const overrideTimeMargin = time.Hour
-
-// timeFloor is the time at which an overridden shard continues. The lost entries may
-// have closed tickets, and garbage collection may have removed their pieces, so no
-// ticket from before the override may be valid after it.
-type timeFloor struct {
-	time       clustertime.Time
-	expiryTick int64
+// OverrideRequest is an operator's statement that some members are stopped and will not answer.
+type OverrideRequest struct {
+	ExcludedMembers []string
+	// Epoch is that of the new history, and equal on all members. It is at least the operator's Unix
+	// time, because the excluded members may hold the history of an override that no other member knows.
+	Epoch uint64
+	// IsControlOnly leaves the shard groups unaffected.
+	IsControlOnly bool
+	// WallTime bounds the time of the lost entries, since replicated time starts at a wall
+	// time and never advances faster.
+	WallTime clustertime.Time
 }
 
-// getStartTime returns the group's time at the start of a leadership.
-func (g *group) getStartTime() clustertime.Time {
-	if g.node.tickCount < g.timeFloor.expiryTick {
-		return max(clustertime.Time(g.applied.Time), g.timeFloor.time)
-	}
-	return clustertime.Time(g.applied.Time)
-}
-
-// override is an operator's statement that some members will not answer.
+// override is a request in progress. A group without a leader executes it in three steps:
+//
+//  1. Each remaining replica joins: it becomes silent, so its log no longer changes.
+//  2. All of them poll each other, and so agree on the best log. Its replica commits that log and a
+//     configuration of the new epoch in one write.
+//  3. That configuration keeps the replicas whose logs are prefixes of the best one. They adopt
+//     the epoch and elect a leader. Every other replica is superseded, and rejoins under a new ID.
 type override struct {
-	excluded   []string
+	OverrideRequest
 	expiryTick int64
 }
 
-func (o *override) excludes(member string) bool {
-	return o != nil && slices.Contains(o.excluded, member)
-}
-
-// Override makes each local replica whose group has no leader recover without the
-// excluded members. If the other voters are no quorum, the replica with the best
-// log becomes the only voter. Entries that only the excluded members hold are lost.
-// It must be called on every remaining member, and returns the affected groups.
-// isControlOnly leaves the shard groups unaffected. wallTime bounds the time of the
-// lost entries, since replicated time starts at a wall time and never advances faster.
-func (n *Node) Override(
-	excluded []string, isControlOnly bool, wallTime clustertime.Time,
-) (affected []ids.GroupID, err error) {
-	for _, member := range excluded {
-		if n.IsReachable(member) {
-			return nil, fmt.Errorf("coordinator %q is reachable from %q; stop it before excluding it", member, n.name)
-		}
+// Override starts a new history for each group without a leader. Entries that only the excluded members
+// hold are lost. It must be called on every remaining member, and returns the affected groups.
+func (n *Node) Override(request OverrideRequest) (affected []ids.GroupID, err error) {
+	if err := n.checkOverride(request); err != nil {
+		return nil, err
 	}
+	n.lastOverrideEpoch = request.Epoch
+	requested := &override{request, n.tickCount + overrideTicks}
 	for _, g := range n.groups {
-		if g.replicaID == 0 || g.findLeader() != "" || isControlOnly && g.id != ids.ControlGroup {
+		if g.replicaID == 0 || g.installation != nil || request.IsControlOnly && g.id != ids.ControlGroup {
 			continue
 		}
-		if g.recovery == nil {
-			g.recovery = g.newRecovery(phasePolled)
+		g.requestedOverride = requested
+		if g.joinOverride(request.Epoch) {
+			affected = append(affected, g.id)
 		}
-		g.recovery.override = &override{excluded: excluded, expiryTick: n.tickCount + overrideTicks}
-		g.recovery.replies = map[string]*pb.PollReply{}
-		if g.id != ids.ControlGroup { // Control time decides pay, and no write depends on it.
-			g.timeFloor = timeFloor{
-				max(clustertime.Time(g.applied.Time), wallTime).Add(overrideTimeMargin),
-				g.recovery.override.expiryTick,
-			}
-		}
-		g.logger.Warn("operator override of recovery", "excluded_members", excluded)
-		affected = append(affected, g.id)
 	}
 	return affected, nil
 }
 
+func (n *Node) checkOverride(request OverrideRequest) error {
+	for _, member := range request.ExcludedMembers {
+		if n.IsReachable(member) {
+			return fmt.Errorf("coordinator %q is reachable from %q; stop it before excluding it", member, n.name)
+		}
+	}
+	for _, member := range n.listMemberNames() {
+		if gossip := n.getGossip(member); gossip != nil && gossip.FeatureVersion < n.featureVersion {
+			return fmt.Errorf("coordinator %q runs an older release than %q; upgrade it first", member, n.name)
+		}
+	}
+	if highest := n.GetHighestEpoch(); request.Epoch <= highest || request.Epoch > math.MaxUint64>>epochShift {
+		return fmt.Errorf("epoch is %d, expected a 32-bit value above %d", request.Epoch, highest)
+	}
+	clockLead := time.Unix(0, int64(request.WallTime)).Sub(time.Unix(int64(request.Epoch), 0))
+	if clockLead > maxOverrideClockLead {
+		return fmt.Errorf("the clock of coordinator %q is %s ahead of the caller's, expected at most %s",
+			n.name, clockLead.Round(time.Second), maxOverrideClockLead)
+	}
+	return nil
+}
+
+// GetHighestEpoch returns the highest epoch of any history or override that the node knows of.
+func (n *Node) GetHighestEpoch() uint64 {
+	highest := n.lastOverrideEpoch
+	for _, g := range n.groups {
+		highest = max(highest, g.epoch, g.tombstone.GetEpoch(), g.getKnownConfiguration().GetEpoch())
+	}
+	return highest
+}
+
+// joinOverride reports whether the replica has now joined the override of epoch. It is also called for
+// each poll of a replica that has joined, because the members notice the loss of a leader at different times.
+func (g *group) joinOverride(epoch uint64) bool {
+	requested := g.requestedOverride
+	if requested == nil || requested.Epoch != epoch || g.findLeader() != "" {
+		return false
+	}
+	g.requestedOverride = nil
+	g.supersededBy = ""
+	g.becomePassive()
+	g.recovery.override = requested
+	g.logger.Warn("operator override of recovery", "excluded_members", requested.ExcludedMembers)
+	return true
+}
+
 func (g *group) expireOverride() {
-	if r := g.recovery; r != nil && r.override != nil && g.node.tickCount >= r.override.expiryTick {
-		r.override = nil
+	hasExpired := func(o *override) bool { return o != nil && g.node.tickCount >= o.expiryTick }
+	if hasExpired(g.requestedOverride) {
+		g.requestedOverride = nil
+	}
+	if g.recovery != nil && hasExpired(g.recovery.override) {
+		g.recovery.override = nil
 	}
 }
 
-// forceConfiguration commits the whole local log and a configuration of a new
-// epoch, if this replica has the best log. The others then rejoin under new IDs.
-func (g *group) forceConfiguration(
-	configuration *pb.Configuration, replies map[string]*pb.PollReply, highestTerm uint64,
-) {
-	var best *pb.PollReply
-	for _, replica := range configuration.Replicas {
-		reply := replies[replica.Member]
-		if reply.GetReplicaId() == replica.Id && (best == nil || getLastEntry(reply).compare(getLastEntry(best)) > 0) {
-			best = reply
-		}
+// getOverrideEpoch returns the epoch of the override that the replica has joined, or zero.
+func (g *group) getOverrideEpoch() uint64 {
+	if g.recovery == nil || g.recovery.override == nil {
+		return 0
 	}
-	if best.ReplicaId != g.replicaID {
+	return g.recovery.override.Epoch
+}
+
+// listUnjoined returns the remaining members that have not answered, or whose logs may still change.
+func (g *group) listUnjoined(configuration *pb.Configuration, replies map[string]*pb.PollReply) []string {
+	excluded := g.recovery.override.ExcludedMembers
+	return slices.DeleteFunc(g.listOtherMembers(configuration, g.node.listMemberNames()), func(member string) bool {
+		if reply := replies[member]; reply != nil {
+			return reply.ReplicaId == 0 || reply.OverrideEpoch != 0
+		}
+		return slices.Contains(excluded, member)
+	})
+}
+
+// advanceOverride takes step 2 or 3, if the replies allow it.
+func (g *group) advanceOverride() {
+	r := g.recovery
+	configuration := g.getPolledConfiguration()
+	if configuration.Epoch >= r.override.Epoch {
+		if configuration.Epoch == r.override.Epoch && findReplica(configuration, g.replicaID) != nil {
+			g.enterEpoch(configuration)
+		}
 		return
 	}
-	g.stopRaft()
-	g.epoch = configuration.Epoch + 1
-	entry := encodeConfigurationEntry(&pb.Configuration{
-		Epoch: g.epoch, NextReplicaId: g.epoch << epochShift,
-		Replicas: []*pb.Replica{{Id: g.replicaID, Member: g.node.name, IsVoter: true}},
+	if len(g.pendingWrites) > 0 || len(g.listUnjoined(configuration, r.replies)) > 0 {
+		return
+	}
+	replies := maps.Clone(r.replies)
+	replies[g.node.name] = g.describeLog()
+	maps.DeleteFunc(replies, func(_ string, reply *pb.PollReply) bool { return reply.OverrideEpoch == 0 })
+	bestMember := slices.MaxFunc(slices.Sorted(maps.Keys(replies)), func(left, right string) int {
+		return cmp.Or(
+			compareConfigurations(replies[left].Configuration, replies[right].Configuration),
+			getLastEntry(replies[left]).compare(getLastEntry(replies[right])),
+		)
 	})
-	g.term = highestTerm + 1
-	g.commitIndex = g.log.getLast().index + 1
-	entry.Term = new(g.term)
-	entry.Index = new(g.commitIndex)
-	g.appendToLog([]*raftpb.Entry{entry})
+	if bestMember == g.node.name {
+		g.forceConfiguration(replies)
+	}
+}
+
+// forceConfiguration commits the whole local log, the program's feature version with the new time, and a
+// configuration of the new epoch. The configuration is last, so every leader of that epoch has all of them.
+func (g *group) forceConfiguration(replies map[string]*pb.PollReply) {
+	request := g.recovery.override.OverrideRequest
+	versionEntry := &raftpb.Entry{Data: encodeFeatureVersionEntry(g.node.featureVersion)}
+	stampEntry(versionEntry.Data, g.getTimeAfterOverride(request.WallTime), 0)
+	entries := []*raftpb.Entry{versionEntry, encodeConfigurationEntry(&pb.Configuration{
+		Epoch: request.Epoch, NextReplicaId: request.Epoch << epochShift, Replicas: g.listKeptReplicas(replies),
+	})}
+	for _, reply := range replies {
+		g.term = max(g.term, reply.Term+1)
+	}
+	g.commitIndex = g.log.getLast().index
+	for _, entry := range entries {
+		g.commitIndex++
+		entry.Term = new(g.term)
+		entry.Index = new(g.commitIndex)
+	}
+	g.epoch = request.Epoch
+	g.appendToLog(entries)
+	configuration := g.getCommittedConfiguration()
+	g.enterEpoch(configuration)
+	voters, _ := listMembers(configuration)
+	g.logger.Warn("forced a configuration", "epoch", g.epoch, "voters", voters)
+}
+
+// getTimeAfterOverride expires every ticket of a shard. The lost entries may have closed some, and garbage
+// collection may have removed their pieces. Control time decides pay, and no write depends on it.
+func (g *group) getTimeAfterOverride(wallTime clustertime.Time) clustertime.Time {
+	lastTime := clustertime.Time(g.previewState(g.log.getLast().index).Time)
+	if g.id == ids.ControlGroup {
+		return lastTime
+	}
+	return max(lastTime, wallTime).Add(overrideTimeMargin)
+}
+
+// listKeptReplicas returns this replica, as a voter, and those whose logs are prefixes of its own.
+// Equal positions imply equal entries only within one history.
+func (g *group) listKeptReplicas(replies map[string]*pb.PollReply) []*pb.Replica {
+	configuration := g.getCommittedConfiguration()
+	kept := []*pb.Replica{{Id: g.replicaID, Member: g.node.name, IsVoter: true}}
+	for _, replica := range configuration.Replicas {
+		reply := replies[replica.Member]
+		if replica.Member == g.node.name || reply.GetReplicaId() != replica.Id {
+			continue
+		}
+		isSameHistory := reply.Epoch == g.epoch && compareConfigurations(reply.Configuration, configuration) == 0
+		if isSameHistory && reply.OverrideEpoch == g.getOverrideEpoch() && g.log.contains(getLastEntry(reply)) {
+			kept = append(kept, &pb.Replica{Id: replica.Id, Member: replica.Member, IsVoter: replica.IsVoter})
+		}
+	}
+	return kept
+}
+
+// enterEpoch ends the override. The replica supports only the candidates that have configuration.
+func (g *group) enterEpoch(configuration *pb.Configuration) {
+	g.epoch = configuration.Epoch
 	g.recovery = g.newRecovery(phasePolled)
-	g.startRaft(g.term)
-	g.logger.Warn("forced a configuration with this replica as the only voter", "epoch", g.epoch)
+	g.recovery.bestLog = getPosition(configuration)
+	g.startRaft(configuration.Term)
 }

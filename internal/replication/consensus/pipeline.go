@@ -31,7 +31,7 @@ func (g *group) writeLog(deleteThrough uint64, entries []*raftpb.Entry) {
 	g.node.environment.WriteLog(
 		LogWrite{Group: g.id, DeleteThrough: deleteThrough, Entries: entries, Header: &pb.LogHeader{
 			ReplicaId: g.replicaID, BaseIndex: g.log.base.index, BaseTerm: g.log.base.term, LastIndex: last.index,
-			Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex,
+			Term: g.term, Vote: g.vote, CommitIndex: g.commitIndex, Epoch: g.epoch,
 		}},
 	)
 }
@@ -114,7 +114,7 @@ func (g *group) truncateLog() {
 // isServingCatchUp reports whether the replica leads a reachable replica that
 // needs entries beyond the retention limit.
 func (g *group) isServingCatchUp() bool {
-	if g.leadership == nil {
+	if g.role != raft.StateLeader {
 		return false
 	}
 	limitIndex := g.log.findTruncationIndex(g.node.retainedLogBytes)

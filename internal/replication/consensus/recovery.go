@@ -10,8 +10,13 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// pollTicks is the interval at which a recovering replica repeats its poll.
-const pollTicks = 2
+const (
+	// pollTicks is the interval at which a recovering replica repeats its poll.
+	pollTicks = 2
+	// contactTicks is how long a node that knows no other member waits after its start. If its disk is older
+	// than their addition, they reach it in that time, also while TCP retransmits their first packets.
+	contactTicks = 25
+)
 
 // recoveryPhase is the progress of a restarted replica. A disk cannot reveal its
 // own rollback, so the replica assumes that it has lost votes and entries.
@@ -43,7 +48,8 @@ type recovery struct {
 	round           uint64
 	replies         map[string]*pb.PollReply
 	previousReplies map[string]*pb.PollReply
-	override        *override
+	// override is set, in phaseSilent, once the replica has joined one.
+	override *override
 }
 
 func (g *group) newRecovery(phase recoveryPhase) *recovery {
@@ -97,7 +103,8 @@ func (g *group) sendPolls() {
 		return
 	}
 	poll := &pb.Signal{Kind: &pb.Signal_Poll{Poll: &pb.Poll{
-		Nonce: r.nonce, Round: r.round, ReplicaId: g.replicaID, NeedsGrant: r.phase == phaseSilent,
+		Nonce: r.nonce, Round: r.round, ReplicaId: g.getUsableReplicaID(), NeedsGrant: r.phase == phaseSilent,
+		OverrideEpoch: g.getOverrideEpoch(),
 	}}}
 	for _, member := range g.node.peerNames {
 		g.sendSignal(member, poll)
@@ -105,10 +112,18 @@ func (g *group) sendPolls() {
 }
 
 func (g *group) describeLog() *pb.PollReply {
-	return &pb.PollReply{
-		ReplicaId: g.replicaID, LastIndex: g.synced.index, LastTerm: g.synced.term, Term: g.term,
+	reply := &pb.PollReply{
+		ReplicaId: g.replicaID, LastIndex: g.synced.index, LastTerm: g.synced.term, Term: g.term, Epoch: g.epoch,
 		IsLeader: g.role == raft.StateLeader, Configuration: g.getCommittedConfiguration(),
 	}
+	if len(g.pendingWrites) == 0 {
+		reply.OverrideEpoch = g.getOverrideEpoch()
+	}
+	if g.supersededBy != "" {
+		reply.LastIndex = 0
+		reply.LastTerm = 0
+	}
+	return reply
 }
 
 func (g *group) receivePoll(member string, poll *pb.Poll) {
@@ -116,6 +131,7 @@ func (g *group) receivePoll(member string, poll *pb.Poll) {
 		return
 	}
 	g.processReady()
+	g.joinOverride(poll.OverrideEpoch)
 	reply := g.describeLog()
 	reply.Nonce = poll.Nonce
 	reply.Round = poll.Round
@@ -126,6 +142,7 @@ func (g *group) receivePoll(member string, poll *pb.Poll) {
 }
 
 func (g *group) receivePollReply(member string, reply *pb.PollReply) {
+	g.observeHistory(member, reply.Configuration.GetEpoch(), reply.Configuration.GetIndex())
 	if r := g.recovery; r != nil && reply.Nonce == r.nonce && reply.Round == r.round {
 		r.replies[member] = reply
 		g.evaluatePoll()
@@ -143,27 +160,54 @@ func (g *group) getPolledConfiguration() *pb.Configuration {
 	return newest
 }
 
-// listUnanswered returns the members of configuration that have not answered, or
-// that still lead: such a leader may count acknowledgements that were lost.
-// Learners are included because one may have been promoted since.
-func (g *group) listUnanswered(configuration *pb.Configuration, replies map[string]*pb.PollReply) (members []string) {
-	for _, replica := range configuration.Replicas {
-		reply := replies[replica.Member]
-		isExcused := replica.Member == g.node.name || g.recovery.override.excludes(replica.Member)
-		if reply.GetIsLeader() || reply == nil && !isExcused {
-			members = append(members, replica.Member)
-		}
+// listOtherMembers returns the members of configuration and additional, without the local one.
+func (g *group) listOtherMembers(configuration *pb.Configuration, additional []string) []string {
+	voters, learners := listMembers(configuration)
+	return g.node.sortPeerNames(slices.Concat(voters, learners, additional))
+}
+
+// listPolledMembers returns the members that must answer a poll. Learners are included because one
+// may have been promoted since.
+//
+// A member outside configuration may have a later history: one that an override excluded can have
+// continued by another override, and the disk of a sole voter can predate the group's growth. Neither has
+// happened if a replica is still active, because that has run since the last complete poll.
+func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
+	switch {
+	case slices.ContainsFunc(configuration.Replicas, g.isActive):
+		return g.listOtherMembers(configuration, nil)
+	case g.isSoleVoter(configuration) || g.id == ids.ControlGroup && configuration.Epoch != 0:
+		return g.listOtherMembers(configuration, g.node.listMemberNames())
+	case configuration.Epoch != 0:
+		return g.listOtherMembers(configuration, g.node.getAssignedVoters(g.id))
+	default:
+		return g.listOtherMembers(configuration, nil)
 	}
-	return members
+}
+
+// listUnanswered returns the polled members that have not answered, or that still
+// lead: such a leader may count acknowledgements that were lost.
+func (g *group) listUnanswered(configuration *pb.Configuration, replies map[string]*pb.PollReply) []string {
+	return slices.DeleteFunc(g.listPolledMembers(configuration), func(member string) bool {
+		return replies[member] != nil && !replies[member].IsLeader
+	})
 }
 
 func (g *group) evaluatePoll() {
 	r := g.recovery
-	if g.installation != nil || len(g.pendingApplies) > 0 || g.leaderID != raft.None {
+	if g.installation != nil || len(g.pendingApplies) > 0 || g.leaderID != raft.None || g.supersededBy != "" {
+		return
+	}
+	if r.override != nil {
+		g.advanceOverride()
+		return
+	}
+	if len(g.node.membership.GetMembers()) <= 1 && g.node.tickCount < contactTicks {
 		return
 	}
 	configuration := g.getPolledConfiguration()
-	if findReplica(configuration, g.replicaID) == nil || len(g.listUnanswered(configuration, r.replies)) > 0 {
+	isInConfiguration := configuration.Epoch == g.epoch && findReplica(configuration, g.replicaID) != nil
+	if !isInConfiguration || len(g.listUnanswered(configuration, r.replies)) > 0 {
 		return
 	}
 	replies := r.replies
@@ -184,27 +228,19 @@ func (g *group) evaluatePoll() {
 func (g *group) completePoll(configuration *pb.Configuration, replies map[string]*pb.PollReply) {
 	r := g.recovery
 	var highestTerm uint64
-	var bestLog position
-	answeredVoterCount := 0
+	bestLog := getPosition(configuration)
 	for _, replica := range configuration.Replicas {
 		reply := replies[replica.Member]
 		highestTerm = max(highestTerm, reply.GetTerm())
-		if replica.IsVoter && reply.GetReplicaId() == replica.Id {
-			answeredVoterCount++
-			if last := getLastEntry(reply); last.compare(bestLog) > 0 {
-				bestLog = last
-			}
+		isVoter := replica.IsVoter && reply.GetReplicaId() == replica.Id && reply.Configuration.Epoch == g.epoch
+		if isVoter && getLastEntry(reply).compare(bestLog) > 0 {
+			bestLog = getLastEntry(reply)
 		}
-	}
-	if r.override != nil && answeredVoterCount < getQuorumSize(configuration) {
-		g.forceConfiguration(configuration, replies, highestTerm)
-		return
 	}
 	r.phase = phasePolled
 	r.bestLog = bestLog
 	// The replica with the best log may not know yet that it was promoted.
-	isCommitBehind := g.commitIndex < configuration.Index &&
-		g.log.contains(position{configuration.Term, configuration.Index})
+	isCommitBehind := g.commitIndex < configuration.Index && g.log.contains(getPosition(configuration))
 	if g.raft != nil && !isCommitBehind {
 		return
 	}

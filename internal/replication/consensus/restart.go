@@ -51,10 +51,13 @@ func (g *group) sendGrant(member string, replicaID uint64, record *restart) {
 // receiveGrant ends the silence, unless the log lacks entries that the leader
 // counts as acknowledged. Raft never lowers a match index within a term, so the
 // replica then asks, through gossip, to rejoin under a new ID.
-func (g *group) receiveGrant(grant *pb.Grant) {
+func (g *group) receiveGrant(member string, grant *pb.Grant) {
 	r := g.recovery
 	if r == nil || r.phase != phaseSilent || grant.Nonce != r.nonce || len(g.pendingApplies) > 0 {
 		return
+	}
+	if !g.isAnnouncedLeader(member, grant.Term) || g.supersededBy != "" {
+		return // The sender may have another history, in which the replica has the same ID.
 	}
 	last := g.log.getLast()
 	isIntact := grant.MatchIndex <= g.commitIndex || g.log.contains(position{grant.MatchTerm, grant.MatchIndex}) ||
@@ -62,6 +65,7 @@ func (g *group) receiveGrant(grant *pb.Grant) {
 	if isIntact {
 		r.phase = phaseGranted
 		r.grantIndex = grant.Index
+		r.override = nil
 		g.startRaft(grant.Term)
 	} else if grant.Term > r.lostEntriesTerm {
 		g.logger.Warn("the log lacks acknowledged entries; rejoining under a new replica ID",
@@ -69,6 +73,12 @@ func (g *group) receiveGrant(grant *pb.Grant) {
 		r.lostEntriesTerm = grant.Term
 		g.node.isGossipDue = true
 	}
+}
+
+// isAnnouncedLeader reports whether member has announced that it leads the replica's epoch in term.
+func (g *group) isAnnouncedLeader(member string, term uint64) bool {
+	report := g.announcement.report
+	return g.announcement.member == member && report.Term == term && report.Configuration.Epoch == g.epoch
 }
 
 // getProgress returns the leader's replication progress, keyed by replica ID.

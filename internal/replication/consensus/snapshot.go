@@ -23,12 +23,19 @@ func (g *group) sendSnapshot(message *raftpb.Message) {
 	})
 }
 
+// IsSnapshotRequested reports whether the replica that requested the snapshot of header still leads in that
+// term. It need not have committed an entry, since its quorum may depend on the receiver.
+func (n *Node) IsSnapshotRequested(header *pb.SnapshotHeader) bool {
+	g := n.groups[header.Group]
+	return g.role == raft.StateLeader && g.replicaID == header.FromReplicaId && g.term == header.Term
+}
+
 // FinishSnapshotSend reports the end of an Environment.SendSnapshot.
 func (n *Node) FinishSnapshotSend(header *pb.SnapshotHeader, isDelivered bool) {
-	g := n.groups[header.Group]
-	if g.raft == nil || g.replicaID != header.FromReplicaId || g.term != header.Term {
+	if !n.IsSnapshotRequested(header) {
 		return
 	}
+	g := n.groups[header.Group]
 	status := raft.SnapshotFailure
 	if isDelivered {
 		status = raft.SnapshotFinish
@@ -76,7 +83,7 @@ func (n *Node) ReceiveSnapshot(member string, header *pb.SnapshotHeader, rows an
 	state := header.State
 	replica := findReplica(state.GetConfiguration(), header.ToReplicaId)
 	switch {
-	case g.installation != nil || replica == nil:
+	case g.installation != nil || replica == nil || state.Configuration.Epoch < g.epoch:
 		return false
 	case replica.Id != g.replicaID:
 		if !g.mayCreate(replica) {
@@ -110,6 +117,7 @@ func (g *group) deleteReplica(tombstone *pb.Configuration) {
 func (g *group) startInstallation(pending *installation, install *Install) {
 	g.stopRaft()
 	g.installation, g.deletionTick = pending, 0
+	g.requestedOverride = nil
 	g.queueApply(pendingApply{task: ApplyTask{Group: g.id, Install: install}})
 }
 
@@ -118,6 +126,7 @@ func (g *group) finishInstallation() {
 	header := g.installation.header
 	member := g.installation.member
 	g.installation = nil
+	g.supersededBy = ""
 	g.adoptState(header.GetToReplicaId(), header.GetState())
 	if header == nil {
 		return

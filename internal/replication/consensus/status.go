@@ -84,10 +84,16 @@ func (g *group) explainWait(leader string) string {
 		return "the data directory is empty; waiting to be contacted by a member of the cluster"
 	case g.replicaID == 0 && leader != "" && g.getIntendedRole(g.node.name) != roleNone:
 		return "waiting for a snapshot from " + leader
+	case g.supersededBy != "":
+		return g.supersededBy + " has a later history; waiting for a snapshot from its leader"
 	case g.recovery != nil && leader != "":
 		return "restarted; catching up from " + leader
 	case leader != "":
 		return ""
+	case g.getOverrideEpoch() != 0:
+		if members := g.listUnjoined(g.getPolledConfiguration(), g.recovery.replies); len(members) > 0 {
+			return "the override is waiting for " + strings.Join(members, ", ")
+		}
 	case g.recovery != nil && g.recovery.phase != phasePolled:
 		if members := g.listUnanswered(g.getPolledConfiguration(), g.recovery.replies); len(members) > 0 {
 			return "restarted without a leader; waiting for a poll reply from " + strings.Join(members, ", ")

@@ -51,8 +51,8 @@ func (s *simulation) submitRequest() {
 
 func (p *process) propose(group ids.GroupID, onSuccess func()) {
 	s, history := p.simulation, p.simulation.histories[group]
-	serial := uint64(len(history.commands))
-	history.commands = append(history.commands, commandProposed)
+	serial := s.commandCount
+	s.commandCount++
 	command := s.config.Workload.GenerateCommand(
 		s.random, group, history.current.rows, clustertime.Time(history.current.state.Time),
 	)
@@ -63,8 +63,8 @@ func (p *process) propose(group ids.GroupID, onSuccess func()) {
 			case errors.Is(err, consensus.ErrOutcomeUnknown):
 				s.report["writes_unknown"]++
 			case errors.Is(err, consensus.ErrNotLeader):
-				history.setCommandState(serial, commandRefused)
-			case result != serial || history.commands[serial] != commandApplied:
+				s.histories[group].setCommandState(serial, commandRefused)
+			case result != serial || s.histories[group].commands[serial] != commandApplied:
 				failf("command %d of group %s completed with result %v and error %v", serial, group, result, err)
 			default:
 				s.report["writes_acknowledged"]++
@@ -78,13 +78,18 @@ func (p *process) propose(group ids.GroupID, onSuccess func()) {
 // had applied, and so every write and read that had completed, at the invocation.
 func (p *process) read(group ids.GroupID, onSuccess func()) {
 	s := p.simulation
-	requiredIndex := s.histories[group].current.state.Index
+	history := s.histories[group]
+	requiredIndex := history.current.state.Index
 	p.run(func() {
 		p.node.Read(group, func(_ any, err error) {
 			if err != nil {
 				return
 			}
-			if index := p.stores[group].state.GetIndex(); index < requiredIndex {
+			if p.epochs[group] < history.epoch {
+				failf("read of group %s on %s in epoch %d, expected at least %d",
+					group, p.member.name, p.epochs[group], history.epoch)
+			}
+			if index := p.stores[group].state.GetIndex(); p.epochs[group] == history.epoch && index < requiredIndex {
 				failf("stale read of group %s on %s: index is %d, expected at least %d",
 					group, p.member.name, index, requiredIndex)
 			}

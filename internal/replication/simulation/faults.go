@@ -40,12 +40,12 @@ var faults = []fault{
 
 // runFaults draws a weight for each fault, so that some runs omit it and others are
 // dominated by it.
-func (s *simulation) runFaults() {
-	enabled := []fault{choose(s.random, faults...)}
-	for _, candidate := range faults {
+func (s *simulation) runFaults(candidates []fault, totalDuration time.Duration) {
+	enabled := []fault{choose(s.random, candidates...)}
+	for _, candidate := range candidates {
 		enabled = append(enabled, slices.Repeat([]fault{candidate}, choose(s.random, 0, 1, 1, 3))...)
 	}
-	for s.now < faultDuration {
+	for end := s.now + totalDuration; s.now < end; {
 		s.advance(s.drawDelay(s.parameters.faultInterval))
 		s.clearDamage()
 		choose(s.random, s.members...).saveDisk()

@@ -52,40 +52,86 @@ const (
 	commandApplied
 )
 
-type epochTerm struct{ epoch, term uint64 }
+// historyID identifies one history of a group. Each override starts another.
+type historyID struct {
+	group ids.GroupID
+	epoch uint64
+}
 
-// history is the reference for one group. It applies each entry when the first
+// history is the reference for one epoch of a group. It applies each entry when the first
 // replica does, to a state machine that never restarts.
 type history struct {
-	group        ids.GroupID
+	historyID
 	stateMachine replication.StateMachine
+	initialState *pb.AppliedState
 	current      store
 	// entries and stores are keyed by log index.
 	entries map[uint64]*raftpb.Entry
 	stores  map[uint64]store
-	// commands is indexed by serial number.
-	commands []commandState
-	leaders  map[epochTerm]string
-	// maxTimeLead is how far an override may have moved the time past the clock.
-	maxTimeLead time.Duration
+	// commands is keyed by serial number, and leaders by term.
+	commands map[uint64]commandState
+	leaders  map[uint64]string
+	// minLeaderTime is the time that the group must have reached before a replica leads.
+	minLeaderTime clustertime.Time
 }
 
-func newHistory(group ids.GroupID, state *pb.AppliedState, stateMachine replication.StateMachine) *history {
+func (s *simulation) addHistory(id historyID, state *pb.AppliedState) *history {
+	if s.allHistories[id] != nil {
+		failf("group %s has two histories of epoch %d", id.group, id.epoch)
+	}
+	stateMachine := s.config.Workload.NewStateMachine(id.group)
 	current := store{state: state, rows: kv.NewMemory()}
 	if err := stateMachine.Load(current.rows); err != nil {
-		failf("load group %s: %w", group, err)
+		failf("load group %s: %w", id.group, err)
 	}
-	return &history{
-		group: group, stateMachine: stateMachine, current: current, entries: map[uint64]*raftpb.Entry{},
-		stores: map[uint64]store{state.Index: current.clone()}, leaders: map[epochTerm]string{},
+	s.allHistories[id] = &history{
+		historyID: id, stateMachine: stateMachine, initialState: state, current: current,
+		entries: map[uint64]*raftpb.Entry{}, stores: map[uint64]store{state.Index: current.clone()},
+		commands: map[uint64]commandState{}, leaders: map[uint64]string{},
+	}
+	return s.allHistories[id]
+}
+
+// forkHistory starts the history of epoch with the applied entries and the log of the replica of group.
+func (p *process) forkHistory(group ids.GroupID, epoch uint64) {
+	s := p.simulation
+	s.report["histories_forked"]++
+	parent := p.getHistory(group)
+	log := p.member.disk.logs[group]
+	fork := s.addHistory(historyID{group, epoch}, parent.initialState)
+	for index := parent.initialState.Index + 1; index <= log.header.LastIndex; index++ {
+		entry := log.entries[index]
+		if index <= p.stores[group].state.Index {
+			entry = parent.entries[index]
+		}
+		fork.appendEntry(entry, s.getMaxTime(group))
+	}
+	if group != ids.ControlGroup {
+		fork.minLeaderTime = s.overrideTimes[epoch].Add(time.Hour)
 	}
 }
 
-func (h *history) recordLeader(epoch, term uint64, name string) {
-	if other, found := h.leaders[epochTerm{epoch, term}]; found {
+// getMaxTime bounds the time of group. Each override may move that of a shard by an hour.
+func (s *simulation) getMaxTime(group ids.GroupID) clustertime.Time {
+	if group == ids.ControlGroup {
+		return startTime.Add(s.now)
+	}
+	return startTime.Add(s.now + time.Duration(len(s.overrideTimes))*time.Hour)
+}
+
+// recordLeader makes h the group's current history. No earlier one may have a leader afterwards.
+func (s *simulation) recordLeader(h *history, term uint64, name string) {
+	if other, found := h.leaders[term]; found {
 		failf("group %s has two leaderships in term %d: %s and %s", h.group, term, other, name)
 	}
-	h.leaders[epochTerm{epoch, term}] = name
+	if current := s.histories[h.group]; h.epoch < current.epoch {
+		failf("%s leads group %s in epoch %d, which epoch %d has superseded", name, h.group, h.epoch, current.epoch)
+	}
+	if now := clustertime.Time(h.current.state.Time); now < h.minLeaderTime {
+		failf("time of group %s is %d after an override, expected at least %d", h.group, now, h.minLeaderTime)
+	}
+	h.leaders[term] = name
+	s.histories[h.group] = h
 }
 
 // recordEntries checks that no applied entry, acknowledged or not, is ever replaced.
@@ -103,7 +149,6 @@ func (h *history) recordEntries(name string, entries []*raftpb.Entry, clock clus
 
 func (h *history) appendEntry(entry *raftpb.Entry, clock clustertime.Time) {
 	previousTime := h.current.state.Time
-	clock = clock.Add(h.maxTimeLead)
 	result := applyEntries(h.stateMachine, h.current.rows, h.current.state, []*raftpb.Entry{entry})
 	h.current.state = result.State
 	h.entries[entry.GetIndex()] = entry

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
@@ -70,6 +71,10 @@ func (d disk) writeLog(writes []consensus.LogWrite) {
 	}
 }
 
+func (d disk) getEpoch(group ids.GroupID) uint64 {
+	return max(d.logs[group].header.GetEpoch(), d.stores[group].state.GetConfiguration().GetEpoch())
+}
+
 func (d disk) loadReplicas() []consensus.StoredReplica {
 	replicas := make([]consensus.StoredReplica, len(d.stores))
 	for group, log := range d.logs {
@@ -95,11 +100,15 @@ func (d disk) loadReplicas() []consensus.StoredReplica {
 type member struct {
 	simulation *simulation
 	name       string
+	// seeds are the members in its configuration file.
+	seeds      []string
 	disk       disk
 	savedDisks []disk
 	// process is nil while the member is stopped.
 	process    *process
 	startCount int
+	// isExcluded keeps the member stopped during an override.
+	isExcluded bool
 	// isDamaged is set from a wipe or rollback until every replica has recovered.
 	isDamaged   bool
 	degradation degradation
@@ -115,7 +124,15 @@ func (s *simulation) addMember() *member {
 	}
 	added.sendStalledUntil = map[*member]time.Duration{}
 	s.members = append(s.members, added)
+	added.seeds = s.listMemberNames()
 	return added
+}
+
+func (s *simulation) listMemberNames() (names []string) {
+	for _, member := range s.members {
+		names = append(names, member.name)
+	}
+	return names
 }
 
 func (s *simulation) findMember(name string) *member {

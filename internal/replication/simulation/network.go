@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -41,8 +42,17 @@ func (s *simulation) isDelivered(route link) bool {
 	return s.now >= s.network.blockedUntil[route] && s.random.Float64() >= s.network.lossProbability
 }
 
+// hasAddress reports whether the real transport could dial the member called name.
+func (p *process) hasAddress(name string) bool {
+	isInMemberList := p.node != nil && consensus.FindMember(p.node.GetMembership(), name) != nil
+	return isInMemberList || slices.Contains(p.member.seeds, name)
+}
+
 // Send implements consensus.Environment.
 func (p *process) Send(name string, message consensus.Message) {
+	if !p.hasAddress(name) {
+		return
+	}
 	s := p.simulation
 	target := s.findMember(name)
 	for isPending := s.isDelivered(link{p.member, target}); isPending; isPending = s.random.Float64() < s.network.duplicateProbability {
@@ -96,14 +106,14 @@ func (p *process) SendSnapshot(name string, header *pb.SnapshotHeader) {
 	p.schedule(s.drawDelay(s.parameters.applyLatency), func() {
 		source := p.stores[header.Group].clone()
 		header.State = source.state
+		isSent := p.hasAddress(name) && p.node.IsSnapshotRequested(header) && source.replicaID == header.FromReplicaId
 		delay := s.drawDelay(snapshotLatency)
 		if target != nil && ids.GroupID(header.Group) == ids.ControlGroup {
 			delay += target.degradation.controlSnapshotDelay
 		}
 		s.schedule(delay, func() {
 			receiver := target.process
-			isDelivered := receiver != nil && source.replicaID == header.FromReplicaId &&
-				s.isDelivered(link{p.member, target})
+			isDelivered := isSent && receiver != nil && s.isDelivered(link{p.member, target})
 			if isDelivered {
 				receiver.run(func() { receiver.node.ReceiveSnapshot(p.member.name, header, source.rows) })
 			}

@@ -19,10 +19,11 @@ type process struct {
 	node        *consensus.Node
 
 	newestStartNumbers map[*member]int
-	// stores, stateMachines and views are indexed by group.
+	// stores, stateMachines, views and epochs are indexed by group.
 	stores        []store
 	stateMachines []replication.StateMachine
 	views         []consensus.View
+	epochs        []uint64
 
 	queuedWrites, syncingWrites []consensus.LogWrite
 	diskStalledUntil            time.Duration
@@ -32,7 +33,7 @@ type process struct {
 }
 
 func (m *member) start() {
-	if m.process != nil {
+	if m.process != nil || m.isExcluded {
 		return
 	}
 	s, groupCount := m.simulation, len(m.disk.stores)
@@ -45,15 +46,12 @@ func (m *member) start() {
 	for group := range ids.GroupID(groupCount) {
 		p.stores = append(p.stores, m.disk.stores[group].clone())
 		p.stateMachines = append(p.stateMachines, s.config.Workload.NewStateMachine(group))
+		p.epochs = append(p.epochs, m.disk.getEpoch(group))
 		p.loadStateMachine(group)
-	}
-	var seeds []string
-	for _, other := range s.members {
-		seeds = append(seeds, other.name)
 	}
 	p.node = consensus.NewNode(consensus.Config{
 		Name:             m.name,
-		Seeds:            seeds,
+		Seeds:            m.seeds,
 		Replicas:         m.disk.loadReplicas(),
 		FeatureVersion:   s.getFeatureVersion(),
 		RetainedLogBytes: s.parameters.retainedLogBytes,
@@ -110,14 +108,22 @@ func (p *process) GetElapsed() time.Duration { return p.simulation.now - p.start
 func (p *process) Publish(group ids.GroupID, view consensus.View) {
 	if view.LeaderTerm != 0 && view.LeaderTerm != p.views[group].LeaderTerm {
 		p.simulation.report["leader_terms"]++
-		p.simulation.histories[group].recordLeader(
-			p.stores[group].state.Configuration.Epoch, view.LeaderTerm, p.member.name,
-		)
+		p.simulation.recordLeader(p.getHistory(group), view.LeaderTerm, p.member.name)
 	}
 	p.views[group] = view
 }
 
+// getHistory returns the history that the replica of group follows.
+func (p *process) getHistory(group ids.GroupID) *history {
+	return p.simulation.allHistories[historyID{group, p.epochs[group]}]
+}
+
+// WriteLog recognizes an override by the write that changes the epoch and also has entries.
 func (p *process) WriteLog(write consensus.LogWrite) {
+	if write.Header.Epoch != p.epochs[write.Group] && len(write.Entries) > 0 {
+		p.forkHistory(write.Group, write.Header.Epoch)
+	}
+	p.epochs[write.Group] = write.Header.Epoch
 	p.queuedWrites = append(p.queuedWrites, write)
 	p.startSync()
 }
@@ -187,8 +193,8 @@ func (p *process) executeTask(task consensus.ApplyTask) (result consensus.ApplyR
 		p.loadStateMachine(task.Group)
 		return result
 	}
-	history := s.histories[task.Group]
-	history.recordEntries(p.member.name, task.Entries, startTime.Add(s.now))
+	history := p.getHistory(task.Group)
+	history.recordEntries(p.member.name, task.Entries, s.getMaxTime(task.Group))
 	result = applyEntries(p.stateMachines[task.Group], current.rows, current.state, task.Entries)
 	current.state = result.State
 	if s.random.IntN(16) == 0 {

@@ -51,19 +51,6 @@ func (s *simulation) expectNoLeaderFor(duration time.Duration, reason string) {
 	}
 }
 
-func (s *simulation) overrideRecovery(excluded ...string) {
-	for _, shard := range s.histories[1:] {
-		shard.maxTimeLead = time.Hour
-	}
-	for _, process := range s.listProcesses() {
-		process.run(func() {
-			if _, err := process.node.Override(excluded, false, startTime.Add(s.now)); err != nil {
-				failf("%w", err)
-			}
-		})
-	}
-}
-
 func (s *simulation) waitUntilAllServed(timeout time.Duration) {
 	for _, history := range s.histories {
 		s.waitUntilServed(history.group, timeout, (*process).propose)

@@ -71,7 +71,12 @@ type simulation struct {
 	parameters parameters
 	members    []*member
 	network    network
-	histories  []*history
+	// histories is indexed by group, and has the element of allHistories that had a leader last.
+	histories    []*history
+	allHistories map[historyID]*history
+	// overrideTimes has the time of the override of each epoch.
+	overrideTimes map[uint64]clustertime.Time
+	commandCount  uint64
 }
 
 // parameters vary between seeds, so that each run stresses a different mixture.
@@ -89,7 +94,10 @@ func choose[T any](random *rand.Rand, options ...T) T { return options[random.In
 
 func newSimulation(config Config) *simulation {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
-	s := &simulation{config: config, random: random, logger: slog.New(slog.DiscardHandler), report: Report{}}
+	s := &simulation{
+		config: config, random: random, logger: slog.New(slog.DiscardHandler), report: Report{},
+		allHistories: map[historyID]*history{}, overrideTimes: map[uint64]clustertime.Time{},
+	}
 	if config.Trace != nil {
 		s.logger = slog.New(
 			slog.NewTextHandler(
@@ -130,7 +138,7 @@ func Run(config Config) (Report, error) {
 	s := newSimulation(config)
 	return s.execute(func() {
 		s.foundCluster(s.parameters.replicaCount + choose(s.random, 0, 0, 1, 2))
-		s.runFaults()
+		s.runFaults(faults, faultDuration)
 		s.heal()
 		s.checkLiveness()
 	})
@@ -168,10 +176,11 @@ func (s *simulation) foundCluster(memberCount int) {
 				member.disk.stores[group] = store{replicaID: initial.ReplicaID, state: state, rows: kv.NewMemory()}
 			}
 		}
-		s.histories = append(s.histories, newHistory(group, state, s.config.Workload.NewStateMachine(group)))
+		s.histories = append(s.histories, s.addHistory(historyID{group: group}, state))
 	}
 	s.logger.Info("founded cluster", "member_count", memberCount, "parameters", fmt.Sprintf("%+v", s.parameters))
 	for _, member := range s.members {
+		member.seeds = s.listMemberNames()
 		member.saveDisk()
 		member.start()
 	}

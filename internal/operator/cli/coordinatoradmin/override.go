@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -27,7 +25,8 @@ const (
 	unlockInstructions = `Access is locked. With this admin bundle, repeat each revocation, key rotation, suspension and
 account deletion that only the excluded coordinators may have had, and run "nimbara admin access unlock --yes".
 `
-	resumeInstructions = `Restart, replace or remove the excluded coordinators.
+	resumeInstructions = `Restart, replace or remove the excluded coordinators. Until then, a restart of all others needs
+another override.
 Audits, garbage collection and accounting are paused. When the nodes are online, run "nimbara admin reconcile",
 "nimbara admin set audit.paused=false gc.paused=false" and "nimbara admin ledger resume --last-paid FILE".`
 )
@@ -39,8 +38,8 @@ func newOverrideCommand() *cobra.Command {
 		Long: `Make the groups without a leader recover without the named coordinators.
 
 Writes that only those coordinators hold are lost, so prefer restarting them. They
-must be stopped, not merely cut off from the network. Every other member must run.
-Give no name if all members run but most of them have lost their disks.
+must be stopped, not merely cut off from the network. Every other member must run
+this release. Give no name if all members run but most of them have lost their disks.
 
 Like a restore, it starts a new cluster incarnation and pauses audits, garbage collection and accounting.
 If the control group has no leader, it also locks access.`,
@@ -67,23 +66,23 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 	if current.checkLeaders() == nil && !isAccessLocked(ctx, run) {
 		return "Every group has a leader; nothing was overridden.", nil
 	}
+	if err := current.checkPrograms(); err != nil {
+		return "", err
+	}
 	confirmation := "Every group has a leader again.\n"
+	// Epochs and incarnations come from one sequence, so the groups and the fleet prefer the same history.
+	controlEpoch := max(run.Router.GetIncarnation(), current.getHighestEpoch()).GetNext(time.Now())
 	if current.groups[ids.ControlGroup].Leader == "" {
-		if err := current.sendOverride(
-			ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, IsControlOnly: true},
-		); err != nil {
+		if err := current.sendOverride(ctx, run.Router, &pb.OverrideRecoveryRequest{
+			ExcludedMembers: run.Arguments, Epoch: uint64(controlEpoch), IsControlOnly: true,
+		}); err != nil {
 			return "", err
 		}
 		// The call waits for the control group's leader.
-		err := run.Client.LockAccess(ctx, slices.Sorted(maps.Keys(current.reports)))
-		switch {
-		case err == nil:
-			confirmation += unlockInstructions
-		case needsUpgrade(err):
-			confirmation += "Access cannot be locked before the upgrade is complete. Repeat recent revocations now.\n"
-		default:
+		if err := run.Client.LockAccess(ctx, slices.Sorted(maps.Keys(current.reports))); err != nil {
 			return "", fmt.Errorf("no shard was overridden, because access could not be locked: %w", err)
 		}
+		confirmation += unlockInstructions
 	} else if isAccessLocked(ctx, run) {
 		confirmation += unlockInstructions
 	}
@@ -92,11 +91,12 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation) (string, 
 			"no shard was overridden, because audit.paused, gc.paused and accounting.paused could not be set: %w", err,
 		)
 	}
-	if err := current.startIncarnation(ctx, run.Router); err != nil {
+	incarnation := controlEpoch.GetNext(time.Now())
+	if err := current.startIncarnation(ctx, run.Router, incarnation); err != nil {
 		return "", fmt.Errorf("no shard was overridden, because no cluster incarnation could be started: %w", err)
 	}
 	if err := current.sendOverride(
-		ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments},
+		ctx, run.Router, &pb.OverrideRecoveryRequest{ExcludedMembers: run.Arguments, Epoch: uint64(incarnation)},
 	); err != nil {
 		return "", err
 	}
@@ -110,11 +110,10 @@ func isAccessLocked(ctx context.Context, run adminaction.Invocation) bool {
 }
 
 // startIncarnation fences the excluded coordinators, as a restore does.
-func (cluster clusterReport) startIncarnation(ctx context.Context, coordinators *router.Router) error {
-	incarnation := &restorepb.Incarnation{
-		Number:    uint64(coordinators.GetIncarnation().GetNext(time.Now())),
-		LostSince: math.MaxInt64,
-	}
+func (cluster clusterReport) startIncarnation(
+	ctx context.Context, coordinators *router.Router, number ids.Incarnation,
+) error {
+	incarnation := &restorepb.Incarnation{Number: uint64(number), LostSince: math.MaxInt64}
 	for _, report := range cluster.reports {
 		for _, group := range report.GetGroups() {
 			if group.ReplicaId != 0 && group.AppliedIndex != 0 {
@@ -125,17 +124,25 @@ func (cluster clusterReport) startIncarnation(ctx context.Context, coordinators 
 	_, err := router.CallMethod(ctx, coordinators, ids.ControlGroup,
 		restorepb.NewReconciliationClient, restorepb.ReconciliationClient.ExecuteCommand,
 		&restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}})
-	if needsUpgrade(err) {
-		return nil
-	}
 	return err
 }
 
-// needsUpgrade reports whether err is from a cluster at feature.Version1, whose release refuses unknown
-// services. An upgrade cannot finish while members are missing, so it must not block their override.
-func needsUpgrade(err error) bool {
-	return errors.Is(err, feature.ErrUnsupported) || status.Code(err) == codes.Unimplemented ||
-		errors.Is(err, rpcerror.ErrPermissionDenied)
+func (cluster clusterReport) getHighestEpoch() (highest ids.Incarnation) {
+	for _, report := range cluster.reports {
+		highest = max(highest, ids.Incarnation(report.HighestEpoch))
+	}
+	return highest
+}
+
+// checkPrograms refuses an older release, which would continue a history without a new epoch.
+func (cluster clusterReport) checkPrograms() error {
+	for _, name := range slices.Sorted(maps.Keys(cluster.reports)) {
+		if version := cluster.reports[name].FeatureVersion; version != feature.Latest {
+			return fmt.Errorf("coordinator %s supports feature version %d, expected %d; restart it with the release "+
+				"of this command, then repeat the override", name, version, feature.Latest)
+		}
+	}
+	return nil
 }
 
 // sendOverride sends request to every coordinator that has a report.
