@@ -20,7 +20,7 @@ import (
 )
 
 // DefaultQueueCapacity is 25 seconds of work for a whole cluster that repairs 10,000
-// segments a second, in one shard. An entry takes about 90 bytes.
+// segments a second, in one shard. An entry takes about 105 bytes.
 const DefaultQueueCapacity = 1 << 18
 
 // maxQueuedSegments bounds the queues of all shards together.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -62,6 +63,8 @@ type testCluster struct {
 	// beforeCommit, if set, runs before each CommitResults of a worker.
 	beforeCommit atomic.Pointer[func(context.Context, *repairpb.CommitResultsRequest) error]
 	suspects     sync.Map
+	// reportedShardMask has a bit for each shard of whose work the scheduler has learned.
+	reportedShardMask atomic.Uint32
 	// workerMemoryBudget is rebuild.Config.MemoryBudget.
 	workerMemoryBudget int64
 
@@ -108,7 +111,11 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 		SyncFleet: cluster.maintainer.SyncFleet,
 		Logger:    logger,
 		ReportQueue: func(ctx context.Context, request *repairpb.ReportQueueRequest) (*repairpb.ReportQueueResponse, error) {
-			return cluster.ReportQueue(ctx, request)
+			response, err := cluster.ReportQueue(ctx, request)
+			if err == nil && slices.Max(request.SegmentCounts) > 0 {
+				cluster.reportedShardMask.Or(1 << request.Shard)
+			}
+			return response, err
 		},
 	})
 	cluster.Register(cluster)
@@ -136,13 +143,21 @@ func (cluster *testCluster) CommitResults(
 	return cluster.Service.CommitResults(ctx, request)
 }
 
+func (cluster *testCluster) haveAllShardsReported() bool {
+	return cluster.reportedShardMask.Load() == 1<<shardCount-1
+}
+
 func (cluster *testCluster) setCommitHook(hook func(context.Context, *repairpb.CommitResultsRequest) error) {
 	cluster.beforeCommit.Store(&hook)
 }
 
 func (cluster *testCluster) startWorker() (stop context.CancelFunc) {
+	return cluster.startWorkerWithPool(piecerpc.PoolConfig{})
+}
+
+func (cluster *testCluster) startWorkerWithPool(poolConfig piecerpc.PoolConfig) (stop context.CancelFunc) {
 	ctx, stop := context.WithCancel(cluster.t.Context())
-	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	pool := piecerpc.NewPool(poolConfig)
 	worker := rebuild.NewWorker(rebuild.Config{
 		Coordinator: cluster,
 		Fleet:       cluster,
@@ -203,8 +218,12 @@ func (cluster *testCluster) addNodes(count int) {
 
 // setFacts replaces the facts of the aliases from 1 to lastAlias.
 func (cluster *testCluster) setFacts(lastAlias int, facts fleet.Facts) {
+	cluster.setRangeFacts(1, lastAlias, facts)
+}
+
+func (cluster *testCluster) setRangeFacts(firstAlias, lastAlias int, facts fleet.Facts) {
 	var rows []fleet.Node
-	for _, node := range cluster.nodes[1 : lastAlias+1] {
+	for _, node := range cluster.nodes[firstAlias : lastAlias+1] {
 		rows = append(rows, node.row)
 		rows[len(rows)-1].Facts = facts
 	}

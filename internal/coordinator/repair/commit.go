@@ -197,8 +197,11 @@ func (entry *commitEntry) updateQueue(ctx context.Context, hasProgressed map[ids
 	now := time.Now()
 	var finished []ids.SegmentID
 	for index, result := range entry.results {
+		id := entry.segmentIDs[index]
 		if !result.IsPartial {
-			finished = append(finished, entry.segmentIDs[index])
+			finished = append(finished, id)
+		} else if hasProgressed[id] {
+			entry.queue.RecordProgress(leaseID, id, entry.request.IsRepair)
 		}
 	}
 	assessor := entry.service.config.Checker.GetAssessor()

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -34,6 +35,8 @@ type shardTerm struct {
 	traffic *trafficMeter
 	// isReportStale is set when a lease may have differed from the scheduler's plan.
 	isReportStale atomic.Bool
+	// leaseAges is the last result of queue.Queue.AgeLeases.
+	leaseAges atomic.Pointer[map[ranking.WorkerID]time.Duration]
 }
 
 func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
@@ -48,6 +51,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		service.config.Logger.Warn("cannot read repair counters", "shard", shard, "error", err)
 	}
 	term := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters)}
+	term.leaseAges.Store(&map[ranking.WorkerID]time.Duration{})
 	service.terms[shard].Store(term)
 	defer service.terms[shard].Store(nil)
 
@@ -68,6 +72,14 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		now := time.Now()
 		repairQueue.Advance(now)
 		term.traffic.expireLeases(now)
+		// Ticks are counted instead of time, because no lease can commit while this process is paused.
+		policy := &service.config.Checker.GetAssessor().Policy
+		bandwidthLimit := settings.RepairBandwidthLimit.Get(view.Settings)
+		leaseAges := repairQueue.AgeLeases(maintenanceInterval, policy, bandwidthLimit, now)
+		previousAges := term.leaseAges.Swap(&leaseAges)
+		if len(leaseAges)+len(*previousAges) > 0 {
+			term.isReportStale.Store(true)
+		}
 	}
 }
 
@@ -104,7 +116,10 @@ func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 		if waiting == reported && !isStale && !isExpiring {
 			continue
 		}
-		request := &repairpb.ReportQueueRequest{Shard: uint32(term.shard)}
+		request := &repairpb.ReportQueueRequest{Shard: uint32(term.shard), LeaseAgesMs: map[uint64]uint64{}}
+		for worker, leaseAge := range *term.leaseAges.Load() {
+			request.LeaseAgesMs[uint64(worker)] = uint64(leaseAge.Milliseconds())
+		}
 		for _, load := range waiting {
 			request.SegmentCounts = append(request.SegmentCounts, uint64(load.SegmentCount))
 			request.ByteCounts = append(request.ByteCounts, uint64(load.ByteCount))

@@ -58,13 +58,22 @@ func (service *Service) LeaseSegments(
 		return response, nil
 	}
 	leaseID := queue.LeaseID(response.LeaseId)
-	segmentIDs := repairQueue.Lease(leaseID, queue.Limit{
+	limit := queue.Limit{
+		Worker:  ranking.WorkerID(request.WorkerId),
 		MaxRank: ranking.Rank(request.MaxRank),
 		Load: ranking.Load{
 			SegmentCount: int64(min(request.MaxSegments, maxLeaseSegments)),
 			ByteCount:    int64(min(request.MaxBytes, math.MaxInt64)),
 		},
-	}, time.Now())
+	}
+	var segmentIDs []ids.SegmentID
+	isTakeover := request.TakeoverAgeMs != 0
+	if isTakeover {
+		minAge := time.Duration(request.TakeoverAgeMs) * time.Millisecond
+		segmentIDs = repairQueue.TakeOver(leaseID, limit, minAge, time.Now())
+	} else {
+		segmentIDs = repairQueue.Lease(leaseID, limit, time.Now())
+	}
 	if len(segmentIDs) == 0 {
 		return response, nil
 	}
@@ -72,7 +81,8 @@ func (service *Service) LeaseSegments(
 	// The queue may be as old as the last scan, so each entry is judged again.
 	var byteCount int64
 	now, err := visitSegments(ctx, term, repairQueue, segmentIDs, assessor, func(stored record.View, item queue.Item) {
-		if !item.Rank.IsSelectedBy(ranking.Rank(request.MaxRank)) {
+		isSelected := item.Rank.IsSelectedBy(limit.MaxRank) || (isTakeover && item.Rank != ranking.RankMove)
+		if !isSelected {
 			repairQueue.Requeue(leaseID, item)
 			return
 		}
@@ -144,10 +154,15 @@ func (service *Service) RenewLeases(
 		}
 	}
 	now := time.Now()
-	response := &repairpb.RenewLeasesResponse{}
+	response := &repairpb.RenewLeasesResponse{RevokedSegmentIds: map[uint64][]byte{}}
 	for _, traffic := range request.Leases {
-		if !repairQueue.Renew(queue.LeaseID(traffic.GetLeaseId()), now) {
-			response.UnknownLeaseIds = append(response.UnknownLeaseIds, traffic.GetLeaseId())
+		leaseID := traffic.GetLeaseId()
+		revoked, isKnown := repairQueue.Renew(queue.LeaseID(leaseID), now)
+		if !isKnown {
+			response.UnknownLeaseIds = append(response.UnknownLeaseIds, leaseID)
+		}
+		for _, id := range revoked {
+			response.RevokedSegmentIds[leaseID] = append(response.RevokedSegmentIds[leaseID], id[:]...)
 		}
 		term.traffic.recordTraffic(traffic, now)
 	}
@@ -179,7 +194,8 @@ func (service *Service) restoreLease(
 	if err != nil {
 		return err
 	}
-	repairQueue.RestoreLease(queue.LeaseID(restored.LeaseId), items, time.Now())
+	limit := queue.Limit{Worker: ranking.WorkerID(restored.WorkerId), MaxRank: ranking.Rank(restored.MaxRank)}
+	repairQueue.RestoreLease(queue.LeaseID(restored.LeaseId), limit, items, time.Now())
 	return nil
 }
 

@@ -33,10 +33,10 @@ func NewAssessor(view fleet.View) *Assessor {
 		view:    view,
 		rules:   rules,
 		classes: classes,
-		repairTargets: newTargetSet(classes, view.Nodes, rules.RegionCap, func(node *fleet.Node) bool {
+		repairTargets: newTargetSet(classes, view.Nodes, rules, func(node *fleet.Node) bool {
 			return node.Facts.IsSelectable()
 		}),
-		backgroundTargets: newTargetSet(classes, view.Nodes, rules.RegionCap, func(node *fleet.Node) bool {
+		backgroundTargets: newTargetSet(classes, view.Nodes, rules, func(node *fleet.Node) bool {
 			return node.Facts.IsSelectable() && !reserve.IsReached(node.Space)
 		}),
 		counters: &sync.Pool{New: func() any { return newCounter(classes, view.Nodes, rules) }},

@@ -51,8 +51,7 @@ func (counter *counter) countSlots(holders *record.Holders) Counts {
 		}
 	}
 	counts := sum.unpackCounts()
-	hasSharedDomains := len(counter.domainLimits) > 1
-	if hasSharedDomains && counter.exceedsSharedDomain(holders.GetAliases()) {
+	if counter.hasSharedDomains() && counter.exceedsSharedDomain(holders.GetAliases()) {
 		counts.Excess = counter.removeExcessSlots(holders.GetAliases())
 	}
 	counter.sumRegions(&counts)

@@ -139,6 +139,8 @@ func (classes *nodeClasses) indexSharedDomains(nodes *fleet.Table, rules placeme
 	classes.indexDomains(ownerMembers, rules.OwnerCap)
 }
 
+func (classes *nodeClasses) hasSharedDomains() bool { return len(classes.domainLimits) > 1 }
+
 // domainMember is a node's subnet or owner, and the field that receives its index.
 type domainMember struct {
 	domainID uint64

@@ -13,6 +13,8 @@ type Plan struct {
 	// Slots has the WriteCount slots to fill, the most important first. They receive the targets
 	// in the order of placement.Selector.SelectNodes.
 	Slots []ids.PieceNumber
+	// FallbackSlots are copied from their exiting holders if an ActionSalvage stores no piece.
+	FallbackSlots []ids.PieceNumber
 	// Purpose is that of the job's placement.Request.
 	Purpose placement.Purpose
 }
@@ -55,6 +57,9 @@ func (assessor *Assessor) PlanSlots(slots *record.Slots, flags record.Flags) Pla
 	default:
 		plan.Purpose = getRepairPurpose(plan.Priority)
 		plan.Slots = assessor.listRepairedSlots(slots, &plan.Assessment)
+	}
+	if plan.Action == ActionSalvage {
+		plan.FallbackSlots = assessor.listMovedSlots(slots, false)
 	}
 	if plan.Action == ActionMove || plan.Action == ActionSalvage {
 		plan.Priority = PriorityNormal // Such work must not delay urgent repairs.

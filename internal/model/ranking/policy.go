@@ -76,7 +76,7 @@ func (policy *Policy) getPriority(counts *Counts) Priority {
 	case counts.Health+counts.WithinGrace < policy.Threshold:
 		return PriorityNormal
 	// Moves come first, because an exit must not wait for background work.
-	case counts.Health+counts.WithinBackgroundGrace < policy.BackgroundThreshold && counts.Exiting == 0:
+	case counts.Health+counts.WithinBackgroundGrace < policy.BackgroundThreshold && counts.Movable == 0:
 		return PriorityBackground
 	default:
 		return PriorityNone
@@ -111,7 +111,7 @@ func (assessment *Assessment) CountTransfers() int {
 }
 
 // chooseWork completes an assessment that has a Priority or movable slots. targetCount nodes
-// can take a piece, withinCapCount of them without exceeding the region cap.
+// can take a piece, withinCapCount of them without exceeding a cap.
 func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, targetCount, withinCapCount int) {
 	counts := &assessment.Counts
 	// The pieces of an inconsistently coded segment can be copied, but not rebuilt.
@@ -134,10 +134,11 @@ func (policy *Policy) chooseWork(assessment *Assessment, flags record.Flags, tar
 		assessment.MinTargetCount = minTargetCount
 	case isRebuildable && counts.Movable > 0 && targetCount > 0:
 		assessment.setWork(ActionMove, RankMove, counts.Movable)
-	case counts.Copyable > 0 && targetCount > 0:
-		assessment.setWork(ActionMove, RankMove, counts.Copyable)
+	// Salvage precedes a copy, which may fail for as long as its one source stays online. See Plan.FallbackSlots.
 	case isConsistent && counts.IsUnrecoverable() && counts.Reachable >= ids.RequiredPieces && targetCount > 0:
 		assessment.setWork(ActionSalvage, RankSalvage, repairWriteCount)
+	case counts.Copyable > 0 && targetCount > 0:
+		assessment.setWork(ActionMove, RankMove, counts.Copyable)
 	case assessment.Priority != PriorityBackground:
 		assessment.Action = ActionWait
 	}

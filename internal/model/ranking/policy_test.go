@@ -82,12 +82,15 @@ func TestWorkOfASegment(t *testing.T) {
 		"urgent with one target":       {segmentState{40, 0, 0, 0, 99, 0}, work{ActionRepair, 40, 40}},
 		"background with five targets": {segmentState{55, 0, 0, 0, 80, 0}, none},
 
-		"exit at full health":           {segmentState{80, 1, fleet.Exiting, 0, 0, 0}, moveOne},
-		"exit before background repair": {segmentState{55, 1, fleet.Exiting, 0, 0, 0}, moveOne},
-		"exit of an injured segment":    {segmentState{52, 1, fleet.Exiting, 0, 0, 0}, work{ActionRepair, 51, 29}},
-		"exit with one target":          {segmentState{45, 1, fleet.Exiting, 0, 94, 0}, moveOne},
-		"exit within the grace":         {segmentState{80, 1, exitingOffline, 0, 0, 0}, none},
-		"exit beyond the grace":         {segmentState{80, 1, exitingOffline | offlineBeyondGrace, 0, 0, 0}, moveOne},
+		"exit at full health":             {segmentState{80, 1, fleet.Exiting, 0, 0, 0}, moveOne},
+		"exit before background repair":   {segmentState{55, 1, fleet.Exiting, 0, 0, 0}, moveOne},
+		"exit of an injured segment":      {segmentState{52, 1, fleet.Exiting, 0, 0, 0}, work{ActionRepair, 51, 29}},
+		"exit with one target":            {segmentState{45, 1, fleet.Exiting, 0, 94, 0}, moveOne},
+		"exit within the grace":           {segmentState{80, 1, exitingOffline, 0, 0, 0}, none},
+		"exit beyond the grace":           {segmentState{80, 1, exitingOffline | offlineBeyondGrace, 0, 0, 0}, moveOne},
+		"background with an offline exit": {segmentState{55, 1, exitingOffline, 0, 0, 0}, work{ActionRepair, 54, 25}},
+		"salvage with an exit":            {segmentState{30, 3, fleet.Exiting, 2, 0, 0}, work{ActionSalvage, RankSalvage, 53}},
+
 		"unrecoverable with an exit":    {segmentState{21, 2, fleet.Exiting, 1, 0, 0}, moveOne},
 		"inconsistent":                  {segmentState{51, 0, 0, 0, 0, inconsistent}, wait},
 		"inconsistent with an exit":     {segmentState{52, 1, fleet.Exiting, 0, 0, inconsistent}, moveOne},
@@ -163,6 +166,33 @@ func TestScarceSpaceLowersTheRestoredHealth(t *testing.T) {
 		plan := assessor.PlanSlots(newSlots(45+int(test.lostNodeCount)), 0)
 		if health := plan.Counts.Health + len(plan.Slots); health != test.expectedHealth {
 			t.Errorf("%+v: the repair restores health %d", test, health)
+		}
+	}
+}
+
+func TestTargetsRespectOwnersAndSubnets(t *testing.T) {
+	const holderCount, firstSharedAlias, lastSharedAlias = 46, 41, 60
+	for name, test := range map[string]struct {
+		joinDomain func(node *fleet.Node)
+		// An exit may exceed the owner cap, but never shares a subnet.
+		expectedWithExit Action
+	}{
+		"owner":  {func(node *fleet.Node) { node.Owner = 1 }, ActionMove},
+		"subnet": {func(node *fleet.Node) { node.Subnet = firstSharedAlias }, ActionWait},
+	} {
+		view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
+			if node.Alias >= firstSharedAlias && node.Alias <= lastSharedAlias {
+				test.joinDomain(node)
+			} else {
+				node.Facts = fleet.Full
+			}
+		})
+		if action := NewAssessor(view).AssessSlots(newSlots(holderCount), 0).Action; action != ActionWait {
+			t.Errorf("%s: the action is %d, expected %d", name, action, ActionWait)
+		}
+		view = fleettest.SetFacts(view, 1, 1, fleet.Exiting)
+		if action := NewAssessor(view).AssessSlots(newSlots(holderCount), 0).Action; action != test.expectedWithExit {
+			t.Errorf("%s: the action with an exit is %d, expected %d", name, action, test.expectedWithExit)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -67,15 +68,34 @@ func (monitor *ReturnMonitor) recordOfflineCount(nodes *fleet.Table, now time.Ti
 	if nodes == monitor.nodes {
 		return
 	}
-	monitor.nodes = nodes
 	offlineCount := 0
+	// withdrawnCount nodes have left the count without becoming healthy, such as retired ones.
+	withdrawnCount := 0
 	for node := range nodes.AllNodes() {
-		if node.Facts.IsOnlyOffline() {
+		switch {
+		case node.Facts.IsOnlyOffline():
 			offlineCount++
+		case !node.Facts.IsHealthy() && monitor.wasOffline(node.Alias):
+			withdrawnCount++
 		}
+	}
+	monitor.nodes = nodes
+	// They have not returned, so they leave the earlier counts too.
+	monitor.offlineCount -= withdrawnCount
+	for index := range monitor.history {
+		monitor.history[index].offlineCount -= withdrawnCount
 	}
 	if offlineCount != monitor.offlineCount {
 		monitor.history = append(monitor.history, offlinePeriod{monitor.offlineCount, now})
 		monitor.offlineCount = offlineCount
 	}
+}
+
+// wasOffline reports whether offlineCount includes alias.
+func (monitor *ReturnMonitor) wasOffline(alias ids.NodeAlias) bool {
+	if monitor.nodes == nil {
+		return false
+	}
+	node := monitor.nodes.GetNode(alias)
+	return node != nil && node.Facts.IsOnlyOffline()
 }

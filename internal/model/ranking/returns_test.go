@@ -40,3 +40,14 @@ func TestRepairIsPostponedOnlyWhileNodesReturn(t *testing.T) {
 		}
 	}
 }
+
+func TestOfflineNodesThatAreRemovedDoNotCountAsReturning(t *testing.T) {
+	for _, added := range []fleet.Facts{fleet.Disqualified, fleet.Exiting, fleet.Suspended} {
+		var monitor ReturnMonitor
+		outage := fleettest.SetFacts(fleettest.NewEvenView(7, 20), 1, 80, fleet.Offline)
+		monitor.ObserveView(outage, time.Unix(0, 0))
+		if monitor.ObserveView(fleettest.SetFacts(outage, 1, 20, fleet.Offline|added), time.Unix(1, 0)) {
+			t.Errorf("offline nodes that become %s count as returning", added.Summarize())
+		}
+	}
+}

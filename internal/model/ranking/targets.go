@@ -1,44 +1,87 @@
 package ranking
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 )
 
-// targetSet is the nodes that one kind of work may write to. Its estimates ignore subnets and
-// owners, so a worker compares its actual targets with Plan.MinTargetCount before it reads.
+// targetSet is the nodes that one kind of work may write to. Where subnets or owners span regions, the number of
+// targets depends on the order of their selection, so a worker compares its actual targets with
+// Plan.MinTargetCount before it reads.
 type targetSet struct {
 	// isMember is indexed by alias, and regionSizes by nodeClass.getRegionIndex.
 	isMember    []bool
 	regionSizes []int
+	// regionCandidates is indexed like regionSizes. It is nil unless a subnet or an owner can exceed its limit.
+	regionCandidates [][]*fleet.Node
 	// isAmple holds if the set can complete every segment, whichever nodes hold it.
 	isAmple bool
 }
 
-func newTargetSet(classes *nodeClasses, nodes *fleet.Table, regionCap int, includes func(*fleet.Node) bool) targetSet {
+func newTargetSet(
+	classes *nodeClasses, nodes *fleet.Table, rules placement.Rules, includes func(*fleet.Node) bool,
+) targetSet {
 	set := targetSet{isMember: make([]bool, len(classes.classes)), regionSizes: make([]int, classes.regionCount)}
+	occupancy := rules.NewOccupancy()
+	pieceCount := 0
 	for node := range nodes.AllNodes() {
-		if includes(node) {
-			set.isMember[node.Alias] = true
-			set.regionSizes[classes.classes[node.Alias].getRegionIndex()]++
+		if !includes(node) {
+			continue
+		}
+		set.isMember[node.Alias] = true
+		set.regionSizes[classes.classes[node.Alias].getRegionIndex()]++
+		if pieceCount < ids.TotalPieces && occupancy.CheckRoom(node) == nil {
+			occupancy.AddHolder(node)
+			pieceCount++
 		}
 	}
-	pieceCount := 0
-	for _, size := range set.regionSizes {
-		pieceCount += min(size, regionCap)
+	set.isAmple = pieceCount == ids.TotalPieces
+	if !set.isAmple && classes.hasSharedDomains() {
+		set.listCandidates(classes, nodes, rules)
 	}
-	set.isAmple = pieceCount >= ids.TotalPieces
 	return set
 }
 
-// countTargets returns the number of members that hold no valid piece of the segment that
-// counter has counted last, and the number of those for which their region has room. Neither
+// listCandidates sets regionCandidates. It omits members that are interchangeable with enough others, so that the
+// cost of a segment does not grow with the size of an owner or a subnet.
+func (set *targetSet) listCandidates(classes *nodeClasses, nodes *fleet.Table, rules placement.Rules) {
+	type ownerKey struct {
+		region fleet.RegionID
+		owner  fleet.OwnerID
+	}
+	type subnetKey struct {
+		ownerKey
+		subnet fleet.SubnetID
+	}
+	candidateCounts := map[ownerKey]int{}
+	isSubnetListed := map[subnetKey]bool{}
+	set.regionCandidates = make([][]*fleet.Node, classes.regionCount)
+	for node := range nodes.AllNodes() {
+		owner := ownerKey{node.Region, node.Owner}
+		subnet := subnetKey{owner, node.Subnet}
+		if !set.isMember[node.Alias] || candidateCounts[owner] == 2*ids.TotalPieces || isSubnetListed[subnet] {
+			continue
+		}
+		candidateCounts[owner]++
+		isSubnetListed[subnet] = rules.DistinctSubnets
+		regionIndex := classes.classes[node.Alias].getRegionIndex()
+		set.regionCandidates[regionIndex] = append(set.regionCandidates[regionIndex], node)
+	}
+}
+
+// countTargets returns the number of members that can take a piece of the segment that
+// counter has counted last, and the number of those that exceed no cap. Neither
 // is below the number of slots that are not healthy if the set is ample.
 func (set *targetSet) countTargets(counter *counter, holders []ids.NodeAlias) (targetCount, withinCapCount int) {
 	if set.isAmple {
 		return ids.TotalPieces, ids.TotalPieces
+	}
+	if set.regionCandidates != nil {
+		return set.countSharedTargets(counter, holders)
 	}
 	freeCounts := slices.Clone(set.regionSizes)
 	for _, alias := range holders {
@@ -50,6 +93,40 @@ func (set *targetSet) countTargets(counter *counter, holders []ids.NodeAlias) (t
 		room := max(counter.rules.RegionCap-int(counter.getRegionCounts(regionIndex)[availableNow]), 0)
 		targetCount += freeCount
 		withinCapCount += min(freeCount, room)
+	}
+	return targetCount, withinCapCount
+}
+
+// countSharedTargets is countTargets for a fleet with shared subnets or owners. Like placement.Selector.SelectNodes,
+// it exceeds the caps only when no other node has room.
+func (set *targetSet) countSharedTargets(counter *counter, holders []ids.NodeAlias) (targetCount, withinCapCount int) {
+	occupancy := counter.rules.NewOccupancy()
+	for _, alias := range holders {
+		occupancy.AddSlot(counter.nodes, alias, false)
+	}
+	for _, candidates := range set.regionCandidates {
+		for _, node := range candidates {
+			err := occupancy.CheckRoom(node)
+			if errors.Is(err, placement.ErrRegionFull) {
+				break
+			}
+			if err == nil {
+				occupancy.AddHolder(node)
+				withinCapCount++
+			}
+		}
+	}
+	targetCount = withinCapCount
+	for _, candidates := range set.regionCandidates {
+		for _, node := range candidates {
+			if targetCount >= ids.TotalPieces {
+				return targetCount, withinCapCount
+			}
+			if occupancy.HasRoomBeyondCaps(node) {
+				occupancy.AddSlot(counter.nodes, node.Alias, false)
+				targetCount++
+			}
+		}
 	}
 	return targetCount, withinCapCount
 }

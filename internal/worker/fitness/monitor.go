@@ -84,7 +84,7 @@ func (monitor *Monitor) Run(ctx context.Context, getBottleneck func() repairpb.B
 	return nil
 }
 
-// RecordJobs counts jobs that stored a piece, and jobs that failed because nodes did not answer.
+// RecordJobs counts jobs that stored a piece, and jobs that nodes did not answer or another worker took over.
 func (monitor *Monitor) RecordJobs(succeededCount, failedCount int) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()

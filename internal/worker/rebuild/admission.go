@@ -54,7 +54,8 @@ func (worker *Worker) runLeaseLoop(ctx context.Context, loopIndex int, tasks *sy
 		if err != nil && ctx.Err() == nil {
 			worker.Logger.Warn("cannot lease repair work", "error", err)
 			delay = errorDelay
-		} else if !isCapped {
+		} else if !isCapped || (batch != nil && !batch.hasTransfers.Load()) {
+			// A batch without a target uses none of the limit, and must not delay the segments behind it.
 			delay = 0
 		}
 	}
@@ -71,6 +72,7 @@ func (worker *Worker) newPlanRequest(loopIndex int) *repairpb.PlanBatchRequest {
 		return nil
 	}
 	return &repairpb.PlanBatchRequest{
+		WorkerId:        uint64(worker.id),
 		MaxSegments:     maxBatchSegments,
 		MaxBytes:        uint64(worker.getBatchByteLimit()),
 		IsUrgentOnly:    isUrgentOnly,

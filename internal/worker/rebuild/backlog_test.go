@@ -136,3 +136,19 @@ func TestSuspendedWorkerHasNoRoom(t *testing.T) {
 		t.Error("hasRoom returned true for a share of 0, expected false")
 	}
 }
+
+func TestWorkerTakesOverOnlyWhatItWouldFinishMuchSooner(t *testing.T) {
+	const jobDuration = 40 * time.Second
+	worker := &Worker{}
+	load := ranking.Load{SegmentCount: 100}
+	now := time.Unix(0, 0)
+	worker.backlogs[classUrgent].addWork(load, now)
+	now = now.Add(jobDuration)
+	if age := worker.getTakeoverAge(now); age < takeoverSpeedup*jobDuration {
+		t.Errorf("the takeover age is %s with jobs that have run for %s", age, jobDuration)
+	}
+	worker.backlogs[classUrgent].removeWork(load, 0, now)
+	if age := worker.getTakeoverAge(now.Add(time.Hour)); age != ranking.MinTakeoverAge {
+		t.Errorf("the takeover age is %s after an idle hour, expected %s", age, ranking.MinTakeoverAge)
+	}
+}

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -20,6 +21,8 @@ type batch struct {
 	jobs   []*job
 	// divisibleBytes is the planned size of the batch, or 0 if it has one segment.
 	divisibleBytes int64
+	// hasTransfers is set once a job has found targets.
+	hasTransfers atomic.Bool
 }
 
 func newBatch(ctx context.Context, worker *Worker, assignments []*repairpb.LeaseSegmentsRequest) *batch {
@@ -39,12 +42,7 @@ func (batch *batch) startJobs(tasks *sync.WaitGroup) {
 	for _, jobs := range partitionJobs(batch.jobs, batch.worker.getUncappedBatchByteLimit()) {
 		group := newJobGroup(batch, jobs)
 		starting.Add(1)
-		running.Go(func() {
-			// A rebuild needs many times the memory of a copy, so it has its own reservation.
-			if rebuilds := group.runJobs(starting.Done); len(rebuilds) > 0 {
-				batch.runRebuilds(rebuilds)
-			}
-		})
+		running.Go(func() { batch.runFallbacks(group.runJobs(starting.Done)) })
 	}
 	tasks.Go(func() {
 		running.Wait()
@@ -56,8 +54,9 @@ func (batch *batch) startJobs(tasks *sync.WaitGroup) {
 	starting.Wait()
 }
 
-// runRebuilds runs the jobs whose copies have failed.
-func (batch *batch) runRebuilds(jobs []*job) {
+// runFallbacks runs jobs after job.switchToFallback. They have their own reservation, because a rebuild needs many
+// times the memory of a copy.
+func (batch *batch) runFallbacks(jobs []*job) {
 	for _, part := range partitionJobs(jobs, batch.worker.getUncappedBatchByteLimit()) {
 		newJobGroup(batch, part).runJobs(func() {})
 	}

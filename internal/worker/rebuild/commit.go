@@ -1,37 +1,73 @@
 package rebuild
 
 import (
-	"sync"
-
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
-// commitJobs sends the changes of the finished jobs to their shards, which ends their leases.
-// With includesUnfinished, it also sends the pieces that the other jobs have stored so far.
+// commitJobs starts to send the changes of the finished jobs to their shards, which ends their leases. With
+// includesUnfinished, it also sends the pieces that the other jobs have stored so far. It never waits, so that a
+// shard without a leader delays no other: the jobs of a lease with a commit in progress are left to a later call.
 func (group *jobGroup) commitJobs(includesUnfinished bool) {
-	jobs := group.finishedJobs
-	group.finishedJobs = nil
+	var jobs, postponedJobs []*job
+	for _, job := range group.finishedJobs {
+		if group.isCommitting(job.lease) {
+			postponedJobs = append(postponedJobs, job)
+		} else {
+			jobs = append(jobs, job)
+		}
+	}
+	group.finishedJobs = postponedJobs
 	if includesUnfinished {
 		for _, job := range group.jobs {
-			if job.phase != phaseFinished && len(job.replacements) > 0 {
+			if job.phase != phaseFinished && len(job.replacements) > 0 && !group.isCommitting(job.lease) {
 				jobs = append(jobs, job)
 			}
 		}
 	}
+	group.startCommits(jobs)
+}
+
+// finishCommits commits all finished jobs, and waits for every commit.
+func (group *jobGroup) finishCommits() {
+	group.startCommits(group.finishedJobs)
+	group.finishedJobs = nil
+	for _, ended := range group.lastCommits {
+		<-ended
+	}
+}
+
+func (group *jobGroup) isCommitting(lease *lease) bool {
+	ended, found := group.lastCommits[lease]
+	select {
+	case <-ended:
+		return false
+	default:
+		return found
+	}
+}
+
+// startCommits sends the requests of one lease in order. A final result that overtook a partial one would have
+// its segment leased again.
+func (group *jobGroup) startCommits(jobs []*job) {
 	worker := group.worker
 	view, _ := worker.Fleet.GetView()
-	var calls sync.WaitGroup
-	for _, request := range buildCommitRequests(jobs, view.Nodes.GetEpoch()) {
-		calls.Go(func() {
+	for key, request := range buildCommitRequests(jobs, view.Nodes.GetEpoch()) {
+		previousEnded := group.lastCommits[key.lease]
+		ended := make(chan struct{})
+		group.lastCommits[key.lease] = ended
+		go func() {
+			defer close(ended)
+			if previousEnded != nil {
+				<-previousEnded
+			}
 			// After a failure the lease expires and the segments are leased again.
 			if _, err := worker.Coordinator.CommitResults(group.ctx, request); err != nil && group.ctx.Err() == nil {
 				worker.Logger.Warn("cannot commit repair results",
 					"shard", request.Shard, "segment_count", len(request.Results), "error", err)
 			}
-		})
+		}()
 	}
-	calls.Wait()
 }
 
 // commitKey has the fields that the results of one request share.
@@ -55,7 +91,7 @@ func buildCommitRequests(jobs []*job, epoch fleet.Epoch) map[commitKey]*repairpb
 			}
 		}
 		id := job.record.GetID()
-		isPartial := job.phase != phaseFinished || len(job.uncopiedSlots) > 0
+		isPartial := job.phase != phaseFinished || job.hasFallback()
 		job.lease.isCommitted[job.indexInLease].Store(!isPartial)
 		requests[key].Results = append(requests[key].Results, &repairpb.SegmentResult{
 			SegmentId:      id[:],

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -40,6 +41,26 @@ func (job *job) planCopies(nodes *fleet.Table) {
 
 func (job *job) isRebuildable() bool {
 	return ranking.IsRebuildable(job.plan.Counts, job.record.GetFlags())
+}
+
+// hasFallback reports whether a finished job continues in another way: a move rebuilds the pieces that it could not
+// copy, and a failed salvage attempt copies those of the exiting holders.
+func (job *job) hasFallback() bool {
+	return len(job.uncopiedSlots) > 0 || (len(job.plan.FallbackSlots) > 0 && len(job.storedTargets) == 0)
+}
+
+// switchToFallback requires hasFallback.
+func (job *job) switchToFallback() {
+	if len(job.uncopiedSlots) > 0 {
+		job.switchToRebuild()
+		return
+	}
+	job.phase = phaseCopying
+	job.class = classMove
+	job.plan.Purpose = placement.ForExit
+	job.setOutputs(job.plan.FallbackSlots)
+	job.plan.FallbackSlots = nil
+	job.writes = nil
 }
 
 // switchToRebuild prepares a move, which has no copy in progress, for the rebuild of its other slots.

@@ -26,6 +26,7 @@ const (
 // concurrently with runJobs.
 type jobGroup struct {
 	worker  *Worker
+	batch   *batch
 	ctx     context.Context
 	jobs    []*job
 	session *transfer.Session
@@ -48,12 +49,15 @@ type jobGroup struct {
 	writableJobs map[*job]struct{}
 	// finishedJobs have not been committed.
 	finishedJobs []*job
+	// lastCommits has a channel for the last commit of each lease, which is closed at its end.
+	lastCommits map[*lease]chan struct{}
 }
 
 func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 	worker := batch.worker
 	group := &jobGroup{
 		worker:          worker,
+		batch:           batch,
 		ctx:             batch.ctx,
 		jobs:            jobs,
 		backlog:         &worker.backlogs[jobs[0].class],
@@ -62,6 +66,7 @@ func newJobGroup(batch *batch, jobs []*job) *jobGroup {
 		readingCount:    len(jobs),
 		unfinishedCount: len(jobs),
 		writableJobs:    map[*job]struct{}{},
+		lastCommits:     map[*lease]chan struct{}{},
 	}
 	group.nonUrgentContext, group.markUrgent = context.WithCancel(batch.ctx)
 	group.session = worker.Transfers.NewSession(transfer.SessionConfig{
@@ -109,8 +114,8 @@ func (group *jobGroup) promoteIfUrgent(assessor *ranking.Assessor) {
 }
 
 // runJobs calls notifyStarted once the group no longer waits for memory. It returns the jobs
-// that have slots left to rebuild after their copies.
-func (group *jobGroup) runJobs(notifyStarted func()) (rebuilds []*job) {
+// that continue with their fallback.
+func (group *jobGroup) runJobs(notifyStarted func()) (fallbacks []*job) {
 	worker := group.worker
 	worker.groups.addMember(group)
 	defer worker.groups.removeMember(group)
@@ -118,6 +123,9 @@ func (group *jobGroup) runJobs(notifyStarted func()) (rebuilds []*job) {
 	group.placeJobs()
 	group.accountJobs()
 	group.advanceJobs(group.jobs)
+	if group.unfinishedCount > 0 {
+		group.batch.hasTransfers.Store(true)
+	}
 	memory, err := worker.memory.reserveBytes(group.ctx, group.nonUrgentContext, group.memorySize)
 	notifyStarted()
 	if err == nil {
@@ -128,14 +136,14 @@ func (group *jobGroup) runJobs(notifyStarted func()) (rebuilds []*job) {
 	if group.ctx.Err() != nil {
 		return nil
 	}
-	group.commitJobs(false)
+	group.finishCommits()
 	for _, job := range group.jobs {
-		if len(job.uncopiedSlots) > 0 {
-			job.switchToRebuild()
-			rebuilds = append(rebuilds, job)
+		if job.hasFallback() && !job.isRevoked() {
+			job.switchToFallback()
+			fallbacks = append(fallbacks, job)
 		}
 	}
-	return rebuilds
+	return fallbacks
 }
 
 // accountJobs adds the jobs to the counters from which advanceJobs removes them.
@@ -164,6 +172,7 @@ func (group *jobGroup) runTransfers() {
 	commitTicker := time.NewTicker(partialCommitInterval)
 	defer commitTicker.Stop()
 	view, viewChanged := group.worker.Fleet.GetView()
+	group.abandonRevokedJobs()
 	group.startReads(group.jobs)
 	for group.unfinishedCount > 0 {
 		select {
@@ -186,6 +195,7 @@ func (group *jobGroup) runTransfers() {
 			group.session.CancelCallsToOfflineNodes(view.Nodes)
 		case <-flushTicker.C:
 			group.session.CancelCallsToOfflineNodes(view.Nodes) // A read asks them again as its last resort.
+			group.abandonRevokedJobs()
 			group.startWrites()
 			group.commitJobs(false)
 		case <-commitTicker.C:

@@ -117,6 +117,7 @@ func newJob(lease *lease, stored record.View, assessor *ranking.Assessor) *job {
 	if err != nil || layout.PieceLength != int(stored.GetPieceSize()) ||
 		layout.ShareSize != int(stored.GetShareSize()) {
 		// Reading with a wrong geometry would blame every holder.
+		job.plan.FallbackSlots = nil
 		return job
 	}
 	job.layout = layout
@@ -167,12 +168,14 @@ func (job *job) countOutputs(state outputState) (count int) {
 	return count
 }
 
-// failOutputs ends a job that has started no write.
-func (job *job) failOutputs(failure jobResult) {
+// failReadingOutputs ends the outputs that are not complete.
+func (job *job) failReadingOutputs(failure jobResult) {
 	job.failure = failure
 	for output := range job.allOutputs {
-		output.state = outputFailed
-		output.releaseBlocks()
+		if output.state == outputReading {
+			output.state = outputFailed
+			output.releaseBlocks()
+		}
 	}
 }
 

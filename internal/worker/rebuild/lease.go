@@ -35,6 +35,7 @@ type lease struct {
 	batch          *batch
 	shard          ids.ShardID
 	id             uint64
+	maxRank        ranking.Rank
 	commitDeadline clustertime.Time
 	// expiresAt is commitDeadline on the worker's clock. Later transfers would be wasted.
 	expiresAt               time.Time
@@ -43,6 +44,8 @@ type lease struct {
 	// segment's final result is sent.
 	segmentIDs  []byte
 	isCommitted []atomic.Bool
+	// isRevoked is indexed like isCommitted, and set once the shard has taken the segment from the lease.
+	isRevoked []atomic.Bool
 }
 
 func (lease *lease) getTraffic() *repairpb.Traffic {
@@ -87,6 +90,9 @@ func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, l
 		return err
 	}
 	for _, lease := range leases {
+		if revokedIDs := response.RevokedSegmentIds[lease.id]; len(revokedIDs) > 0 {
+			worker.revokeSegments(lease, revokedIDs)
+		}
 		if !slices.Contains(response.UnknownLeaseIds, lease.id) {
 			continue
 		}
@@ -99,9 +105,11 @@ func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, l
 }
 
 func (lease *lease) newRestoredLease() *repairpb.RestoredLease {
-	restored := &repairpb.RestoredLease{LeaseId: lease.id}
+	restored := &repairpb.RestoredLease{
+		LeaseId: lease.id, WorkerId: uint64(lease.batch.worker.id), MaxRank: uint32(lease.maxRank),
+	}
 	for index := range lease.isCommitted {
-		if !lease.isCommitted[index].Load() {
+		if !lease.isCommitted[index].Load() && !lease.isRevoked[index].Load() {
 			restored.SegmentIds = append(restored.SegmentIds, lease.segmentIDs[index*idSize:][:idSize]...)
 		}
 	}
@@ -152,10 +160,12 @@ func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *
 	lease.batch = batch
 	lease.shard = ids.ShardID(assignment.Shard)
 	lease.id = response.LeaseId
+	lease.maxRank = ranking.Rank(assignment.MaxRank)
 	lease.commitDeadline = clustertime.Time(response.CommitDeadline)
 	lease.expiresAt = time.Now().Add(time.Duration(response.CommitWindowMs) * time.Millisecond)
 	lease.segmentIDs = response.SegmentIds
 	lease.isCommitted = make([]atomic.Bool, len(response.Records))
+	lease.isRevoked = make([]atomic.Bool, len(response.Records))
 	worker.leases.addMember(lease)
 
 	ctx, cancel := context.WithTimeout(batch.ctx, fleetTimeout)

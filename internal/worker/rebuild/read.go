@@ -115,7 +115,7 @@ func (group *jobGroup) handleRead(reader *job, read *transfer.Read) {
 	case reader.phase >= phaseWriting || reader.countOutputs(outputFailed) > 0:
 		// Another range has failed.
 	case !read.IsComplete():
-		reader.failOutputs(classifyFailedRead(read))
+		reader.failReadingOutputs(classifyFailedRead(read))
 	case reader.phase == phaseProbing:
 		reader.phase = phaseRebuilding
 		group.startReads([]*job{reader})
@@ -123,7 +123,7 @@ func (group *jobGroup) handleRead(reader *job, read *transfer.Read) {
 		err := reader.rebuildRange(read)
 		if errors.Is(err, segment.ErrInconsistentUpload) {
 			group.worker.Logger.Warn("segment was coded inconsistently by its uploader", "segment", reader.segment.ID)
-			reader.failOutputs(resultInconsistent)
+			reader.failReadingOutputs(resultInconsistent)
 		} else if err != nil {
 			panic(fmt.Sprintf("rebuild segment %s from verified ranges: %v", reader.segment.ID, err))
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -31,7 +32,7 @@ import (
 type Fitness interface {
 	// GetWorkShare returns the part of its capacity that the worker may use. At 0 it abandons its jobs.
 	GetWorkShare() float64
-	// RecordJobs counts jobs that stored a piece, and jobs that failed because nodes did not answer.
+	// RecordJobs counts jobs that stored a piece, and jobs that nodes did not answer or another worker took over.
 	RecordJobs(succeededCount, failedCount int)
 }
 
@@ -52,6 +53,7 @@ type Config struct {
 // Worker executes repairs and moves. Any number of workers may run.
 type Worker struct {
 	Config
+	id       ranking.WorkerID
 	pacer    *bandwidth.Pacer
 	memory   *memoryBudget
 	cores    *coreLimiter
@@ -71,6 +73,7 @@ type Worker struct {
 func NewWorker(config Config) *Worker {
 	worker := &Worker{
 		Config:         config,
+		id:             ranking.WorkerID(rand.Uint64()),
 		memory:         newMemoryBudget(config.MemoryBudget),
 		cores:          newCoreLimiter(runtime.GOMAXPROCS(0)),
 		balancer:       targetBalancer{predictWrite: config.Transfers.PredictWrite, random: placement.SharedRandom},
@@ -88,6 +91,7 @@ func (worker *Worker) Run(ctx context.Context) error {
 	tasks.Go(func() { worker.renewLeases(ctx) })
 	tasks.Go(func() { worker.promoteUrgentGroups(ctx) })
 	tasks.Go(func() { worker.publishStatistics(ctx) })
+	tasks.Go(func() { worker.runTakeoverLoop(ctx, &tasks) })
 	for index := range leaseLoopCount {
 		tasks.Go(func() { worker.runLeaseLoop(ctx, index, &tasks) })
 	}

@@ -25,13 +25,24 @@ const (
 type LeaseID uint64
 
 type lease struct {
-	expiry time.Time
-	// segments may contain segments that have since left the lease.
-	segments []ids.SegmentID
+	worker            ranking.WorkerID
+	startedAt, expiry time.Time
+	// segments and byteCount include the segments that have since left the lease.
+	segments  []ids.SegmentID
+	byteCount int64
+	// revoked has the segments that the lease has lost since the last Renew.
+	revoked []ids.SegmentID
+}
+
+func (held *lease) hasRoom(item Item, limit ranking.Load) bool {
+	return int64(len(held.segments)) < limit.SegmentCount &&
+		(len(held.segments) == 0 || held.byteCount+int64(item.ByteCount) <= limit.ByteCount)
 }
 
 // Limit bounds a lease.
 type Limit struct {
+	// Worker is the holder of the lease.
+	Worker ranking.WorkerID
 	// MaxRank selects ranks as in ranking.Rank.IsSelectedBy.
 	MaxRank ranking.Rank
 	// Load may be exceeded in bytes by a lease of one segment.
@@ -47,58 +58,73 @@ func (queue *Queue) Lease(id LeaseID, limit Limit, now time.Time) []ids.SegmentI
 	if limit.MaxRank >= ranking.RankSalvage {
 		rank = limit.MaxRank
 	}
-	var segments []ids.SegmentID
-	var byteCount int64
-	for rank <= limit.MaxRank && int64(len(segments)) < limit.Load.SegmentCount {
+	created := queue.createLease(id, limit.Worker, now)
+	for rank <= limit.MaxRank {
 		index := queue.waiting[rank].head
 		if index == 0 {
 			rank++
 			continue
 		}
 		item := queue.getItem(index)
-		byteCount += int64(item.ByteCount)
-		if byteCount > limit.Load.ByteCount && len(segments) > 0 {
+		if !created.hasRoom(item, limit.Load) {
 			break
 		}
-		queue.updateEntry(index, item, stateLeased)
-		queue.arena.entries[index].lease = id
-		segments = append(segments, item.ID)
+		queue.leaseEntry(id, index, item)
 	}
-	if len(segments) > 0 {
-		queue.leases[id] = &lease{expiry: now.Add(ranking.LeaseDuration), segments: segments}
-	}
-	return segments
+	return created.segments
 }
 
-// Renew extends the lease. It returns false if Advance has expired it, or if another queue issued it.
-func (queue *Queue) Renew(id LeaseID, now time.Time) (isKnown bool) {
+// createLease adds a lease without segments.
+func (queue *Queue) createLease(id LeaseID, worker ranking.WorkerID, now time.Time) *lease {
+	created := &lease{worker: worker, startedAt: now, expiry: now.Add(ranking.LeaseDuration)}
+	queue.leases[id] = created
+	return created
+}
+
+// leaseEntry moves an entry in any state to lease id.
+func (queue *Queue) leaseEntry(id LeaseID, index entryIndex, item Item) {
+	queue.updateEntry(index, item, stateLeased)
+	leased := &queue.arena.entries[index]
+	leased.lease = id
+	leased.leasedRank = item.Rank
+	leased.resetLeaseAge()
+	held := queue.leases[id]
+	held.segments = append(held.segments, item.ID)
+	held.byteCount += int64(item.ByteCount)
+}
+
+// Renew extends the lease, and returns the segments that it has lost since the last call. isKnown is false if
+// Advance has expired it, or if another queue issued it.
+func (queue *Queue) Renew(id LeaseID, now time.Time) (revoked []ids.SegmentID, isKnown bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	renewed, isKnown := queue.leases[id]
-	if isKnown {
-		renewed.expiry = now.Add(ranking.LeaseDuration)
+	renewed := queue.leases[id]
+	if renewed == nil {
+		return nil, false
 	}
-	return isKnown
+	renewed.expiry = now.Add(ranking.LeaseDuration)
+	revoked = renewed.revoked
+	renewed.revoked = nil
+	return revoked, true
 }
 
-// RestoreLease recreates an unknown lease with those of items that no other lease holds.
-func (queue *Queue) RestoreLease(id LeaseID, items []Item, now time.Time) {
+// RestoreLease recreates an unknown lease with those of items that no other lease holds. It ignores limit.Load.
+func (queue *Queue) RestoreLease(id LeaseID, limit Limit, items []Item, now time.Time) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.leases[id] != nil {
 		return
 	}
-	restored := &lease{expiry: now.Add(ranking.LeaseDuration)}
-	queue.leases[id] = restored
+	restored := queue.createLease(id, limit.Worker, now)
 	for _, item := range items {
 		queue.offerItem(item) // The first scan may not have reached it.
 		index, found := queue.indexes[item.ID]
-		if !found || queue.arena.entries[index].state == stateLeased {
-			continue
+		switch {
+		case limit.MaxRank.IsSupersededBy(item.Rank):
+			restored.revoked = append(restored.revoked, item.ID)
+		case found && queue.arena.entries[index].state != stateLeased:
+			queue.leaseEntry(id, index, item)
 		}
-		queue.updateEntry(index, item, stateLeased)
-		queue.arena.entries[index].lease = id
-		restored.segments = append(restored.segments, item.ID)
 	}
 }
 

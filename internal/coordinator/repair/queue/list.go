@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"time"
+
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
@@ -19,8 +21,9 @@ type entryIndex int32
 // entry contains no pointers, so the garbage collector does not scan the arena.
 type entry struct {
 	id ids.SegmentID
-	// lease is set in stateLeased.
-	lease LeaseID
+	// lease and leaseAge are set in stateLeased. Invariant: Queue.leases has lease.
+	lease    LeaseID
+	leaseAge time.Duration
 	// deferredAt is set in stateDeferred, as an offset from Queue.origin.
 	deferredAt     int64
 	byteCount      uint32
@@ -28,6 +31,10 @@ type entry struct {
 	previous, next entryIndex
 	rank           ranking.Rank
 	state          state
+	// leasedRank is set in stateLeased, to the rank for which the worker has planned.
+	leasedRank ranking.Rank
+	// takeoverCount is the number of times that a worker has taken the segment from another.
+	takeoverCount uint8
 	// failureCount is the number of consecutive attempts without progress.
 	failureCount uint8
 	// isRetryEarly is set in stateDeferred once the fleet has improved.

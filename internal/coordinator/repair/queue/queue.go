@@ -67,6 +67,10 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 		if nextState == stateDeferred && item.Rank < offered.rank {
 			nextState = stateWaiting
 		}
+		if nextState == stateLeased && offered.leasedRank.IsSupersededBy(item.Rank) {
+			queue.revokeEntry(index)
+			nextState = stateWaiting
+		}
 		if offered.rank != item.Rank || offered.byteCount != item.ByteCount {
 			queue.updateEntry(index, item, nextState)
 		}

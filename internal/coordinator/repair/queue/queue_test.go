@@ -47,16 +47,16 @@ func TestRestoredLeaseTakesOnlyUnleasedSegmentsAndExpires(t *testing.T) {
 	queue.Offer(leased)
 	checkLease(t, queue, otherLease, allRepairs, origin, leased)
 	queue.Offer(waiting)
-	if queue.Renew(restoredLease, origin) {
+	if _, isKnown := queue.Renew(restoredLease, origin); isKnown {
 		t.Fatal("a lease is known before it was restored")
 	}
 
-	queue.RestoreLease(restoredLease, []Item{leased, waiting, unscanned}, origin)
+	queue.RestoreLease(restoredLease, allRepairs, []Item{leased, waiting, unscanned}, origin)
 	queue.Offer(unscanned)
 	checkLease(t, queue, 3, allRepairs, origin)
 
 	expiry := origin.Add(ranking.LeaseDuration)
-	if !queue.Renew(otherLease, expiry) {
+	if _, isKnown := queue.Renew(otherLease, expiry); !isKnown {
 		t.Fatal("the other lease is unknown")
 	}
 	checkLease(t, queue, 4, allRepairs, expiry, waiting, unscanned)

@@ -32,6 +32,7 @@ type Assignment struct {
 
 type shardQueue struct {
 	waiting    ranking.Histogram
+	leaseAges  map[ranking.WorkerID]time.Duration
 	reportedAt time.Time
 }
 

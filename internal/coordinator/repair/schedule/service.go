@@ -121,9 +121,14 @@ func (service *Service) ReportQueue(
 			ByteCount:    clampCount(request.ByteCounts[rank]),
 		}
 	}
+	leaseAges := map[ranking.WorkerID]time.Duration{}
+	for worker, ageMilliseconds := range request.LeaseAgesMs {
+		leaseAges[ranking.WorkerID(worker)] = time.Duration(ageMilliseconds) * time.Millisecond
+	}
 	term.mutex.Lock()
 	defer term.mutex.Unlock()
 	term.planner.SetHistogram(ids.ShardID(request.Shard), waiting, time.Now())
+	term.planner.SetLeaseAges(ids.ShardID(request.Shard), leaseAges)
 	close(term.reported)
 	term.reported = make(chan struct{})
 	return &repairpb.ReportQueueResponse{}, nil
@@ -145,6 +150,7 @@ func (service *Service) PlanBatch(
 	if !request.IsUrgentOnly && (request.SkipsMoves || request.SkipsBackground) {
 		timeout = time.After(restrictedPlanTimeout)
 	}
+	takeoverAge := time.Duration(request.TakeoverAgeMs) * time.Millisecond
 	response := &repairpb.PlanBatchResponse{}
 	for {
 		view, viewChanged := service.fleet.GetView()
@@ -152,7 +158,11 @@ func (service *Service) PlanBatch(
 		var assignments []Assignment
 		var backgroundDelay time.Duration
 		term.mutex.Lock()
-		if !settings.RepairPaused.Get(view.Settings) {
+		switch {
+		case settings.RepairPaused.Get(view.Settings):
+		case takeoverAge != 0:
+			assignments = term.planner.PlanTakeover(limit, ranking.WorkerID(request.WorkerId), takeoverAge, time.Now())
+		default:
 			assignments, backgroundDelay = term.background.planBatch(term.planner, limit, bounds, time.Now())
 		}
 		reported := term.reported
@@ -161,6 +171,7 @@ func (service *Service) PlanBatch(
 			response.Assignments = append(response.Assignments, &repairpb.LeaseSegmentsRequest{
 				Shard: uint32(assignment.Shard), MaxRank: uint32(assignment.MaxRank),
 				MaxSegments: uint32(assignment.Load.SegmentCount), MaxBytes: uint64(assignment.Load.ByteCount),
+				WorkerId: request.WorkerId, TakeoverAgeMs: request.TakeoverAgeMs,
 			})
 		}
 		if len(assignments) > 0 {

@@ -1,0 +1,101 @@
+package repair_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/lab/links"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+	"github.com/nimbara/nimbara/proto/repairpb"
+)
+
+// mediumSize has pieces that still share a job group.
+const mediumSize = 1 << 20
+
+func TestUrgentRepairPreemptsAMoveFromASlowNode(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 24
+	cluster := startCluster(t, 140, 0)
+	cluster.addSegments(segmentCount, mediumSize, 70)
+	// The copies take twice waitTimeout.
+	cluster.links.GetLink(0).SetSpec(links.Spec{FromNodeBytesPerSecond: 7000})
+	cluster.publishView(nil, map[string]string{"node.offline_timeout": "1h"})
+	cluster.setFacts(1, fleet.Exiting)
+	cluster.startWorker()
+	cluster.waitUntil("the moves are leased", func(sum totals) bool { return sum.leased == segmentCount })
+	testcheck.WaitUntil(t, "a copy has started", func() bool { return cluster.nodes[1].GetCount.Load() > 0 })
+	cluster.setRangeFacts(2, 35, offlineBeyondGrace)
+	cluster.waitUntilRepaired()
+	if _, isSuspect := cluster.suspects.Load(ids.NodeAlias(1)); isSuspect {
+		t.Error("the segments were repaired only after a copy had timed out")
+	}
+}
+
+func TestFastWorkerTakesOverUrgentRepairsFromASlowOne(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 24
+	cluster := startCluster(t, 100, 0)
+	cluster.addSegments(segmentCount, mediumSize, 36)
+	// The reads of the slow worker take twice waitTimeout.
+	slowLinks := links.New(links.Config{Profile: links.Unlimited})
+	t.Cleanup(func() { testcheck.RequireNoError(t, slowLinks.Close()) })
+	slowLinks.SetClientRate(200_000)
+	slowAddresses := map[string]string{}
+	for _, node := range cluster.nodes[1:] {
+		address, err := slowLinks.AddLink(node.Address)
+		testcheck.RequireNoError(t, err)
+		slowAddresses[node.row.Address] = address
+	}
+	stopSlowWorker := cluster.startWorkerWithPool(piecerpc.PoolConfig{
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, slowAddresses[address])
+		},
+	})
+	defer stopSlowWorker()
+	cluster.waitUntil("the slow worker has every lease", func(sum totals) bool { return sum.leased == segmentCount })
+	cluster.startWorker()
+	cluster.waitUntilRepaired()
+	for _, added := range cluster.uploads {
+		_, err := cluster.verifySegment(added)
+		testcheck.RequireNoError(t, err)
+	}
+}
+
+func TestFailingExitDoesNotBlockSalvage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 140, 0)
+	cluster.addSegments(4, smallSize, 60)
+	cluster.nodes[1].SetBehavior(piecetest.Failing)
+	cluster.setFacts(40, fleet.Suspended)
+	cluster.setFacts(1, fleet.Exiting)
+	cluster.startWorker()
+	cluster.waitUntilRepaired()
+}
+
+func TestShardThatDoesNotCommitDelaysNoOtherShard(t *testing.T) {
+	t.Parallel()
+	const blockedShard = 0
+	cluster := startCluster(t, 140, 0)
+	// The second segment, which is in the other shard, needs the frozen holders. So it finishes later.
+	cluster.addSegments(1, smallSize, 40)
+	cluster.addSegments(1, smallSize, 36)
+	cluster.setBehavior(1, 8, piecetest.Frozen)
+	var thaw sync.Once
+	cluster.setCommitHook(func(ctx context.Context, request *repairpb.CommitResultsRequest) error {
+		if request.Shard != blockedShard {
+			return nil
+		}
+		thaw.Do(func() { cluster.setBehavior(1, 8, piecetest.Honest) })
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	cluster.waitUntil("both shards have reported", func(totals) bool { return cluster.haveAllShardsReported() })
+	cluster.startWorker()
+	cluster.waitUntil("the segment of the other shard is repaired", func(sum totals) bool { return sum.repaired == 1 })
+}

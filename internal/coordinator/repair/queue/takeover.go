@@ -1,0 +1,108 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+const (
+	// Under a bandwidth limit, a lease does not age for limitSharingFactor times its transfer time at the
+	// limit. It shares the limit with other leases, and another worker would wait for it as long.
+	limitSharingFactor = 16
+	// maxTakeoverCount keeps the doubling of the lease age inside a time.Duration.
+	maxTakeoverCount = 16
+)
+
+// AgeLeases adds elapsed to the lease age of each leased segment, scaled by policy for its current rank. It returns
+// the highest age of each worker that has reached ranking.MinTakeoverAge. A bandwidthLimit of 0 is unlimited.
+func (queue *Queue) AgeLeases(
+	elapsed time.Duration, policy *ranking.Policy, bandwidthLimit int64, now time.Time,
+) map[ranking.WorkerID]time.Duration {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	highestAges := map[ranking.WorkerID]time.Duration{}
+	for index := queue.leased.head; index != 0; index = queue.arena.entries[index].next {
+		leased := &queue.arena.entries[index]
+		held := queue.leases[leased.lease]
+		if held.isThrottled(bandwidthLimit, now) {
+			continue
+		}
+		leased.leaseAge += policy.GetRankPriority(leased.rank).ScaleLeaseAge(elapsed)
+		if leased.leaseAge >= ranking.MinTakeoverAge {
+			highestAges[held.worker] = max(highestAges[held.worker], leased.leaseAge)
+		}
+	}
+	return highestAges
+}
+
+// isThrottled reports whether bandwidthLimit explains that the lease is unfinished.
+func (held *lease) isThrottled(bandwidthLimit int64, now time.Time) bool {
+	permittedBytes := now.Sub(held.startedAt).Seconds() * float64(bandwidthLimit) / limitSharingFactor
+	return bandwidthLimit != 0 && permittedBytes < float64(held.byteCount)
+}
+
+// TakeOver is Lease for the segments that other workers have held for a lease age of at least minAge. It ignores
+// limit.MaxRank.
+func (queue *Queue) TakeOver(id LeaseID, limit Limit, minAge time.Duration, now time.Time) []ids.SegmentID {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	minAge = max(minAge, ranking.MinTakeoverAge)
+	entries := queue.arena.entries
+	var overdueIndexes []entryIndex
+	for index := queue.leased.head; index != 0; index = entries[index].next {
+		if entries[index].leaseAge >= minAge && queue.leases[entries[index].lease].worker != limit.Worker {
+			overdueIndexes = append(overdueIndexes, index)
+		}
+	}
+	if len(overdueIndexes) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(overdueIndexes, func(left, right entryIndex) int {
+		return cmp.Compare(entries[left].rank, entries[right].rank)
+	})
+	created := queue.createLease(id, limit.Worker, now)
+	for _, index := range overdueIndexes {
+		item := queue.getItem(index)
+		if !created.hasRoom(item, limit.Load) {
+			break
+		}
+		queue.revokeEntry(index)
+		entries[index].takeoverCount = min(entries[index].takeoverCount+1, maxTakeoverCount)
+		queue.leaseEntry(id, index, item)
+	}
+	return created.segments
+}
+
+// RecordProgress restarts the lease age of a segment that has gained a piece from lease id. isRepair is false for
+// the copy of an exiting node's piece.
+func (queue *Queue) RecordProgress(id LeaseID, segment ids.SegmentID, isRepair bool) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	index, found := queue.findLeased(id, segment)
+	if !found {
+		return
+	}
+	leased := &queue.arena.entries[index]
+	leased.resetLeaseAge()
+	if isRepair {
+		// A salvage attempt that stores pieces is a repair, and must not lose its lease by succeeding.
+		leased.leasedRank = min(leased.leasedRank, ranking.RankSalvage-1)
+	}
+}
+
+// resetLeaseAge doubles the time until ranking.MinTakeoverAge with each takeover. So if every worker is slow, one
+// soon keeps the segment until it has finished.
+func (leased *entry) resetLeaseAge() {
+	leased.leaseAge = ranking.MinTakeoverAge - ranking.MinTakeoverAge<<leased.takeoverCount
+}
+
+// revokeEntry records for Renew that a leased entry leaves its lease.
+func (queue *Queue) revokeEntry(index entryIndex) {
+	leased := &queue.arena.entries[index]
+	held := queue.leases[leased.lease]
+	held.revoked = append(held.revoked, leased.id)
+}

@@ -1,0 +1,94 @@
+package queue
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+func checkRevoked(t *testing.T, queue *Queue, id LeaseID, expected ...ids.SegmentID) {
+	t.Helper()
+	if revoked, _ := queue.Renew(id, origin); !slices.Equal(revoked, expected) {
+		t.Fatalf("lease %d has lost %v, expected %v", id, revoked, expected)
+	}
+}
+
+// countSecondsUntilTakeover ages the leases until worker takes over a segment, under a lease with its own ID. It
+// returns 0 if that does not happen within an hour.
+func countSecondsUntilTakeover(queue *Queue, worker ranking.WorkerID, bandwidthLimit int64) int {
+	policy := &ranking.Policy{UrgentThreshold: 41, Threshold: 52}
+	for second := 1; second <= 3600; second++ {
+		now := origin.Add(time.Duration(second) * time.Second)
+		queue.AgeLeases(time.Second, policy, bandwidthLimit, now)
+		if len(queue.TakeOver(LeaseID(worker), Limit{Worker: worker, Load: allRepairs.Load}, 0, now)) > 0 {
+			return second
+		}
+	}
+	return 0
+}
+
+func TestTakeoverFollowsRankAndBandwidthLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		rank            ranking.Rank
+		worker          ranking.WorkerID
+		bandwidthLimit  int64
+		expectedSeconds int
+	}{
+		"urgent":            {40, 2, 0, 10},
+		"injured":           {41, 2, 0, 61},
+		"background":        {52, 2, 0, 0},
+		"by the holder":     {40, 0, 0, 0},
+		"under a low limit": {40, 2, 10, 169},
+	} {
+		queue := New(10, origin)
+		queue.Offer(newItem(0, 59))
+		queue.Lease(1, allRepairs, origin)
+		queue.Offer(newItem(0, test.rank))
+		seconds := countSecondsUntilTakeover(queue, test.worker, test.bandwidthLimit)
+		if seconds != test.expectedSeconds {
+			t.Errorf("%s: takeover after %d s, expected %d", name, seconds, test.expectedSeconds)
+		}
+	}
+}
+
+func TestEachTakeoverDoublesTheTimeUntilTheNext(t *testing.T) {
+	queue := New(10, origin)
+	item := newItem(0, 30)
+	queue.Offer(item)
+	queue.Lease(1, allRepairs, origin)
+	for index, expectedSeconds := range []int{10, 20, 40, 80} {
+		if seconds := countSecondsUntilTakeover(queue, ranking.WorkerID(index+2), 0); seconds != expectedSeconds {
+			t.Fatalf("takeover %d after %d s, expected %d", index+1, seconds, expectedSeconds)
+		}
+		checkRevoked(t, queue, LeaseID(index+1), item.ID)
+	}
+}
+
+func TestMoveLosesItsLeaseWhenTheSegmentNeedsRepair(t *testing.T) {
+	move := newItem(0, ranking.RankMove)
+	repair := newItem(0, 50)
+	queue := New(10, origin)
+	queue.Offer(move)
+	checkLease(t, queue, 1, allMoves, origin, move)
+	queue.Offer(repair)
+	checkRevoked(t, queue, 1, move.ID)
+	checkLease(t, queue, 2, allRepairs, origin, repair)
+
+	afterFailover := New(10, origin)
+	afterFailover.RestoreLease(1, allMoves, []Item{repair}, origin)
+	checkRevoked(t, afterFailover, 1, move.ID)
+	checkLease(t, afterFailover, 2, allRepairs, origin, repair)
+}
+
+func TestSalvageThatStoresPiecesKeepsItsLease(t *testing.T) {
+	salvage := newItem(0, ranking.RankSalvage)
+	queue := New(10, origin)
+	queue.Offer(salvage)
+	checkLease(t, queue, 1, Limit{MaxRank: ranking.RankSalvage, Load: allRepairs.Load}, origin, salvage)
+	queue.RecordProgress(1, salvage.ID, true)
+	queue.Offer(newItem(0, 35))
+	checkRevoked(t, queue, 1)
+}
