@@ -165,8 +165,10 @@ type NodeRecord struct {
 	FreeBytes int64 `protobuf:"varint,32,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	UsedBytes int64 `protobuf:"varint,33,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// Before this time no grace period of an outage ends. 0 if no maintenance was announced.
-	MaintenanceUntil int64        `protobuf:"varint,40,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
-	Profile          *NodeProfile `protobuf:"bytes,50,opt,name=profile,proto3" json:"profile,omitempty"`
+	MaintenanceUntil int64 `protobuf:"varint,40,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
+	// An operator has declared that the node will not return from its present outage.
+	IsRetired bool         `protobuf:"varint,41,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	Profile   *NodeProfile `protobuf:"bytes,50,opt,name=profile,proto3" json:"profile,omitempty"`
 	// The JoinToken.digest that admitted the node. Empty if it joined at feature version 1.
 	TokenDigest   string `protobuf:"bytes,60,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -355,6 +357,13 @@ func (x *NodeRecord) GetMaintenanceUntil() int64 {
 		return x.MaintenanceUntil
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
 }
 
 func (x *NodeRecord) GetProfile() *NodeProfile {
@@ -1297,7 +1306,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\x9b\x06\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\"\xba\x06\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -1328,7 +1337,9 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"free_bytes\x18  \x01(\x03R\tfreeBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18! \x01(\x03R\tusedBytes\x12+\n" +
-	"\x11maintenance_until\x18( \x01(\x03R\x10maintenanceUntil\x129\n" +
+	"\x11maintenance_until\x18( \x01(\x03R\x10maintenanceUntil\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18) \x01(\bR\tisRetired\x129\n" +
 	"\aprofile\x182 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12!\n" +
 	"\ftoken_digest\x18< \x01(\tR\vtokenDigest\"\x8a\x01\n" +
 	"\vNodeProfile\x12%\n" +
