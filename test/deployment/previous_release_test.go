@@ -1,23 +1,38 @@
 package deployment
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/nimbara/nimbara/internal/model/feature"
 )
 
-const (
-	// previousCommit is the release of feature.Version1.
-	previousCommit = "a29922203358de88d596c34237d1b5d9c46741c5"
-	// previousBinariesVariable names a directory with the programs of previousCommit.
-	previousBinariesVariable = "NIMBARA_TEST_PREVIOUS_BINARIES"
-)
+// releaseCommits maps each released feature version to its commit.
+var releaseCommits = map[uint32]string{
+	feature.Version1: "a29922203358de88d596c34237d1b5d9c46741c5",
+	feature.Version2: "7556186ce9f1f27e1f448b7db23996c810ace0b7",
+}
 
-// getPreviousBinaryDirectory builds previousCommit unless previousBinariesVariable is set.
+// runForEachRelease runs test in parallel for each released feature version.
+func runForEachRelease(t *testing.T, test func(t *testing.T, version uint32)) {
+	t.Parallel()
+	for version := feature.Version1; version < feature.Latest; version++ {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, version)
+		})
+	}
+}
+
+// getPreviousBinaryDirectory builds the release of version, unless a variable names its programs.
 // It skips the test in a checkout without that commit.
-func getPreviousBinaryDirectory(t *testing.T) string {
+func getPreviousBinaryDirectory(t *testing.T, version uint32) string {
 	t.Helper()
+	previousCommit := releaseCommits[version]
+	previousBinariesVariable := fmt.Sprintf("NIMBARA_TEST_VERSION%d_BINARIES", version)
 	if directory := os.Getenv(previousBinariesVariable); directory != "" {
 		return directory
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,12 +26,15 @@ import (
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/auditpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/eventpb"
 	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/securitypb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// recordedEntry is one line of the log that testdata/version1/record.sh writes.
+// recordedEntry is one line of the log that testdata/record.sh writes.
 type recordedEntry struct {
 	replication.Entry
 	Group ids.GroupID
@@ -52,10 +56,13 @@ func (entry recordedEntry) decodeCommand(t *testing.T) proto.Message {
 	encoded := entry.Command
 	if entry.Group == ids.ControlGroup {
 		command = map[control.Tag]proto.Message{
-			control.TagCore:       &controlpb.Command{},
-			control.TagAudit:      &auditpb.Command{},
-			control.TagAccounting: &ledgerpb.RecordInterval{},
-			control.TagGC:         &gcpb.Cycle{},
+			control.TagCore:        &controlpb.Command{},
+			control.TagAudit:       &auditpb.Command{},
+			control.TagAccounting:  &ledgerpb.RecordInterval{},
+			control.TagGC:          &gcpb.Cycle{},
+			control.TagIncarnation: &restorepb.Command{},
+			control.TagEvents:      &eventpb.Command{},
+			control.TagSecurity:    &securitypb.Command{},
 		}[control.Tag(encoded[0])]
 		encoded = encoded[1:]
 	}
@@ -64,13 +71,27 @@ func (entry recordedEntry) decodeCommand(t *testing.T) proto.Message {
 }
 
 // During an upgrade, replicas of both releases apply the same entries.
-func TestVersion1LogProducesTheRecordedStates(t *testing.T) {
-	replayLog(t, "testdata/version1/log.jsonl.gz", 3)
-	// journal/feature-versions.md describes the run that recorded this log.
-	replayLog(t, "testdata/version1/mixed-cluster-log.jsonl.gz", 5)
+func TestReleasedLogsProduceTheRecordedStates(t *testing.T) {
+	// journal/feature-versions.md describes the runs that recorded the logs without a script.
+	for pattern, expectedGroupCount := range map[string]int{
+		"version1/log":               3,
+		"version1/mixed-cluster-log": 5,
+		"version2/log":               3,
+		"version2/scenarios/*":       80,
+	} {
+		paths, err := filepath.Glob("testdata/" + pattern + ".jsonl.gz")
+		testcheck.RequireNoError(t, err)
+		groupCount := 0
+		for _, path := range paths {
+			t.Run(path, func(t *testing.T) { groupCount += replayLog(t, path) })
+		}
+		if groupCount != expectedGroupCount {
+			t.Errorf("%s has entries of %d groups, expected %d", pattern, groupCount, expectedGroupCount)
+		}
+	}
 }
 
-func replayLog(t *testing.T, path string, groupCount int) {
+func replayLog(t *testing.T, path string) (groupCount int) {
 	file, err := os.Open(path)
 	testcheck.RequireNoError(t, err)
 	defer file.Close()
@@ -95,9 +116,7 @@ func replayLog(t *testing.T, path string, groupCount int) {
 				entry.Index, entry.Group, actual, entry.StateHash, entry.decodeCommand(t))
 		}
 	}
-	if len(machines) != groupCount {
-		t.Errorf("%s has entries of %d groups, expected %d", path, len(machines), groupCount)
-	}
+	return len(machines)
 }
 
 // A renamed message would count as new, and its commands would be refused during an upgrade.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli/gcadmin"
 	"github.com/nimbara/nimbara/internal/operator/cli/ledgeradmin"
@@ -48,7 +49,7 @@ func TestVersion1NodesFollowARestore(t *testing.T) {
 	t.Parallel()
 	const nodeCount = 40
 	site := newSite(t)
-	currentBinaries, previousBinaries := site.binaryDirectory, getPreviousBinaryDirectory(t)
+	currentBinaries, previousBinaries := site.binaryDirectory, getPreviousBinaryDirectory(t, feature.Version1)
 	site.binaryDirectory = previousBinaries
 	hosts, store := site.startCluster([]string{"a"}, nodeCount)
 	defer store.Close()

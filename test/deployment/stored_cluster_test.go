@@ -18,9 +18,8 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/verify"
 )
 
-// These describe the cluster that testdata/version1/record.sh wrote.
+// These describe the clusters that testdata/record.sh wrote.
 const (
-	storedHost = "127.163.0.1"
 	// The nodes below firstActiveNode are disqualified or have exited.
 	firstActiveNode    = 2
 	storedNodeCount    = 44
@@ -35,20 +34,23 @@ func runTool(t *testing.T, command *exec.Cmd) {
 	}
 }
 
-// extractStoredCluster waits until no other test uses storedHost.
-func (site *site) extractStoredCluster() {
+// extractStoredCluster returns the host of the cluster of version, once no other test uses it.
+func (site *site) extractStoredCluster(version uint32) string {
+	storedHost := fmt.Sprint("127.163.0.", version)
 	lockPath := filepath.Join(os.TempDir(), fmt.Sprintf("nimbara-test-%d-%s.lock", os.Getuid(), storedHost))
 	lock, err := os.OpenFile(lockPath, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	testcheck.RequireNoError(site.t, err)
 	site.t.Cleanup(func() { testcheck.RequireNoError(site.t, lock.Close()) })
 	testcheck.RequireNoError(site.t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 
-	runTool(site.t, exec.Command("tar", "-xzf", "testdata/version1/cluster.tar.gz", "-C", site.directory))
+	archivePath := fmt.Sprintf("testdata/version%d/cluster.tar.gz", version)
+	runTool(site.t, exec.Command("tar", "-xzf", archivePath, "-C", site.directory))
 	// The stored certificates expire.
 	site.renewCertificate("coordinator", "a")
 	for _, role := range []string{"admin", "worker", "gateway"} {
 		site.renewCertificate(role, role)
 	}
+	return storedHost
 }
 
 func formatSequence(lineCount int) string {
@@ -101,10 +103,11 @@ func (site *site) requireEveryPiece(segmentCount int) {
 	}
 }
 
-func TestVersion1ClusterAndBackupOpenWhole(t *testing.T) {
-	t.Parallel()
+func TestReleasedClusterAndBackupOpenWhole(t *testing.T) { runForEachRelease(t, checkStoredCluster) }
+
+func checkStoredCluster(t *testing.T, version uint32) {
 	site := newSite(t)
-	site.extractStoredCluster()
+	storedHost := site.extractStoredCluster(version)
 	site.startService("coordinator", "a", storedHost)
 	site.startService("worker", "worker", storedHost)
 	site.startService("gateway", "gateway", storedHost)

@@ -110,6 +110,8 @@ func checkServedCertificate(t *testing.T, configPath string) {
 // upgrade is a cluster of the previous release with customer traffic.
 type upgrade struct {
 	*site
+	// version is the feature version of the previous release.
+	version uint32
 	hosts   map[string]string
 	store   *s3client.Client
 	objects *workload.Objects
@@ -139,7 +141,7 @@ func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)
 	}
 }
 
-// formatNewSettingCommand returns a command that the previous release cannot apply.
+// formatNewSettingCommand returns a command that the release of feature.Version1 cannot apply.
 func formatNewSettingCommand(t *testing.T) string {
 	for _, definition := range settings.ListDefinitions() {
 		if feature.GetSettingVersion(definition.Name) > feature.Version1 && definition.Default != "" {
@@ -154,7 +156,8 @@ var upgradeCoordinators = []string{"a", "b", "c"}
 
 func (cluster upgrade) upgradeCoordinator(name string) {
 	t := cluster.t
-	if command := cluster.newCommand(formatNewSettingCommand(t)); command.Run() == nil {
+	command := cluster.newCommand(formatNewSettingCommand(t))
+	if cluster.version == feature.Version1 && command.Run() == nil {
 		t.Errorf("%s succeeded before the upgrade of coordinator %s", command, name)
 	}
 	configPath := cluster.renewCertificate("coordinator", name)
@@ -188,11 +191,14 @@ func (cluster upgrade) restartNodes(namePrefix string) {
 }
 
 func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
-	t.Parallel()
+	runForEachRelease(t, checkRollingUpgrade)
+}
+
+func checkRollingUpgrade(t *testing.T, version uint32) {
 	const nodeCount, preloadCount = 80, 40
-	cluster := upgrade{site: newSite(t)}
+	cluster := upgrade{site: newSite(t), version: version}
 	currentBinaries := cluster.binaryDirectory
-	previousBinaries := getPreviousBinaryDirectory(t)
+	previousBinaries := getPreviousBinaryDirectory(t, version)
 	cluster.binaryDirectory = previousBinaries
 	cluster.hosts, cluster.store = cluster.startCluster(upgradeCoordinators, nodeCount)
 	defer cluster.store.Close()
@@ -206,6 +212,15 @@ func TestRollingUpgradeAndRenewalCauseNoClientError(t *testing.T) {
 
 	cluster.binaryDirectory = currentBinaries
 	cluster.renewCertificate("admin", "admin")
+	cluster.runUnderTraffic(upgradeCoordinators[:1], func(name string) {
+		cluster.upgradeCoordinator(name)
+		// A rollback works until the last coordinator is upgraded.
+		cluster.stopService(name)
+		cluster.binaryDirectory = previousBinaries
+		cluster.startService("coordinator", name, cluster.hosts[name])
+		cluster.binaryDirectory = currentBinaries
+		cluster.runCommand("nimbara admin coordinator wait --timeout %s", devtest.WaitTimeout)
+	})
 	cluster.runUnderTraffic(upgradeCoordinators, cluster.upgradeCoordinator)
 	devtest.WaitUntil(t, func(context.Context) error { return cluster.newCommand(formatNewSettingCommand(t)).Run() })
 
