@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
@@ -34,15 +35,23 @@ func hasMaximumLength(period *ledgerpb.Period, now int64, values settings.Values
 	return now-period.StartTime >= settings.AccountingPeriod.Get(values).Milliseconds()
 }
 
-// hasMonthEnded reports whether period, which may be nil, must close because wallTime and
-// the end of its last interval are in different calendar months.
-func hasMonthEnded(period *ledgerpb.Period, wallTime int64, values settings.Values) bool {
+// hasMonthEnded reports whether period, which may be nil, must close because wallTime is
+// in a later calendar month. A clock that steps back into the previous month closes nothing,
+// neither then nor when it returns.
+func hasMonthEnded(period *ledgerpb.Period, wallTime int64, values settings.Values, featureVersion uint32) bool {
 	if period.GetEndWallTime() == 0 || !settings.AccountingCalendarMonths.Get(values) {
 		return false
 	}
-	end := time.UnixMilli(period.EndWallTime).UTC()
-	now := time.UnixMilli(wallTime).UTC()
-	return now.Year() != end.Year() || now.Month() != end.Month()
+	if featureVersion < feature.Version3 {
+		return getMonthIndex(wallTime) != getMonthIndex(period.EndWallTime)
+	}
+	return getMonthIndex(wallTime) > getMonthIndex(max(period.StartWallTime, period.EndWallTime))
+}
+
+// getMonthIndex numbers the UTC calendar months consecutively.
+func getMonthIndex(wallTime int64) int {
+	year, month, _ := time.UnixMilli(wallTime).UTC().Date()
+	return 12*year + int(month)
 }
 
 func (state *State) beginInterval(change *control.Change, wallTime int64, closesPeriod bool) error {
@@ -59,9 +68,10 @@ func (state *State) beginInterval(change *control.Change, wallTime int64, closes
 	}
 	values := change.GetSettings()
 	period.Pending = &ledgerpb.PendingInterval{
-		EndTime:      now,
-		EndWallTime:  wallTime,
-		ClosesPeriod: closesPeriod || hasMaximumLength(period, now, values) || hasMonthEnded(period, wallTime, values),
+		EndTime:     now,
+		EndWallTime: wallTime,
+		ClosesPeriod: closesPeriod || hasMaximumLength(period, now, values) ||
+			hasMonthEnded(period, wallTime, values, change.FeatureVersion),
 	}
 	state.putPeriod(change, period)
 	return nil

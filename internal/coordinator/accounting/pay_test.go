@@ -219,3 +219,15 @@ func BenchmarkRecordTraffic(b *testing.B) {
 		f.requireNoError(nil, f.RecordTraffic(b.Context(), traffic))
 	}
 }
+
+func TestClockStepIntoThePreviousMonthClosesNoPeriod(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	february := f.group.wallTime.AddDate(0, 1, 0)
+	for _, offset := range []time.Duration{-time.Hour, 0, -time.Minute, time.Hour} {
+		f.group.wallTime = february.Add(offset)
+		f.recordAfter(time.Hour)
+	}
+	if period := f.config.State.getOpenPeriod(); period.Number != 2 {
+		t.Errorf("period %d is open, expected 2", period.Number)
+	}
+}

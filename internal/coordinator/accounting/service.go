@@ -97,7 +97,7 @@ func (service *Service) isIntervalDue(period *ledgerpb.Period, values settings.V
 	elapsedMilliseconds := service.group.GetTime().Milliseconds() - period.GetEndTime()
 	return period.GetPending() != nil ||
 		elapsedMilliseconds >= settings.AccountingInterval.Get(values).Milliseconds() ||
-		hasMonthEnded(period, service.group.GetWallTime().UnixMilli(), values)
+		hasMonthEnded(period, service.group.GetWallTime().UnixMilli(), values, service.group.GetFeatureVersion())
 }
 
 // recordInterval samples every shard and extends period. If period has a pending interval, it
