@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -123,13 +124,20 @@ func TestRecordIsReloadedAfterPiecesMove(t *testing.T) {
 		cluster.runLocked(func() {
 			stored := cluster.objects["key"].segments[0]
 			aliases := stored.Receipts.Aliases
+			// An upload replaces a straggling target, so any 80 nodes can be the holders.
+			var spareAliases []uint32
+			for index := range uint32(len(cluster.nodes)) {
+				if !slices.Contains(aliases, index+1) {
+					spareAliases = append(spareAliases, index+1)
+				}
+			}
 			for index, number := range stored.Receipts.PieceNumbers {
 				id := ids.PieceID{Segment: ids.SegmentID(stored.Ticket), Number: ids.PieceNumber(number)}
 				piece, _ := cluster.nodes[aliases[index]-1].LoadPiece(id)
-				aliases[index] += 80
+				cluster.setBehavior(int(aliases[index])-1, 1, piecetest.Missing)
+				aliases[index] = spareAliases[index]
 				cluster.nodes[aliases[index]-1].StorePiece(id, piece.Data, piece.Path)
 			}
-			cluster.setBehavior(0, 80, piecetest.Missing)
 		})
 		return nil
 	}

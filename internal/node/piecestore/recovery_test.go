@@ -261,7 +261,12 @@ func FuzzRecovery(f *testing.F) {
 			t, writer.writeDerivedFile(getTrashFileName(0), append([]byte(trashMagic), trashContent...), new(int64)),
 		)
 
-		store, added := openTestStore(t, root, largeAllocation), newPiece(2, 10)
+		store, err := openDirectory(root, Options{Allocation: largeAllocation})
+		if errors.Is(err, ErrNewerFormat) {
+			return
+		}
+		testcheck.RequireNoError(t, err)
+		added := newPiece(2, 10)
 		for _, summary := range store.ListPieces() {
 			if _, err := store.ReadPiece(summary.ID); err != nil && !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("ReadPiece(%s) returned %v, expected nil or %v", summary.ID, err, ErrCorrupt)

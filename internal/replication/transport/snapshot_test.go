@@ -83,6 +83,7 @@ func TestSlowSnapshotOutlastsTheStallTimeout(t *testing.T) {
 	sender := connectToSlowReceiver(t, 2*snapshotSize)
 	go poll.RunAtEachTick(t.Context(), consensus.TickInterval, func() {
 		sender.Send("receiver", consensus.Message{Signal: &pb.Signal{}})
+		sender.Flush()
 	})
 	testcheck.RequireNoError(t, sender.StreamSnapshot(t.Context(), "receiver", func(destination io.Writer) error {
 		_, err := destination.Write(make([]byte, snapshotSize))

@@ -122,16 +122,19 @@ func (f *fixture) startBlockingCall(ctx context.Context) (handlerContext context
 	return <-f.service.blocked, errs
 }
 
-// The calls exceed maxActiveCalls, and their bytes exceed gRPC's limit on one message.
+// The calls exceed maxActiveCalls, and their bytes exceed gRPC's limit on one message. Virtual
+// time keeps a slow processor from turning that burst into a stall.
 func TestEachConcurrentCallGetsItsOwnReply(t *testing.T) {
-	f := newFixture(t)
-	var calls errgroup.Group
-	for index := range maxActiveCalls + 1000 {
-		calls.Go(func() error {
-			return f.checkEcho(t.Context(), fmt.Sprintf("%-4000d", index), fmt.Sprint("account-", index))
-		})
-	}
-	testcheck.RequireNoError(t, calls.Wait())
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var calls errgroup.Group
+		for index := range maxActiveCalls + 1000 {
+			calls.Go(func() error {
+				return f.checkEcho(t.Context(), fmt.Sprintf("%-4000d", index), fmt.Sprint("account-", index))
+			})
+		}
+		testcheck.RequireNoError(t, calls.Wait())
+	})
 }
 
 func TestErrorsKeepTheirSentinel(t *testing.T) {
