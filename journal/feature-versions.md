@@ -45,6 +45,13 @@ under two names.
 - The rolling upgrade builds a299222 from history. On a shared machine no request failed in two runs, of 1,605 and 1,336. The slowest took
   879 ms while coordinators restarted, and 288 ms while nodes did.
 
+## Version 2
+
+`version2.txt` lists every message and enum that is reachable from the eight command types of 7556186, and its settings.
+`test/deployment/testdata/record.sh 2` recorded its cluster, backup and log. That script reaches few of the newer effects, so 16 more logs in
+`version2/scenarios` come from the end-to-end tests of 7556186, run with the same patch: the longest log of each cluster, without the
+entries that a restarted coordinator applied again.
+
 ## For the next version
 
-Add `version2.txt` with the same three kinds of line, list it in `releasedSchemas`, raise `feature.Latest`, and record a new log.
+Add `version3.txt` with the same three kinds of line, list it in `releasedSchemas`, raise `feature.Latest`, and record a new log.
