@@ -82,7 +82,9 @@ func (client *Client) PutPart(
 // PartPage is a page of parts in ascending order.
 type PartPage struct {
 	// Upload is zero in the listing of a completed object.
-	Upload      Upload
+	Upload Upload
+	// Object is the version that has the parts in such a listing. Pages with different versions do not combine.
+	Object      Object
 	Parts       []Part
 	IsTruncated bool
 }
@@ -124,6 +126,7 @@ func (client *Client) listParts(
 	})
 	page := PartPage{
 		Upload:      convertUpload(response.GetUpload()),
+		Object:      convertObject(response.GetObject()),
 		Parts:       convertAll(response.GetParts(), convertPart),
 		IsTruncated: response.GetIsTruncated(),
 	}

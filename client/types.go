@@ -33,9 +33,13 @@ type Object struct {
 	Version string
 	Size    int64
 	// ETag has no quotes.
-	ETag       string
+	ETag string
+	// ModifiedAt is the time of the write, or for a multipart upload that of its creation.
 	ModifiedAt time.Time
-	Checksum   Checksum
+	// CompletedAt is the time of the multipart completion, or zero if that is not after ModifiedAt.
+	// It is not set in listings.
+	CompletedAt time.Time
+	Checksum    Checksum
 	// Attributes is set only by Head and Get.
 	Attributes Attributes
 	// PartCount is 0 unless a multipart upload created the object.
@@ -129,15 +133,23 @@ func convertChecksum(message *metadatapb.Checksum) Checksum {
 }
 
 func convertObject(message *metadatapb.Object) Object {
+	if message == nil {
+		return Object{}
+	}
+	var completedAt time.Time
+	if message.GetCompletedUnixNanos() > message.GetModifiedUnixNanos() {
+		completedAt = convertTime(message.GetCompletedUnixNanos())
+	}
 	return Object{
-		Key:        message.GetKey(),
-		Version:    hex.EncodeToString(message.GetVersion()),
-		Size:       int64(message.GetSize()),
-		ETag:       message.GetEtag(),
-		ModifiedAt: convertTime(message.GetModifiedUnixNanos()),
-		Checksum:   convertChecksum(message.GetChecksum()),
-		Attributes: convertAttributes(message.GetAttributes()),
-		PartCount:  int(message.GetPartCount()),
+		Key:         message.GetKey(),
+		Version:     hex.EncodeToString(message.GetVersion()),
+		Size:        int64(message.GetSize()),
+		ETag:        message.GetEtag(),
+		ModifiedAt:  convertTime(message.GetModifiedUnixNanos()),
+		Checksum:    convertChecksum(message.GetChecksum()),
+		Attributes:  convertAttributes(message.GetAttributes()),
+		PartCount:   int(message.GetPartCount()),
+		CompletedAt: completedAt,
 	}
 }
 

@@ -3,8 +3,6 @@ package gateway
 import (
 	"time"
 
-	"github.com/versity/versitygw/s3api/utils"
-
 	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 )
@@ -24,19 +22,8 @@ func newGate(permitCount int) *overload.Gate {
 }
 
 // admitAccount runs after authentication and before an operation. It charges the request
-// to its account's share of the connections and the permits. Only its first call has an effect.
+// to its account's share of the connections and the permits.
 func (request *request) admitAccount() (err error) {
-	if request.releasePermit != nil {
-		return nil
-	}
-	if request.presignedAccount.Access != "" {
-		// versitygw clears the account after requestFilter, and first reads it after this call.
-		request.http.SetUserValue(string(utils.ContextKeyAccount), request.presignedAccount)
-	}
-	request.account = request.getSigningAccount()
-	if request.account.Access == "" {
-		return errAccessDenied
-	}
 	// This context is separate from the request's, whose first grant is to be that of memory.
 	accountID := uint64(request.account.UserID)
 	admissionContext := fairshare.WithAccount(request.ctx, accountID)

@@ -62,6 +62,10 @@ func newWireBody(exchange *fasthttp.RequestCtx, stallTimeout time.Duration) *wir
 		declaredSize: int64(exchange.Request.Header.ContentLength()),
 	}
 	if body.stream == nil || (body.declaredSize <= 0 && body.declaredSize != chunkedContentLength) {
+		if expectsContinue {
+			// Without it, older versions of botocore misread the connection's next response.
+			_, _ = io.WriteString(exchange.Conn(), continueResponse) // The response reports a closed connection.
+		}
 		return &wireBody{err: io.EOF}
 	}
 	if expectsContinue {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -32,9 +33,6 @@ func (*clusterBackend) ListBuckets(
 	ctx context.Context, input s3response.ListBucketsInput,
 ) (s3response.ListAllMyBucketsResult, error) {
 	request := getRequest(ctx)
-	if err := request.admitAccount(); err != nil {
-		return s3response.ListAllMyBucketsResult{}, err
-	}
 	result := s3response.ListAllMyBucketsResult{
 		Owner:  s3response.CanonicalUser{ID: request.getOwnerID()},
 		Prefix: input.Prefix,
@@ -65,9 +63,6 @@ func (*clusterBackend) CreateBucket(ctx context.Context, input *s3.CreateBucketI
 		return newNotImplementedError("Bucket tagging")
 	}
 	request := getRequest(ctx)
-	if err := request.admitAccount(); err != nil {
-		return err
-	}
 	_, err := request.getClient().CreateBucket(request.ctx, strings.Clone(*input.Bucket))
 	return request.convertError(err)
 }
@@ -81,10 +76,7 @@ func (*clusterBackend) DeleteBucket(ctx context.Context, bucket string) error {
 // only for the configuration reads below, which make no call of their own.
 func (cluster *clusterBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
 	request := getRequest(ctx)
-	if err := request.admitAccount(); err != nil {
-		return nil, err
-	}
-	if request.route.readsBucketConfiguration {
+	if slices.Contains(bucketConfigurations, request.route.selector) {
 		if _, err := cluster.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: input.Bucket}); err != nil {
 			return nil, err
 		}

@@ -103,3 +103,27 @@ func (validator *framingValidator) addHeaderByte(value byte) error {
 	}
 	return nil
 }
+
+// signedTrailerReader removes each line feed without a carriage return from the trailer. minio-go ends its
+// checksum with one, which versitygw's decoder of signed chunks would take for a part of the value.
+type signedTrailerReader struct {
+	validator    *framingValidator
+	previousByte byte
+}
+
+func (reader *signedTrailerReader) Read(destination []byte) (int, error) {
+	readCount, err := reader.validator.Read(destination)
+	if !reader.validator.isInTrailer {
+		return readCount, err
+	}
+	trailerSize := maxTrailerSize - int(reader.validator.remainingSize)
+	keptCount := max(0, readCount-trailerSize)
+	for _, value := range destination[keptCount:readCount] {
+		if value != '\n' || reader.previousByte == '\r' {
+			destination[keptCount] = value
+			keptCount++
+		}
+		reader.previousByte = value
+	}
+	return keptCount, err
+}

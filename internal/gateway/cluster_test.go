@@ -41,27 +41,40 @@ func TestGateway(t *testing.T) {
 		t.Run(scheme, func(t *testing.T) {
 			server := gatewaytest.Start(t, cluster, scheme, useSmallSegments)
 			for name, test := range map[string]func(*testing.T, *fixture){
-				"ObjectsRoundTrip":                   testObjectsRoundTrip,
-				"RangesSelectExactBytes":             testRangesSelectExactBytes,
-				"AttributesAreStored":                testAttributesAreStored,
-				"ConditionsAreEnforced":              testConditionsAreEnforced,
-				"ListingsPageThroughAllKeys":         testListingsPageThroughAllKeys,
-				"BucketListingPages":                 testBucketListingPages,
-				"CopiesPreserveBytes":                testCopiesPreserveBytes,
-				"MultipartUploadsCombineChecksums":   testMultipartUploadsCombineChecksums,
-				"PresignedAndVirtualHostedRequests":  testPresignedAndVirtualHostedRequests,
-				"PresignedV2Requests":                testPresignedV2Requests,
-				"UnsupportedFeaturesAreRefused":      testUnsupportedFeaturesAreRefused,
-				"DamagedBodyStoresNoObject":          testDamagedBodyStoresNoObject,
-				"TruncatedBodyStoresNoObject":        testTruncatedBodyStoresNoObject,
-				"BatchDeleteVerifiesEitherChecksum":  testBatchDeleteVerifiesEitherChecksum,
-				"MalformedChunksCloseTheConnection":  testMalformedChunksCloseTheConnection,
-				"UnreadBodyIsNotASecondRequest":      testUnreadBodyIsNotASecondRequest,
-				"PresignedParametersActAsHeaders":    testPresignedParametersActAsHeaders,
-				"RefusalReplacesContinue":            testRefusalReplacesContinue,
-				"RequestsNeverActOnAnotherTarget":    testRequestsNeverActOnAnotherTarget,
-				"ResponsesHaveTheTrueKey":            testResponsesHaveTheTrueKey,
-				"KeysAndLimitsOfAccountsAreEnforced": testKeysAndLimitsOfAccountsAreEnforced,
+				"ObjectsRoundTrip":                      testObjectsRoundTrip,
+				"RangesSelectExactBytes":                testRangesSelectExactBytes,
+				"AttributesAreStored":                   testAttributesAreStored,
+				"ConditionsAreEnforced":                 testConditionsAreEnforced,
+				"ListingsPageThroughAllKeys":            testListingsPageThroughAllKeys,
+				"BucketListingPages":                    testBucketListingPages,
+				"CopiesPreserveBytes":                   testCopiesPreserveBytes,
+				"MultipartUploadsCombineChecksums":      testMultipartUploadsCombineChecksums,
+				"PresignedAndVirtualHostedRequests":     testPresignedAndVirtualHostedRequests,
+				"PresignedV2Requests":                   testPresignedV2Requests,
+				"UnsupportedFeaturesAreRefused":         testUnsupportedFeaturesAreRefused,
+				"DamagedBodyStoresNoObject":             testDamagedBodyStoresNoObject,
+				"TruncatedBodyStoresNoObject":           testTruncatedBodyStoresNoObject,
+				"BatchDeleteVerifiesEitherChecksum":     testBatchDeleteVerifiesEitherChecksum,
+				"MalformedChunksCloseTheConnection":     testMalformedChunksCloseTheConnection,
+				"UnreadBodyIsNotASecondRequest":         testUnreadBodyIsNotASecondRequest,
+				"PresignedParametersActAsHeaders":       testPresignedParametersActAsHeaders,
+				"RefusalReplacesContinue":               testRefusalReplacesContinue,
+				"RequestsNeverActOnAnotherTarget":       testRequestsNeverActOnAnotherTarget,
+				"ResponsesHaveTheTrueKey":               testResponsesHaveTheTrueKey,
+				"KeysAndLimitsOfAccountsAreEnforced":    testKeysAndLimitsOfAccountsAreEnforced,
+				"AmbiguousWritesChangeNothing":          testAmbiguousWritesChangeNothing,
+				"BatchDeleteRefusesAmbiguousConditions": testBatchDeleteRefusesAmbiguousConditions,
+				"UploadWithoutLengthIsRefused":          testUploadWithoutLengthIsRefused,
+				"AbsoluteTargetCannotChangeTheBucket":   testAbsoluteTargetCannotChangeTheBucket,
+				"DomainIsASuffixOfTheHost":              testDomainIsASuffixOfTheHost,
+				"PresignedValuesCannotBeReplaced":       testPresignedValuesCannotBeReplaced,
+				"LargeDocumentNeedsAValidSignature":     testLargeDocumentNeedsAValidSignature,
+				"ReadConditionsAreNeverDropped":         testReadConditionsAreNeverDropped,
+				"FormsOfOtherSDKsAreAccepted":           testFormsOfOtherSDKsAreAccepted,
+				"EmptyUploadReceivesContinue":           testEmptyUploadReceivesContinue,
+				"RepeatedCompletionMustBeEqual":         testRepeatedCompletionMustBeEqual,
+				"AttributesDescribeOneVersion":          testAttributesDescribeOneVersion,
+				"MultipartObjectHasInitiationDate":      testMultipartObjectHasInitiationDate,
 			} {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
@@ -76,6 +89,8 @@ func TestGateway(t *testing.T) {
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
 	t.Run("AccountsAreIsolated", func(t *testing.T) { testStalledAccountLeavesCapacityForAnother(t, cluster) })
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
+	t.Run("ExcessConnectionBlocksNoOther", func(t *testing.T) { testSilentExcessConnectionBlocksNoOther(t, cluster) })
+	t.Run("UnreadResponsesDoNotDelayTheStop", func(t *testing.T) { testUnreadResponsesDoNotDelayTheStop(t, cluster) })
 	t.Run("UnreachableDataIsUnavailable", func(t *testing.T) {
 		testUnreachableDataIsUnavailable(
 			t, newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", useSmallSegments)),

@@ -1,15 +1,20 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"io"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -38,6 +43,9 @@ func (*clusterBackend) CompleteMultipartUpload(
 	}
 	object, err := request.getClient().CompleteUpload(request.ctx, name.bucket, name.key, name.uploadID, parts,
 		client.CompleteOptions{Checksum: checksum, Conditions: conditions, ExpectedSize: input.MpuObjectSize})
+	if err == nil && !isChecksumDeclared(object.Checksum, declared) {
+		err = client.ErrUploadNotFound // A repetition differs from the completion that took effect.
+	}
 	output = s3response.CompleteMultipartUploadResult{
 		Bucket: &name.bucket, Key: new(request.escapeKey(name.key)), ETag: quoteETag(object.ETag),
 	}
@@ -100,8 +108,7 @@ func (request *request) computeObjectChecksum(
 		parts[index].ChecksumValue = cmp.Or(parts[index].ChecksumValue, stored[index].Checksum.Value)
 	}
 	checksum, err := combineChecksums(scheme, stored)
-	if withoutPartCount, _, _ := strings.Cut(checksum.Value, "-"); err == nil &&
-		declared.Value != "" && declared.Value != checksum.Value && declared.Value != withoutPartCount {
+	if err == nil && !isChecksumDeclared(checksum, declared) {
 		err = s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithm(scheme.Algorithm))
 	}
 	return checksum, err
@@ -127,4 +134,21 @@ func (request *request) findStoredParts(name uploadName, parts []client.Complete
 		}
 	}
 	return stored, nil
+}
+
+// isChecksumDeclared reports whether checksum agrees with each field of declared that is not empty.
+func isChecksumDeclared(checksum, declared client.Checksum) bool {
+	withoutPartCount, _, _ := strings.Cut(checksum.Value, "-")
+	return slices.Contains([]string{"", checksum.Algorithm}, declared.Algorithm) &&
+		slices.Contains([]string{"", checksum.Type}, declared.Type) &&
+		slices.Contains([]string{"", checksum.Value, withoutPartCount}, declared.Value)
+}
+
+// verifyCompletionDigest checks only Content-MD5. The other checksums of a completion are those of its object.
+func verifyCompletionDigest(ctx fiber.Ctx) error {
+	body, err := utils.NewHashReader(bytes.NewReader(ctx.BodyRaw()), ctx.Get("Content-Md5"), utils.HashTypeContentMD5)
+	if err == nil {
+		_, err = io.Copy(io.Discard, body)
+	}
+	return err
 }

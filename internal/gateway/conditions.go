@@ -4,7 +4,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/nimbara/nimbara/client"
@@ -41,18 +40,26 @@ type readConditions struct {
 
 // evaluate follows the order of RFC 9110, section 13.2.2.
 func (conditions readConditions) evaluate(object client.Object) error {
-	modifiedAt := object.ModifiedAt.Truncate(time.Second)
 	switch {
 	case conditions.ifMatch != nil && !containsETag(*conditions.ifMatch, object.ETag):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
-	case conditions.ifMatch == nil && conditions.ifUnmodifiedSince != nil && modifiedAt.After(*conditions.ifUnmodifiedSince):
+	case conditions.ifMatch == nil && conditions.ifUnmodifiedSince != nil &&
+		isModifiedSince(object, *conditions.ifUnmodifiedSince):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfUnmodifiedSince)
 	case conditions.ifNoneMatch != nil && containsETag(strings.ReplaceAll(*conditions.ifNoneMatch, "W/", ""), object.ETag):
 		return errNotModified
-	case conditions.ifNoneMatch == nil && conditions.ifModifiedSince != nil && !modifiedAt.After(*conditions.ifModifiedSince):
+	case conditions.ifNoneMatch == nil && conditions.ifModifiedSince != nil &&
+		!isModifiedSince(object, *conditions.ifModifiedSince):
 		return errNotModified
 	}
 	return nil
+}
+
+// isModifiedSince has a resolution of one second. A multipart object has the date of its initiation, but
+// may have replaced a version with a later one. So only its own date counts as unmodified before its completion.
+func isModifiedSince(object client.Object, date time.Time) bool {
+	modifiedAt := object.ModifiedAt.Unix()
+	return date.Unix() != modifiedAt && date.Unix() < max(modifiedAt, object.CompletedAt.Unix())
 }
 
 func containsETag(list, etag string) bool {
@@ -65,27 +72,80 @@ func containsETag(list, etag string) bool {
 	return false
 }
 
+// dateLayouts are the forms of RFC 9110, also with a one-digit day or a numeric zone, and of RFC 3339.
+var dateLayouts = []string{
+	"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700",
+	"Monday, 02-Jan-06 15:04:05 GMT", time.ANSIC, time.RFC3339,
+}
+
+// getReadConditions returns the conditions whose header names begin with prefix. If a date
+// is invalid, it returns the other conditions and an error.
+func (request *request) getReadConditions(prefix string) (conditions readConditions, err error) {
+	findHeader := func(name string) *string {
+		if !hasHeader(&request.http.Request.Header, prefix+name) {
+			return nil
+		}
+		return new(request.getJoinedHeader(prefix + name))
+	}
+	findDate := func(name string) *time.Time {
+		text := findHeader(name)
+		if text == nil {
+			return nil
+		}
+		date := parseDate(*text)
+		if date == nil {
+			err = newArgumentError("The header %s%s is %.64q, expected an HTTP date.", prefix, name, *text)
+		}
+		return date
+	}
+	conditions = readConditions{
+		ifMatch:           findHeader("If-Match"),
+		ifNoneMatch:       findHeader("If-None-Match"),
+		ifModifiedSince:   findDate("If-Modified-Since"),
+		ifUnmodifiedSince: findDate("If-Unmodified-Since"),
+	}
+	return conditions, err
+}
+
+// parseDate returns nil for an invalid text.
+func parseDate(text string) *time.Time {
+	for _, layout := range dateLayouts {
+		if date, err := time.Parse(layout, text); err == nil {
+			return &date
+		}
+	}
+	return nil
+}
+
 // getWriteConditions returns the If-Match and If-None-Match headers of a write.
 func (request *request) getWriteConditions() (client.Conditions, error) {
-	conditions := client.Conditions{
-		IfMatch:     unquoteETag(request.getHeader("If-Match")),
-		IfNoneMatch: unquoteETag(request.getHeader("If-None-Match")),
-	}
+	ifMatch := request.getHeader("If-Match")
+	ifNoneMatch := request.getHeader("If-None-Match")
 	switch {
-	case conditions.IfNoneMatch != "" && conditions.IfNoneMatch != "*":
-		return conditions, s3err.GetNotImplementedErr("If-None-Match", s3err.NmpAdditionalMessageIfNoneMatch)
-	case conditions.IfNoneMatch != "" && conditions.IfMatch != "":
-		return conditions, s3err.GetNotImplementedErr("If-Match,If-None-Match",
+	case ifNoneMatch != "" && unquoteETag(ifNoneMatch) != "*":
+		return client.Conditions{}, s3err.GetNotImplementedErr("If-None-Match", s3err.NmpAdditionalMessageIfNoneMatch)
+	case ifNoneMatch != "" && ifMatch != "":
+		return client.Conditions{}, s3err.GetNotImplementedErr("If-Match,If-None-Match",
 			s3err.NmpAdditionalMessageMultipleCondHeaders)
-	case request.getHeader("If-Unmodified-Since") != "":
-		return conditions, newNotImplementedError("If-Unmodified-Since on a write")
+	case ifNoneMatch != "":
+		return client.Conditions{IfNoneMatch: "*"}, nil
+	case ifMatch != "":
+		return newETagCondition(ifMatch)
+	default:
+		return client.Conditions{}, nil // checkWrite has refused an empty header.
+	}
+}
+
+// newETagCondition refuses an empty etag, which would mean no condition in client.Conditions.
+func newETagCondition(etag string) (client.Conditions, error) {
+	conditions := client.Conditions{IfMatch: unquoteETag(etag)}
+	if conditions.IfMatch == "" {
+		return conditions, newArgumentError("The ETag of the condition is empty.")
 	}
 	return conditions, nil
 }
 
-func newDeleteConditions(etag *string, size *int64, modifiedAt *time.Time) (client.Conditions, error) {
-	if size != nil || modifiedAt != nil {
-		return client.Conditions{}, newNotImplementedError("A deletion conditional on size or modification time")
-	}
-	return client.Conditions{IfMatch: unquoteETag(aws.ToString(etag))}, nil
+// meetsWriteConditions reports whether a write with conditions may replace object.
+func meetsWriteConditions(object client.Object, conditions client.Conditions) bool {
+	return conditions.IfNoneMatch == "" && (conditions.IfMatch == "" || containsETag(conditions.IfMatch, object.ETag))
 }

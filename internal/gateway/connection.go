@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -24,22 +27,18 @@ const (
 // keepAliveConfig adds up to peerTimeout.
 var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 3 * time.Second, Count: 5}
 
-// clientListener accepts TCP connections as *clientConnection.
-type clientListener struct {
-	net.Listener
-	stallTimeout time.Duration
-}
-
-func (listener clientListener) Accept() (net.Conn, error) {
-	accepted, err := listener.Listener.Accept()
-	if err != nil {
-		return nil, err
+// listenWithKeepAlive also configures the listening socket, whose options a connection inherits. So a
+// client that leaves is detected while its connection is still in the accept queue of a paused gateway.
+func listenWithKeepAlive(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: keepAliveConfig}
+	config.Control = func(_, _ string, socket syscall.RawConn) error {
+		var optionError error
+		err := socket.Control(func(descriptor uintptr) { optionError = setKeepAlive(int(descriptor)) })
+		return errors.Join(err, optionError)
 	}
-	socket := accepted.(*net.TCPConn)
-	limitUnsentBytes(socket)
-	return &clientConnection{
-		Conn: socket, socket: socket, stallTimeout: listener.stallTimeout, deliveries: &deliveryTracker{socket: socket},
-	}, nil
+	// A Multipath TCP listener, which is Go's default, has these options only on recent kernels.
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
 }
 
 // clientConnection is the connection of an S3 client, below TLS.
@@ -52,19 +51,55 @@ type clientConnection struct {
 	// isStalled makes the writes after a timeout, such as the closing TLS alert, fail at once.
 	isStalled     atomic.Bool
 	hasUnreadBody atomic.Bool
+	// isExcess is set for a connection beyond the limit, whose request is refused.
+	isExcess bool
+
+	// mutex orders the changes of the following fields, so that a stop interrupts no read of a body.
+	mutex sync.Mutex
+	// isActive is set from the end of a request's headers to the end of its response.
+	isActive, isStopping atomic.Bool
+}
+
+func newClientConnection(socket *net.TCPConn, stallTimeout time.Duration) *clientConnection {
+	limitUnsentBytes(socket)
+	return &clientConnection{
+		Conn: socket, socket: socket, stallTimeout: stallTimeout, deliveries: &deliveryTracker{socket: socket},
+	}
 }
 
 func getClientConnection(exchange *fasthttp.RequestCtx) *clientConnection {
-	connection := exchange.Conn()
+	return unwrapConnection(exchange.Conn())
+}
+
+func unwrapConnection(connection net.Conn) *clientConnection {
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		connection = secured.NetConn()
 	}
 	return connection.(*clientConnection)
 }
 
+func (connection *clientConnection) setActive(isActive bool) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.isActive.Store(isActive)
+}
+
+// stopWhenIdle makes the wait for a request time out, now or after the active one.
+func (connection *clientConnection) stopWhenIdle() {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.isStopping.Store(true)
+	if !connection.isActive.Load() {
+		_ = connection.SetReadDeadline(time.Now()) // It fails only for a closed socket.
+	}
+}
+
 // Read marks the end of a response: fasthttp flushes each one before it waits for the next request.
 func (connection *clientConnection) Read(destination []byte) (int, error) {
 	connection.deliveries.markFlushed()
+	if connection.isStopping.Load() && !connection.isActive.Load() {
+		return 0, os.ErrDeadlineExceeded
+	}
 	return connection.Conn.Read(destination)
 }
 

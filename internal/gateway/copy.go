@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -23,6 +24,8 @@ import (
 // for upload memory and the reverse, so many of them would mostly evict each other's windows.
 const maxConcurrentCopies = 12
 
+const copySourceHeader = "X-Amz-Copy-Source"
+
 type copySource struct {
 	objectName
 	conditions readConditions
@@ -30,21 +33,38 @@ type copySource struct {
 	rangeHeader string
 }
 
-func (request *request) parseCopySource(header, expectedOwner string, conditions readConditions) (copySource, error) {
+// hideCopySource leaves the source to parseCopySource. versitygw's own check decodes the header
+// before it splits it, and so refuses valid keys.
+func (request *request) hideCopySource() {
+	request.copySource = request.getHeader(copySourceHeader)
+	if request.copySource != "" {
+		request.http.Request.Header.Set(copySourceHeader, "hidden/source")
+	}
+}
+
+func (request *request) parseCopySource() (source copySource, err error) {
+	expectedOwner := request.getHeader("X-Amz-Source-Expected-Bucket-Owner")
 	if expectedOwner != "" && expectedOwner != request.getOwnerID() {
-		return copySource{}, errAccessDenied
+		return source, errAccessDenied
 	}
 	// The version is cut off before decoding, because an encoded question mark is part of the key.
-	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	header := strings.TrimPrefix(request.copySource, "/")
+	escapedPath, versionID, hasVersion := strings.Cut(header, "?versionId=")
 	path, err := url.QueryUnescape(escapedPath)
-	if err != nil {
-		return copySource{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
+	source.bucket, source.key, _ = strings.Cut(path, "/")
+	switch {
+	case err != nil:
+		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
+	case !utils.IsValidBucketName(source.bucket):
+		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceBucket, header)
+	case !utils.IsObjectNameValid(source.key):
+		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceObject, source.key)
+	case hasVersion && versionID != nullVersionID:
+		return source, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, versionID)
 	}
-	bucket, key, hasKey := strings.Cut(path, "/")
-	if !hasKey {
-		return copySource{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceBucket, path)
-	}
-	return copySource{objectName: newObjectName(&bucket, &key), conditions: conditions}, checkVersionID(versionID)
+	source.rangeHeader = request.getHeader(copySourceHeader + "-Range")
+	source.conditions, err = request.getReadConditions(copySourceHeader + "-")
+	return source, err
 }
 
 func (source copySource) checkConditions(object client.Object) error {
@@ -91,17 +111,8 @@ func (cluster *clusterBackend) CopyObject(
 ) (output s3response.CopyObjectOutput, err error) {
 	request := getRequest(ctx)
 	destination := newObjectName(input.Bucket, input.Key)
-	source, sourceError := request.parseCopySource(
-		*input.CopySource,
-		*input.ExpectedSourceBucketOwner,
-		readConditions{
-			input.CopySourceIfMatch,
-			input.CopySourceIfNoneMatch,
-			input.CopySourceIfModifiedSince,
-			input.CopySourceIfUnmodifiedSince,
-		},
-	)
-	attributes, attributeError := request.parseAttributes(input.Metadata)
+	source, sourceError := request.parseCopySource()
+	attributes, attributeError := request.parseAttributes()
 	conditions, conditionError := request.getWriteConditions()
 	if err := cmp.Or(sourceError, attributeError, conditionError); err != nil {
 		return output, err
@@ -159,8 +170,23 @@ func (cluster *clusterBackend) copyToOtherKey(
 	return object, err
 }
 
-// updateInPlace stores no piece. It reads the object only for a new checksum.
+// updateInPlace stores no piece. It starts again if the version that it has read is overwritten,
+// which is no failure of a condition that the request has.
 func (cluster *clusterBackend) updateInPlace(
+	request *request, source copySource, changes client.UpdateOptions,
+) (object client.Object, err error) {
+	const maxAttemptCount = 8
+	for range maxAttemptCount {
+		object, err = cluster.updateCurrentVersion(request, source, changes)
+		if !errors.Is(err, client.ErrObjectChanged) {
+			break
+		}
+	}
+	return object, err
+}
+
+// updateCurrentVersion reads the content only for a new checksum.
+func (cluster *clusterBackend) updateCurrentVersion(
 	request *request, source copySource, changes client.UpdateOptions,
 ) (object client.Object, err error) {
 	switch {
@@ -170,7 +196,7 @@ func (cluster *clusterBackend) updateInPlace(
 			if err == nil {
 				_, err = io.Copy(io.Discard, body)
 				_, changes.Checksum = body.getDigests()
-				changes.Conditions.IfVersion = reader.Object.Version
+				object = reader.Object
 			}
 			return err
 		})
@@ -178,34 +204,29 @@ func (cluster *clusterBackend) updateInPlace(
 		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case source.conditions != readConditions{}:
 		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
-			changes.Conditions.IfVersion = object.Version
 			err = source.checkConditions(object)
 		}
 	}
 	if err != nil {
 		return client.Object{}, err
 	}
-	return request.getClient().Update(request.ctx, source.bucket, source.key, changes)
+	changes.Conditions.IfVersion = object.Version
+	updated, err := request.getClient().Update(request.ctx, source.bucket, source.key, changes)
+	if errors.Is(err, client.ErrPreconditionFailed) && object.Version != "" &&
+		meetsWriteConditions(object, changes.Conditions) {
+		err = errors.Join(client.ErrUnavailable, client.ErrObjectChanged)
+	}
+	return updated, err
 }
 
 func (cluster *clusterBackend) UploadPartCopy(
 	ctx context.Context, input *s3.UploadPartCopyInput,
 ) (output s3response.CopyPartResult, err error) {
 	request := getRequest(ctx)
-	source, err := request.parseCopySource(
-		*input.CopySource,
-		*input.ExpectedSourceBucketOwner,
-		readConditions{
-			input.CopySourceIfMatch,
-			input.CopySourceIfNoneMatch,
-			input.CopySourceIfModifiedSince,
-			input.CopySourceIfUnmodifiedSince,
-		},
-	)
+	source, err := request.parseCopySource()
 	if err != nil {
 		return output, err
 	}
-	source.rangeHeader = *input.CopySourceRange
 	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	upload, err := request.getUpload(name)
 	if err != nil {

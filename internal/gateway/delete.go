@@ -1,15 +1,16 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
-	"strings"
+	"slices"
+	"unicode/utf8"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -26,45 +27,99 @@ func (request *request) convertDeleteError(err error, conditions client.Conditio
 }
 
 func (*clusterBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
-	conditions, err := newDeleteConditions(input.IfMatch, input.IfMatchSize, input.IfMatchLastModifiedTime)
-	if err = cmp.Or(err, checkVersionID(*input.VersionId)); err != nil {
+	request := getRequest(ctx)
+	conditions, err := request.getWriteConditions()
+	if err != nil {
 		return nil, err
 	}
-	request := getRequest(ctx)
 	name := newObjectName(input.Bucket, input.Key)
 	err = request.getClient().Delete(request.ctx, name.bucket, name.key, conditions)
 	return &s3.DeleteObjectOutput{}, request.convertDeleteError(err, conditions)
 }
 
-func (*clusterBackend) DeleteObjects(
-	ctx context.Context, input *s3.DeleteObjectsInput,
-) (result s3response.DeleteResult, err error) {
-	request := getRequest(ctx)
-	// versitygw does not pass Quiet on.
-	var document struct{ Quiet bool }
-	if xml.Unmarshal(request.http.Request.Body(), &document) != nil ||
-		len(input.Delete.Objects) > objectlimit.MaxDeleteKeys {
-		return result, s3err.GetAPIError(s3err.ErrMalformedXML)
+// deleteDocument is the body of DeleteObjects.
+type deleteDocument struct {
+	Quiet   bool
+	Entries []deleteEntry `xml:"Object"`
+}
+
+// deleteEntry has a slice for each element, so that an empty, an absent and a repeated one differ.
+type deleteEntry struct {
+	Keys       []string `xml:"Key"`
+	VersionIDs []string `xml:"VersionId"`
+	ETags      []string `xml:"ETag"`
+	// Others are conditions on the size or the time, or unknown.
+	Others []struct{ XMLName xml.Name } `xml:",any"`
+}
+
+func parseDeleteDocument(body []byte) (document deleteDocument, err error) {
+	err = xml.Unmarshal(hideReferences(body), &document)
+	if err != nil || !utf8.Valid(body) || len(document.Entries) > objectlimit.MaxDeleteKeys ||
+		slices.ContainsFunc(document.Entries, func(entry deleteEntry) bool { return len(entry.Keys) != 1 }) {
+		return document, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
-	var accepted []types.ObjectIdentifier
-	var deletions []client.Deletion
-	for _, object := range input.Delete.Objects {
-		conditions, err := newDeleteConditions(object.ETag, object.Size, object.LastModifiedTime)
-		if err = cmp.Or(err, checkVersionID(aws.ToString(object.VersionId))); err != nil {
-			result.Error = append(result.Error, s3err.ObjectDeleteError(object.Key, object.VersionId, err))
-			continue
+	return document, nil
+}
+
+func (entry deleteEntry) getKey() string { return resolveReferences(entry.Keys[0]) }
+
+func (entry deleteEntry) getConditions() (client.Conditions, error) {
+	switch {
+	case len(entry.Others) > 0:
+		return client.Conditions{}, newNotImplementedError("A deletion with %.64q", entry.Others[0].XMLName.Local)
+	case len(entry.VersionIDs) > 1 || len(entry.ETags) > 1:
+		return client.Conditions{}, newArgumentError("VersionId or ETag is repeated.")
+	case len(entry.VersionIDs) == 1 && entry.VersionIDs[0] != nullVersionID:
+		return client.Conditions{}, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, entry.VersionIDs[0])
+	case len(entry.ETags) == 1:
+		return newETagCondition(entry.ETags[0])
+	default:
+		return client.Conditions{}, nil
+	}
+}
+
+func handleDeleteObjects(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
+	request := getRequest(ctx.RequestCtx())
+	document, err := parseDeleteDocument(ctx.BodyRaw())
+	if err != nil {
+		return &controllers.Response{}, err
+	}
+	outcomes, err := request.deleteEntries(document.Entries)
+	if err != nil {
+		return &controllers.Response{}, request.convertError(err)
+	}
+	var result s3response.DeleteResult
+	for index, entry := range document.Entries {
+		key := request.escapeKey(entry.getKey())
+		var versionID *string
+		if len(entry.VersionIDs) > 0 {
+			versionID = &entry.VersionIDs[0]
 		}
-		accepted = append(accepted, object)
-		deletions = append(deletions, client.Deletion{Key: aws.ToString(object.Key), Conditions: conditions})
-	}
-	outcomes, err := request.getClient().DeleteMany(request.ctx, strings.Clone(*input.Bucket), deletions)
-	for index, outcome := range outcomes {
-		object := accepted[index]
-		if err := request.convertDeleteError(outcome, deletions[index].Conditions); err != nil {
-			result.Error = append(result.Error, s3err.ObjectDeleteError(object.Key, object.VersionId, err))
+		if outcomes[index] != nil {
+			result.Error = append(result.Error, s3err.ObjectDeleteError(&key, versionID, outcomes[index]))
 		} else if !document.Quiet {
-			result.Deleted = append(result.Deleted, types.DeletedObject{Key: object.Key, VersionId: object.VersionId})
+			result.Deleted = append(result.Deleted, types.DeletedObject{Key: &key, VersionId: versionID})
 		}
 	}
-	return result, request.convertError(err)
+	return &controllers.Response{Data: result}, nil
+}
+
+// deleteEntries returns nil or an S3 error for each of entries, or the error of the whole request.
+func (request *request) deleteEntries(entries []deleteEntry) ([]error, error) {
+	outcomes := make([]error, len(entries))
+	var entryIndexes []int
+	var deletions []client.Deletion
+	for index, entry := range entries {
+		conditions, err := entry.getConditions()
+		outcomes[index] = err
+		if err == nil {
+			entryIndexes = append(entryIndexes, index)
+			deletions = append(deletions, client.Deletion{Key: entry.getKey(), Conditions: conditions})
+		}
+	}
+	results, err := request.getClient().DeleteMany(request.ctx, request.target.bucket, deletions)
+	for index, result := range results {
+		outcomes[entryIndexes[index]] = request.convertDeleteError(result, deletions[index].Conditions)
+	}
+	return outcomes, err
 }

@@ -30,13 +30,14 @@ func newMeteredConnection(t *testing.T, stallTimeout time.Duration) *meteredConn
 	defer listener.Close()
 	client, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	testcheck.RequireNoError(t, err)
-	server, err := clientListener{Listener: listener, stallTimeout: stallTimeout}.Accept()
+	socket, err := listener.AcceptTCP()
 	testcheck.RequireNoError(t, err)
+	server := newClientConnection(socket, stallTimeout)
 	t.Cleanup(func() {
 		_ = client.Close()
 		_ = server.Close()
 	})
-	return &meteredConnection{server: server.(*clientConnection), client: client}
+	return &meteredConnection{server: server, client: client}
 }
 
 func (connection *meteredConnection) writeBody(chunkCount int) error {

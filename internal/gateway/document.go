@@ -3,8 +3,6 @@ package gateway
 import (
 	"errors"
 	"io"
-	"math"
-	"strings"
 	"time"
 
 	"github.com/versity/versitygw/s3err"
@@ -25,33 +23,20 @@ const (
 	documentTimeoutFactor = 2
 )
 
-// reserveDocumentMemory reserves size bytes until the response is complete. A document is
-// read before its signature is verified, so it is charged to the account that it names.
-func (request *request) reserveDocumentMemory(size int64) (isReserved bool) {
-	ctx := fairshare.WithAccount(request.ctx, request.getClaimedAccountID())
+// reserveDocumentMemory charges size bytes to the verified account until the response is complete.
+func (request *request) reserveDocumentMemory(size int64) error {
+	ctx := fairshare.WithAccount(request.ctx, uint64(request.account.UserID))
 	grant := request.filter.documentMemory.TryAcquire(ctx, size)
-	if grant != nil {
-		request.addCleanup(grant.Release)
+	if grant == nil {
+		return errSlowDown
 	}
-	return grant != nil
-}
-
-// getClaimedAccountID returns one common ID for all requests without a known access key.
-func (request *request) getClaimedAccountID() uint64 {
-	account := request.presignedAccount
-	if _, credential, found := strings.Cut(request.getHeader("Authorization"), "Credential="); found {
-		accessKey, _, _ := strings.Cut(credential, "/")
-		account, _ = request.filter.credentials.GetUserAccount(accessKey) // Authentication reports the error.
-	}
-	if account.Access == "" {
-		return math.MaxUint64
-	}
-	return uint64(account.UserID)
+	request.addCleanup(grant.Release)
+	return nil
 }
 
 // readDocument reads a body that is not object data. It reserves memory as the bytes
 // arrive, so a declared size alone takes nothing from other clients.
-func readDocument(body *wireBody, reserveMemory func(size int64) bool) (document []byte, err error) {
+func readDocument(body *wireBody, reserveMemory func(size int64) error) (document []byte, err error) {
 	if body.declaredSize > maxDocumentSize {
 		return nil, s3err.GetMaxMessageLengthExceeded(maxDocumentSize)
 	}
@@ -77,8 +62,8 @@ func readDocument(body *wireBody, reserveMemory func(size int64) bool) (document
 			return nil, errRequestTimeout
 		case len(document) == cap(document):
 			capacity := int64(min(maxCapacity, 2*len(document)))
-			if !reserveMemory(capacity - reservedSize) {
-				return nil, errSlowDown
+			if err := reserveMemory(capacity - reservedSize); err != nil {
+				return nil, err
 			}
 			document = append(make([]byte, 0, capacity), document...)
 			reservedSize = capacity

@@ -35,9 +35,12 @@ func TestReadDocumentEnforcesSizeAndMemory(t *testing.T) {
 	} {
 		content := bytes.Repeat([]byte("abc"), int(test.size))[:test.size]
 		var reservedSize int64
-		document, err := readDocument(newTestBody(bytes.NewReader(content), test.declaredSize), func(size int64) bool {
+		document, err := readDocument(newTestBody(bytes.NewReader(content), test.declaredSize), func(size int64) error {
 			reservedSize += size
-			return reservedSize <= test.memorySize
+			if reservedSize > test.memorySize {
+				return errSlowDown
+			}
+			return nil
 		})
 		if !reflect.DeepEqual(err, test.expectedError) || err == nil && !bytes.Equal(document, content) {
 			t.Errorf("%+v: read %d bytes with a reservation of %d and error %v", test, len(document), reservedSize, err)
@@ -55,7 +58,7 @@ func (slowReader) Read([]byte) (int, error) {
 
 func TestSlowDocumentTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := readDocument(newTestBody(slowReader{}, maxDocumentSize), func(int64) bool { return false })
+		_, err := readDocument(newTestBody(slowReader{}, maxDocumentSize), func(int64) error { return errSlowDown })
 		if !reflect.DeepEqual(err, error(errRequestTimeout)) {
 			t.Errorf("readDocument returned %v, expected %v", err, errRequestTimeout)
 		}

@@ -88,6 +88,10 @@ func newAPIError(status int, code, description string) s3err.APIError {
 	return s3err.APIError{Code: code, Description: description, HTTPStatusCode: status}
 }
 
+func newArgumentError(format string, arguments ...any) s3err.APIError {
+	return newAPIError(http.StatusBadRequest, "InvalidArgument", fmt.Sprintf(format, arguments...))
+}
+
 func newNotImplementedError(format string, arguments ...any) s3err.APIError {
 	return newAPIError(
 		http.StatusNotImplemented, "NotImplemented", fmt.Sprintf(format, arguments...)+" is not supported.",
@@ -125,21 +129,24 @@ func findS3Error(err error) s3err.S3Error {
 	return s3err.GetAPIError(s3err.ErrInternalError)
 }
 
-// newReadErrorHandler handles a request that ended or stalled before its handler
-// started. versitygw, the fallback, would log it and report an internal error.
-func newReadErrorHandler(fallback func(*fasthttp.RequestCtx, error)) func(*fasthttp.RequestCtx, error) {
-	return func(exchange *fasthttp.RequestCtx, err error) {
-		switch _, isNetworkError := errors.AsType[net.Error](err); {
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			// fasthttp also reports a connection that never sent a request. Its client
-			// would take a response for that of its next request.
-			_ = exchange.Conn().Close()
-		case isNetworkError || errors.Is(err, io.ErrUnexpectedEOF):
-			exchange.SetStatusCode(errIncompleteBody.StatusCode())
-			exchange.SetContentType(fiber.MIMEApplicationXML)
-			exchange.SetBody(errIncompleteBody.XMLBody("", ""))
-		default:
-			fallback(exchange, err)
-		}
+// handleReadError answers a request whose headers are malformed, incomplete or late.
+func handleReadError(exchange *fasthttp.RequestCtx, err error) {
+	var refusal s3err.S3Error
+	switch _, isNetworkError := errors.AsType[net.Error](err); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		// fasthttp also reports a connection that never sent a request. Its client
+		// would take a response for that of its next request.
+		_ = exchange.Conn().Close()
+		return
+	case errors.As(err, new(*fasthttp.ErrSmallBuffer)):
+		refusal = s3err.GetRequestHeaderSectionTooLargeErr(maxHeaderSize)
+	case isNetworkError || errors.Is(err, io.ErrUnexpectedEOF):
+		refusal = errIncompleteBody
+	default:
+		refusal = s3err.GetAPIError(s3err.ErrCannotParseHTTPRequest)
 	}
+	getClientConnection(exchange).hasUnreadBody.Store(true)
+	exchange.SetStatusCode(refusal.StatusCode())
+	exchange.SetContentType(fiber.MIMEApplicationXML)
+	exchange.SetBody(refusal.XMLBody("", ""))
 }

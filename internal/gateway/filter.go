@@ -1,20 +1,19 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
-	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
-	"github.com/versity/versitygw/s3err"
 	"golang.org/x/time/rate"
 
 	"github.com/nimbara/nimbara/client"
@@ -22,20 +21,16 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 )
 
-const payloadHeader = "X-Amz-Content-Sha256"
-
-// requestFilter runs before versitygw's routes. It refuses unsupported features, bounds
-// request bodies and records metrics. It owns the resources that accounts share.
+// requestFilter runs before an operation. It parses, validates and authenticates the request,
+// bounds its body and records metrics. It owns the resources that accounts share.
 type requestFilter struct {
-	ctx         context.Context
-	cluster     *client.Client
-	credentials *credentialCache
-	// rootUser is required by versitygw. Its key is random and never leaves the process.
-	rootUser             middlewares.RootUserConfig
-	verifyQuerySignature fiber.Handler
-	domain               string
-	stallTimeout         time.Duration
-	documentMemory       *fairshare.Semaphore
+	ctx            context.Context
+	cluster        *client.Client
+	credentials    *credentialCache
+	region         string
+	domain         string
+	stallTimeout   time.Duration
+	documentMemory *fairshare.Semaphore
 	// busyConnections counts the connections that have an authenticated request in progress.
 	busyConnections *fairshare.Semaphore
 	gate            *overload.Gate
@@ -46,20 +41,18 @@ type requestFilter struct {
 
 func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *credentialCache, settings Config,
 ) *requestFilter {
-	rootUser := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
 	return &requestFilter{
-		ctx:                  ctx,
-		cluster:              cluster,
-		credentials:          credentials,
-		rootUser:             rootUser,
-		verifyQuerySignature: middlewares.VerifyPresignedV4Signature(rootUser, credentials, settings.Region, false),
-		domain:               settings.Domain,
-		stallTimeout:         settings.StallTimeout,
-		documentMemory:       fairshare.NewSemaphore(documentMemoryLimit),
-		busyConnections:      fairshare.NewSemaphore(int64(settings.MaxConnections)),
-		gate:                 newGate(settings.MaxActiveRequests),
-		logger:               settings.Logger,
-		logLimit:             rate.NewLimiter(5, 50),
+		ctx:             ctx,
+		cluster:         cluster,
+		credentials:     credentials,
+		region:          settings.Region,
+		domain:          settings.Domain,
+		stallTimeout:    settings.StallTimeout,
+		documentMemory:  fairshare.NewSemaphore(documentMemoryLimit),
+		busyConnections: fairshare.NewSemaphore(int64(settings.MaxConnections)),
+		gate:            newGate(settings.MaxActiveRequests),
+		logger:          settings.Logger,
+		logLimit:        rate.NewLimiter(5, 50),
 	}
 }
 
@@ -68,8 +61,10 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 // Otherwise the remainder would be parsed as another request.
 func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(exchange *fasthttp.RequestCtx) {
+		connection := getClientConnection(exchange)
+		connection.setActive(true)
 		body := newWireBody(exchange, filter.stallTimeout)
-		request := &request{ctx: filter.ctx, http: exchange, body: body, filter: filter, operation: "refused"}
+		request := &request{ctx: filter.ctx, http: exchange, body: body, filter: filter}
 		exchange.SetUserValue(requestKey{}, request)
 		if request.isWrite() {
 			request.cancelOnDisconnect()
@@ -80,29 +75,27 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 		}
 		if !body.isComplete() {
 			exchange.SetConnectionClose()
-			getClientConnection(exchange).hasUnreadBody.Store(true)
+			connection.hasUnreadBody.Store(true)
+		}
+		if connection.isExcess || connection.isStopping.Load() {
+			exchange.SetConnectionClose()
 		}
 	}
 }
 
 func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 	start := time.Now()
-	request, isParsed := ctx.RequestCtx().UserValue(requestKey{}).(*request)
-	if !isParsed {
-		return nil // fiber also runs its middleware before it reports a malformed request.
-	}
+	request := getRequest(ctx.RequestCtx())
 	var hostID string
 	request.id, hostID = utils.EnsureRequestIDs(ctx)
 
 	err := filter.serve(ctx, request)
-	if refusal, isRefusal := errors.AsType[s3err.S3Error](err); isRefusal {
+	if err != nil {
+		refusal := findS3Error(err)
 		request.http.SetContentType(fiber.MIMEApplicationXML)
 		err = ctx.Status(refusal.StatusCode()).Send(refusal.XMLBody(request.id, hostID))
 	}
 	request.body.discardRemainder()
-	if !request.body.isComplete() {
-		request.http.Request.Header.SetContentLength(0) // Otherwise versitygw waits for the remainder again.
-	}
 	request.completeResponse()
 	filter.recordOutcome(request, time.Since(start))
 	return err
@@ -110,7 +103,7 @@ func (filter *requestFilter) handle(ctx fiber.Ctx) error {
 
 func (request *request) completeResponse() {
 	response := &request.http.Response
-	if response.StatusCode() == http.StatusOK && request.getHeader(encryptionHeader) != "" {
+	if response.StatusCode() < http.StatusMultipleChoices && request.target.key != "" && !request.http.IsDelete() {
 		response.Header.Set(encryptionHeader, encryptionAlgorithm)
 	}
 	if request.hasReferences {
@@ -124,8 +117,9 @@ func (request *request) completeResponse() {
 
 func (filter *requestFilter) recordOutcome(request *request, duration time.Duration) {
 	status := request.http.Response.StatusCode()
-	requestCounter.WithLabelValues(request.operation, strconv.Itoa(status)).Inc()
-	requestSeconds.WithLabelValues(request.operation).Observe(duration.Seconds())
+	operation := cmp.Or(request.route.operation, "refused")
+	requestCounter.WithLabelValues(operation, strconv.Itoa(status)).Inc()
+	requestSeconds.WithLabelValues(operation).Observe(duration.Seconds())
 	switch {
 	case request.failure == nil:
 		return
@@ -135,7 +129,7 @@ func (filter *requestFilter) recordOutcome(request *request, duration time.Durat
 		overloadCounter.Inc()
 	}
 	filter.logFailure("request failed", request.failure,
-		"operation", request.operation, "status", status, "request_id", request.id)
+		"operation", operation, "status", status, "request_id", request.id)
 }
 
 func (filter *requestFilter) logFailure(message string, err error, attributes ...any) {
@@ -145,37 +139,44 @@ func (filter *requestFilter) logFailure(message string, err error, attributes ..
 }
 
 func (filter *requestFilter) serve(ctx fiber.Ctx, request *request) (err error) {
+	defer filter.recoverPanic(&err)
 	defer func() {
 		if request.releasePermit != nil {
 			request.releasePermit()
 		}
 	}()
+	if getClientConnection(request.http).isExcess {
+		overloadCounter.Inc()
+		return errSlowDown
+	}
+	if request.target, err = parseTarget(&request.http.Request, filter.domain); err != nil {
+		return err
+	}
+	request.http.URI().SetPath(request.target.signedPath) // versitygw's verifiers encode it again.
 	if err := request.authenticatePresigned(ctx); err != nil {
 		return err
 	}
-	if request.route, err = parseRoute(&request.http.Request, filter.domain); err != nil {
+	if request.route, err = parseRoute(&request.http.Request, request.target); err != nil {
 		return err
 	}
-	if err := checkHeaders(request.http.Request.Header.All()); err != nil {
+	if err := request.checkAuthorizationScheme(); err != nil {
 		return err
 	}
-	if request.route.hasObjectData {
-		var data io.Reader = request.body
-		if payload := request.getHeader(payloadHeader); utils.IsStreamingPayload(payload) {
-			data = newFramingValidator(request.body, !utils.IsUnsignedStreamingPayload(payload))
-		}
-		utils.ContextKeyBodyReader.Set(ctx, data)
-		return ctx.Next()
+	authenticate := request.authenticateDocument
+	if request.route.hasObjectData() {
+		authenticate = request.authenticateObjectData
 	}
-	if request.body.declaredSize == 0 {
-		return ctx.Next()
-	}
-
-	// versitygw would buffer a document of any size.
-	document, err := readDocument(request.body, request.reserveDocumentMemory)
-	if err != nil {
+	if err := authenticate(ctx); err != nil {
 		return err
 	}
-	request.http.Request.SetBodyRaw(document)
+	ctx.Path(request.target.getPath())
 	return ctx.Next()
+}
+
+// recoverPanic, if it is deferred, makes a panic the error of one request.
+func (filter *requestFilter) recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic: %v", value)
+		filter.logFailure("request failed", *err, "stack", string(debug.Stack()))
+	}
 }

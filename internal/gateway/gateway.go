@@ -1,7 +1,7 @@
 // Package gateway serves the S3 API over the Go client.
 //
-// versitygw parses requests, verifies SigV4 and formats responses; this package
-// is its backend. The gateway keeps no state and makes no authorization decision:
+// This package validates and routes requests. versitygw verifies SigV4, and converts between HTTP
+// and the methods of clusterBackend. The gateway keeps no state and makes no authorization decision:
 // it calls the coordinators with the access key that signed the request.
 package gateway
 
@@ -9,17 +9,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"reflect"
 	"runtime"
 	"sync"
 	"time"
-
-	"github.com/gofiber/fiber/v3"
-	"github.com/versity/versitygw/s3api"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -35,11 +30,6 @@ const (
 	// connections to storage nodes leave.
 	defaultMaxConnections = 4096
 	defaultStallTimeout   = 30 * time.Second
-	// idleTimeout is above the keep-alive time of the AWS SDKs, so clients close first.
-	idleTimeout     = 2 * time.Minute
-	shutdownTimeout = 10 * time.Second
-	// writeBufferSize lets the headers and a small object share one write.
-	writeBufferSize = 32 << 10
 )
 
 // Config configures Run. Address and Client are required.
@@ -50,11 +40,11 @@ type Config struct {
 	Certificate *tls.Certificate
 	// Region is the region name in signatures. It defaults to config.DefaultRegion.
 	Region string
-	// Domain enables virtual-hosted requests to BUCKET.Domain.
+	// Domain enables virtual-hosted requests to BUCKET.Domain. It is in lower case and has no port.
 	Domain string
 	// Client must have a gateway certificate. Its Credentials are not used.
 	Client client.Options
-	// MaxConnections limits S3 connections, and defaults to 4,096.
+	// MaxConnections limits S3 connections, and defaults to 4,096 or a quarter of the descriptor limit.
 	MaxConnections int
 	// MaxActiveRequests limits the requests that are in their first second. Others wait,
 	// or receive SlowDown. It defaults to 64 per core, and at least 256.
@@ -106,12 +96,14 @@ func NewConfig(file *config.Gateway, logger *slog.Logger) (Config, error) {
 // Run serves until ctx ends, then gives active requests shutdownTimeout to finish.
 func Run(ctx context.Context, settings Config) error {
 	settings.Region = cmp.Or(settings.Region, config.DefaultRegion)
-	settings.MaxConnections = cmp.Or(settings.MaxConnections, defaultMaxConnections)
 	settings.MaxActiveRequests = cmp.Or(
 		settings.MaxActiveRequests, max(minPermitCount, permitsPerCore*runtime.GOMAXPROCS(0)),
 	)
 	settings.StallTimeout = cmp.Or(settings.StallTimeout, defaultStallTimeout)
 	settings.Logger = cmp.Or(settings.Logger, slog.New(slog.DiscardHandler))
+	if settings.MaxConnections == 0 {
+		settings.MaxConnections = getDefaultConnectionLimit(settings.Logger)
+	}
 
 	clientTLS, err := pki.NewClientTLS(settings.Client.AuthorityPEM, settings.Client.Certificate)
 	if err != nil {
@@ -138,11 +130,7 @@ func Run(ctx context.Context, settings Config) error {
 	})
 	tasks.Go(func() { reachability.ReportLinks(requestContext, coordinators, reachability.FailedAndSlowLinks) })
 	credentials := newCredentialCache(requestContext, newCredentialFetcher(coordinators), settings.Logger)
-	app, err := newApp(settings, newRequestFilter(requestContext, cluster, credentials, settings))
-	if err != nil {
-		return fmt.Errorf("start gateway: %w", err)
-	}
-	return serve(ctx, app, settings)
+	return serve(ctx, newRequestFilter(requestContext, cluster, credentials, settings), settings)
 }
 
 // startClientTasks maintains the node connections of cluster, and the memory limit that
@@ -177,70 +165,12 @@ func monitorReadiness(ctx context.Context, coordinators *router.Router, cluster 
 	readiness.RunMonitor(ctx, monitorConfig)
 }
 
-func newApp(settings Config, filter *requestFilter) (*fiber.App, error) {
-	options := []s3api.Option{
-		s3api.WithQuiet(),
-		s3api.WithKeepAlive(),
-		s3api.WithConcurrencyLimiter(settings.MaxConnections, settings.MaxConnections),
-		s3api.WithHostStyle(settings.Domain),
-		s3api.WithMiddleware("/", filter.handle),
+func getDefaultConnectionLimit(logger *slog.Logger) int {
+	descriptorLimit := processlimit.GetDescriptorLimit()
+	limit := min(defaultMaxConnections, descriptorLimit/4)
+	if limit < defaultMaxConnections {
+		logger.Warn("the limit on open files reduces the S3 connections", "open_files", descriptorLimit,
+			"connections", limit, "default_connections", defaultMaxConnections)
 	}
-	frontEnd, err := s3api.New(newBackend(), filter.rootUser, settings.Region, filter.credentials,
-		nil, nil, nil, operationRecorder{}, options...)
-	if err != nil {
-		return nil, err
-	}
-	// versitygw has no option for timeouts, a listener or a certificate, and no
-	// accessor for its HTTP server.
-	field := reflect.ValueOf(frontEnd).Elem().FieldByName("app")
-	if !field.IsValid() || field.Type() != reflect.TypeFor[*fiber.App]() {
-		return nil, errors.New("s3api.S3ApiServer has no field app of type *fiber.App")
-	}
-	app := (*fiber.App)(field.UnsafePointer())
-	server := app.Server()
-	server.Name = "Nimbara"
-	server.Handler = filter.wrapHandler(server.Handler)
-	server.HeaderReceived = hideExpectation
-	server.ReadTimeout = settings.StallTimeout // clientConnection times the writes.
-	server.IdleTimeout = idleTimeout
-	server.WriteBufferSize = writeBufferSize
-	// Otherwise a multipart/form-data object would be spooled to temporary files
-	// before authentication.
-	server.DisablePreParseMultipartForm = true
-	server.ErrorHandler = newReadErrorHandler(server.ErrorHandler)
-	return app, nil
-}
-
-func serve(ctx context.Context, app *fiber.App, settings Config) error {
-	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAliveConfig}).Listen(ctx, "tcp", settings.Address)
-	if err != nil {
-		return fmt.Errorf("listen for S3 requests: %w", err)
-	}
-	listener = clientListener{Listener: listener, stallTimeout: settings.StallTimeout}
-	if settings.Certificate != nil {
-		listener = tls.NewListener(
-			listener, &tls.Config{Certificates: []tls.Certificate{*settings.Certificate}, MinVersion: tls.VersionTLS12},
-		)
-	}
-	settings.Logger.Info("serving S3",
-		"address", listener.Addr(), "https", settings.Certificate != nil, "region", settings.Region)
-	if settings.OnListen != nil {
-		settings.OnListen(listener.Addr())
-	}
-	served := make(chan error, 1)
-	go func() { served <- app.Listener(listener, fiber.ListenConfig{DisableStartupMessage: true}) }()
-	select {
-	case err := <-served:
-		return fmt.Errorf("serve S3 requests: %w", err)
-	case <-ctx.Done():
-	}
-	if err := app.ShutdownWithTimeout(shutdownTimeout); err != nil {
-		settings.Logger.Warn("canceling active requests", "error", err)
-	}
-	// The shutdown misses a listener that the server has not registered yet.
-	_ = listener.Close()
-	if err := <-served; err != nil {
-		return fmt.Errorf("serve S3 requests: %w", err)
-	}
-	return nil
+	return limit
 }

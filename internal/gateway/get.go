@@ -1,20 +1,17 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -30,10 +27,9 @@ type selection struct {
 }
 
 // selectBytes evaluates the conditions and the Range header against object.
-func (request *request) selectBytes(
-	object client.Object, conditions readConditions, rangeHeader string,
-) (selection, error) {
+func (request *request) selectBytes(object client.Object, rangeHeader string) (selection, error) {
 	selected := selection{object: object}
+	conditions, _ := request.getReadConditions("") // RFC 9110 requires a read to ignore an invalid date.
 	err := conditions.evaluate(object)
 	if errors.Is(err, errNotModified) {
 		request.http.Response.Header.Set("ETag", *quoteETag(object.ETag))
@@ -149,7 +145,6 @@ var errRangeIgnored = errors.New("range does not apply")
 
 func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Reader, selected selection, err error) {
 	name := newObjectName(input.Bucket, input.Key)
-	conditions := readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince}
 	ctx := servicereport.WithRecipient(request.ctx, servicereport.Recipient{
 		Account:            ids.AccountID(request.account.UserID),
 		DeferUntilReceived: getClientConnection(request.http).deliveries.addChunk,
@@ -163,7 +158,7 @@ func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Rea
 				if rangeHeader != "" && !isRangeCurrent(request.getHeader("If-Range"), object) {
 					return errRangeIgnored
 				}
-				selected, err = request.selectBytes(object, conditions, rangeHeader)
+				selected, err = request.selectBytes(object, rangeHeader)
 				if err == nil && byteRange != nil && !selected.isRange {
 					return errRangeIgnored // A suffix of an empty object is the whole object.
 				}
@@ -197,11 +192,7 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 	if err != nil {
 		return nil, request.convertError(err)
 	}
-	selected, err := request.selectBytes(
-		object,
-		readConditions{input.IfMatch, input.IfNoneMatch, input.IfModifiedSince, input.IfUnmodifiedSince},
-		*input.Range,
-	)
+	selected, err := request.selectBytes(object, *input.Range)
 	if err != nil {
 		return nil, err
 	}
@@ -229,48 +220,4 @@ func (*clusterBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInput
 	}
 	setChecksumField(output, checksum)
 	return output, nil
-}
-
-func (*clusterBackend) GetObjectAttributes(
-	ctx context.Context, input *s3.GetObjectAttributesInput,
-) (output s3response.GetObjectAttributesResponse, err error) {
-	if err := checkVersionID(*input.VersionId); err != nil {
-		return output, err
-	}
-	request := getRequest(ctx)
-	name := newObjectName(input.Bucket, input.Key)
-	object, err := request.getClient().Head(request.ctx, name.bucket, name.key)
-	if err != nil {
-		return output, request.convertError(err)
-	}
-	output = s3response.GetObjectAttributesResponse{
-		ETag:         &object.ETag,
-		ObjectSize:   &object.Size,
-		StorageClass: storageClass,
-		LastModified: &object.ModifiedAt,
-	}
-	if object.Checksum.Value != "" {
-		output.Checksum = &types.Checksum{ChecksumType: types.ChecksumType(object.Checksum.Type)}
-		object.Checksum.Value, _, _ = strings.Cut(object.Checksum.Value, "-")
-		setChecksumField(output.Checksum, object.Checksum)
-	}
-	if object.PartCount > 0 {
-		marker, _ := strconv.Atoi(*input.PartNumberMarker)
-		output.ObjectParts, err = request.listObjectParts(
-			name, marker, cmp.Or(int(aws.ToInt32(input.MaxParts)), client.MaxListLimit),
-		)
-	}
-	return output, request.convertError(err)
-}
-
-func (request *request) listObjectParts(name objectName, marker, limit int) (*s3response.ObjectParts, error) {
-	page, err := request.getClient().ListObjectParts(request.ctx, name.bucket, name.key, marker, limit)
-	listing := &s3response.ObjectParts{PartNumberMarker: marker, MaxParts: limit, IsTruncated: page.IsTruncated}
-	for _, part := range page.Parts {
-		entry := types.ObjectPart{PartNumber: new(int32(part.Number)), Size: &part.Size}
-		setChecksumField(&entry, part.Checksum)
-		listing.Parts = append(listing.Parts, entry)
-		listing.NextPartNumberMarker = part.Number
-	}
-	return listing, err
 }

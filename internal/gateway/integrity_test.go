@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
@@ -22,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -41,10 +43,10 @@ func (f *fixture) newRequest(t *testing.T, method, path string, body []byte, hea
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, f.URL+"/"+*f.bucket+path, nil)
 	testcheck.RequireNoError(t, err)
-	request.Header.Set(payloadHeader, unsignedPayload)
 	for header := range slices.Chunk(headers, 2) {
-		request.Header.Set(header[0], header[1])
+		request.Header.Add(header[0], header[1])
 	}
+	request.Header.Set(payloadHeader, cmp.Or(request.Header.Get(payloadHeader), unsignedPayload))
 	testcheck.RequireNoError(
 		t,
 		v4.NewSigner().SignHTTP(
@@ -194,20 +196,26 @@ type halfClosable interface {
 // sendPrefix sends the headers of request and the first sentSize bytes of body.
 func (f *fixture) sendPrefix(t *testing.T, request *http.Request, body []byte, sentSize int) halfClosable {
 	t.Helper()
+	connection := f.dialGateway(t)
+	var encoded bytes.Buffer
+	setBody(request, body)
+	testcheck.RequireNoError(t, request.Write(&encoded))
+	_, err := connection.Write(encoded.Bytes()[:encoded.Len()-len(body)+sentSize])
+	testcheck.RequireNoError(t, err)
+	return connection
+}
+
+func (f *fixture) dialGateway(t *testing.T) halfClosable {
+	t.Helper()
 	connection, err := net.Dial("tcp", f.Address)
 	testcheck.RequireNoError(t, err)
-	if request.URL.Scheme == "https" {
+	if strings.HasPrefix(f.URL, "https:") {
 		settings := f.HTTP.Transport.(*http.Transport).TLSClientConfig.Clone()
-		settings.ServerName = request.URL.Hostname()
+		settings.ServerName = gatewaytest.Domain
 		connection = tls.Client(connection, settings)
 	}
 	t.Cleanup(func() { _ = connection.Close() })
 	testcheck.RequireNoError(t, connection.SetDeadline(time.Now().Add(devtest.WaitTimeout)))
-	var encoded bytes.Buffer
-	setBody(request, body)
-	testcheck.RequireNoError(t, request.Write(&encoded))
-	_, err = connection.Write(encoded.Bytes()[:encoded.Len()-len(body)+sentSize])
-	testcheck.RequireNoError(t, err)
 	return connection.(halfClosable)
 }
 

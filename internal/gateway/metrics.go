@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/gofiber/fiber/v3"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -36,15 +35,3 @@ var (
 		Help: "GET and copy requests that failed after their response headers were sent.",
 	})
 )
-
-// operationRecorder is a versitygw metrics.Manager that notes which operation
-// the request was routed to.
-type operationRecorder struct{}
-
-func (operationRecorder) Send(ctx fiber.Ctx, _ error, operation string, _ int64, _ int) {
-	if current, found := ctx.RequestCtx().UserValue(requestKey{}).(*request); found {
-		current.operation = operation
-	}
-}
-
-func (operationRecorder) Close() {}

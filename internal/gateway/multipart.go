@@ -55,7 +55,7 @@ func (*clusterBackend) CreateMultipartUpload(
 ) (output s3response.InitiateMultipartUploadResult, err error) {
 	request := getRequest(ctx)
 	name := newObjectName(input.Bucket, input.Key)
-	attributes, err := request.parseAttributes(input.Metadata)
+	attributes, err := request.parseAttributes()
 	if err != nil {
 		return output, err
 	}
@@ -134,9 +134,6 @@ func (*clusterBackend) ListParts(ctx context.Context, input *s3.ListPartsInput) 
 }
 
 func (*clusterBackend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
-	if input.IfMatchInitiatedTime != nil {
-		return newNotImplementedError("An abort conditional on the initiation time")
-	}
 	request := getRequest(ctx)
 	name := newUploadName(input.Bucket, input.Key, input.UploadId)
 	return request.convertError(request.getClient().AbortUpload(request.ctx, name.bucket, name.key, name.uploadID))

@@ -25,17 +25,19 @@ func FuzzRequestHeaders(f *testing.F) {
 		if current.http.Request.Header.Read(bufio.NewReader(strings.NewReader(wire))) != nil {
 			return
 		}
-		parsed, err := parseRoute(&current.http.Request, "s3.test")
-		if method := string(current.http.Method()); err == nil && parsed.hasObjectData && method != http.MethodPut {
+		target, _ := parseTarget(&current.http.Request, "s3.test")
+		parsed, err := parseRoute(&current.http.Request, target)
+		if method := string(current.http.Method()); err == nil && parsed.hasObjectData() && method != http.MethodPut {
 			t.Errorf("the body of a %s is exempt from the document limit, expected only that of a PUT", method)
 		}
 		_ = checkHeaders(current.http.Request.Header.All())
 		_ = moveParametersToHeaders(&current.http.Request)
 		_, _ = current.getWriteConditions()
-		_, _ = current.parseCopySource(current.getHeader("X-Amz-Copy-Source"), "", readConditions{})
+		current.hideCopySource()
+		_, _ = current.parseCopySource()
 		_, _, _ = backend.ParseCopySourceRange(100, current.getHeader("X-Amz-Copy-Source-Range"))
 		containsETag(current.getHeader("If-Match"), "a")
-		attributes, _ := current.parseAttributes(map[string]string{})
+		attributes, _ := current.parseAttributes()
 		if encoding := attributes.ContentHeaders["Content-Encoding"]; removeTransferEncoding(encoding) != encoding {
 			t.Errorf("the stored Content-Encoding is %q, expected no transfer encoding", encoding)
 		}

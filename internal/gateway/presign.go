@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"net/url"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +9,7 @@ import (
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/net/http/httpguts"
@@ -18,7 +19,7 @@ import (
 
 // signatureParameters belong to a version 4 signature, and do not represent headers.
 var signatureParameters = []string{
-	"x-amz-algorithm", "x-amz-content-sha256", "x-amz-credential", "x-amz-date", "x-amz-expires",
+	"x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-expires",
 	"x-amz-security-token", "x-amz-signature", "x-amz-signedheaders",
 }
 
@@ -26,17 +27,11 @@ var signatureParameters = []string{
 // parameters into headers. versitygw ignores those parameters, although they can select the
 // operation, and refuses such headers unless they are signed as headers.
 func (request *request) authenticatePresigned(ctx fiber.Ctx) (err error) {
-	filter := request.filter
-	key, err := parseKey(string(request.http.Host()), string(request.http.URI().PathOriginal()), filter.domain)
 	switch {
-	case err != nil:
-		return err
-	case key != "" && request.http.QueryArgs().Has(accessKeyParameter):
-		request.presignedAccount, err = request.verifyPresignedV2()
-	case key == "" && !request.http.IsPost() && !request.http.IsDelete():
-		return nil // versitygw needs its own authentication to create and to list buckets.
+	case request.target.key != "" && request.http.QueryArgs().Has(accessKeyParameter):
+		request.account, err = request.verifyPresignedV2()
 	case utils.IsPresignedURLAuth(ctx):
-		request.presignedAccount, err = request.verifyPresignedV4(ctx)
+		err = request.verifyPresignedV4(ctx)
 	default:
 		return request.refuseHeaderParameters()
 	}
@@ -51,29 +46,46 @@ func (request *request) authenticatePresigned(ctx fiber.Ctx) (err error) {
 	case request.body.declaredSize > objectlimit.MaxPartSize:
 		return s3err.GetAPIError(s3err.ErrEntityTooLarge)
 	}
-	utils.ContextKeyAuthenticated.Set(ctx, true)
+	request.isPresigned = true
 	return nil
 }
 
 func (request *request) verifyPresignedV2() (auth.Account, error) {
-	presigned, err := extractPresignedV2(&request.http.Request, request.filter.domain)
+	presigned, err := extractPresignedV2(&request.http.Request, request.target)
 	if err != nil {
 		return auth.Account{}, err
 	}
 	return presigned.verify(request.filter.credentials.GetUserAccount, time.Now())
 }
 
-func (request *request) verifyPresignedV4(ctx fiber.Ctx) (auth.Account, error) {
-	// The verification expects the path to be decoded, as it is after versitygw's routing.
-	uri := request.http.URI()
-	escapedPath := string(uri.PathOriginal())
-	path, _ := url.PathUnescape(escapedPath) // parseKey has accepted it.
-	uri.SetPath(path)
-	defer uri.SetPath(escapedPath)
-	if err := request.filter.verifyQuerySignature(ctx); err != nil {
-		return auth.Account{}, err
+func (request *request) verifyPresignedV4(ctx fiber.Ctx) error {
+	verify := middlewares.VerifyPresignedV4Signature(rootUser, request.filter.credentials, request.filter.region, false)
+	if err := request.verifySignature(ctx, verify); err != nil {
+		return err
 	}
-	return request.getSigningAccount(), moveParametersToHeaders(&request.http.Request)
+	return moveParametersToHeaders(&request.http.Request)
+}
+
+// addPayloadVerification makes body fail at its end if it differs from the SHA-256 digest
+// that a presigned URL has signed.
+func (request *request) addPayloadVerification(body io.Reader) (io.Reader, error) {
+	digest := request.getHeader(payloadHeader)
+	if digest == "" || utils.IsSpecialPayload(digest) {
+		return body, nil
+	}
+	return utils.NewHashReader(body, digest, utils.HashTypeSha256Hex)
+}
+
+// setParameterHeader sets the header that a signed query parameter represents.
+func setParameterHeader(headers *fasthttp.RequestHeader, name, value string) error {
+	if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		return newPresignError("The query parameter %.64q is not a valid header.", name)
+	}
+	if slices.ContainsFunc(headers.PeekAll(name), func(existing []byte) bool { return string(existing) != value }) {
+		return newPresignError("The query parameter %.64q has two different values.", name)
+	}
+	headers.Set(name, value)
+	return nil
 }
 
 // moveParametersToHeaders removes the x-amz- parameters, and sets the headers that they represent.
@@ -87,15 +99,11 @@ func moveParametersToHeaders(request *fasthttp.Request) error {
 			continue
 		}
 		movedNames = append(movedNames, string(name))
-		existing := string(request.Header.Peek(lowerName))
-		switch {
-		case slices.Contains(signatureParameters, lowerName):
-		case !httpguts.ValidHeaderFieldName(lowerName) || !httpguts.ValidHeaderFieldValue(string(value)):
-			return newPresignError("The query parameter %.64q is not a valid header.", name)
-		case existing != "" && existing != string(value):
-			return newPresignError("The query parameter %.64q has two different values.", name)
-		default:
-			request.Header.SetBytesV(lowerName, value)
+		if slices.Contains(signatureParameters, lowerName) {
+			continue
+		}
+		if err := setParameterHeader(&request.Header, lowerName, string(value)); err != nil {
+			return err
 		}
 	}
 	for _, name := range movedNames {

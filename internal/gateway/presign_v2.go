@@ -54,7 +54,7 @@ type presignedV2 struct {
 
 // extractPresignedV2 removes the authentication parameters from request, and turns
 // the parameters that represent signed headers into those headers.
-func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, error) {
+func extractPresignedV2(request *fasthttp.Request, target requestTarget) (presignedV2, error) {
 	query := request.URI().QueryArgs()
 	parameters := map[string]string{}
 	for name, value := range query.All() {
@@ -79,8 +79,12 @@ func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, 
 			)
 		case slices.Contains(signedSubresources, name):
 			continue
-		case strings.HasPrefix(lowerName, amazonHeaderPrefix), lowerName == "content-type", lowerName == "content-md5":
-			request.Header.Set(name, strings.Trim(value, " "))
+		case lowerName == "content-type":
+			request.Header.SetContentType(strings.Trim(value, " ")) // It replaces the default of an HTTP client.
+		case strings.HasPrefix(lowerName, amazonHeaderPrefix), lowerName == "content-md5":
+			if err := setParameterHeader(&request.Header, name, strings.Trim(value, " ")); err != nil {
+				return presignedV2{}, err
+			}
 		case name != accessKeyParameter && name != signatureParameter && name != expiresParameter:
 			return presignedV2{}, newPresignError(
 				"Signature version 2 does not cover the query parameter %.64q. Use version 4.", name,
@@ -99,7 +103,7 @@ func extractPresignedV2(request *fasthttp.Request, domain string) (presignedV2, 
 		accessKey:    parameters[accessKeyParameter],
 		signature:    parameters[signatureParameter],
 		expiresAt:    time.Unix(expires, 0),
-		stringToSign: signedHeaders + formatSignedResource(request, domain, parameters),
+		stringToSign: signedHeaders + formatSignedResource(target, parameters),
 	}, nil
 }
 
@@ -157,11 +161,11 @@ func formatSignedHeaders(headers *fasthttp.RequestHeader, expires int64) (string
 	return string(text), nil
 }
 
-func formatSignedResource(request *fasthttp.Request, domain string, parameters map[string]string) string {
-	resource := string(request.URI().PathOriginal())
+func formatSignedResource(target requestTarget, parameters map[string]string) string {
+	resource := target.escapedPath
 	separator := "?"
-	if bucket := getHostBucket(string(request.Host()), domain); bucket != "" {
-		resource = "/" + bucket + resource
+	if target.isVirtualHosted {
+		resource = "/" + target.bucket + resource
 	}
 	for _, name := range signedSubresources {
 		value, found := parameters[name]

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha1" //nolint:gosec // Signature version 2 is defined as HMAC-SHA1.
 	"encoding/base64"
@@ -41,7 +42,12 @@ func verifyExample(t *testing.T, method, target string, now int64, headers ...st
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Add(headers[index], headers[index+1])
 	}
-	presigned, err := extractPresignedV2(&request, "s3.test")
+	request.Header.SetHost(cmp.Or(string(request.Host()), "s3.test"))
+	var presigned presignedV2
+	parsedTarget, err := parseTarget(&request, "s3.test")
+	if err == nil {
+		presigned, err = extractPresignedV2(&request, parsedTarget)
+	}
 	if err == nil {
 		_, err = presigned.verify(getExampleAccount, time.Unix(now, 0))
 	}

@@ -60,8 +60,12 @@ func testUnreadBodyIsNotASecondRequest(t *testing.T, f *fixture) {
 // newPresignedPut signs the query of path, as the JavaScript SDK does with its headers.
 func (f *fixture) newPresignedPut(t *testing.T, path string, body []byte) *http.Request {
 	t.Helper()
-	unsigned, err := http.NewRequestWithContext(t.Context(), http.MethodPut,
-		f.URL+"/"+*f.bucket+path+"&X-Amz-Expires=3600", nil)
+	return f.presignPut(t, f.URL+"/"+*f.bucket+path, body)
+}
+
+func (f *fixture) presignPut(t *testing.T, target string, body []byte) *http.Request {
+	t.Helper()
+	unsigned, err := http.NewRequestWithContext(t.Context(), http.MethodPut, target+"&X-Amz-Expires=3600", nil)
 	testcheck.RequireNoError(t, err)
 	credentials := aws.Credentials{AccessKeyID: f.key.AccessKey, SecretAccessKey: f.key.SecretKey}
 	signedURL, _, err := v4.NewSigner().PresignHTTP(t.Context(), credentials, unsigned, unsignedPayload,

@@ -39,7 +39,7 @@ func (request *request) checkUpload(name objectName, size int64, conditions clie
 	switch {
 	case conditions.IfNoneMatch != "" && errors.Is(err, client.ErrObjectNotFound):
 		return nil
-	case err == nil && (conditions.IfNoneMatch != "" || !containsETag(conditions.IfMatch, object.ETag)):
+	case err == nil && !meetsWriteConditions(object, conditions):
 		return client.ErrPreconditionFailed
 	default:
 		return err
@@ -50,7 +50,7 @@ func (*clusterBackend) PutObject(
 	ctx context.Context, input s3response.PutObjectInput,
 ) (output s3response.PutObjectOutput, err error) {
 	request := getRequest(ctx)
-	attributes, attributeError := request.parseAttributes(input.Metadata)
+	attributes, attributeError := request.parseAttributes()
 	conditions, conditionError := request.getWriteConditions()
 	body, bodyError := request.newBodyDigestReader(input.Body, getDeclaredChecksum(&input, input.ChecksumAlgorithm))
 	if err := cmp.Or(checkBodySize(*input.ContentLength), attributeError, conditionError, bodyError); err != nil {

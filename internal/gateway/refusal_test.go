@@ -136,6 +136,8 @@ func testStalledClientIsDisconnected(t *testing.T, cluster *devtest.Cluster) {
 	connection := stalled.sendPrefix(
 		t, stalled.newRequest(t, http.MethodPut, "/object", nil), newContent(1<<20), 100<<10,
 	)
+	early := stalled.sendPrefix(t, stalled.newRequest(t, http.MethodPut, "/object", nil), newContent(1<<20), 100)
+	f.checkRejected(t, "body that stalls at its start", "object", readStatus(t, early))
 	f.checkRejected(t, "stalled body", "object", readStatus(t, connection))
 	if response, err := io.ReadAll(silent); err != nil || len(response) > 0 {
 		t.Errorf("the connection without a request received %q with error %v, expected it to be closed silently",

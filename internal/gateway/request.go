@@ -1,13 +1,13 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strconv"
 
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
-	"github.com/versity/versitygw/s3api/utils"
 
 	"github.com/nimbara/nimbara/client"
 )
@@ -22,29 +22,25 @@ type request struct {
 	http   *fasthttp.RequestCtx
 	body   *wireBody
 	filter *requestFilter
+	target requestTarget
 	route  route
-	// presignedAccount is set once requestFilter has verified a presigned URL.
-	presignedAccount auth.Account
-	// account and releasePermit are set by admitAccount.
-	account       auth.Account
+	// account is set once the signature is verified.
+	account     auth.Account
+	isPresigned bool
+	// releasePermit is set by admitAccount.
 	releasePermit func()
+	// copySource is set by hideCopySource.
+	copySource string
 	keyEscaper
 	// slowResponse, if set, replaces the body that versitygw has written.
 	slowResponse *slowResponse
 	cleanups     []func()
-	// operation labels the metrics, and failure is the cause of a 5xx response.
-	operation string
-	failure   error
+	// failure is the cause of a 5xx response.
+	failure error
 }
 
 // getRequest returns the request of a context that versitygw passed to the backend.
 func getRequest(ctx context.Context) *request { return ctx.Value(requestKey{}).(*request) }
-
-// getSigningAccount returns the account whose signature versitygw has verified, or the zero value.
-func (request *request) getSigningAccount() auth.Account {
-	account, _ := request.http.UserValue(string(utils.ContextKeyAccount)).(auth.Account)
-	return account
-}
 
 // getOwnerID returns the S3 owner of everything that the request can access.
 func (request *request) getOwnerID() string { return strconv.Itoa(request.account.UserID) }
@@ -57,6 +53,11 @@ func (request *request) getClient() *client.Client {
 
 func (request *request) getHeader(name string) string {
 	return string(request.http.Request.Header.Peek(name))
+}
+
+// getJoinedHeader returns the values of a repeated header as one list, which is how they are signed.
+func (request *request) getJoinedHeader(name string) string {
+	return string(bytes.Join(request.http.Request.Header.PeekAll(name), []byte(",")))
 }
 
 func (request *request) isWrite() bool { return !request.http.IsGet() && !request.http.IsHead() }

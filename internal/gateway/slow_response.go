@@ -33,6 +33,7 @@ func runWithKeepAlive[Result any](request *request, operation func() (Result, er
 	response := &slowResponse{request: request, finished: make(chan struct{})}
 	go func() {
 		defer close(response.finished)
+		defer request.filter.recoverPanic(&response.err)
 		response.result, response.err = operation()
 	}()
 	request.addCleanup(func() {
@@ -41,7 +42,8 @@ func runWithKeepAlive[Result any](request *request, operation func() (Result, er
 	})
 	select {
 	case <-response.finished:
-		return response.result.(Result), request.convertError(response.err)
+		result, _ := response.result.(Result) // There is none after a panic.
+		return result, request.convertError(response.err)
 	case <-time.After(keepAliveInterval):
 		response.unsent.WriteString(xml.Header)
 		request.slowResponse = response

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -19,4 +20,14 @@ func setAcknowledgementTimeout(socket *net.TCPConn, timeout time.Duration) {
 	_ = controlSocket(socket, func(descriptor uintptr) { // Both calls fail only for a closed socket.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
+}
+
+// setKeepAlive applies keepAliveConfig to a listening socket.
+func setKeepAlive(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(keepAliveConfig.Idle.Seconds())),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, int(keepAliveConfig.Interval.Seconds())),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_KEEPCNT, keepAliveConfig.Count),
+	)
 }

@@ -16,3 +16,6 @@ func getUnacknowledgedSize(uintptr) (int, error) { return 0, nil }
 
 // setAcknowledgementTimeout needs an option that only Linux has.
 func setAcknowledgementTimeout(*net.TCPConn, time.Duration) {}
+
+// setKeepAlive leaves the options to Accept, because their names differ between systems.
+func setKeepAlive(int) error { return nil }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"iter"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,25 +21,11 @@ const (
 	storageClass        = "STANDARD"
 )
 
-// route classifies a request before versitygw routes it.
-type route struct {
-	// readsBucketConfiguration is set for a query such as GET /bucket?versioning.
-	readsBucketConfiguration bool
-	// hasObjectData is set for PutObject and UploadPart, whose bodies are streamed.
-	hasObjectData bool
-}
-
-type resource struct {
-	method   string
-	isObject bool
-}
-
 // bucketConfigurations can be read, and are always absent or the default.
 var bucketConfigurations = []string{"acl", "cors", "object-lock", "policy", "tagging", "versioning", "website"}
 
 // supportedParameters lists the query parameters of each kind of request.
-// versitygw ignores one that it does not know, so it would execute
-// DELETE /bucket?metadataTable as DeleteBucket.
+// Ignoring an unknown one would execute DELETE /bucket?metadataTable as DeleteBucket.
 var supportedParameters = map[resource][]string{
 	{http.MethodGet, false}: slices.Concat(bucketConfigurations, []string{
 		"location", "uploads", "versions", "list-type", "prefix", "delimiter", "encoding-type", "marker", "start-after",
@@ -63,38 +48,27 @@ var supportedParameters = map[resource][]string{
 	{http.MethodDelete, true}: {"tagging", "uploadId", "versionId"},
 }
 
-// parseRoute returns an S3 error for a request that names an unsupported operation.
-func parseRoute(request *fasthttp.Request, domain string) (route, error) {
-	key, err := parseKey(string(request.Host()), string(request.URI().PathOriginal()), domain)
-	if err != nil {
-		return route{}, err
-	}
-	target := resource{method: string(request.Header.Method()), isObject: key != ""}
-	query := request.URI().QueryArgs()
+// checkParameters returns an S3 error for a query that names an unsupported operation or is ambiguous.
+func checkParameters(target resource, query *fasthttp.Args) error {
+	seenNames := make(map[string]bool)
 	for name, value := range query.All() {
 		if !isParameterAccepted(target, string(name), len(value) > 0) {
-			return route{}, newNotImplementedError("%s with the query parameter %.64q", target.method, name)
+			return newNotImplementedError("%s with the query parameter %.64q", target.method, name)
 		}
+		// A signature covers the sorted values of a parameter, so it would not determine the first.
+		if seenNames[string(name)] {
+			return newArgumentError("The query parameter %.64q is repeated.", name)
+		}
+		seenNames[string(name)] = true
 	}
-	if err := cmp.Or(checkHeaders(query.All()), checkPartParameters(target, query)); err != nil {
-		return route{}, err
-	}
-	if target == (resource{http.MethodPost, false}) && !query.Has("delete") {
-		return route{}, newNotImplementedError("Uploading with an HTML form")
-	}
-	return route{
-		readsBucketConfiguration: target == resource{http.MethodGet, false} &&
-			slices.ContainsFunc(bucketConfigurations, query.Has),
-		hasObjectData: target == resource{http.MethodPut, true} && !query.Has("tagging") &&
-			len(request.Header.Peek("X-Amz-Copy-Source")) == 0,
-	}, nil
+	return cmp.Or(checkHeaders(query.All()), checkPartParameters(target, query))
 }
 
-// checkPartParameters refuses what versitygw would execute as another request: it truncates
-// a part number to 32 bits, and takes a part without its upload for the whole object.
+// checkPartParameters refuses what would be executed as another request: versitygw truncates
+// a part number to 32 bits, and a part without its upload has the form of a whole object.
 func checkPartParameters(target resource, query *fasthttp.Args) error {
 	if target.method == http.MethodPut && query.Has("uploadId") != query.Has("partNumber") {
-		return newAPIError(http.StatusBadRequest, "InvalidArgument", "A part needs both uploadId and partNumber.")
+		return newArgumentError("A part needs both uploadId and partNumber.")
 	}
 	if !query.Has("partNumber") {
 		return nil
@@ -104,34 +78,6 @@ func checkPartParameters(target resource, query *fasthttp.Args) error {
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, partNumber)
 	}
 	return nil
-}
-
-// parseKey returns the object key of a request, or "" if it names a bucket.
-func parseKey(host, escapedPath, domain string) (string, error) {
-	path, err := url.PathUnescape(escapedPath)
-	if err != nil {
-		return "", s3err.GetAPIError(s3err.ErrInvalidURI)
-	}
-	key := strings.TrimPrefix(path, "/")
-	if bucket := getHostBucket(host, domain); bucket == "" {
-		bucket, key, _ = strings.Cut(key, "/")
-		if bucket == "" && key != "" {
-			return "", s3err.GetAPIError(s3err.ErrInvalidURI)
-		}
-	}
-	// The router trims slashes, and would apply the request to the bucket.
-	if key != "" && strings.Trim(key, "/") == "" {
-		return "", s3err.GetAPIError(s3err.ErrBadRequest)
-	}
-	return key, nil
-}
-
-// getHostBucket returns the bucket of a virtual-hosted request, or "".
-func getHostBucket(host, domain string) string {
-	if bucket, _, found := strings.Cut(host, "."+domain); found && domain != "" {
-		return bucket
-	}
-	return ""
 }
 
 func isParameterAccepted(target resource, name string, hasValue bool) bool {
@@ -170,10 +116,18 @@ var unsupportedHeaders = []unsupportedHeader{
 	{"x-amz-write-offset-bytes", "Appending to an object", nil},
 }
 
+func hasNamePrefix(name []byte, prefix string) bool {
+	return len(name) >= len(prefix) && strings.EqualFold(string(name[:len(prefix)]), prefix)
+}
+
+// hasHeader also finds a header with an empty value.
+func hasHeader(headers *fasthttp.RequestHeader, name string) bool {
+	return len(headers.PeekAll(name)) > 0
+}
+
 func findUnsupportedHeader(name []byte) *unsupportedHeader {
 	for index := range unsupportedHeaders {
-		prefix := unsupportedHeaders[index].prefix
-		if len(name) >= len(prefix) && strings.EqualFold(string(name[:len(prefix)]), prefix) {
+		if hasNamePrefix(name, unsupportedHeaders[index].prefix) {
 			return &unsupportedHeaders[index]
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 )
 
@@ -11,8 +12,12 @@ func FuzzParseKey(f *testing.F) {
 	f.Add("bucket.s3.test", "/a/b%20c")
 	f.Add("localhost", "/bucket/%2F")
 	f.Fuzz(func(t *testing.T, host, path string) {
-		if key, err := parseKey(host, path, "s3.test"); err == nil && key != "" && strings.Trim(key, "/") == "" {
-			t.Errorf("parseKey(%q, %q) accepted the key %q, which routes to the bucket", host, path, key)
+		var request fasthttp.Request
+		request.Header.SetHost(host)
+		request.SetRequestURI(path)
+		target, err := parseTarget(&request, "s3.test")
+		if err == nil && target.key != "" && strings.Trim(target.key, "/") == "" {
+			t.Errorf("parseTarget(%q, %q) accepted the key %q, which routes to the bucket", host, path, target.key)
 		}
 	})
 }

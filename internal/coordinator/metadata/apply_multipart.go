@@ -2,8 +2,13 @@ package metadata
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -88,8 +93,11 @@ func (apply *applier) completeUpload(
 		return nil, err
 	}
 	// S3 clients repeat a completion whose response was lost, with a new ticket.
-	id := previous.GetContent().GetUploadId()
-	if len(id) > 0 && bytes.Equal(id, uploadID) && previous.GetObject().GetEtag() == complete.GetEtag() {
+	isRepetition, err := apply.isRepeatedCompletion(complete, previous)
+	if err != nil {
+		return nil, err
+	}
+	if isRepetition {
 		previous.Object.Attributes = nil
 		return &shardpb.Result{Object: previous.GetObject()}, nil
 	}
@@ -128,18 +136,59 @@ func (apply *applier) completeUpload(
 	if err := apply.deleteContent(previous.GetContent()); err != nil {
 		return nil, err
 	}
-	return apply.writeObject(
-		objectKey,
-		&shardpb.ObjectRow{Content: &shardpb.ContentRef{UploadId: uploadID}, Object: &metadatapb.Object{
-			Version:           mutation.GetId(),
-			Size:              size,
-			Etag:              complete.GetEtag(),
-			ModifiedUnixNanos: mutation.GetWallUnixNanos(),
-			Checksum:          complete.GetChecksum(),
-			Attributes:        upload.GetUpload().GetAttributes(),
-			PartCount:         uint32(len(parts)),
-		}},
-	)
+	row := &shardpb.ObjectRow{Content: &shardpb.ContentRef{UploadId: uploadID}, Object: &metadatapb.Object{
+		Version:           mutation.GetId(),
+		Size:              size,
+		Etag:              complete.GetEtag(),
+		ModifiedUnixNanos: mutation.GetWallUnixNanos(),
+		Checksum:          complete.GetChecksum(),
+		Attributes:        upload.GetUpload().GetAttributes(),
+		PartCount:         uint32(len(parts)),
+	}}
+	if apply.featureVersion >= feature.Version3 {
+		// As in S3, the date precedes the reading of the source, so a sync sees a change during the upload.
+		row.Object.ModifiedUnixNanos = upload.GetUpload().GetCreatedUnixNanos()
+		row.Object.CompletedUnixNanos = mutation.GetWallUnixNanos()
+		row.CompletionDigest = computeCompletionDigest(complete)
+	}
+	return apply.writeObject(objectKey, row)
+}
+
+// computeCompletionDigest covers the parameters of complete that the stored object does not show.
+func computeCompletionDigest(complete *shardpb.CompleteUpload) []byte {
+	conditions := complete.GetConditions()
+	encoded := fmt.Appendf(nil, "%x,%x,%x",
+		conditions.GetIfMatch(), conditions.GetIfNoneMatch(), conditions.GetIfVersion())
+	for _, part := range complete.GetParts() {
+		encoded = fmt.Appendf(encoded, ",%d", part.GetNumber())
+	}
+	digest := sha256.Sum256(encoded)
+	return digest[:8]
+}
+
+// isRepeatedCompletion reports whether complete equals the completion that stored row, which may be nil.
+func (apply *applier) isRepeatedCompletion(complete *shardpb.CompleteUpload, row *shardpb.ObjectRow) (bool, error) {
+	uploadID := row.GetContent().GetUploadId()
+	switch object := row.GetObject(); {
+	case len(uploadID) == 0, !bytes.Equal(uploadID, complete.GetUploadId()), object.GetEtag() != complete.GetEtag():
+		return false, nil
+	case apply.featureVersion < feature.Version3:
+		return true, nil
+	case row.GetCompletionDigest() != nil && !bytes.Equal(row.GetCompletionDigest(), computeCompletionDigest(complete)),
+		complete.ExpectedSize != nil && complete.GetExpectedSize() != object.GetSize(),
+		complete.GetChecksum() != nil && !proto.Equal(complete.GetChecksum(), object.GetChecksum()):
+		return false, nil
+	}
+	for index, listed := range complete.GetParts() {
+		if listed.GetChecksumValue() == "" {
+			continue
+		}
+		part, err := readRow[shardpb.PartRow](apply.store, makePartKey(tableCompletedPart, uploadID, uint32(index+1)))
+		if err != nil || part.GetPart().GetChecksum().GetValue() != listed.GetChecksumValue() {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // readListedParts returns the rows of the parts that complete lists, and their

@@ -154,9 +154,14 @@ func (object Object) findPartRow(offset uint64) (*shardpb.PartRow, error) {
 // ListParts returns up to limit of the object's parts with a number above startAfter.
 func (object Object) ListParts(startAfter uint32, limit int) (*metadatapb.ListPartsResponse, error) {
 	if object.Info.GetPartCount() == 0 {
-		return &metadatapb.ListPartsResponse{}, nil
+		return &metadatapb.ListPartsResponse{Object: object.Info}, nil
 	}
-	return listParts(object.store, tableCompletedPart, object.content.GetUploadId(), startAfter, limit)
+	response, err := listParts(object.store, tableCompletedPart, object.content.GetUploadId(), startAfter, limit)
+	if err != nil {
+		return nil, err
+	}
+	response.Object = object.Info
+	return response, nil
 }
 
 // ListUploadParts returns an unfinished upload and up to limit of its parts with a
