@@ -33,13 +33,11 @@ func (client *Client) CreateBucket(ctx context.Context, name string) (Bucket, er
 	if !utf8.ValidString(name) {
 		return Bucket{}, wrapError("create bucket", name, "", ErrInvalidBucketName)
 	}
-	begun, err := callControl(ctx, client, controlpb.BucketsClient.BeginBucketCreation,
-		&controlpb.BeginBucketCreationRequest{})
-	if err != nil {
-		return Bucket{}, wrapError("create bucket", name, "", err)
-	}
-	info, err := callControl(ctx, client, addCommitCheck(controlpb.BucketsClient.CreateBucket),
-		&controlpb.CreateBucketRequest{Name: name, RequestId: newIdentifier(), ApplyDeadline: begun.GetApplyDeadline()})
+	requestID := newIdentifier()
+	info, err := commitBucketChange(ctx, client, controlpb.BucketsClient.CreateBucket,
+		func(applyDeadline int64) *controlpb.CreateBucketRequest {
+			return &controlpb.CreateBucketRequest{Name: name, RequestId: requestID, ApplyDeadline: applyDeadline}
+		})
 	if err != nil {
 		return Bucket{}, wrapError("create bucket", name, "", err)
 	}
@@ -66,9 +64,10 @@ func (client *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 func (client *Client) DeleteBucket(ctx context.Context, name string) error {
 	info, err := client.fetchBucket(ctx, name)
 	if err == nil {
-		// It needs no apply deadline: it applies only to this bucket ID, and only while that is empty.
-		_, err = callControl(ctx, client, addCommitCheck(controlpb.BucketsClient.DeleteBucket),
-			&controlpb.DeleteBucketRequest{BucketId: info.GetId()})
+		_, err = commitBucketChange(ctx, client, controlpb.BucketsClient.DeleteBucket,
+			func(applyDeadline int64) *controlpb.DeleteBucketRequest {
+				return &controlpb.DeleteBucketRequest{BucketId: info.GetId(), ApplyDeadline: applyDeadline}
+			})
 		client.shared.buckets.remove(name)
 	}
 	return wrapError("delete bucket", name, "", err)
@@ -164,34 +163,21 @@ func withBucket[Result any](
 // isBucketIDRefused reports whether the call had no effect because its bucket is
 // deleted or being deleted.
 func isBucketIDRefused(err error) bool {
-	return !isFinal(err) && (errors.Is(err, objecterror.ErrBucketSealed) || errors.Is(err, ErrBucketNotFound))
+	return !isCallerError(err) && (errors.Is(err, objecterror.ErrBucketSealed) || errors.Is(err, ErrBucketNotFound))
 }
 
 // mayBeOutdatedID reports whether the call may be repeated with a newly resolved ID.
 func mayBeOutdatedID(err error) bool {
-	return isBucketIDRefused(err) || !isFinal(err) && errors.Is(err, ErrPermissionDenied)
+	return isBucketIDRefused(err) || !isCallerError(err) && errors.Is(err, ErrPermissionDenied)
 }
 
-// finalError is the failure of a mutation that must not be repeated with a new ticket.
-type finalError struct{ error }
+// callerError is the error of a body, a Finalize function or a commit check. Whatever it
+// matches, it says nothing about the bucket of the write.
+type callerError struct{ error }
 
-func (err finalError) Unwrap() error { return err.error }
+func (err callerError) Unwrap() error { return err.error }
 
-func isFinal(err error) bool { return errors.As(err, new(finalError)) }
-
-// classifyMutationError converts err, the result of a mutation of bucketID. A
-// coordinator authorizes a retry before it looks up the ticket's result, so after a
-// failed authorization an earlier attempt may have been applied. ErrBucketSealed is the
-// ticket's stored result, and proves that none was.
-func (client *Client) classifyMutationError(ctx context.Context, name string, bucketID uint64, err error) error {
-	if !errors.Is(err, ErrBucketNotFound) && !errors.Is(err, ErrPermissionDenied) {
-		return err
-	}
-	if current, resolveErr := client.resolveBucket(ctx, name); resolveErr == nil && current.id != bucketID {
-		err = fmt.Errorf("%w: the bucket was recreated during the request", ErrUnavailable)
-	}
-	return finalError{err}
-}
+func isCallerError(err error) bool { return errors.As(err, new(callerError)) }
 
 // bucketCache is shared by all credentials, because coordinators authorize every
 // use of an ID. When it is full, an arbitrary entry is evicted.

@@ -3,13 +3,18 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/rpc/router"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -22,21 +27,63 @@ type commitCheckKey struct{}
 // and fail with its error. A write takes effect within 5 s of a successful check or not at
 // all, however long the process or the network delays it. A server uses it to drop the
 // writes of a caller that has disconnected. check must be safe for concurrent use.
+// The error also matches ErrUnavailable if an earlier attempt may have taken effect.
 func WithCommitCheck(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, commitCheckKey{}, check)
 }
 
-// addCommitCheck returns a method that runs the commit check of its context before call.
-func addCommitCheck[Service, Request, Response any](call method[Service, Request, Response],
+// errCommitCheckFailed ends the router's retries, whatever the error of the check is.
+var errCommitCheckFailed = errors.New("the commit check failed")
+
+// conclusiveErrors are verdicts on a write itself, which its repetitions receive too. Any other
+// refusal concerns only one attempt, so it does not show that an earlier one had no effect.
+var conclusiveErrors = []error{
+	ErrObjectNotFound, ErrPreconditionFailed, ErrObjectTooLarge, ErrUploadNotFound, ErrInvalidPart, ErrPartTooSmall,
+	ErrSizeMismatch, objecterror.ErrBucketSealed, ErrBucketExists, ErrBucketAlreadyOwned, ErrTooManyBuckets,
+	ErrBucketNotEmpty, ErrInvalidArgument, ErrInvalidBucketName, ErrInvalidPartOrder, ErrInvalidTags,
+	ErrMetadataTooLarge,
+}
+
+// commitAttempts records the attempts to commit one write, which are sequential.
+type commitAttempts struct {
+	// mayHaveApplied is set once an attempt has ended without an answer.
+	mayHaveApplied bool
+	checkError     error
+}
+
+// recordAttempts returns a method that runs the commit check of its context before call.
+func recordAttempts[Service, Request, Response any](attempts *commitAttempts, call method[Service, Request, Response],
 ) method[Service, Request, Response] {
 	return func(service Service, ctx context.Context, request Request, options ...grpc.CallOption) (Response, error) {
 		if check, hasCheck := ctx.Value(commitCheckKey{}).(func() error); hasCheck {
-			if err := check(); err != nil {
-				var zero Response
-				return zero, err
-			}
+			attempts.checkError = check()
 		}
-		return call(service, ctx, request, options...)
+		if attempts.checkError != nil {
+			var zero Response
+			return zero, errCommitCheckFailed
+		}
+		response, err := call(service, ctx, request, options...)
+		if slices.Contains([]codes.Code{codes.Unavailable, codes.Canceled, codes.DeadlineExceeded}, status.Code(err)) {
+			attempts.mayHaveApplied = true
+		}
+		return response, err
+	}
+}
+
+// explainFailure converts the error of the last attempt to that of the write. The result
+// matches ErrUnavailable if the write may have taken effect.
+func (attempts *commitAttempts) explainFailure(err error) error {
+	isMatch := func(target error) bool { return errors.Is(err, target) }
+	switch {
+	case attempts.checkError != nil && attempts.mayHaveApplied:
+		return callerError{fmt.Errorf("%w: an earlier attempt was not answered: %w", ErrUnavailable, attempts.checkError)}
+	case attempts.checkError != nil:
+		return callerError{attempts.checkError}
+	case err == nil, !attempts.mayHaveApplied, isMatch(ErrUnavailable),
+		slices.ContainsFunc(conclusiveErrors, isMatch), slices.ContainsFunc(transientErrors, isMatch):
+		return err
+	default:
+		return fmt.Errorf("%w: an earlier attempt was not answered; last attempt: %s", ErrUnavailable, err.Error())
 	}
 }
 
@@ -55,32 +102,70 @@ func (client *Client) beginWrite(ctx context.Context, target location, keys ...s
 	return pendingWrite{location: target, ticket: response.GetTicket(), applyDeadline: response.GetApplyDeadline()}, err
 }
 
-// commitWrite sends the request of write, and repeats it with a new apply deadline whenever
-// that has passed. Each attempt runs the commit check after its deadline was issued, so a
-// pause at any point fails either the check or the deadline (journal/abandoned-writes.md).
-// The ticket stays the same, so the write is applied at most once.
+// commitWrite sends the request of write. Its ticket stays the same, so it is applied at most once.
 func commitWrite[Request, Response any](ctx context.Context, client *Client, write pendingWrite,
 	call method[metadatapb.MetadataClient, Request, Response], newRequest func(applyDeadline int64) Request,
-) (Response, error) {
-	call = addCommitCheck(call)
-	response, err := callShard(ctx, client, write.shard, call, newRequest(write.applyDeadline))
-	if !errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
+) (response Response, err error) {
+	var attempts commitAttempts
+	call = recordAttempts(&attempts, call)
+	send := func(ctx context.Context, applyDeadline int64) (err error) {
+		response, err = callShard(ctx, client, write.shard, call, newRequest(applyDeadline))
+		return err
+	}
+	err = client.sendWithRenewals(ctx, write.applyDeadline, send, func(ctx context.Context) (int64, error) {
+		renewed, err := client.beginWrite(ctx, write.location, write.key)
+		return renewed.applyDeadline, err
+	})
+	return response, attempts.explainFailure(err)
+}
+
+// commitBucketChange is commitWrite for the creation or the deletion of a bucket.
+func commitBucketChange[Request, Response any](ctx context.Context, client *Client,
+	call method[controlpb.BucketsClient, Request, Response], newRequest func(applyDeadline int64) Request,
+) (response Response, err error) {
+	getDeadline := func(ctx context.Context) (int64, error) {
+		begun, err := callControl(ctx, client, controlpb.BucketsClient.BeginBucketCreation,
+			&controlpb.BeginBucketCreationRequest{})
+		return begun.GetApplyDeadline(), err
+	}
+	applyDeadline, err := getDeadline(ctx)
+	if err != nil {
 		return response, err
+	}
+	var attempts commitAttempts
+	call = recordAttempts(&attempts, call)
+	send := func(ctx context.Context, applyDeadline int64) (err error) {
+		response, err = callControl(ctx, client, call, newRequest(applyDeadline))
+		return err
+	}
+	err = client.sendWithRenewals(ctx, applyDeadline, send, getDeadline)
+	return response, attempts.explainFailure(err)
+}
+
+// sendWithRenewals repeats send with a new apply deadline whenever that has passed. Each attempt
+// runs the commit check after its deadline was issued, so a pause at any point fails either the
+// check or the deadline (journal/abandoned-writes.md).
+func (client *Client) sendWithRenewals(ctx context.Context, applyDeadline int64,
+	send func(ctx context.Context, applyDeadline int64) error, getDeadline func(context.Context) (int64, error),
+) error {
+	err := send(ctx, applyDeadline)
+	if !errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(router.MarkContinuation(ctx), client.shared.options.MetadataTimeout)
 	defer cancel()
 	for {
-		renewed, err := client.beginWrite(ctx, write.location, write.key)
+		applyDeadline, err := getDeadline(ctx)
 		if err == nil {
-			response, err = callShard(ctx, client, write.shard, call, newRequest(renewed.applyDeadline))
+			err = send(ctx, applyDeadline)
 		}
 		switch {
 		case errors.Is(err, ErrRateLimited):
 			if err := poll.SleepFor(ctx, renewalRetryDelay); err != nil {
-				return response, errors.Join(ErrUnavailable, err)
+				return errors.Join(ErrUnavailable, err)
 			}
 		case !errors.Is(err, objecterror.ErrApplyDeadlineExceeded):
-			return response, err
+			return err
 		}
 	}
 }

@@ -2,9 +2,13 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"slices"
 	"testing"
+	"testing/iotest"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
@@ -44,6 +48,39 @@ func TestEachRenewalOfTheApplyDeadlineRepeatsTheCommitCheck(t *testing.T) {
 		_, err := cluster.newClient(t).Put(ctx, testBucket, "key", bytes.NewReader([]byte{1}), 1, PutOptions{})
 		if !errors.Is(err, secondResult) || !slices.Equal(events, expectedEvents) {
 			t.Errorf("Put returned %v after %v, expected %v after %v", err, events, secondResult, expectedEvents)
+		}
+	}
+}
+
+func TestRefusalAfterAnUnansweredAttemptIsUnavailable(t *testing.T) {
+	for _, refusal := range []error{ErrRateLimited, ErrUnauthenticated, ErrAccountSuspended, ErrBucketNotFound} {
+		cluster := startFakeCluster(t, 0)
+		cluster.options.MetadataTimeout = 2 * time.Second
+		cluster.runLocked(func() {
+			cluster.afterDelete = func() error {
+				cluster.admitRequest = func(any) error { return refusal }
+				return ErrUnavailable
+			}
+		})
+		err := cluster.newClient(t).Delete(newTestContext(t), testBucket, "key", Conditions{})
+		if !errors.Is(err, ErrUnavailable) || errors.Is(err, refusal) {
+			t.Errorf("the applied Delete returned %v, expected only %v", err, ErrUnavailable)
+		}
+	}
+}
+
+func TestErrorsOfTheCallerAreNeitherRetriedNorReplaced(t *testing.T) {
+	client := startFakeCluster(t, 0).newClient(t)
+	for _, failure := range []error{context.Canceled, context.DeadlineExceeded, ErrUnavailable, ErrBucketNotFound} {
+		checkResult := failure
+		ctx := WithCommitCheck(newTestContext(t), func() error {
+			defer func() { checkResult = nil }()
+			return checkResult
+		})
+		for _, body := range []io.Reader{iotest.ErrReader(failure), bytes.NewReader(nil)} {
+			if _, err := client.Put(ctx, testBucket, "key", body, 0, PutOptions{}); !errors.Is(err, failure) {
+				t.Errorf("Put of a %T returned %v, expected %v", body, err, failure)
+			}
 		}
 	}
 }

@@ -190,7 +190,7 @@ func (client *Client) deleteBatch(
 	if err == nil && len(response.GetOutcomes()) != len(objects) {
 		err = fmt.Errorf("coordinator returned %d outcomes for %d keys", len(response.GetOutcomes()), len(objects))
 	}
-	return response.GetOutcomes(), client.classifyMutationError(ctx, bucket.name, bucket.id, err)
+	return response.GetOutcomes(), err
 }
 
 func convertDeleteOutcome(outcome metadatapb.DeleteOutcome) error {

@@ -91,8 +91,7 @@ func withTicket[Result any](ctx context.Context, client *Client, bucket, key str
 		if err != nil {
 			return result, err
 		}
-		result, err = operation(write)
-		return result, client.classifyMutationError(ctx, bucket, target.bucketID, err)
+		return operation(write)
 	})
 }
 

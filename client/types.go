@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -95,6 +96,13 @@ func (checksum Checksum) toProto() *metadatapb.Checksum {
 }
 
 func (conditions Conditions) toProto() (*metadatapb.Conditions, error) {
+	if size := max(len(conditions.IfMatch), len(conditions.IfNoneMatch)); size > objectlimit.MaxDigestSize {
+		return nil, fmt.Errorf("the ETag of a condition has %d bytes, expected at most %d: %w",
+			size, objectlimit.MaxDigestSize, ErrInvalidArgument)
+	}
+	if err := validateText(conditions.IfMatch, conditions.IfNoneMatch); err != nil {
+		return nil, err
+	}
 	version, err := decodeIdentifier("version", conditions.IfVersion, ErrInvalidArgument)
 	return &metadatapb.Conditions{
 		IfMatch:     conditions.IfMatch,

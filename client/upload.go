@@ -77,9 +77,6 @@ func (client *Client) uploadContent(ctx context.Context, request uploadRequest) 
 	defer func() { upload.close(isCommitted) }()
 
 	if err = upload.readBody(); err == nil {
-		err = request.finalize()
-	}
-	if err == nil {
 		err = upload.commit()
 	}
 	isCommitted = err == nil
@@ -98,7 +95,7 @@ func (upload *upload) readBody() error {
 	for {
 		length, isEnd, err := fillBuffer(upload.request.body, buffer.Bytes)
 		if err != nil {
-			return fmt.Errorf("read body: %w", err)
+			return callerError{fmt.Errorf("read body: %w", err)}
 		}
 		if err := upload.write(buffer.Bytes[:length], isEnd); err != nil || isEnd {
 			return err
@@ -228,6 +225,9 @@ func (upload *upload) flush() error {
 }
 
 func (upload *upload) commit() error {
+	if err := upload.request.finalize(); err != nil {
+		return callerError{err}
+	}
 	upload.mutex.Lock()
 	if upload.staged != nil && upload.streamID != nil {
 		if err := upload.flush(); err != nil {

@@ -2071,8 +2071,10 @@ type AdvanceBucketDeletion struct {
 	// The step applies only if the bucket has this deletion_attempt.
 	ExpectedAttempt uint64       `protobuf:"varint,2,opt,name=expected_attempt,json=expectedAttempt,proto3" json:"expected_attempt,omitempty"`
 	Step            DeletionStep `protobuf:"varint,3,opt,name=step,proto3,enum=nimbara.control.v1.DeletionStep" json:"step,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the control time after which the attempt that this step begins can neither begin nor commit.
+	ApplyDeadline int64 `protobuf:"varint,4,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdvanceBucketDeletion) Reset() {
@@ -2124,6 +2126,13 @@ func (x *AdvanceBucketDeletion) GetStep() DeletionStep {
 		return x.Step
 	}
 	return DeletionStep_DELETION_STEP_UNSPECIFIED
+}
+
+func (x *AdvanceBucketDeletion) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
+	}
+	return 0
 }
 
 var File_controlpb_commands_proto protoreflect.FileDescriptor
@@ -2283,11 +2292,12 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\n" +
 	"account_id\x18\x01 \x01(\x04R\taccountId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\x95\x01\n" +
+	"\x0eapply_deadline\x18\x03 \x01(\x03R\rapplyDeadline\"\xbc\x01\n" +
 	"\x15AdvanceBucketDeletion\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12)\n" +
 	"\x10expected_attempt\x18\x02 \x01(\x04R\x0fexpectedAttempt\x124\n" +
-	"\x04step\x18\x03 \x01(\x0e2 .nimbara.control.v1.DeletionStepR\x04step*\xae\x01\n" +
+	"\x04step\x18\x03 \x01(\x0e2 .nimbara.control.v1.DeletionStepR\x04step\x12%\n" +
+	"\x0eapply_deadline\x18\x04 \x01(\x03R\rapplyDeadline*\xae\x01\n" +
 	"\fDeletionStep\x12\x1d\n" +
 	"\x19DELETION_STEP_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DELETION_STEP_BEGIN\x10\x01\x12\x18\n" +

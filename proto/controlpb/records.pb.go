@@ -975,8 +975,10 @@ type Bucket struct {
 	Phase     BucketPhase            `protobuf:"varint,5,opt,name=phase,proto3,enum=nimbara.control.v1.BucketPhase" json:"phase,omitempty"`
 	// Counts deletions, and fences the delayed seals of earlier ones.
 	DeletionAttempt uint64 `protobuf:"varint,6,opt,name=deletion_attempt,json=deletionAttempt,proto3" json:"deletion_attempt,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The apply_deadline of that attempt.
+	DeletionDeadline int64 `protobuf:"varint,7,opt,name=deletion_deadline,json=deletionDeadline,proto3" json:"deletion_deadline,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1047,6 +1049,13 @@ func (x *Bucket) GetPhase() BucketPhase {
 func (x *Bucket) GetDeletionAttempt() uint64 {
 	if x != nil {
 		return x.DeletionAttempt
+	}
+	return 0
+}
+
+func (x *Bucket) GetDeletionDeadline() int64 {
+	if x != nil {
+		return x.DeletionDeadline
 	}
 	return 0
 }
@@ -1394,7 +1403,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\a \x01(\x03R\tcreatedAt\"\xcc\x01\n" +
+	"created_at\x18\a \x01(\x03R\tcreatedAt\"\xf9\x01\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1403,7 +1412,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x125\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x1f.nimbara.control.v1.BucketPhaseR\x05phase\x12)\n" +
-	"\x10deletion_attempt\x18\x06 \x01(\x04R\x0fdeletionAttempt\"\xff\x01\n" +
+	"\x10deletion_attempt\x18\x06 \x01(\x04R\x0fdeletionAttempt\x12+\n" +
+	"\x11deletion_deadline\x18\a \x01(\x03R\x10deletionDeadline\"\xff\x01\n" +
 	"\bCounters\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +

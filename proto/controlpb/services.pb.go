@@ -353,8 +353,10 @@ func (x *ResolveBucketRequest) GetName() string {
 // The ID comes from ResolveBucket, so a retry cannot delete a later bucket of the
 // same name. Deleting an ID that is already deleted succeeds.
 type DeleteBucketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// From BeginBucketCreation. If it is 0, the deadline counts from the arrival of the request.
+	ApplyDeadline int64 `protobuf:"varint,2,opt,name=apply_deadline,json=applyDeadline,proto3" json:"apply_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
 func (x *DeleteBucketRequest) GetBucketId() uint64 {
 	if x != nil {
 		return x.BucketId
+	}
+	return 0
+}
+
+func (x *DeleteBucketRequest) GetApplyDeadline() int64 {
+	if x != nil {
+		return x.ApplyDeadline
 	}
 	return 0
 }
@@ -1195,9 +1204,10 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x13ListBucketsResponse\x128\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1e.nimbara.control.v1.BucketInfoR\abuckets\"*\n" +
 	"\x14ResolveBucketRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"2\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"Y\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\"\x16\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12%\n" +
+	"\x0eapply_deadline\x18\x02 \x01(\x03R\rapplyDeadline\"\x16\n" +
 	"\x14DeleteBucketResponse\"5\n" +
 	"\x14GetCredentialRequest\x12\x1d\n" +
 	"\n" +

@@ -7,10 +7,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -53,6 +56,23 @@ func Propose(ctx context.Context, group replication.Group, command *shardpb.Comm
 	if !isShardResult {
 		return nil, fmt.Errorf("group returned a result of type %T, expected that of a shard", applied)
 	}
+	return unpackResult(result)
+}
+
+// ReadStoredResult returns the result of the mutation with a ticket's id and deadline, or nil if there is none.
+func ReadStoredResult(store kv.Reader, id ids.SegmentID, deadline clustertime.Time) (*shardpb.Result, error) {
+	return readRow[shardpb.Result](store, makeTimerKey(deadline, timerResult, id[:]))
+}
+
+// RepeatResult returns what Propose would return for mutation, whose ticket has the result stored.
+func RepeatResult(mutation *shardpb.Mutation, stored *shardpb.Result) (*shardpb.Result, error) {
+	if field := mutation.ProtoReflect().WhichOneof(operationOneof); stored.GetOperation() != uint32(field.Number()) {
+		return nil, fmt.Errorf("the ticket was not used for %s: %w", field.Name(), objecterror.ErrInvalidTicket)
+	}
+	return unpackResult(stored)
+}
+
+func unpackResult(result *shardpb.Result) (*shardpb.Result, error) {
 	if result.GetRejection() == shardpb.Rejection_REJECTION_NONE {
 		return result, nil
 	}

@@ -44,7 +44,7 @@ func (server *Server) CreateUpload(
 func (server *Server) CommitPart(
 	ctx context.Context, request *metadatapb.CommitPartRequest,
 ) (*metadatapb.CommitPartResponse, error) {
-	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
+	scope, err := server.authorizeContent(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -110,6 +110,8 @@ type scope struct {
 	keys  []string
 	shard ids.ShardID
 	group replication.Group
+	// storedResult is set for a repeated commit that is no longer authorized. It is only told that result.
+	storedResult *shardpb.Result
 }
 
 // getLedGroup returns the group of shard if this coordinator leads it.

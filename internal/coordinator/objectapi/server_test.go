@@ -60,6 +60,7 @@ func newFixture(t testing.TB, nodeCount int) *fixture {
 			Groups:     f.groups,
 			Fleet:      f,
 			Authorizer: f,
+			Catalog:    ownerCatalog{},
 			Logger:     slog.Default(),
 			ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) {
 				f.suspects = append(f.suspects, alias)

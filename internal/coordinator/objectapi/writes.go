@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -14,7 +13,7 @@ import (
 // proposeMutation completes mutation, which has only its operation, and replicates it.
 func proposeMutation(
 	ctx context.Context, scope scope, issued ticket, mutation *shardpb.Mutation,
-) (*shardpb.Result, error) {
+) (result *shardpb.Result, err error) {
 	mutation.Id = issued.ID[:]
 	mutation.Deadline = int64(issued.Deadline)
 	mutation.BucketId = uint64(scope.bucket)
@@ -22,9 +21,12 @@ func proposeMutation(
 	if mutation.GetDeleteObjects() == nil {
 		mutation.Key = scope.keys[0]
 	}
-	result, err := metadata.Propose(
-		ctx, scope.group, &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}},
-	)
+	if scope.storedResult != nil {
+		result, err = metadata.RepeatResult(mutation, scope.storedResult)
+	} else {
+		command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
+		result, err = metadata.Propose(ctx, scope.group, command)
+	}
 	if result.GetObject() != nil {
 		result.Object.Key = mutation.GetKey()
 	}
@@ -38,7 +40,7 @@ type ticketRequest interface {
 }
 
 func (server *Server) authorizeMutation(ctx context.Context, request ticketRequest) (scope, ticket, error) {
-	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
+	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), []string{request.GetKey()}, request.GetTicket())
 	if err != nil {
 		return scope, ticket{}, err
 	}
@@ -50,7 +52,7 @@ func (server *Server) authorizeMutation(ctx context.Context, request ticketReque
 func (server *Server) CommitObject(
 	ctx context.Context, request *metadatapb.CommitObjectRequest,
 ) (*metadatapb.CommitObjectResponse, error) {
-	scope, err := server.authorizeKey(ctx, request, controlapi.AccessWrite)
+	scope, err := server.authorizeContent(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +93,7 @@ func (server *Server) DeleteObjects(
 	for index, object := range request.GetObjects() {
 		keys[index] = object.GetKey()
 	}
-	scope, err := server.authorizeKeys(ctx, request.GetBucketId(), keys, controlapi.AccessWrite)
+	scope, err := server.authorizeCommit(ctx, request.GetBucketId(), keys, request.GetTicket())
 	if err != nil {
 		return nil, err
 	}

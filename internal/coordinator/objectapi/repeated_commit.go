@@ -1,0 +1,63 @@
+package objectapi
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication/kv"
+	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
+)
+
+// authorizeCommit is authorizeKeys for the request that commits the write with encodedTicket.
+//
+// An earlier attempt may have been applied before the key was revoked, the bucket deleted or the rate
+// exceeded. A denial would tell the caller that nothing changed, so such a request gets the stored result.
+// The ticket proves that its holder began the write, and nothing is proposed.
+func (server *Server) authorizeCommit(
+	ctx context.Context, bucketID uint64, keys []string, encodedTicket []byte,
+) (scope, error) {
+	requested, denial := server.authorizeKeys(ctx, bucketID, keys, controlapi.AccessWrite)
+	if denial == nil || requested.group == nil || errors.Is(denial, rpcerror.ErrUnavailable) || len(encodedTicket) == 0 {
+		return requested, denial
+	}
+	requested.account = server.findTicketAccount(ctx, requested.bucket)
+	issued, err := server.tickets.verifyTicket(encodedTicket, ticketKind(encodedTicket[0]), requested)
+	if err != nil {
+		return scope{}, denial
+	}
+	requested.storedResult, err = readGroup(ctx, requested.group, func(store kv.Reader) (*shardpb.Result, error) {
+		return metadata.ReadStoredResult(store, issued.ID, issued.Deadline)
+	})
+	if err == nil && requested.storedResult == nil {
+		return scope{}, denial
+	}
+	return requested, err
+}
+
+// findTicketAccount returns the only account for which a ticket on bucket can be valid, or 0.
+func (server *Server) findTicketAccount(ctx context.Context, bucket ids.BucketID) ids.AccountID {
+	if record := server.config.Catalog.GetBucket(bucket); record != nil {
+		return ids.AccountID(record.GetAccountId())
+	}
+	identity, _ := server.config.Authorizer.Authenticate(ctx) // No ticket is valid for account 0.
+	return ids.AccountID(identity.Account.GetId())
+}
+
+// contentRequest is the commit of an object or a part.
+type contentRequest interface {
+	keyRequest
+	GetContent() *metadatapb.Content
+}
+
+func (server *Server) authorizeContent(ctx context.Context, request contentRequest) (scope, error) {
+	encodedTicket := request.GetContent().GetTicket()
+	if uploaded := request.GetContent().GetSegment(); uploaded != nil {
+		encodedTicket = uploaded.GetTicket()
+	}
+	return server.authorizeCommit(ctx, request.GetBucketId(), []string{request.GetKey()}, encodedTicket)
+}
