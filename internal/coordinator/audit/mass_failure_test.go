@@ -139,3 +139,17 @@ func TestReadsThatFailWhileAuditsArePausedDoNotCountLater(t *testing.T) {
 	h.setSetting("audit.paused", "false")
 	h.runWorkers(2*time.Minute, h.requireEveryNodeEligible, worker)
 }
+
+func TestMassFailureDoesNotRestoreThePayOfAnUnservingNode(t *testing.T) {
+	h := newHarness(t, 50)
+	h.setSetting("service.challenge_interval", "1m")
+	worker := &testWorker{name: "only", refusesPieces: isSubject, hasErrorStatus: true}
+	h.runWorkers(5*time.Minute, func() {}, worker)
+	worker.refusesPieces = isInMajority
+	h.runWorkers(10*time.Minute, func() {
+		if facts := h.getFacts(subject); facts.IsPaid() {
+			t.Fatalf("facts are %b, expected the node to stay unpaid", facts)
+		}
+	}, worker)
+	h.requireUnhealthy(isInMajority)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/rpc/challenge"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -54,6 +55,7 @@ func (service *Service) exchangeCrossChecks(
 func decodeChallengeResult(result *auditpb.PieceChallengeResult) servicescore.ChallengeResult {
 	return servicescore.ChallengeResult{
 		IsRouteCheck:   result.IsRouteCheck,
+		IsExtended:     result.IsExtended,
 		RequestedBytes: result.RequestedBytes,
 		VerifiedBytes:  result.VerifiedBytes,
 		IsRefused:      result.IsRefused,
@@ -68,12 +70,12 @@ func (service *Service) drawPieces(
 	now := service.getTime(current)
 	usage := current.usage.Load()
 	requests := drawRequests{}
-	needsWholePiece := map[ids.NodeAlias]bool{}
+	nodeChallenges := map[ids.NodeAlias]servicescore.Challenge{}
 	current.mutex.Lock()
 	for _, plan := range planned {
 		current.addDraw(requests, usage, plan.Alias, schedule.ByBytes)
 		if !plan.IsRouteCheck {
-			needsWholePiece[plan.Alias] = true
+			nodeChallenges[plan.Alias] = plan
 		}
 	}
 	current.mutex.Unlock()
@@ -85,14 +87,31 @@ func (service *Service) drawPieces(
 	for _, stripe := range stripes {
 		node := view.Nodes.GetNode(ids.NodeAlias(stripe.Aliases[0]))
 		pieceChallenge := service.newPieceChallenge(policy, node, stripe, now)
-		if !needsWholePiece[node.Alias] {
+		switch plan, testsNode := nodeChallenges[node.Alias]; {
+		case !testsNode:
 			pieceChallenge.IsRouteCheck = true
 			pieceChallenge.StripeCount = 1
+		case plan.IsExtended:
+			extendChallenge(policy, pieceChallenge, int(stripe.StripeIndex))
 		}
-		delete(needsWholePiece, node.Alias)
+		delete(nodeChallenges, node.Alias)
 		challenges = append(challenges, pieceChallenge)
 	}
 	return challenges
+}
+
+// extendChallenge limits the challenge of a whole piece to a range that a download would request: its first
+// one, or the one that contains the random stripeIndex.
+func extendChallenge(policy *servicescore.Policy, pieceChallenge *auditpb.PieceChallenge, stripeIndex int) {
+	ranges := transfer.SplitStripes(merkle.StripeRange{Count: int(pieceChallenge.StripeCount)})
+	stripes := ranges[stripeIndex/transfer.RangeStripeCount]
+	if stripeIndex%2 == 1 {
+		stripes = merkle.StripeRange{Count: min(ranges[0].Count, transfer.RangeStripeCount/2)}
+	}
+	pieceChallenge.IsExtended = true
+	pieceChallenge.FirstStripe = uint32(stripes.First)
+	pieceChallenge.StripeCount = uint32(stripes.Count)
+	pieceChallenge.ResponseTimeoutNanos = int64(policy.GetExtendedTimeout())
 }
 
 func (service *Service) newPieceChallenge(

@@ -39,7 +39,11 @@ func (service *Service) ReportService(
 	}
 	view, _ := service.config.Control.GetView()
 	policy := servicescore.NewPolicy(view.Settings)
-	response := &auditpb.ReportServiceResponse{IntervalNanos: int64(policy.GetReportInterval())}
+	response := &auditpb.ReportServiceResponse{
+		IntervalNanos:         int64(policy.GetReportInterval()),
+		ResponseTimeoutNanos:  int64(policy.ResponseTimeout),
+		MinimumBytesPerSecond: policy.MinimumBytesPerSecond,
+	}
 	caller := peerauth.GetPeer(ctx)
 	if caller.Role == pki.RoleCoordinator {
 		response.Challenges = service.exchangeCrossChecks(ctx, current, policy, request.ChallengeResults)

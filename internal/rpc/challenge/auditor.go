@@ -90,8 +90,7 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout+maxQueueDelay)
 	defer cancel()
-	config := transfer.SessionConfig{CallTimeout: timeout, IsUnrecorded: true}
-	for _, read := range auditor.Scheduler.RunReads(ctx, config, reads...) {
+	for _, read := range auditor.Scheduler.RunReads(ctx, newSessionConfig(timeout), reads...) {
 		defer read.Release()
 		*read.Tag.(*answer) = getAnswer(read)
 	}
@@ -102,6 +101,12 @@ func (auditor *Auditor) AuditStripe(ctx context.Context, stripe *Stripe, now clu
 		}
 	}
 	return result
+}
+
+// newSessionConfig puts a challenge ahead of the process's other reads from its node. A node that answers
+// "busy" gets one call per pause, and their retries would otherwise take each of those calls.
+func newSessionConfig(timeout time.Duration) transfer.SessionConfig {
+	return transfer.SessionConfig{CallTimeout: max(timeout, 1), Slack: -order.TransferLifetime, IsUnrecorded: true}
 }
 
 // SignGetOrder returns an order for piece that node cannot distinguish from a download's.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -16,6 +17,9 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
+
+// retryDelay separates the requests of an extended challenge.
+const retryDelay = 250 * time.Millisecond
 
 // pieceRead is a validated auditpb.PieceChallenge.
 type pieceRead struct {
@@ -45,7 +49,7 @@ func parsePieceChallenge(challenge *auditpb.PieceChallenge) (*pieceRead, error) 
 		},
 		root:     root,
 		geometry: geometry,
-		stripes:  merkle.StripeRange{Count: int(challenge.StripeCount)},
+		stripes:  merkle.StripeRange{First: int(challenge.FirstStripe), Count: int(challenge.StripeCount)},
 	}
 	copy(read.order.MAC[:], challenge.OrderMac)
 	return read, geometry.ValidateRange(read.stripes)
@@ -69,12 +73,17 @@ func (reader PieceReader) ReadPiece(
 	_, requestedBytes := read.geometry.GetByteRange(read.stripes)
 	result := &auditpb.PieceChallengeResult{
 		Alias: challenge.Alias, RequestedBytes: uint64(requestedBytes), IsRouteCheck: challenge.IsRouteCheck,
+		IsExtended: challenge.IsExtended,
+	}
+	readRange := reader.readRange
+	if challenge.IsExtended {
+		readRange = reader.readRangeWithRetries
 	}
 	remainingTime := time.Duration(challenge.ResponseTimeoutNanos)
 	for _, stripes := range transfer.SplitStripes(read.stripes) {
 		_, byteCount := read.geometry.GetByteRange(stripes)
 		remainingTime += time.Duration(int64(byteCount) * int64(time.Second) / challenge.MinimumBytesPerSecond)
-		answer := reader.readRange(ctx, read, stripes, remainingTime)
+		answer := readRange(ctx, read, stripes, remainingTime)
 		if answer.outcome == transfer.OutcomeLocal {
 			return nil, fmt.Errorf("piece challenge of node %d: %w",
 				challenge.Alias, cmp.Or(ctx.Err(), piecerpc.ErrLocal))
@@ -89,12 +98,28 @@ func (reader PieceReader) ReadPiece(
 	return result, nil
 }
 
+// readRangeWithRetries repeats a request that is neither served nor refused until timeout has passed.
+func (reader PieceReader) readRangeWithRetries(
+	ctx context.Context, read *pieceRead, stripes merkle.StripeRange, timeout time.Duration,
+) answer {
+	deadline := time.Now().Add(timeout)
+	for {
+		result := reader.readRange(ctx, read, stripes, time.Until(deadline))
+		isFinal := result.outcome == transfer.OutcomeOK || result.outcome == transfer.OutcomeLocal || result.isRefused
+		if isFinal || time.Until(deadline) <= retryDelay {
+			return result
+		}
+		if poll.SleepFor(ctx, retryDelay) != nil {
+			return answer{outcome: transfer.OutcomeLocal}
+		}
+	}
+}
+
 // readRange returns an answer whose data is no longer valid.
 func (reader PieceReader) readRange(
 	ctx context.Context, read *pieceRead, stripes merkle.StripeRange, timeout time.Duration,
 ) answer {
-	config := transfer.SessionConfig{CallTimeout: max(timeout, 1), IsUnrecorded: true}
-	ended := reader.Scheduler.RunReads(ctx, config, &transfer.Read{
+	ended := reader.Scheduler.RunReads(ctx, newSessionConfig(timeout), &transfer.Read{
 		Segment:       &transfer.Segment{ID: read.order.Piece.Segment, Root: read.root, Geometry: read.geometry},
 		Stripes:       stripes,
 		Holders:       []transfer.Holder{{Node: &read.node, Number: read.order.Piece.Number, Order: &read.order}},

@@ -5,6 +5,7 @@ package servicereport
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -49,6 +50,7 @@ const partitionCount = 64
 type Recorder struct {
 	partitions [partitionCount]partition
 	downloads  downloadSums
+	deadline   atomic.Pointer[ReadDeadline]
 }
 
 type partition struct {

@@ -89,6 +89,11 @@ func (reporter *Reporter) Run(ctx context.Context) {
 		if interval := response.GetIntervalNanos(); interval > 0 {
 			delay = time.Duration(interval)
 		}
+		if rate := response.GetMinimumBytesPerSecond(); rate > 0 {
+			reporter.config.Recorder.SetReadDeadline(ReadDeadline{
+				ResponseTimeout: time.Duration(response.ResponseTimeoutNanos), MinimumBytesPerSecond: rate,
+			})
+		}
 		for _, challenge := range response.GetChallenges() {
 			challenges.TryGo(func() error {
 				reporter.executeChallenge(ctx, challenge)

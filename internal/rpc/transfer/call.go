@@ -67,6 +67,8 @@ type call struct {
 	isReplaced bool
 	// hasSpareDial is set once dialSpareHolder has acted on the call. The session's mutex guards it.
 	hasSpareDial bool
+	// isObserved is set once the call continues only for the recorder. The session's mutex guards it.
+	isObserved bool
 	// isStalled is set while the node is silent for far longer than the session's other nodes.
 	isStalled atomic.Bool
 

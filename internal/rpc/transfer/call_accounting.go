@@ -13,11 +13,24 @@ import (
 // unnecessary. It is well above the time after which a loaded node answers "busy".
 const minUnservedAge = 3 * time.Second
 
+// getRecorder returns nil if the session's reads are not recorded.
+func (session *Session) getRecorder() *servicereport.Recorder {
+	if session.config.IsUnrecorded {
+		return nil
+	}
+	return session.scheduler.config.Recorder
+}
+
 // recordService passes the reads of a finished call to the recorder.
 func (call *call) recordService() {
-	recorder := call.session.scheduler.config.Recorder
-	if recorder == nil || call.session.config.IsUnrecorded {
+	recorder := call.session.getRecorder()
+	if recorder == nil {
 		return
+	}
+	if call.outcome == OutcomeCanceled {
+		if phase, _ := call.getPhase(); phase == phaseDialing {
+			call.observeDial()
+		}
 	}
 	for index := range call.requests {
 		request := &call.requests[index]
@@ -51,15 +64,15 @@ func (call *call) getServiceResult(index int) servicereport.Result {
 	}
 }
 
-// isFailureExcused reports whether the failure of a request says nothing new about the node. An order that
-// this process has just signed cannot have expired.
+// isFailureExcused reports whether the failure of a request says nothing new about the node. The node's
+// statement that an order has expired is believed only if the order's age confirms it.
 func (call *call) isFailureExcused(index int) bool {
 	if call.direction != directionRead {
 		return false
 	}
-	holder := call.requests[index].getHolder()
+	request := &call.requests[index]
 	hasExpired := call.err == nil && call.rpc.GetResults[index].Status == piecerpc.StatusExpiredOrder
-	return holder.Tier == TierLastResort || (hasExpired && holder.Order != nil)
+	return request.getHolder().Tier == TierLastResort || (hasExpired && request.read.Segment.hasOldOrders())
 }
 
 // countTraffic adds each run of requests with one counter at once, because all cores share the counters.

@@ -42,7 +42,8 @@ type link struct {
 	rate    rateEstimate
 	latency latencyEstimate
 	// failures is active while the node is a last choice.
-	failures backoff
+	failures        backoff
+	dialObservation observationState
 	// timer, once created, calls startAdmittedCalls when a window opens by the passing of time.
 	timer *time.Timer
 }
@@ -73,7 +74,8 @@ type lane struct {
 	// activeSince is when active last became non-empty.
 	activeSince time.Time
 	// pause is active after the node has answered "busy".
-	pause backoff
+	pause       backoff
+	observation observationState
 }
 
 // rank orders the calls in a queue.

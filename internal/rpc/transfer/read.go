@@ -20,6 +20,8 @@ const (
 	RangeStripeCount = 32
 	// maxBusyCount "busy" answers of one holder, with the pauses between them, last about a minute.
 	maxBusyCount = 24
+	// orderAgeMargin covers the delivery of an order, and the lag of its signer's clock behind a node's.
+	orderAgeMargin = 5 * time.Minute
 )
 
 // Segment describes the pieces of one segment. It must not be copied after its first use.
@@ -28,8 +30,16 @@ type Segment struct {
 	Root     ids.Hash
 	Geometry merkle.Geometry
 
+	// ordersReceivedAt is zero unless a Source holds presigned orders for the segment.
+	ordersReceivedAt time.Time
 	// invalidPieces has a bit for each piece number that a read has found missing or corrupt.
 	invalidPieces [(ids.TotalPieces + 63) / 64]atomic.Uint64
+}
+
+// hasOldOrders reports whether an honest node may find the presigned orders expired.
+func (segment *Segment) hasOldOrders() bool {
+	return !segment.ordersReceivedAt.IsZero() &&
+		time.Since(segment.ordersReceivedAt) >= order.TransferLifetime-orderAgeMargin
 }
 
 func (segment *Segment) markInvalid(number ids.PieceNumber) {
@@ -87,7 +97,7 @@ type Failure struct {
 }
 
 // Read requests the same stripes from any RequiredCount of Holders. It is added to one session, once, and
-// its parameters do not change until that session is closed.
+// its parameters do not change afterward, because an observed call can outlast the session.
 type Read struct {
 	Segment *Segment
 	// Stripes is a valid range of the segment's geometry.

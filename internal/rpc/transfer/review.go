@@ -106,10 +106,13 @@ func (session *Session) reviewCalls() time.Duration {
 	}
 	plan := session.newPlan(directionRead)
 	age := plan.now.Sub(session.createdAt)
-	if !session.isClosed {
-		// The oldest call gets the best substitute.
-		for _, tag := range slices.Sorted(maps.Keys(session.calls)) {
-			session.reviewCall(session.calls[tag], plan)
+	// The oldest call gets the best substitute.
+	for _, tag := range slices.Sorted(maps.Keys(session.calls)) {
+		switch call := session.calls[tag]; {
+		case call.isObserved:
+			session.reviewObservedCall(call, plan.now)
+		case !session.isClosed:
+			session.reviewCall(call, plan)
 		}
 	}
 	session.submitPlan(plan)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
@@ -38,7 +39,7 @@ type SchedulerConfig struct {
 }
 
 // Scheduler holds the speed estimates and the queues of every node that the process has used. It is safe
-// for concurrent use, and has no goroutine apart from those of its sessions.
+// for concurrent use, and has no goroutine apart from those of its sessions and its observations.
 type Scheduler struct {
 	config SchedulerConfig
 	// peers maps ids.NodeID to *peer.
@@ -49,6 +50,7 @@ type Scheduler struct {
 	// uploadBacklogSize is the total size of every UploadAdmission.
 	uploadBacklogSize atomic.Int64
 	spareDials        *rate.Limiter
+	observations      *semaphore.Weighted
 }
 
 type direction uint8
@@ -68,7 +70,11 @@ type directionState struct {
 
 // NewScheduler returns a scheduler without estimates.
 func NewScheduler(config SchedulerConfig) *Scheduler {
-	scheduler := &Scheduler{config: config, spareDials: rate.NewLimiter(spareDialsPerSecond, ids.TotalPieces)}
+	scheduler := &Scheduler{
+		config:       config,
+		spareDials:   rate.NewLimiter(spareDialsPerSecond, ids.TotalPieces),
+		observations: semaphore.NewWeighted(maxObservationCount),
+	}
 	// Too many reads on a slow link only take longer, while too many writes fail.
 	scheduler.directions[directionRead].ownLink.InitialLimit = ids.RequiredPieces
 	return scheduler

@@ -61,8 +61,8 @@ type Session struct {
 	// completions receives the rpc field of each call that has ended.
 	completions chan *piecerpc.Call
 	ready       chan struct{}
-	// loop tracks runLoop, which runs while isLoopRunning is set.
-	loop sync.WaitGroup
+	// neededCalls counts the calls that are neither delivered nor observed.
+	neededCalls sync.WaitGroup
 
 	// mutex guards the following fields, and the unexported fields of the session's reads and writes.
 	mutex         sync.Mutex
@@ -133,15 +133,18 @@ func (session *Session) Promote(health int) {
 }
 
 // Close cancels the transfers in progress, and releases the reads that no Events has listed. When it returns,
-// the data of no write is referenced. It does not wait for any node.
+// the data of no write is referenced. It does not wait for any node. Observed calls continue, and
+// runLoop ends with the last of them.
 func (session *Session) Close() {
 	session.mutex.Lock()
 	session.isClosed = true
 	for _, call := range session.calls {
-		call.abort(context.Canceled)
+		if !call.isObserved {
+			call.abort(context.Canceled)
+		}
 	}
 	session.mutex.Unlock()
-	session.loop.Wait()
+	session.neededCalls.Wait()
 	for _, read := range session.TakeEvents().Reads {
 		read.Release()
 	}
@@ -180,9 +183,9 @@ func (session *Session) submitPlan(plan *plan) {
 	}
 	if !session.isLoopRunning {
 		session.isLoopRunning = true
-		firstReviewDelay := plan.getFirstReviewDelay()
-		session.loop.Go(func() { session.runLoop(firstReviewDelay) })
+		go session.runLoop(plan.getFirstReviewDelay())
 	}
+	session.neededCalls.Add(len(plan.calls))
 	for _, planned := range plan.calls {
 		call := planned.call
 		call.lane = selectLane(call.size)
@@ -248,16 +251,24 @@ func (session *Session) handleCompletion(call *call, plan *plan) {
 		session.applyWriteResults(call)
 	}
 	call.releaseRequests()
+	if call.isObserved {
+		session.scheduler.endObservation(call.getObservationState(), call.outcome == OutcomeOK)
+	} else {
+		session.neededCalls.Done()
+	}
 }
 
-// abortIfObsolete cancels a call of which no request is needed any longer. The session's mutex is held.
+// abortIfObsolete cancels or observes a call of which no request is needed any longer. The session's mutex is held.
 func (call *call) abortIfObsolete() {
+	if call.isObserved {
+		return
+	}
 	for index := range call.requests {
 		if !call.requests[index].isObsolete() {
 			return
 		}
 	}
-	call.abort(context.Canceled)
+	call.observeOrCancel()
 }
 
 func (request *request) isObsolete() bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/coding/segment"
@@ -52,6 +53,7 @@ func (engine *Engine) NewSource(ctx context.Context, resolve Resolver, record *m
 		return nil, err
 	}
 	source.segment.ID = id
+	source.segment.ordersReceivedAt = time.Now()
 	source.segment.Geometry = source.Layout.Geometry
 	if err := source.setTiers(record.GetHolderStatuses()); err != nil {
 		return nil, err

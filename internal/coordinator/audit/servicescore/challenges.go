@@ -15,12 +15,17 @@ const (
 	// nodes and regions are candidates for the next.
 	maxPieceChallenges = 256
 	maxRouteChecks     = 32
-	// maxMassFailureChallenges keeps a backlog of routine challenges from delaying the end of an
+	// maxOutageChallenges keeps a backlog of routine challenges from delaying the end of an
 	// outage. Those that receive no byte then use a small part of the budget.
-	maxMassFailureChallenges = maxPieceChallenges / 2
-	// excusedRetryDivisor divides Policy.ChallengeInterval to give the delay after a challenge that the
-	// node's load has excused, while that load lasts. Immediate repeats would add to it and use up the budget.
-	excusedRetryDivisor = 10
+	maxOutageChallenges = maxPieceChallenges / 2
+	// An extended challenge adds extendedIntervalCount intervals to Policy.ResponseTimeout. By default that is
+	// the minute for which a download waits for a holder that it needs.
+	extendedIntervalCount = 6
+	// excusedIntervalCount intervals separate the extended challenges that a loaded node serves.
+	// Immediate repeats would add to its load and use up the budget.
+	excusedIntervalCount = 30
+	// rangeBytes is the most that one request of a challenge reads.
+	rangeBytes = 128 << 10
 	// surveyNodeCount random nodes are challenged after a node's first refusal. If over a quarter
 	// refuse, this reaches nearly all before the first verdict, which depends on their number.
 	surveyNodeCount = 4
@@ -30,12 +35,14 @@ const (
 type challengeOrder int
 
 const (
+	// orderOutage has the unserving nodes that are paid or have delivered nothing, up to
+	// maxOutageChallenges and half of the budget.
+	orderOutage challengeOrder = iota
 	// orderSuspect is a node whose pieces count as healthy, although its last interval was failing.
-	orderSuspect challengeOrder = iota
-	// orderMassFailure has up to maxMassFailureChallenges of the nodes that a mass failure has made unserving.
-	orderMassFailure
-	// orderRoutine includes the nodes that are recovering.
+	orderSuspect
 	orderRoutine
+	// orderRecovering is an unserving node that serves. It recovers whether or not it is challenged again.
+	orderRecovering
 	// orderUnserving is an unserving node that still fails. A few dozen can use the whole budget.
 	orderUnserving
 	challengeOrderCount
@@ -47,17 +54,21 @@ type Challenge struct {
 	// IsRouteCheck is set for the read of one share from a random node of a region, which
 	// tests the witness. Otherwise the whole piece is read, which tests the node.
 	IsRouteCheck bool
+	// IsExtended is set if load would excuse an ordinary challenge. The witness then reads one range, and
+	// repeats its request for Policy.GetExtendedTimeout. An honest node serves that on a full link.
+	IsExtended bool
 }
 
 // ChallengeResult is how a node served a Challenge.
 type ChallengeResult struct {
-	IsRouteCheck                  bool
+	IsRouteCheck, IsExtended      bool
 	RequestedBytes, VerifiedBytes uint64
 	// IsRefused is set if the node answered with an error or with wrong bytes.
 	IsRefused bool
 }
 
-// PlanChallenges returns the challenges that witness is to execute, and their expected traffic.
+// PlanChallenges returns the challenges that witness is to execute, and their expected traffic
+// minus that which earlier challenges have not used.
 func (tracker *Tracker) PlanChallenges(
 	policy *Policy, witness Witness, members Fleet, now clustertime.Time,
 ) (challenges []Challenge, expectedBytes float64) {
@@ -73,19 +84,36 @@ func (tracker *Tracker) PlanChallenges(
 		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= tracker.challengeCredit {
 			break
 		}
-		state := tracker.getNode(node)
-		if state.scores[witness.Role].expectsNoBytes {
-			expectedBytes += schedule.ChallengeBytes
-		} else {
-			expectedBytes += tracker.meanPieceBytes
-		}
-		// The result ends this wait. It runs out only if the witness stops.
-		timeout := policy.ResponseTimeout + policy.GetTransferTime(uint64(tracker.meanPieceBytes)) + policy.Interval
-		state.challengedUntil = now.Add(timeout)
-		challenges = append(challenges, Challenge{Alias: node.Alias})
+		challenges = append(challenges, tracker.startChallenge(policy, witness.Role, node, now))
+		expectedBytes += tracker.getNode(node).chargedBytes
 	}
 	tracker.challengeCredit -= expectedBytes
-	return challenges, expectedBytes
+	if tracker.crossChecks.areDelegated && reporter.isIsolated() {
+		challenges = append(challenges, tracker.drawCrossChecks(reporter, now)...)
+	}
+	deductedBytes := min(tracker.refundedBytes, expectedBytes)
+	tracker.refundedBytes -= deductedBytes
+	return challenges, expectedBytes - deductedBytes
+}
+
+func (tracker *Tracker) startChallenge(policy *Policy, role Role, node *fleet.Node, now clustertime.Time) Challenge {
+	state := tracker.getNode(node)
+	score := &state.scores[role]
+	challenge := Challenge{Alias: node.Alias, IsExtended: score.hasExcusedRead || state.isExcused(role, now)}
+	timeout := policy.ResponseTimeout
+	state.chargedBytes = tracker.meanPieceBytes
+	if challenge.IsExtended {
+		timeout = policy.GetExtendedTimeout()
+		state.chargedBytes = min(state.chargedBytes, rangeBytes)
+		score.excusedUntil = now.Add(excusedIntervalCount * policy.Interval)
+	}
+	state.challengedAt = now
+	// The result ends this wait. It runs out only if the witness stops.
+	state.challengedUntil = now.Add(timeout + policy.GetTransferTime(uint64(state.chargedBytes)) + policy.Interval)
+	if score.expectsNoBytes {
+		state.chargedBytes = schedule.ChallengeBytes
+	}
+	return challenge
 }
 
 func (tracker *Tracker) accrueCredit(policy *Policy, now clustertime.Time) {
@@ -127,9 +155,13 @@ func (tracker *Tracker) listCandidates(
 	for _, nodes := range candidates {
 		tracker.shuffleNodes(nodes)
 	}
-	if failed := candidates[orderMassFailure]; len(failed) > maxMassFailureChallenges {
-		candidates[orderMassFailure] = failed[:maxMassFailureChallenges]
-		candidates[orderUnserving] = append(candidates[orderUnserving], failed[maxMassFailureChallenges:]...)
+	outageCount := maxOutageChallenges
+	if policy.ChallengeBytesPerSecond > 0 {
+		outageCount = min(outageCount, max(1, int(tracker.challengeCredit/2/schedule.ChallengeBytes)))
+	}
+	if failed := candidates[orderOutage]; len(failed) > outageCount {
+		candidates[orderOutage] = failed[:outageCount]
+		candidates[orderUnserving] = append(candidates[orderUnserving], failed[outageCount:]...)
 	}
 	return slices.Concat(candidates[:]...)
 }
@@ -139,7 +171,7 @@ func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 	switch {
 	case now < state.challengedUntil:
 		return false
-	case score.hasExcusedRead && !state.isExcused(role, now):
+	case score.hasExcusedRead && (now >= score.excusedUntil || !state.isExcused(role, now)):
 		return true
 	default:
 		return now >= score.earliestChallengeAt && (score.needsFollowUp() || now >= score.routineChallengeAt)
@@ -148,10 +180,12 @@ func (state *nodeState) isChallengeDue(role Role, now clustertime.Time) bool {
 
 func (score *roleScore) getChallengeOrder(facts fleet.Facts) challengeOrder {
 	switch {
+	case score.isRecovering():
+		return orderRecovering
 	case score.servedStreak > 0 || !score.needsFollowUp():
 		return orderRoutine
-	case score.isUnserving && facts.HasAny(fleet.PayProtected):
-		return orderMassFailure
+	case score.isUnserving && (score.expectsNoBytes || facts.HasAny(fleet.PayProtected)):
+		return orderOutage
 	case score.isUnserving:
 		return orderUnserving
 	default:
@@ -159,10 +193,10 @@ func (score *roleScore) getChallengeOrder(facts fleet.Facts) challengeOrder {
 	}
 }
 
-// awaitsSecondWitness reports whether witness is the node's only accuser, and another
+// awaitsSecondWitness reports whether witness is the node's last accuser, and another
 // witness of its role can challenge the node instead.
 func (tracker *Tracker) awaitsSecondWitness(witness *witnessState, node *fleet.Node, score *roleScore) bool {
-	if score.firstAccuser != witness.Name || score.hasSecondAccuser {
+	if score.lastAccuser != witness.Name {
 		return false
 	}
 	return slices.ContainsFunc(tracker.witnesses, func(other *witnessState) bool {
@@ -212,34 +246,82 @@ func (tracker *Tracker) RecordChallenge(
 	if result.IsRefused {
 		read = read.MarkRefused()
 	}
-	score := tracker.addReads(policy, witness, node, read, sourceChallenge, now)
+	source := sourceChallenge
+	if result.IsExtended {
+		source = sourceExtendedChallenge
+	}
+	tracker.recordDelegatedCrossCheck(policy, witness, node, result, now)
+	score := tracker.addReads(policy, witness, node, read, source, now)
 	if result.IsRouteCheck {
 		return
 	}
+	state := tracker.getNode(node)
+	tracker.settleBudget(state, result)
+	state.challengedUntil = now
+	state.scores[witness.Role].expectsNoBytes =
+		result.VerifiedBytes < max(1, state.scores[witness.Role].unservedChallengeBytes)
+	isUnservedUnderLoad := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
+	state.scores[witness.Role].hasExcusedRead = isUnservedUnderLoad
+	// The next report gets the next challenge, whose result then falls into the next interval.
+	state.scores[witness.Role].earliestChallengeAt = now.Add(policy.GetReportInterval() / 2)
 	switch {
+	case score == nil && !isServed && state.scores[witness.Role].isRecovering():
+		// A failure that is too uncertain to raise the score still pauses a recovery.
+		state.scores[witness.Role].unservedChallengeBytes = min(result.RequestedBytes, largeReadBytes)
+		state.scores[witness.Role].lastAccuser = witness.Name
 	case score == nil:
 	case isServed:
-		tracker.recordLargeRead(policy, score, now)
+		tracker.recordLargeRead(score, tracker.getRoutineDelay(policy, result), now)
+		if result.RequestedBytes >= score.unservedChallengeBytes {
+			score.unservedChallengeBytes = 0
+		}
 	default:
-		score.hasUnservedChallenge = true
+		score.recordUnservedChallenge(result, isUnservedUnderLoad)
 		if result.IsRefused {
 			tracker.recordRefusal(witness.Role, score, now)
 		}
+		if !score.isUnserving {
+			// A node that fails slowly does not delay its next challenge by that.
+			score.earliestChallengeAt = state.challengedAt.Add(policy.Interval * 3 / 4)
+		}
 	}
-	const smoothingFactor = 0.25
-	pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
-	tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)
-	state := tracker.getNode(node)
-	state.challengedUntil = now
-	isExcused := !isServed && !result.IsRefused && state.isExcused(witness.Role, now)
-	state.scores[witness.Role].hasExcusedRead = isExcused
-	state.scores[witness.Role].expectsNoBytes = result.VerifiedBytes == 0
-	// The next report gets the next challenge, whose result then falls into the next interval.
-	delay := policy.GetReportInterval() / 2
-	if isExcused {
-		delay = max(delay, policy.ChallengeInterval/excusedRetryDivisor)
+}
+
+// getRoutineDelay returns the time from a served challenge to the next. It is proportional to the size
+// of the piece, because a small one arrives within Policy.ResponseTimeout at any rate.
+func (tracker *Tracker) getRoutineDelay(policy *Policy, served ChallengeResult) time.Duration {
+	const minFraction = 0.1
+	if served.IsExtended {
+		return policy.ChallengeInterval
 	}
-	state.scores[witness.Role].earliestChallengeAt = now.Add(delay)
+	pieceBytes := max(float64(served.RequestedBytes), schedule.ChallengeBytes)
+	fraction := min(max(pieceBytes/tracker.meanPieceBytes, minFraction), 1)
+	return time.Duration(fraction * float64(policy.ChallengeInterval))
+}
+
+func (score *roleScore) recordUnservedChallenge(result ChallengeResult, isUnderLoad bool) {
+	score.hasUnservedChallenge = true
+	score.hasUnservedExtendedChallenge = result.IsExtended && !result.IsRefused
+	score.hasFailedUnderLoad = isUnderLoad
+	score.unservedChallengeBytes = max(score.unservedChallengeBytes, min(result.RequestedBytes, largeReadBytes))
+	score.excusedUntil = 0
+	// awaitsSecondWitness has kept the challenge from the previous accuser.
+	score.isCorroborated = true
+}
+
+// settleBudget returns the bytes that a challenge was charged and cannot have received, and updates meanPieceBytes.
+func (tracker *Tracker) settleBudget(state *nodeState, result ChallengeResult) {
+	if result.VerifiedBytes < result.RequestedBytes {
+		unusedBytes := max(0, state.chargedBytes-float64(result.VerifiedBytes+rangeBytes))
+		tracker.challengeCredit += unusedBytes
+		tracker.refundedBytes += unusedBytes
+	}
+	state.chargedBytes = 0
+	if !result.IsExtended {
+		const smoothingFactor = 0.25
+		pieceBytes := max(float64(result.RequestedBytes), schedule.ChallengeBytes)
+		tracker.meanPieceBytes += smoothingFactor * (pieceBytes - tracker.meanPieceBytes)
+	}
 }
 
 func (tracker *Tracker) recordRefusal(role Role, score *roleScore, now clustertime.Time) {

@@ -88,7 +88,7 @@ func (tracker *Tracker) LoadCheckpoint(stored *auditpb.ServiceCheckpoint, nodes 
 
 // inheritFailure keeps the follow-up challenges of a failing node out of the witness's samples.
 func (witness *witnessState) inheritFailure(alias ids.NodeAlias, score *roleScore, now clustertime.Time) {
-	isAccuser := score.hasSecondAccuser || score.firstAccuser == witness.Name
+	isAccuser := score.hasSecondAccuser || score.lastAccuser == witness.Name
 	if !score.isFailing() || !isAccuser {
 		return
 	}
@@ -107,7 +107,7 @@ func encodeScore(score *roleScore) *auditpb.ScoreCheckpoint {
 		RelapseCount:         uint32(score.relapseCount),
 		RefusedStreak:        uint32(score.refusedStreak),
 		IsolatedFailureCount: uint32(score.isolatedFailureCount),
-		FirstAccuser:         score.firstAccuser,
+		FirstAccuser:         score.lastAccuser,
 		HasSecondAccuser:     score.hasSecondAccuser,
 		HasExcusedRead:       score.hasExcusedRead,
 		RoutineChallengeAt:   int64(score.routineChallengeAt),
@@ -130,7 +130,7 @@ func decodeScore(stored *auditpb.ScoreCheckpoint) roleScore {
 		servedStreak:         int(stored.GetServedStreak()),
 		refusedStreak:        int(stored.GetRefusedStreak()),
 		isolatedFailureCount: int(stored.GetIsolatedFailureCount()),
-		firstAccuser:         stored.GetFirstAccuser(),
+		lastAccuser:          stored.GetFirstAccuser(),
 		hasSecondAccuser:     stored.GetHasSecondAccuser(),
 		hasExcusedRead:       stored.GetHasExcusedRead(),
 		routineChallengeAt:   clustertime.Time(stored.GetRoutineChallengeAt()),

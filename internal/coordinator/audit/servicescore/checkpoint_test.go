@@ -19,7 +19,7 @@ func TestCheckpointKeepsScoresAndRelapsePenalties(t *testing.T) {
 		allReads: cusum{value: 11.5}, realReads: cusum{value: 3.25},
 		isUnserving: true, expectsNoBytes: true, penaltyIntervalCount: 600, relapseCount: 6,
 		servedStreak: 4, refusedStreak: 2, isolatedFailureCount: 5, hasExcusedRead: true,
-		firstAccuser: "first", hasSecondAccuser: true, routineChallengeAt: 7,
+		lastAccuser: "first", hasSecondAccuser: true, routineChallengeAt: 7,
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	oldLeader := NewTracker(random, 0)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (
@@ -28,24 +27,59 @@ type crossChecks struct {
 	results uint32
 	// No cross-check is planned before nextAt.
 	nextAt clustertime.Time
+	// areDelegated is set while most nodes fail every worker and every gateway. Nobody can then read
+	// those pieces, whatever the coordinators receive, so the witnesses' own challenges supply the results.
+	areDelegated bool
 }
 
 // PlanCrossChecks returns the piece challenges that a coordinator is to execute.
-func (tracker *Tracker) PlanCrossChecks(now clustertime.Time) (challenges []Challenge) {
+func (tracker *Tracker) PlanCrossChecks(now clustertime.Time) []Challenge {
+	if tracker.crossChecks.areDelegated {
+		return nil
+	}
+	for _, index := range tracker.random.Perm(len(tracker.witnesses)) {
+		if witness := tracker.witnesses[index]; witness.failsOnMostNodes {
+			return tracker.drawCrossChecks(witness, now)
+		}
+	}
+	return nil
+}
+
+func (tracker *Tracker) drawCrossChecks(witness *witnessState, now clustertime.Time) (challenges []Challenge) {
 	if now < tracker.crossChecks.nextAt {
 		return nil
 	}
-	var aliases []ids.NodeAlias
-	for _, index := range tracker.random.Perm(len(tracker.witnesses)) {
-		if witness := tracker.witnesses[index]; witness.failsOnMostNodes {
-			aliases = witness.listUnansweredAliases()
-			break
-		}
-	}
+	aliases := witness.listUnansweredAliases()
 	for _, index := range tracker.random.Perm(len(aliases))[:min(len(aliases), crossChecksPerReport)] {
-		challenges = append(challenges, Challenge{Alias: aliases[index]})
+		alias := aliases[index]
+		challenges = append(challenges, Challenge{Alias: alias, IsExtended: now < tracker.nodes[alias].loadedUntil})
 	}
 	return challenges
+}
+
+// recordDelegatedCrossCheck counts a piece challenge at a node that has failed witness before.
+func (tracker *Tracker) recordDelegatedCrossCheck(
+	policy *Policy, witness Witness, node *fleet.Node, result ChallengeResult, now clustertime.Time,
+) {
+	reporter := tracker.findWitness(witness)
+	if !tracker.crossChecks.areDelegated || result.IsRouteCheck || reporter == nil {
+		return
+	}
+	if _, wasUnanswered := reporter.unansweredAt[node.Alias]; wasUnanswered {
+		tracker.RecordCrossCheck(policy, node, result, now)
+	}
+}
+
+// failsEveryWitness reports whether most nodes fail each witness, and both roles have one.
+func (tracker *Tracker) failsEveryWitness() bool {
+	var hasWitness [roleCount]bool
+	for _, witness := range tracker.witnesses {
+		if !witness.failsOnMostNodes {
+			return false
+		}
+		hasWitness[witness.Role] = true
+	}
+	return hasWitness[RoleWorker] && hasWitness[RoleGateway]
 }
 
 // RecordCrossCheck records the result of a challenge of PlanCrossChecks. It changes no node's score.
@@ -57,7 +91,8 @@ func (tracker *Tracker) RecordCrossCheck(
 		seconds := float64(result.VerifiedBytes) / (crossCheckBudgetShare * policy.ChallengeBytesPerSecond)
 		checks.nextAt = max(checks.nextAt, now).Add(time.Duration(seconds * float64(time.Second)))
 	}
-	isExcused := node.Facts.HasAny(fleet.Offline) || !result.IsRefused && tracker.IsLoaded(node, now)
+	isExcusedByLoad := !result.IsRefused && !result.IsExtended && tracker.IsLoaded(node, now)
+	isExcused := node.Facts.HasAny(fleet.Offline) || isExcusedByLoad
 	checks.results <<= 1
 	if result.VerifiedBytes != result.RequestedBytes && !isExcused {
 		checks.results |= 1
@@ -69,6 +104,7 @@ func (tracker *Tracker) applyCrossChecks(policy *Policy, now clustertime.Time) {
 	if !slices.ContainsFunc(tracker.witnesses, func(witness *witnessState) bool { return witness.failsOnMostNodes }) {
 		tracker.crossChecks.results = 0
 	}
+	tracker.crossChecks.areDelegated = tracker.failsEveryWitness()
 	isOutageConfirmed := bits.OnesCount32(tracker.crossChecks.results) >= confirmingFailureCount
 	isServed := func(witness *witnessState) bool { return policy.isRecent(witness.servedAt, now) }
 	isAnyServed := slices.ContainsFunc(tracker.witnesses, isServed)

@@ -46,6 +46,11 @@ func (policy *Policy) GetReportInterval() time.Duration {
 	return min(policy.Interval/2, maxReportInterval)
 }
 
+// GetExtendedTimeout returns the response timeout of an extended challenge.
+func (policy *Policy) GetExtendedTimeout() time.Duration {
+	return policy.ResponseTimeout + extendedIntervalCount*policy.Interval
+}
+
 // GetTransferTime returns the time that byteCount bytes take at the minimum rate.
 func (policy *Policy) GetTransferTime(byteCount uint64) time.Duration {
 	const maxSeconds = 1e6 // Keeps the result of any reported count inside a Duration.

@@ -25,6 +25,12 @@ const (
 	refusalLimit = 3
 	// isolatedFailureLimit failing intervals, as many as reach ScoreLimit, end fleet.PayProtected.
 	isolatedFailureLimit = 14
+	// uncorroboratedLimit is the score up to which the timeouts of one of several witnesses count.
+	// A crash does not take a node from there to ScoreLimit.
+	uncorroboratedLimit = ScoreLimit / 2
+	// An unserved extended challenge counts for the intervals that it and its report take, so
+	// the second one reaches ScoreLimit.
+	extendedFailureWeight = extendedIntervalCount + 2
 )
 
 // Reads sums first attempts, and the bytes that they requested.
@@ -79,6 +85,11 @@ func (reads Reads) getUnservedFraction() float64 {
 
 func (reads Reads) isFailing() bool { return reads.getUnservedFraction() > toleratedFraction }
 
+// hasLargerUnservedReads reports whether the unserved reads have over twice the mean size of the served ones.
+func (reads Reads) hasLargerUnservedReads() bool {
+	return reads.UnservedBytes/max(1, reads.UnservedCount) > 2*(reads.ServedBytes/max(1, reads.ServedCount))
+}
+
 // cusum is a cumulative sum test: each interval with reads adds its unserved fraction minus
 // the tolerated one. Invariant: 0 <= value <= ScoreLimit.
 type cusum struct {
@@ -87,9 +98,12 @@ type cusum struct {
 	reads Reads
 }
 
-func (sum *cusum) addInterval(tolerated float64) {
+// addInterval adds the current reads as weight intervals. Failures raise the value only up to limit. Above
+// it they count as served.
+func (sum *cusum) addInterval(tolerated, weight, limit float64) {
 	if sum.reads != (Reads{}) {
-		sum.value = min(max(sum.value+sum.reads.getUnservedFraction()-tolerated, 0), ScoreLimit)
+		limit = max(limit, sum.value-toleratedFraction)
+		sum.value = min(max(sum.value+weight*(sum.reads.getUnservedFraction()-tolerated), 0), limit)
 	}
 	sum.reads = Reads{}
 }
@@ -105,28 +119,38 @@ type roleScore struct {
 	penaltyIntervalCount int
 	// relapseCount counts the times that it became unserving since its score was 0.
 	relapseCount int
-	// servedStreak counts the intervals with hasLargeRead since the last failing one.
+	// servedStreak counts the intervals with hasLargeRead since the last failing one. While isRecovering, it
+	// counts every interval, so that a short challenge budget does not delay the recovery.
 	servedStreak int
 	// refusedStreak counts the refused piece challenges since the last large read, up to refusalLimit.
 	refusedStreak int
 	// isolatedFailureCount counts the failing intervals of an unserving node since most nodes
 	// last failed, up to isolatedFailureLimit.
 	isolatedFailureCount int
-	// hasExcusedRead holds from a read that load has excused until a piece challenge counts.
+	// hasExcusedRead holds from an unserved read that did not count until a piece challenge is served or refused.
 	hasExcusedRead bool
-	// expectsNoBytes is set by a verdict and by a piece challenge that received no byte. The next
-	// one is charged as a share, so the budget does not delay the end of a large outage.
+	// unservedChallengeBytes is the size of the largest piece challenge that failed, up to largeReadBytes, until
+	// one of that size is served. Meanwhile real reads, which the node's owner can choose, replace no challenge.
+	unservedChallengeBytes uint64
+	// expectsNoBytes is set by a verdict and by a piece challenge that received no byte, or fewer than
+	// unservedChallengeBytes. The next one is charged as a share, so
+	// the budget does not delay the end of a large outage.
 	expectsNoBytes bool
 
-	// firstAccuser is the first witness with failing reads since the score was 0, and
+	// lastAccuser is the last witness with failing reads since the score was 0, and
 	// hasSecondAccuser is set once another has had some.
-	firstAccuser     string
+	lastAccuser      string
 	hasSecondAccuser bool
 
 	// These flags and baseline describe the current interval. A large read is a served piece
 	// challenge, or served reads of largeReadBytes.
-	hasLargeRead         bool
-	hasUnservedChallenge bool
+	hasLargeRead                 bool
+	hasUnservedChallenge         bool
+	hasUnservedExtendedChallenge bool
+	// hasFailedUnderLoad is set if the node was loaded when that extended challenge ended.
+	hasFailedUnderLoad bool
+	// isCorroborated is set by a failure that the route of lastAccuser does not explain.
+	isCorroborated bool
 	// baseline is the highest fraction that a witness of these reads fails to read from
 	// other nodes. It is not held against this one.
 	baseline float64
@@ -135,16 +159,16 @@ type roleScore struct {
 	routineChallengeAt clustertime.Time
 	// No piece challenge is sent before earliestChallengeAt.
 	earliestChallengeAt clustertime.Time
+	// While the node is loaded, hasExcusedRead causes no challenge before excusedUntil.
+	excusedUntil clustertime.Time
 }
 
 func (score *roleScore) addAccuser(name string) {
-	switch score.firstAccuser {
-	case "":
-		score.firstAccuser = name
-	case name:
-	default:
+	if score.lastAccuser != "" && score.lastAccuser != name {
 		score.hasSecondAccuser = true
+		score.isCorroborated = true
 	}
+	score.lastAccuser = name
 }
 
 // needsFollowUp reports whether the node is sent a piece challenge in each interval.
@@ -155,11 +179,32 @@ func (score *roleScore) needsFollowUp() bool {
 	return score.allReads.value > 0 && score.servedStreak < followUpCount
 }
 
-// closeInterval adds the current interval to the score. witnessCount is the number of
-// the role's witnesses that can testify about the node. Of several, two must agree.
-// It returns whether the interval was failing.
-func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool) (isFailing bool) {
+// intervalConditions describes one node and one role at the end of an interval.
+type intervalConditions struct {
+	// witnessCount is the number of the role's witnesses that can testify about the node.
+	witnessCount       int
+	isChallengeRunning bool
+	// acceptsChallenges is not set while the node is offline or suspended, or audits are paused.
+	acceptsChallenges bool
+}
+
+// closeInterval adds the current interval to the score, and returns whether it was failing.
+func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing bool) {
+	// Of several witnesses, two must keep agreeing.
+	limit := ScoreLimit
+	if !score.isCorroborated && conditions.witnessCount != 1 {
+		limit = uncorroboratedLimit
+		if score.isUnserving {
+			score.discardReads()
+		}
+	}
+	weight := 1.0
 	switch {
+	case score.hasUnservedExtendedChallenge:
+		score.allReads.reads = Reads{UnservedCount: 1}
+		weight = extendedFailureWeight
+		score.servedStreak = 0
+		isFailing = true
 	case score.hasUnservedChallenge && !score.hasLargeRead:
 		// No number of small reads outweighs the only large one.
 		score.allReads.reads = Reads{UnservedCount: 1}
@@ -168,9 +213,9 @@ func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool)
 	case score.allReads.reads.isFailing() || score.realReads.reads.isFailing():
 		score.servedStreak = 0
 		isFailing = true
-	case score.hasLargeRead:
+	case score.hasLargeRead, score.isRecovering() && conditions.acceptsChallenges:
 		score.servedStreak++
-	case isChallengeRunning:
+	case conditions.isChallengeRunning:
 		// Small reads must not outweigh a piece challenge that takes long to fail.
 		score.allReads.reads = Reads{}
 	}
@@ -178,13 +223,26 @@ func (score *roleScore) closeInterval(witnessCount int, isChallengeRunning bool)
 		score.baseline = 0
 	}
 	tolerated := toleratedFraction + baselineFactor*score.baseline
-	score.allReads.addInterval(tolerated)
-	score.realReads.addInterval(tolerated)
+	score.allReads.addInterval(tolerated, weight, limit)
+	score.realReads.addInterval(tolerated, 1, limit)
 	score.baseline = 0
 	score.hasLargeRead = false
 	score.hasUnservedChallenge = false
-	score.updateVerdict(score.hasSecondAccuser || witnessCount == 1)
+	score.hasUnservedExtendedChallenge = false
+	score.hasFailedUnderLoad = false
+	score.isCorroborated = false
+	score.updateVerdict()
 	return isFailing
+}
+
+func (score *roleScore) discardReads() {
+	score.allReads.reads = Reads{}
+	score.realReads.reads = Reads{}
+}
+
+// isRecovering reports whether an unserving node has served its last piece challenge.
+func (score *roleScore) isRecovering() bool {
+	return score.isUnserving && !score.expectsNoBytes && score.unservedChallengeBytes == 0
 }
 
 // shortenRecovery lets one served interval end the verdict of a mass failure. recoveryCount pieces
@@ -210,7 +268,7 @@ func (score *roleScore) lowerValues() {
 	score.realReads.value = min(score.realReads.value, ScoreLimit/2)
 }
 
-func (score *roleScore) updateVerdict(isCorroborated bool) {
+func (score *roleScore) updateVerdict() {
 	switch {
 	case score.isUnserving:
 		score.penaltyIntervalCount = max(0, score.penaltyIntervalCount-1)
@@ -218,13 +276,13 @@ func (score *roleScore) updateVerdict(isCorroborated bool) {
 			score.isUnserving = false
 			score.lowerValues()
 		}
-	case score.getValue() == ScoreLimit && isCorroborated:
+	case score.getValue() == ScoreLimit:
 		score.isUnserving = true
 		score.expectsNoBytes = true
 		score.penaltyIntervalCount = recoveryCount << min(score.relapseCount, maxDoublingCount)
 		score.relapseCount++
 	case score.getValue() == 0:
-		score.firstAccuser = ""
+		score.lastAccuser = ""
 		score.hasSecondAccuser = false
 		score.relapseCount = 0
 	}

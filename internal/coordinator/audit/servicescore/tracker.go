@@ -35,6 +35,9 @@ type nodeState struct {
 	gatewayServedAt clustertime.Time
 	// challengedUntil keeps two piece challenges from competing for the node's link.
 	challengedUntil clustertime.Time
+	// challengedAt and chargedBytes are the start and the expected traffic of the last piece challenge.
+	challengedAt clustertime.Time
+	chargedBytes float64
 }
 
 // Tracker holds the service scores and the state of the witnesses. A new leader
@@ -48,6 +51,8 @@ type Tracker struct {
 	// challengeCredit is the unspent budget of piece challenges in bytes, as of creditedAt.
 	challengeCredit float64
 	creditedAt      clustertime.Time
+	// refundedBytes were charged for challenges that ended early, and PlanChallenges has yet to deduct them.
+	refundedBytes float64
 	// meanPieceBytes is a moving average of the sizes of the challenged pieces.
 	meanPieceBytes float64
 }
@@ -129,8 +134,9 @@ func (tracker *Tracker) RecordReads(
 	policy *Policy, witness Witness, node *fleet.Node, reads Reads, now clustertime.Time,
 ) {
 	isLarge := reads.ServedCount > 0 && reads.ServedBytes/reads.ServedCount >= largeReadBytes
-	if score := tracker.addReads(policy, witness, node, reads, sourceRealRead, now); score != nil && isLarge {
-		tracker.recordLargeRead(policy, score, now)
+	score := tracker.addReads(policy, witness, node, reads, sourceRealRead, now)
+	if score != nil && isLarge && score.unservedChallengeBytes == 0 {
+		tracker.recordLargeRead(score, policy.ChallengeInterval, now)
 		score.earliestChallengeAt = max(score.earliestChallengeAt, now.Add(policy.Interval))
 	}
 }
@@ -147,6 +153,8 @@ type readSource int
 const (
 	sourceRealRead readSource = iota
 	sourceChallenge
+	// sourceExtendedChallenge lasts so long that neither load nor the moment of an outage excuses it.
+	sourceExtendedChallenge
 )
 
 // addReads returns the score to which it has added reads, or nil if they do not count.
@@ -155,14 +163,17 @@ func (tracker *Tracker) addReads(
 ) *roleScore {
 	reporter := tracker.findWitness(witness)
 	state := tracker.getNode(node)
-	if state.isExcused(witness.Role, now) {
-		if reads.isFailing() && reads.UnservedCount > reads.RefusedCount {
-			state.scores[witness.Role].hasExcusedRead = true
-		}
+	isExcusable := source != sourceExtendedChallenge
+	isExcused := isExcusable && state.isExcused(witness.Role, now)
+	isOutweighed := !reads.isFailing() && reads.hasLargerUnservedReads()
+	if isOutweighed || isExcused && reads.isFailing() && reads.UnservedCount > reads.RefusedCount {
+		state.scores[witness.Role].hasExcusedRead = true
+	}
+	if isExcused {
 		reads.UnservedCount = reads.RefusedCount
 		reads.UnservedBytes = reads.RefusedBytes
 	}
-	if reporter == nil || reads == (Reads{}) || node.Facts.HasAny(fleet.Offline) {
+	if reporter == nil || reads == (Reads{}) || isExcusable && node.Facts.HasAny(fleet.Offline) {
 		return nil
 	}
 	reporter.recordReads(policy, node, reads, now)
@@ -180,16 +191,18 @@ func (tracker *Tracker) addReads(
 	score.baseline = max(score.baseline, reporter.baseline)
 	if reads.isFailing() {
 		score.addAccuser(witness.Name)
+		// A refusal proves the route.
+		score.isCorroborated = score.isCorroborated || reads.RefusedCount > 0
 	}
 	return score
 }
 
-func (tracker *Tracker) recordLargeRead(policy *Policy, score *roleScore, now clustertime.Time) {
+func (tracker *Tracker) recordLargeRead(score *roleScore, routineDelay time.Duration, now clustertime.Time) {
 	score.hasLargeRead = true
 	score.refusedStreak = 0
 	// The jitter keeps a node from predicting its next challenge.
 	jitter := 0.8 + 0.2*tracker.random.Float64()
-	score.routineChallengeAt = now.Add(time.Duration(jitter * float64(policy.ChallengeInterval)))
+	score.routineChallengeAt = now.Add(time.Duration(jitter * float64(routineDelay)))
 }
 
 // GetScore returns the higher of the node's scores with workers and with gateways.

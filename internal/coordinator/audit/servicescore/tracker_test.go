@@ -96,3 +96,27 @@ func TestNodeThatRecoversWithoutAReaderIsChallengedWhenOneReturns(t *testing.T) 
 		t.Errorf("PlanChallenges returned %v, expected one challenge", challenges)
 	}
 }
+
+func TestOnlyAPieceOfTheRefusedSizeEndsAVerdictOfAMassFailure(t *testing.T) {
+	policy := NewPolicy(settings.Values{})
+	members := newTestFleet(1, verdictFacts)
+	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
+	worker := Witness{RoleWorker, "only"}
+	var now clustertime.Time
+	for _, step := range []struct {
+		result      ChallengeResult
+		endsVerdict bool
+	}{
+		{ChallengeResult{RequestedBytes: 4096, VerifiedBytes: 4096, IsRouteCheck: true}, false},
+		{ChallengeResult{RequestedBytes: 12288, IsRefused: true}, false},
+		{ChallengeResult{RequestedBytes: 4096, VerifiedBytes: 4096}, false},
+		{ChallengeResult{RequestedBytes: 12288, VerifiedBytes: 12288}, true},
+	} {
+		now = now.Add(policy.Interval)
+		tracker.RecordReport(worker, now)
+		tracker.RecordChallenge(policy, worker, members.Nodes.GetNode(1), step.result, now)
+		if isServing := len(tracker.CloseInterval(policy, members, now).Serving) > 0; isServing != step.endsVerdict {
+			t.Fatalf("serving is %t after %+v, expected %t", isServing, step.result, step.endsVerdict)
+		}
+	}
+}

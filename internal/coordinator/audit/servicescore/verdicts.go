@@ -32,8 +32,11 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 		if node.Facts.IsFinal() {
 			continue
 		}
-		tracker.closeNodeInterval(node, members, isMassFailure, now)
-		switch tracker.getNode(node).decideFacts(node, members, isMassFailure) {
+		// The cause may be the cluster's, or the load that it puts on the node.
+		isCauseUnknown := isMassFailure ||
+			tracker.getNode(node).hasScore(func(score *roleScore) bool { return score.hasFailedUnderLoad })
+		tracker.closeNodeInterval(node, members, isCauseUnknown, now)
+		switch tracker.getNode(node).decideFacts(node, members, isCauseUnknown) {
 		case node.Facts & verdictFacts:
 		case fleet.Unserving:
 			changes.Unserving = append(changes.Unserving, node.Alias)
@@ -77,32 +80,28 @@ func (state *nodeState) hasScore(matches func(*roleScore) bool) bool {
 }
 
 // decideFacts returns those of verdictFacts that hold for node.
-func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isMassFailure bool) fleet.Facts {
+func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isCauseUnknown bool) fleet.Facts {
 	previous := node.Facts & verdictFacts
 	hasLostPieces := members.HasLostPieces[node.Alias]
 	isUnserving := state.hasScore(func(score *roleScore) bool { return score.isUnserving })
 	failsAlone := state.hasScore(func(score *roleScore) bool {
 		return score.isolatedFailureCount >= isolatedFailureLimit
 	})
-	refusesPieces := state.hasScore((*roleScore).refusesPieces)
 	switch {
 	case !isUnserving && !hasLostPieces:
 		return 0
 	case failsAlone:
 		return fleet.Unserving
-	case isMassFailure && refusesPieces:
-		// This includes the nodes that were found before the others.
-		return verdictFacts
 	case previous != 0:
 		return previous
-	case hasLostPieces || isMassFailure:
+	case hasLostPieces || isCauseUnknown:
 		return verdictFacts
 	default:
 		return fleet.Unserving
 	}
 }
 
-func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMassFailure bool, now clustertime.Time) {
+func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isCauseUnknown bool, now clustertime.Time) {
 	var runningCounts, routedCounts [roleCount]int
 	for _, witness := range tracker.witnesses {
 		runningCounts[witness.Role]++
@@ -114,21 +113,25 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMas
 	for role := range roleCount {
 		score := &state.scores[role]
 		if members.IsPaused && !score.isUnserving {
-			score.allReads.reads = Reads{}
-			score.realReads.reads = Reads{}
+			score.discardReads()
 		}
 		// A node without a piece to serve, or without a reader, cannot improve by itself.
 		if members.GetPieceCount(node.Alias) == 0 || runningCounts[role] == 0 {
 			score.hasLargeRead = true
+			score.unservedChallengeBytes = 0
 			if score.isUnserving {
 				score.routineChallengeAt = now // It is tested as soon as that is possible again.
 			}
 		}
-		if score.hasLargeRead && node.Facts.HasAny(fleet.PayProtected) {
+		if score.hasLargeRead && score.unservedChallengeBytes == 0 && node.Facts.HasAny(fleet.PayProtected) {
 			score.shortenRecovery()
 		}
-		isFailing := score.closeInterval(routedCounts[role], now < state.challengedUntil)
-		if isMassFailure || !score.isUnserving {
+		isFailing := score.closeInterval(intervalConditions{
+			witnessCount:       routedCounts[role],
+			isChallengeRunning: now < state.challengedUntil,
+			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
+		})
+		if isCauseUnknown || !score.isUnserving {
 			score.isolatedFailureCount = 0
 		} else if isFailing {
 			score.isolatedFailureCount = min(score.isolatedFailureCount+1, isolatedFailureLimit)

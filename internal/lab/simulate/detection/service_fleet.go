@@ -176,7 +176,7 @@ func (model *serviceFleet) sendShareChallenges(witness servicescore.Witness) {
 // readPiece records a first attempt at once. One of shareBytes is a challenge.
 func (model *serviceFleet) readPiece(alias ids.NodeAlias, witness servicescore.Witness, byteCount uint64) {
 	answer := model.deliver(alias, witness, byteCount)
-	verifiedBytes, _ := model.transferBytes(answer, byteCount)
+	verifiedBytes, _ := model.transferBytes(answer, byteCount, model.policy.ResponseTimeout)
 	reads := servicescore.NewSingleRead(byteCount, verifiedBytes == byteCount)
 	if answer.isRefused {
 		reads = reads.MarkRefused()
@@ -198,24 +198,32 @@ func (model *serviceFleet) startChallenge(
 		})
 		byteCount = uint64(population.SizeClasses[classIndex].SegmentBytes / ids.RequiredPieces)
 	}
+	responseTimeout := model.policy.ResponseTimeout
+	if challenge.IsExtended {
+		byteCount = min(byteCount, rangeBytes)
+		responseTimeout = model.policy.GetExtendedTimeout()
+	}
 	answer := model.deliver(challenge.Alias, witness, byteCount)
-	verifiedBytes, duration := model.transferBytes(answer, byteCount)
+	verifiedBytes, duration := model.transferBytes(answer, byteCount, responseTimeout)
+	if challenge.IsExtended && verifiedBytes == 0 && !answer.isRefused {
+		duration = responseTimeout + model.policy.GetTransferTime(byteCount)
+	}
 	model.challengeBytes += verifiedBytes
 	result := servicescore.ChallengeResult{
 		IsRouteCheck: challenge.IsRouteCheck, RequestedBytes: byteCount, VerifiedBytes: verifiedBytes,
-		IsRefused: answer.isRefused,
+		IsRefused: answer.isRefused, IsExtended: challenge.IsExtended,
 	}
 	return runningChallenge{alias: challenge.Alias, result: result, endsAt: model.now.Add(duration)}
 }
 
 // transferBytes reads range by range with the deadlines of challenge.PieceReader.
 func (model *serviceFleet) transferBytes(
-	answer delivery, byteCount uint64,
+	answer delivery, byteCount uint64, responseTimeout time.Duration,
 ) (verifiedBytes uint64, duration time.Duration) {
 	for answer.bytesPerSecond > 0 && verifiedBytes < byteCount {
 		end := min(verifiedBytes+rangeBytes, byteCount)
 		duration = answer.delay + time.Duration(float64(end)/answer.bytesPerSecond*float64(time.Second))
-		if timeout := model.policy.ResponseTimeout + model.policy.GetTransferTime(end); duration > timeout {
+		if timeout := responseTimeout + model.policy.GetTransferTime(end); duration > timeout {
 			return verifiedBytes, timeout
 		}
 		verifiedBytes = end

@@ -35,6 +35,8 @@ const (
 	Missing
 	// ForgingReceipts stores nothing, and returns receipts with an invalid MAC.
 	ForgingReceipts
+	// ClaimingExpiry answers every get with piecerpc.StatusExpiredOrder.
+	ClaimingExpiry
 )
 
 // Config configures a Node. The zero value accepts every order and listens on loopback.
@@ -176,6 +178,8 @@ func (node *Node) Get(
 		return piecerpc.StatusInternal
 	case isUnavailable:
 		return piecerpc.StatusUnavailable
+	case behavior == ClaimingExpiry:
+		return piecerpc.StatusExpiredOrder
 	case !node.isOrderValid(&item.Order, order.ActionGet):
 		return piecerpc.StatusInvalidOrder
 	case behavior == Missing || !isFound:
