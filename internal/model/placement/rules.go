@@ -11,7 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-// minRegionCountForSurvival is the number of usable regions from which an upload must
+// minRegionCountForSurvival is the number of regions from which an upload must
 // survive the loss of one.
 const minRegionCountForSurvival = 3
 
@@ -45,15 +45,15 @@ func (topology *topology) deriveRules(values settings.Values) Rules {
 	for topology.countPiecesWithOwnerCap(regionCap, ownerCap) < reachablePieceCount {
 		ownerCap = getNextCap(ownerCap)
 	}
-	return Rules{
+	rules := Rules{
 		RegionCap:          regionCap,
 		OwnerCap:           ownerCap,
 		DistinctSubnets:    settings.PlacementDistinctSubnets.Get(values),
 		CapWaiverThreshold: settings.RepairThreshold.Get(values),
-		MustSurviveRegion: topology.countUsableRegions() >= minRegionCountForSurvival &&
-			topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces,
-		MustSurviveUnvetted: topology.vettedCount >= ids.TotalPieces,
+		MustSurviveRegion:  topology.canSurviveRegion(regionCap),
 	}
+	rules.MustSurviveUnvetted = topology.canSurviveUnvetted(rules)
+	return rules
 }
 
 // findRegionCap returns the lowest cap, from placement.region_cap on, under which the fleet
@@ -67,7 +67,9 @@ func (topology *topology) findRegionCap(values settings.Values) int {
 		if usableRegionCount*regionCap >= ids.TotalPieces {
 			requiredCount = min(completeCount, settings.GetMinRestoredHealth(values))
 		}
-		if topology.countPieces(regionCap) >= requiredCount {
+		// Without a cap, the largest region could take the pieces that a segment needs to survive it.
+		isLastSurvivableCap := getNextCap(regionCap) == ids.TotalPieces && topology.canSurviveRegion(regionCap)
+		if topology.countPieces(regionCap) >= requiredCount || isLastSurvivableCap {
 			return regionCap
 		}
 	}

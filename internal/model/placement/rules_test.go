@@ -64,7 +64,7 @@ func TestOwnerCapRelaxesOnlyIfTheFleetNeedsIt(t *testing.T) {
 	}
 }
 
-func TestUploadMustSurviveItsLargestRegionAndItsUnvettedHolders(t *testing.T) {
+func TestUploadMustSurviveItsLargestRegion(t *testing.T) {
 	for expectedError, test := range map[string]struct {
 		regionCount int
 		hasSpace    func(node *fleet.Node) bool
@@ -72,7 +72,6 @@ func TestUploadMustSurviveItsLargestRegionAndItsUnvettedHolders(t *testing.T) {
 	}{
 		"14 nodes can take a piece":  {7, func(node *fleet.Node) bool { return node.Region == 0 }, fleet.Unvetted},
 		"outside the largest region": {3, func(node *fleet.Node) bool { return node.Region < 2 }, 0},
-		"on vetted nodes":            {7, func(node *fleet.Node) bool { return node.Alias <= 70 }, fleet.Unvetted},
 	} {
 		view := fleettest.ModifyNodes(fleettest.NewEvenView(test.regionCount, 60), func(node *fleet.Node) {
 			node.Facts = fleet.Full
@@ -94,5 +93,47 @@ func TestSmallFleetsAcceptUploads(t *testing.T) {
 		if _, err := NewSelector(view).SelectForUpload(newRandom()); err != nil {
 			t.Errorf("%d regions of %d nodes refuse an upload: %v", regionCount, regionSize, err)
 		}
+	}
+}
+
+func TestUploadMustSurviveItsUnvettedHoldersOnlyIfVettedNodesHaveRoom(t *testing.T) {
+	for name, test := range map[string]struct {
+		view       fleet.View
+		isUnvetted func(node *fleet.Node) bool
+		// vettedFacts are those of the other nodes.
+		vettedFacts  fleet.Facts
+		expectedRule bool
+	}{
+		"vetted nodes have room": {
+			fleettest.NewEvenView(7, 20), func(node *fleet.Node) bool { return node.Alias <= 40 }, 0, true,
+		},
+		"vetted nodes are full": {
+			fleettest.NewEvenView(7, 20), func(node *fleet.Node) bool { return node.Alias <= 40 }, fleet.Full, false,
+		},
+		"vetted nodes share one region": {
+			fleettest.NewView(80, 20, 20), func(node *fleet.Node) bool { return node.Region > 0 }, 0, false,
+		},
+	} {
+		selector := NewSelector(fleettest.ModifyNodes(test.view, func(node *fleet.Node) {
+			node.Facts = test.vettedFacts
+			if test.isUnvetted(node) {
+				node.Facts = fleet.Unvetted
+			}
+		}))
+		_, err := selector.SelectForUpload(newRandom())
+		if hasRule := selector.GetRules().MustSurviveUnvetted; err != nil || hasRule != test.expectedRule {
+			t.Errorf("%s: the rule is %t and an upload returns %v, expected %t and nil",
+				name, hasRule, err, test.expectedRule)
+		}
+	}
+}
+
+func TestUploadSurvivesALargeRegionBesideManySmallOnes(t *testing.T) {
+	selector := NewSelector(fleettest.NewView(84, 4, 4, 4, 4, 4, 4, 4, 4, 4))
+	upload, err := selector.SelectForUpload(newRandom())
+	outside := slices.DeleteFunc(upload.Nodes, func(node *fleet.Node) bool { return node.Region == 0 })
+	if err != nil || len(outside) < ids.RequiredPieces || !selector.GetRules().MustSurviveRegion {
+		t.Errorf("%d pieces are outside the largest region, with rules %+v and error %v",
+			len(outside), selector.GetRules(), err)
 	}
 }

@@ -27,6 +27,8 @@ type topology struct {
 	unownedCounts []int
 	ownedNodes    []*fleet.Node
 	vettedCount   int
+	// vettedTargets has every vetted node that can take an upload.
+	vettedTargets []*fleet.Node
 	// unitsPerPiece expresses fractions of a piece in integers, so that every process derives
 	// the same rules. It is unitsPerNode in a small fleet, where each node can hold a piece of
 	// every segment.
@@ -40,7 +42,11 @@ func newTopology(view fleet.View) *topology {
 		seenSubnets = make(map[fleet.SubnetID]bool, view.Nodes.GetAliasLimit())
 	}
 	nodeCount := 0
+	reserve := fleet.NewReserve(view.Settings)
 	for node := range view.Nodes.AllNodes() {
+		if node.Facts.IsSelectable() && getTier(node, reserve) == tierVetted {
+			result.vettedTargets = append(result.vettedTargets, node)
+		}
 		if !node.Facts.IsHealthy() || seenSubnets[node.Subnet] {
 			continue
 		}
@@ -85,6 +91,36 @@ func (topology *topology) countUsableRegions() (regionCount int) {
 		}
 	}
 	return regionCount
+}
+
+func (topology *topology) countRegions() (regionCount int) {
+	for _, nodeCount := range topology.nodeCounts {
+		if nodeCount > 0 {
+			regionCount++
+		}
+	}
+	return regionCount
+}
+
+// canSurviveRegion reports whether the fleet has enough regions, and room for an upload outside the largest.
+func (topology *topology) canSurviveRegion(regionCap int) bool {
+	return topology.countRegions() >= minRegionCountForSurvival &&
+		topology.countPiecesWithoutLargest(1, regionCap) >= ids.MinimumCommitPieces
+}
+
+// canSurviveUnvetted reports whether the fleet has enough vetted nodes, and room for an upload on them under rules.
+// Without that room, refusing uploads would never end: a node is vetted only after it has received pieces.
+func (topology *topology) canSurviveUnvetted(rules Rules) bool {
+	occupancy := rules.NewOccupancy()
+	for _, node := range topology.vettedTargets {
+		if occupancy.CheckRoom(node) == nil {
+			occupancy.AddHolder(node)
+		}
+		if occupancy.healthyCount == ids.MinimumCommitPieces {
+			return topology.vettedCount >= ids.TotalPieces
+		}
+	}
+	return false
 }
 
 // getUnits returns the part of a segment that nodeCount nodes of one region can hold.
