@@ -2,8 +2,10 @@ package segment
 
 import (
 	"crypto/cipher"
+	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/coding/erasure"
@@ -93,7 +95,15 @@ func (layout Layout) getCommonBufferSize() int {
 
 // Encode encrypts, erasure-codes and hashes plaintext, which it does not retain.
 // The result depends only on the arguments. Large segments use several cores.
+// It returns ErrInconsistentUpload if a hardware fault has damaged a piece before it was hashed.
 func Encode(key Key, id ids.SegmentID, plaintext []byte) (*Encoded, error) {
+	return encodeWith(key, id, plaintext, func(shares [ids.TotalPieces][]byte) { erasure.Encode(&shares) })
+}
+
+// parityEncoder is erasure.Encode. A pointer argument would move the array to the heap.
+type parityEncoder func(shares [ids.TotalPieces][]byte)
+
+func encodeWith(key Key, id ids.SegmentID, plaintext []byte, encodeParity parityEncoder) (*Encoded, error) {
 	layout, err := NewLayout(len(plaintext))
 	if err != nil {
 		return nil, err
@@ -103,7 +113,9 @@ func Encode(key Key, id ids.SegmentID, plaintext []byte) (*Encoded, error) {
 		buffer:     bufferpool.Get(layout.getCommonBufferSize()),
 		memorySize: layout.GetEncodedSize(),
 	}
-	encoder := stripeEncoder{encoded: encoded, aead: newAEAD(key), id: id, plaintext: plaintext}
+	encoder := stripeEncoder{
+		encoded: encoded, aead: newAEAD(key), id: id, plaintext: plaintext, encodeParity: encodeParity,
+	}
 	unused := encoded.buffer.Bytes
 	for number := range ids.PieceNumber(ids.TotalPieces) {
 		encoded.Pieces[number].Number = number
@@ -118,6 +130,10 @@ func Encode(key Key, id ids.SegmentID, plaintext []byte) (*Encoded, error) {
 		encoder.leaves[number] = takePrefix(&unused, layout.GetLeavesSize())
 	}
 	encoder.encodeAll()
+	if encoder.isInconsistent.Load() {
+		encoded.Release()
+		return nil, fmt.Errorf("encode segment %s: this machine may have faulty memory: %w", id, ErrInconsistentUpload)
+	}
 
 	var pieceRoots merkle.PieceRoots
 	for number := range ids.PieceNumber(ids.TotalPieces) {
@@ -146,6 +162,9 @@ type stripeEncoder struct {
 	id        ids.SegmentID
 	plaintext []byte
 	leaves    [ids.TotalPieces][]byte
+
+	encodeParity   parityEncoder
+	isInconsistent atomic.Bool
 }
 
 func (encoder *stripeEncoder) encodeAll() {
@@ -186,11 +205,15 @@ func (encoder *stripeEncoder) encodeStripe(stripeIndex int) {
 	for number, share := range shares[:ids.RequiredPieces] {
 		copy(share, ciphertext.Bytes[number*shareLength:])
 	}
-	erasure.Encode(&shares)
+	encoder.encodeParity(shares)
 	stripeLeaves := merkle.AppendStripeLeaves(
 		make([]byte, 0, ids.TotalPieces*merkle.HashSize), stripeIndex, allPieceNumbers[:], shares[:],
 	)
 	for number := range shares {
 		copy(encoder.leaves[number][stripeIndex*merkle.HashSize:], takePrefix(&stripeLeaves, merkle.HashSize))
+	}
+	// This follows the hashing, because nodes refuse a piece that is damaged later.
+	if !isCodeword(&shares) {
+		encoder.isInconsistent.Store(true)
 	}
 }

@@ -148,9 +148,13 @@ func (entry *commitEntry) verifyResult(
 	segment *record.Segment, result *repairpb.SegmentResult,
 ) (metadata.SegmentChange, error) {
 	change := metadata.SegmentChange{
-		Segment:          segment.ID,
-		Deadline:         clustertime.Time(entry.request.CommitDeadline),
-		FlagInconsistent: result.IsInconsistent,
+		Segment:  segment.ID,
+		Deadline: clustertime.Time(entry.request.CommitDeadline),
+	}
+	if result.IsInconsistent {
+		// The flag ends the segment's repair permanently, and one bit flip in a worker has the same result.
+		leaseID := queue.LeaseID(entry.request.Lease.GetLeaseId())
+		change.FlagInconsistent = entry.queue.RecordInconsistency(leaseID, segment.ID)
 	}
 	lostSlots, err := workwire.ParseSlots(nil, result.LostSlots)
 	if err != nil {

@@ -134,3 +134,19 @@ func TestJobsThatWaitForStalledHoldersLeaveTheLimitToOthers(t *testing.T) {
 		t.Error("the readable segments were repaired only after a stalled job had timed out")
 	}
 }
+
+func TestOneInconsistentResultDoesNotEndTheRepairOfASegment(t *testing.T) {
+	cluster := startCluster(t, 100, 0)
+	cluster.addSegments(1, smallSize, 45)
+	var hasFailed atomic.Bool
+	cluster.setCommitHook(func(_ context.Context, request *repairpb.CommitResultsRequest) error {
+		if result := request.Results[0]; !hasFailed.Load() {
+			result.Replacements = nil
+			result.IsInconsistent = !result.IsPartial
+			hasFailed.Store(result.IsInconsistent)
+		}
+		return nil
+	})
+	cluster.startWorker()
+	cluster.waitUntilRepaired()
+}

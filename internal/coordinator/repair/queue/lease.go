@@ -165,6 +165,17 @@ func (queue *Queue) Defer(id LeaseID, item Item, now time.Time) {
 	}
 }
 
+// RecordInconsistency reports whether an attempt before that of lease id has found the segment inconsistent too.
+func (queue *Queue) RecordInconsistency(id LeaseID, segment ids.SegmentID) (isConfirmed bool) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.findLeased(id, segment); found {
+		isConfirmed = queue.arena.entries[index].wasInconsistent
+		queue.arena.entries[index].wasInconsistent = true
+	}
+	return isConfirmed
+}
+
 // ShortenRetryDelays limits the delay of the segments that are deferred now to
 // maxEarlyRetryDelay. Call it when a holder or an eligible node has returned.
 func (queue *Queue) ShortenRetryDelays() {

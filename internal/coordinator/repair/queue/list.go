@@ -39,6 +39,8 @@ type entry struct {
 	failureCount uint8
 	// isRetryEarly is set in stateDeferred once the fleet has improved.
 	isRetryEarly bool
+	// wasInconsistent is set once an attempt has found the segment's pieces inconsistent.
+	wasInconsistent bool
 }
 
 // list is a doubly linked list of entries of one arena.
